@@ -1,0 +1,151 @@
+//! The vocabulary of a history. Every backend records the same events.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The index of a node in the scenario.
+pub type NodeIndex = usize;
+
+/// One observation about one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Microseconds since the planned start of the first publish; negative during startup.
+    pub time_us: i64,
+    /// The node that was called, probed, sampled or faulted.
+    pub node: NodeIndex,
+    pub event: Event,
+}
+
+/// A block of the scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    /// The scenario's block index, from 0.
+    pub index: usize,
+    /// True for the block that a successor publishes at the same height after a failover.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replacement: bool,
+}
+
+impl BlockId {
+    /// The block that the originally scheduled producer publishes at `index`.
+    pub fn new(index: usize) -> Self {
+        Self { index, is_replacement: false }
+    }
+}
+
+impl fmt::Display for BlockId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let prefix = if self.is_replacement { "replacement " } else { "" };
+        write!(formatter, "{prefix}block {}", self.index)
+    }
+}
+
+/// Identifies the bytes of a witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Content {
+    pub len: u64,
+    /// The BLAKE3 hash. A simulation uses the root that stands for its symbolic bytes.
+    #[serde(with = "hex")]
+    pub root: [u8; 32],
+}
+
+impl fmt::Display for Content {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes with root {}", self.len, hex::encode(&self.root[..8]))
+    }
+}
+
+/// What happened at a node. The time of an API call is its start unless stated otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// The relay process was started, also after a crash. Cumulative counters restart at 0.
+    ProcessStarted,
+    /// The backend killed the relay process, for a crash fault or `crash_after_publish`.
+    ProcessKilled,
+    /// The relay process ended although the backend had not stopped it.
+    ProcessExited { status: String },
+    /// The scenario's `faults[fault_index]` took effect at this node.
+    FaultStarted { fault_index: usize },
+    /// That fault was lifted. A fault without a duration has no such record.
+    FaultEnded { fault_index: usize },
+    /// This node began to behave as the scenario's `adversaries[adversary_index]`.
+    AdversaryStarted { adversary_index: usize },
+    /// The backend stopped observing this node. A history without this record is incomplete.
+    RunFinished,
+    /// This host's clock minus host 0's clock; it applies to every record of the same file.
+    ClockMeasured { offset_us: i64, uncertainty_us: i64 },
+
+    /// The validator gave its relay the schedule up to and including `version`.
+    ScheduleSubmitted { version: u64 },
+    /// The validator gave its relay the block's header. Recorded again after a restart.
+    HeaderSubmitted { block: BlockId },
+    /// The producer's validator began to publish. The backend computes `content` from the bytes.
+    /// `schedule_version` is the first version that schedules this producer for the block.
+    PublishStarted { block: BlockId, content: Content, schedule_version: u64 },
+    /// The publish call returned, with `error` unless it succeeded.
+    PublishFinished { block: BlockId, error: Option<String> },
+    /// The relay held every chunk of the witness, whether or not it had the header.
+    WitnessHeld { block: BlockId },
+    /// A client received the last byte of a complete witness at this time. The backend computes
+    /// `content` from the received bytes, never from a response header.
+    WitnessRead { block: BlockId, client: Client, content: Content },
+    /// A read ended without the witness. `reason` is the relay's `state` or the transport error.
+    ReadFailed { block: BlockId, client: Client, reason: String },
+    /// The relay returned `content` as its accepted commitment for the block.
+    CommitmentRead { block: BlockId, content: Content },
+    /// The validator reported the result of executing the witness, and the relay accepted the call.
+    VerdictSubmitted { block: BlockId, is_valid: bool },
+    /// The probing peer received chunks from this node under a commitment to `content`, and
+    /// compared each with the published bytes.
+    ChunksServed { block: BlockId, content: Content, matching_count: u32, mismatching_count: u32 },
+
+    /// An item of the relay's evidence list; each is recorded once. `offender` is the node that
+    /// owns the blamed identity or producer key, and `None` if no node of the scenario does.
+    EvidenceListed { kind: String, offender: Option<NodeIndex>, block: Option<BlockId> },
+    /// The relay's `penalty_count` for `peer` rose to this value. `None` is the probing peer.
+    PeerPenalized { peer: Option<NodeIndex>, penalty_count: u64 },
+    /// Sampled about once per block on real processes, and at least before a kill and at the end.
+    TrafficSampled(Traffic),
+    /// Sampled about once per block on real processes. A simulation has none.
+    ResourcesSampled(Resources),
+    /// This flooder has written `byte_count` invalid or useless bytes to `target` so far, over
+    /// `connection_count` connections. The count includes bytes that stayed in socket buffers.
+    FloodSent { target: NodeIndex, byte_count: u64, connection_count: u64 },
+    /// This node's process has read `byte_count` invalid or useless bytes from `peer` so far,
+    /// reconnects included. Sampled every few seconds for each peer whose count has changed.
+    FloodRead { peer: NodeIndex, byte_count: u64 },
+}
+
+/// The API client that made a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Client {
+    /// The node's validator, whose first read of a block determines the latency.
+    Validator,
+    /// One of the scenario's `readers`.
+    Reader,
+}
+
+/// Peer traffic since the process started. Payload is chunk data, duplicates included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub payload_received_bytes: u64,
+    pub payload_sent_bytes: u64,
+    pub padding_received_bytes: u64,
+    pub padding_sent_bytes: u64,
+}
+
+/// Resource use of the relay process, as the operating system reports it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resources {
+    /// User and system time since the process started.
+    pub cpu_ms: u64,
+    pub rss_kib: u64,
+    /// The highest resident memory since the process started (`VmHWM`).
+    pub peak_rss_kib: u64,
+    /// The size of the data directory.
+    pub disk_kib: u64,
+    pub descriptor_count: u64,
+}
