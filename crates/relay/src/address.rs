@@ -1,0 +1,114 @@
+//! Network addresses as the configuration spells them.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, ensure};
+use serde::{Deserialize, Serialize};
+use witness_commitment::PublicKey;
+
+/// `HOST:PORT`, where `HOST` is a host name, an IPv4 address or an IPv6 address in brackets.
+///
+/// A name is resolved at each use: pass [`Address::as_str`] to `bind`, `connect` or `lookup_host`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address(String);
+
+impl Address {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Address {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let text = text.trim();
+        let is_host_name =
+            |host: &str| host.bytes().all(|b| b.is_ascii_alphanumeric() || b"-._".contains(&b));
+        let is_name_and_port = text.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && is_host_name(host) && port.parse::<u16>().is_ok()
+        });
+        ensure!(
+            is_name_and_port || text.parse::<SocketAddr>().is_ok(),
+            "address {text:?} is not HOST:PORT (examples: relay.example.org:7400, 192.0.2.1:7400, \
+             [2001:db8::1]:7400)"
+        );
+        Ok(Self(text.to_owned()))
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// `IDENTITY@HOST:PORT`: a peer to dial, and the key that it must present.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct PeerAddress {
+    pub identity: PublicKey,
+    pub address: Address,
+}
+
+impl FromStr for PeerAddress {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (identity, address) = text
+            .trim()
+            .split_once('@')
+            .with_context(|| format!("peer {text:?} is not IDENTITY@HOST:PORT"))?;
+        Ok(Self { identity: identity.parse()?, address: address.parse()? })
+    }
+}
+
+impl TryFrom<String> for PeerAddress {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<PeerAddress> for String {
+    fn from(peer: PeerAddress) -> Self {
+        format!("{}@{}", peer.identity, peer.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_host_names_ipv4_and_ipv6() {
+        for text in ["relay-1.example.org:7400", "localhost:0", "192.0.2.1:7400", "[::1]:7400"] {
+            assert_eq!(text.parse::<Address>().unwrap().as_str(), text);
+        }
+    }
+
+    #[test]
+    fn rejects_missing_port_bare_ipv6_and_url() {
+        for text in ["", "host", ":7400", "host:65536", "::1:7400", "http://host:7400", "a b:1"] {
+            assert!(text.parse::<Address>().is_err(), "{text:?} was accepted");
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! The configuration file, and the files that it names.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use witness_commitment::{ChainId, PublicKey, SecretKey};
+
+pub use crate::address::{Address, PeerAddress};
+use crate::keys::read_key_file;
+use crate::text_file::{get_parent_directory, read_toml};
+
+/// The content of the configuration file. [`Config::load`] makes every path absolute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Part of every signature and handshake.
+    pub chain_id: ChainId,
+    pub data_directory: PathBuf,
+    pub identity_key_file: PathBuf,
+    /// Only on a producer. The signing record of each key is stored beside its file.
+    #[serde(default)]
+    pub producer_key_files: Vec<PathBuf>,
+    #[serde(default)]
+    pub network: NetworkConfig,
+    #[serde(default)]
+    pub api: ApiConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub metrics: MetricsConfig,
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct NetworkConfig {
+    /// `None` on a private node, which only dials.
+    pub listen_address: Option<Address>,
+    pub roster_file: Option<PathBuf>,
+    /// Always connected and admitted.
+    pub peers: Vec<PeerAddress>,
+    /// Admitted and served first; never dialed or disclosed.
+    pub private_peers: Vec<PublicKey>,
+    /// The rate to which uploads are paced. `None`: the roster's value, or the default.
+    pub uplink_mbit: Option<u32>,
+    /// The TCP congestion control algorithm of peer connections. `None`: the relay's choice.
+    pub congestion_control: Option<String>,
+    /// The witness size limit of a network without a roster. `None`: 128.
+    pub max_witness_mib: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ApiConfig {
+    pub listen_address: Address,
+    /// Created with mode 0600 if it is missing.
+    pub token_file: PathBuf,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        let listen_address = std::net::SocketAddr::from(([127, 0, 0, 1], 7401)).into();
+        Self { listen_address, token_file: "api.token".into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StorageConfig {
+    pub memory_cache_mib: u32,
+    /// At 0, only a producer's own witnesses are stored.
+    pub disk_cache_mib: u32,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { memory_cache_mib: 256, disk_cache_mib: 16384 }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct MetricsConfig {
+    /// A second listener, which serves only `/metrics`, `/healthz` and `/readyz`.
+    pub listen_address: Option<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LogConfig {
+    pub format: LogFormat,
+    /// A level, or a list of `target=level` directives.
+    pub filter: String,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self { format: LogFormat::Text, filter: "info".to_owned() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+/// The content of the key and roster files that a [`Config`] names.
+pub struct ConfigFiles {
+    pub identity_key: SecretKey,
+    /// In the order of [`Config::producer_key_files`].
+    pub producer_keys: Vec<SecretKey>,
+}
+
+impl Config {
+    /// Returns the defaults for `chain_id`: no peer, no listener, and paths relative to the file.
+    pub fn new(chain_id: ChainId) -> Self {
+        Self {
+            chain_id,
+            data_directory: "data".into(),
+            identity_key_file: "identity.key".into(),
+            producer_key_files: Vec::new(),
+            network: NetworkConfig::default(),
+            api: ApiConfig::default(),
+            storage: StorageConfig::default(),
+            metrics: MetricsConfig::default(),
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Reads and validates the file at `path`, and resolves relative paths from its directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        config.validate().with_context(|| path.display().to_string())?;
+        let directory = std::path::absolute(get_parent_directory(path))?;
+        [&mut config.data_directory, &mut config.identity_key_file, &mut config.api.token_file]
+            .into_iter()
+            .chain(&mut config.producer_key_files)
+            .chain(&mut config.network.roster_file)
+            .for_each(|path| *path = directory.join(&*path));
+        Ok(config)
+    }
+
+    /// Reads and validates the keys and the roster. Changes nothing on disk.
+    pub fn read_files(&self) -> Result<ConfigFiles> {
+        let identity_key = read_key_file(&self.identity_key_file).context("identity_key_file")?;
+        let producer_keys = self.producer_key_files.iter().map(|path| read_key_file(path));
+        let producer_keys =
+            producer_keys.collect::<Result<Vec<_>>>().context("producer_key_files")?;
+        // Two files with one key would have two signing records, and so could sign twice.
+        if let Some(key) = find_duplicate(producer_keys.iter().map(SecretKey::get_public_key)) {
+            bail!("producer_key_files names the key {key} twice");
+        }
+        Ok(ConfigFiles { identity_key, producer_keys })
+    }
+
+    fn validate(&self) -> Result<()> {
+        let network = &self.network;
+        for (key, value) in [
+            ("network.uplink_mbit", network.uplink_mbit),
+            ("network.max_witness_mib", network.max_witness_mib),
+            ("storage.memory_cache_mib", Some(self.storage.memory_cache_mib)),
+        ] {
+            ensure!(value != Some(0), "{key} is 0: expected at least 1");
+        }
+        let identities = network.peers.iter().map(|peer| &peer.identity);
+        if let Some(identity) = find_duplicate(identities.chain(&network.private_peers)) {
+            bail!("identity {identity} appears twice in network.peers and network.private_peers");
+        }
+        ensure!(
+            network.private_peers.is_empty() || network.listen_address.is_some(),
+            "network.private_peers needs network.listen_address: private peers are never dialed"
+        );
+        crate::logging::parse_filter(&self.log.filter)?;
+        Ok(())
+    }
+}
+
+fn find_duplicate<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {
+    let mut seen_items = BTreeSet::new();
+    items.find(|item| !seen_items.insert(*item))
+}

@@ -1,0 +1,103 @@
+//! Key files and the API token file.
+//!
+//! A key file holds an Ed25519 seed as 64 hex digits. A token file holds one line of printable ASCII.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use witness_commitment::SecretKey;
+
+use crate::text_file::{create_file, read_text};
+
+const SECRET_FILE_MODE: u32 = 0o600;
+
+/// Writes a new random key to `path`, with mode 0600. Never overwrites a file.
+pub fn generate_key_file(path: &Path) -> Result<SecretKey> {
+    let key = SecretKey::from_bytes(generate_secret());
+    write_key_file(path, &key)?;
+    Ok(key)
+}
+
+/// Writes `key` to `path`, with mode 0600. Never overwrites a file.
+pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
+    create_secret_file(path, key.to_bytes())
+}
+
+/// Reads the key at `path`. An error never quotes the file's content.
+pub fn read_key_file(path: &Path) -> Result<SecretKey> {
+    read_text(path)?.trim().parse().with_context(|| format!("{} is not a key file", path.display()))
+}
+
+/// Reads the API token at `path`, without surrounding whitespace.
+pub fn read_token_file(path: &Path) -> Result<String> {
+    let token = read_text(path)?.trim().to_owned();
+    ensure!(
+        !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "{} is not a token file: expected one line of printable ASCII without spaces",
+        path.display()
+    );
+    Ok(token)
+}
+
+/// Reads the API token at `path`. If the file is missing, creates it first with mode 0600.
+pub fn read_or_create_token_file(path: &Path) -> Result<String> {
+    if !path.exists() {
+        create_secret_file(path, generate_secret())?;
+    }
+    read_token_file(path)
+}
+
+fn generate_secret() -> [u8; 32] {
+    // The thread's generator is a CSPRNG that the operating system seeds.
+    rand::random()
+}
+
+fn create_secret_file(path: &Path, secret: [u8; 32]) -> Result<()> {
+    create_file(path, &format!("{}\n", hex::encode(secret)), SECRET_FILE_MODE)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn generates_private_key_file_and_never_overwrites_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("identity.key");
+        let public_key = generate_key_file(&path).unwrap().get_public_key();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert!(generate_key_file(&path).is_err());
+        assert_eq!(read_key_file(&path).unwrap().get_public_key(), public_key);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn reads_key_with_bom_crlf_prefix_and_upper_case() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("\u{feff}0X{}\r\n", "AB".repeat(32))).unwrap();
+        let expected = SecretKey::from_bytes([0xab; 32]).get_public_key();
+        assert_eq!(read_key_file(file.path()).unwrap().get_public_key(), expected);
+    }
+
+    #[test]
+    fn does_not_quote_truncated_key_in_error() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "ab".repeat(31)).unwrap();
+        let message = format!("{:#}", read_key_file(file.path()).err().unwrap());
+        assert!(message.contains("expected 64 hexadecimal digits") && !message.contains("abab"));
+    }
+
+    #[test]
+    fn creates_token_once_and_rejects_empty_token() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("api.token");
+        let token = read_or_create_token_file(&path).unwrap();
+        assert_eq!(token.len(), 64);
+        assert_eq!(read_or_create_token_file(&path).unwrap(), token);
+        fs::write(&path, "\n").unwrap();
+        assert!(read_or_create_token_file(&path).is_err());
+    }
+}

@@ -1,0 +1,44 @@
+//! Reads the small text files that operators edit: configuration, roster, keys and token.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::DeserializeOwned;
+
+/// Reads `path` as UTF-8, or in the encoding that its byte order mark names.
+pub fn read_text(path: &Path) -> Result<String> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!has_errors, "{} is not valid {}: save it as UTF-8", path.display(), encoding.name());
+    Ok(text.into_owned())
+}
+
+/// Parses the TOML file at `path`. An error names the line, the column and the key.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?)
+        .map_err(|error| anyhow!("{}: {}", path.display(), error.to_string().trim_end()))
+}
+
+/// Durably creates `path` with the permissions `mode`. Fails if `path` exists.
+///
+/// The file appears under its name only when it is complete, so a crash cannot leave an empty key.
+pub fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let create = || {
+        let directory = get_parent_directory(path);
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path).map_err(|error| error.error)?;
+        File::open(directory)?.sync_all()
+    };
+    create().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Returns the directory that contains `path`, which is `.` for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
