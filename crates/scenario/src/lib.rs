@@ -1,0 +1,29 @@
+//! Scenario files: a network, its traffic and its faults.
+//!
+//! [`Scenario`] is the file as written. [`Plan::resolve`] validates it and makes every random
+//! choice from its seed, so all backends, all hosts of one run and the checker compute the same
+//! plan without communicating.
+//!
+//! Every time is in milliseconds from the start of the first publish call, and may be negative.
+//! Nodes, regions, blocks and disruptions are identified by their index in the plan's vectors.
+
+mod chain;
+mod disruption;
+mod error;
+mod file;
+mod floor;
+mod network;
+mod plan;
+mod random;
+mod readers;
+mod selection;
+mod validation;
+
+pub use chain::{Block, PRODUCER_RESTART_DELAY_MS, ProducerFault, ScheduleUpdate};
+pub use disruption::{Adversary, Disruption, Effect, Fault};
+pub use error::ScenarioError;
+pub use file::*;
+pub use network::{Link, Node};
+pub use plan::{CHAIN_ID, Plan, RECOVERY_MS};
+pub use readers::ReaderRequest;
+pub use selection::Observations;

@@ -1,0 +1,213 @@
+//! Nodes, regions, links, sentries and fixed graphs.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::error::require;
+use crate::random::{derive_bytes, derive_rng};
+use crate::selection::apply_fraction;
+use crate::validation::check_range;
+use crate::{Scenario, ScenarioError, TopologyKind};
+
+const SENTRIES_PER_PRIVATE_NODE: usize = 2;
+/// The roster needs a rate for every node, also where the scenario sets no cap.
+const UNCAPPED_ROSTER_UPLINK_MBIT: f64 = 10_000.0;
+/// Attempted swaps per edge; enough to erase the structure of the initial graph.
+const SWAPS_PER_EDGE: usize = 8;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Node {
+    pub index: usize,
+    /// Index into [`crate::Plan::regions`].
+    pub region_index: usize,
+    /// `None`: no cap.
+    pub uplink_mbit: Option<f64>,
+    pub downlink_mbit: Option<f64>,
+    /// The `uplink_mbit` of the node's roster entry.
+    pub roster_uplink_mbit: u32,
+    /// The Ed25519 secret key of the node's identity.
+    pub identity_secret: [u8; 32],
+    /// The Ed25519 secret key with which the node signs in its turns.
+    pub producer_secret: [u8; 32],
+    /// A private node has no listen address and no roster; its `peers` are its sentries.
+    pub is_private: bool,
+    /// The node's `network.peers`, ascending. Symmetric among public nodes.
+    pub peers: Vec<usize>,
+    /// The node's `network.private_peers`, ascending.
+    pub private_peers: Vec<usize>,
+}
+
+impl Node {
+    /// Returns every node to which a configured link exists, whichever side dials.
+    pub fn list_neighbors(&self) -> impl Iterator<Item = usize> + '_ {
+        self.peers.iter().chain(&self.private_peers).copied()
+    }
+}
+
+/// The conditions between two regions, the same in both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Link {
+    pub rtt_ms: f64,
+    pub jitter_ms: f64,
+    pub loss_percent: f64,
+}
+
+/// Returns the region names in the order of their first group.
+pub(crate) fn list_regions(scenario: &Scenario) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    let names = scenario.groups.iter().map(|group| &group.region);
+    names.filter(|name| seen.insert(*name)).cloned().collect()
+}
+
+pub(crate) fn find_region(regions: &[String], name: &str) -> usize {
+    regions.iter().position(|region| region == name).expect("region names are validated")
+}
+
+pub(crate) fn build_links(scenario: &Scenario, regions: &[String]) -> Vec<Vec<Link>> {
+    let mut links = vec![vec![Link::default(); regions.len()]; regions.len()];
+    for section in &scenario.links {
+        let [first, second] = section.between.each_ref().map(|name| find_region(regions, name));
+        let link = Link {
+            rtt_ms: section.rtt_ms,
+            jitter_ms: section.jitter_ms,
+            loss_percent: section.loss_percent,
+        };
+        links[first][second] = link;
+        links[second][first] = link;
+    }
+    links
+}
+
+pub(crate) fn build_nodes(
+    scenario: &Scenario,
+    regions: &[String],
+) -> Result<Vec<Node>, ScenarioError> {
+    let mut nodes = Vec::with_capacity(scenario.get_node_count());
+    for group in &scenario.groups {
+        let region_index = find_region(regions, &group.region);
+        let roster_uplink_mbit = group.claimed_uplink_mbit.or(group.uplink_mbit);
+        let roster_uplink_mbit = roster_uplink_mbit.unwrap_or(UNCAPPED_ROSTER_UPLINK_MBIT);
+        for index in nodes.len()..nodes.len() + group.node_count {
+            nodes.push(Node {
+                index,
+                region_index,
+                uplink_mbit: group.uplink_mbit,
+                downlink_mbit: group.downlink_mbit,
+                roster_uplink_mbit: roster_uplink_mbit.ceil() as u32,
+                identity_secret: derive_bytes(scenario.seed, "identity key", &[index]),
+                producer_secret: derive_bytes(scenario.seed, "producer key", &[index]),
+                is_private: false,
+                peers: Vec::new(),
+                private_peers: Vec::new(),
+            });
+        }
+    }
+    assign_sentries(scenario, regions.len(), &mut nodes)?;
+
+    let public: Vec<usize> =
+        nodes.iter().filter(|node| !node.is_private).map(|node| node.index).collect();
+    let edges = match scenario.topology.kind {
+        TopologyKind::Managed => Vec::new(),
+        TopologyKind::Line => public.windows(2).map(|pair| (pair[0], pair[1])).collect(),
+        TopologyKind::Random => build_regular_graph(scenario, public)?,
+    };
+    for (first, second) in edges {
+        nodes[first].peers.push(second);
+        nodes[second].peers.push(first);
+    }
+    for node in &mut nodes {
+        node.peers.sort_unstable();
+        node.private_peers.sort_unstable();
+    }
+    Ok(nodes)
+}
+
+/// Makes nodes private, and spreads them evenly over the public nodes of their regions.
+fn assign_sentries(
+    scenario: &Scenario,
+    region_count: usize,
+    nodes: &mut [Node],
+) -> Result<(), ScenarioError> {
+    let private_count = apply_fraction(scenario.topology.sentry_fraction, nodes.len());
+    let mut order: Vec<usize> = (0..nodes.len()).collect();
+    order.shuffle(&mut derive_rng(scenario.seed, "private nodes", &[]));
+
+    let mut public_counts = vec![0; region_count];
+    nodes.iter().for_each(|node| public_counts[node.region_index] += 1);
+    let mut private = Vec::new();
+    let mut public_by_region = vec![Vec::new(); region_count];
+    for index in order {
+        let region_index = nodes[index].region_index;
+        if private.len() < private_count && public_counts[region_index] > SENTRIES_PER_PRIVATE_NODE
+        {
+            public_counts[region_index] -= 1;
+            private.push(index);
+        } else {
+            public_by_region[region_index].push(index);
+        }
+    }
+    require!(
+        private.len() == private_count,
+        "topology.sentry_fraction",
+        "{private_count} private nodes would leave a region with fewer than \
+         {SENTRIES_PER_PRIVATE_NODE} public nodes; at most {} fit",
+        private.len()
+    );
+
+    let mut sentries: Vec<_> = public_by_region.iter().map(|list| list.iter().cycle()).collect();
+    for index in private {
+        nodes[index].is_private = true;
+        for &sentry in sentries[nodes[index].region_index].by_ref().take(SENTRIES_PER_PRIVATE_NODE)
+        {
+            nodes[index].peers.push(sentry);
+            nodes[sentry].private_peers.push(index);
+        }
+    }
+    Ok(())
+}
+
+/// Returns a connected graph in which every member has `topology.degree` edges. If the degree and
+/// the member count are both odd, one member has an edge less.
+///
+/// A ring in random order guarantees connectivity. The other edges start as regular chords and
+/// are randomized by swaps that preserve every degree.
+fn build_regular_graph(
+    scenario: &Scenario,
+    mut members: Vec<usize>,
+) -> Result<Vec<(usize, usize)>, ScenarioError> {
+    let count = members.len();
+    let degree = scenario.topology.degree.unwrap_or_default();
+    check_range("topology.degree", degree, 2.min(count - 1), count - 1)?;
+    let mut rng = derive_rng(scenario.seed, "random graph", &[]);
+    members.shuffle(&mut rng);
+
+    let normalize = |first: usize, second: usize| (first.min(second), first.max(second));
+    let connect = |position: usize, distance: usize| {
+        normalize(members[position], members[(position + distance) % count])
+    };
+    let mut chords: Vec<_> = (2..=degree / 2)
+        .flat_map(|distance| (0..count).map(move |position| connect(position, distance)))
+        .collect();
+    if degree % 2 == 1 {
+        chords.extend((0..count / 2).map(|position| connect(position, count / 2)));
+    }
+    let ring = (0..count).map(|position| connect(position, 1));
+    let mut edges: BTreeSet<_> = ring.chain(chords.iter().copied()).collect();
+
+    for _ in 0..chords.len() * SWAPS_PER_EDGE {
+        let [left, right] = [(); 2].map(|()| rng.random_range(0..chords.len()));
+        let (a, b) = chords[left];
+        let (c, d) = if rng.random() { chords[right] } else { (chords[right].1, chords[right].0) };
+        let (new_left, new_right) = (normalize(a, c), normalize(b, d));
+        if a == c || b == d || edges.contains(&new_left) || edges.contains(&new_right) {
+            continue;
+        }
+        edges.remove(&chords[left]);
+        edges.remove(&chords[right]);
+        edges.extend([new_left, new_right]);
+        (chords[left], chords[right]) = (new_left, new_right);
+    }
+    Ok(edges.into_iter().collect())
+}

@@ -1,0 +1,143 @@
+//! The resolved scenario.
+
+use rand::Rng;
+
+use crate::chain::build_chain;
+use crate::disruption::resolve_disruptions;
+use crate::network::{build_links, build_nodes, list_regions};
+use crate::random::{derive_bytes, derive_rng};
+use crate::validation::validate_scenario;
+use crate::{
+    Block, Disruption, Effect, Fault, Link, Node, Scenario, ScenarioError, ScheduleUpdate,
+    TopologyKind,
+};
+
+/// The chain ID of every test network.
+pub const CHAIN_ID: &str = "witness-testnet";
+/// A node that returns from a fault is due again this much later.
+pub const RECOVERY_MS: i64 = 2000;
+
+/// A scenario with every random choice made, except the node selections: those may depend on the
+/// running network, and come from [`Plan::select_nodes`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub regions: Vec<String>,
+    /// Indexed by two region indexes.
+    pub links: Vec<Vec<Link>>,
+    pub nodes: Vec<Node>,
+    /// In the order of `publish_ms`.
+    pub blocks: Vec<Block>,
+    /// In the order of `at_ms` and `version`.
+    pub schedule_updates: Vec<ScheduleUpdate>,
+    /// In the order of `start_ms`.
+    pub disruptions: Vec<Disruption>,
+}
+
+impl Plan {
+    pub fn resolve(scenario: Scenario) -> Result<Self, ScenarioError> {
+        validate_scenario(&scenario)?;
+        let disruptions = resolve_disruptions(&scenario)?;
+        let regions = list_regions(&scenario);
+        let links = build_links(&scenario, &regions);
+        let nodes = build_nodes(&scenario, &regions)?;
+        let (blocks, schedule_updates) = build_chain(&scenario, &regions, &nodes, &disruptions)?;
+        Ok(Self { scenario, regions, links, nodes, blocks, schedule_updates, disruptions })
+    }
+
+    /// Parses and resolves TOML text.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        Self::resolve(Scenario::parse(text)?)
+    }
+
+    /// Derives a seed for a backend's own random choices.
+    pub fn derive_seed(&self, purpose: &str, indexes: &[usize]) -> [u8; 32] {
+        derive_bytes(self.scenario.seed, purpose, indexes)
+    }
+
+    /// Whether the public nodes have a roster.
+    pub fn is_managed(&self) -> bool {
+        self.scenario.topology.kind == TopologyKind::Managed
+    }
+
+    /// Returns the conditions between two nodes.
+    pub fn get_link(&self, first_node: usize, second_node: usize) -> Link {
+        self.links[self.nodes[first_node].region_index][self.nodes[second_node].region_index]
+    }
+
+    /// Whether a connection between two nodes is configured or could be dialed.
+    pub fn can_connect(&self, first_node: usize, second_node: usize) -> bool {
+        let (first, second) = (&self.nodes[first_node], &self.nodes[second_node]);
+        if self.is_managed() && !first.is_private && !second.is_private {
+            return first_node != second_node;
+        }
+        first.list_neighbors().any(|neighbor| neighbor == second_node)
+    }
+
+    /// Whether the node produces any block.
+    pub fn is_producer(&self, node: usize) -> bool {
+        self.schedule_updates.iter().any(|update| update.producer == node)
+    }
+
+    /// Returns the nodes whose producer keys the roster lists at the public `node`: itself and
+    /// its private peers, as far as they produce.
+    pub fn list_roster_producers(&self, node: usize) -> Vec<usize> {
+        let private_peers = self.nodes[node].private_peers.iter().copied();
+        private_peers.chain([node]).filter(|&index| self.is_producer(index)).collect()
+    }
+
+    /// Returns the latest block published at or before `time_ms`, or else the first block.
+    pub fn get_current_block(&self, time_ms: i64) -> &Block {
+        let published_count = self.blocks.partition_point(|block| block.publish_ms <= time_ms);
+        &self.blocks[published_count.saturating_sub(1)]
+    }
+
+    /// Returns the time by which the network must be running: 0, unless a header or a disruption
+    /// precedes the first publish.
+    pub fn get_start_ms(&self) -> i64 {
+        let first_disruption_ms = self.disruptions.first().map_or(0, |first| first.start_ms);
+        first_disruption_ms.min(self.scenario.chain.header_delay_ms.min).min(0)
+    }
+
+    pub fn get_last_publish_ms(&self) -> i64 {
+        self.blocks.last().map_or(0, |block| block.publish_ms)
+    }
+
+    /// Returns when the node's validator gets the block's header. `selections` has the nodes of
+    /// the disruptions that have started, so the result is final only once it is in the past.
+    pub fn get_header_ms(&self, node: usize, block: &Block, selections: &[Vec<usize>]) -> i64 {
+        let bounds = self.scenario.chain.header_delay_ms;
+        let mut rng = derive_rng(self.scenario.seed, "header delay", &[node, block.sequence]);
+        let time_ms = block.publish_ms + rng.random_range(bounds.min..=bounds.max);
+        match self.find_effect(node, time_ms, selections) {
+            Some(Effect::Fault(Fault::DelayHeaders { delay_ms })) => time_ms + delay_ms,
+            _ => time_ms,
+        }
+    }
+
+    /// Returns when the node's validator gets a schedule update; see [`Plan::get_header_ms`].
+    pub fn get_schedule_ms(
+        &self,
+        node: usize,
+        update: &ScheduleUpdate,
+        selections: &[Vec<usize>],
+    ) -> i64 {
+        match self.find_effect(node, update.at_ms, selections) {
+            Some(Effect::Fault(Fault::DelaySchedule { delay_ms })) => update.at_ms + delay_ms,
+            _ => update.at_ms,
+        }
+    }
+
+    /// Returns the disruption's effect on `node` at `time_ms`. Selections skip faulty nodes, so
+    /// there is at most one.
+    pub fn find_effect(
+        &self,
+        node: usize,
+        time_ms: i64,
+        selections: &[Vec<usize>],
+    ) -> Option<Effect> {
+        (self.disruptions.iter().zip(selections))
+            .find(|(item, nodes)| item.is_active_at(time_ms) && nodes.binary_search(&node).is_ok())
+            .map(|(item, _)| item.effect)
+    }
+}
