@@ -20,9 +20,8 @@ fn write_host(directory: &Path, node: usize, manifest: &Manifest, events: Vec<(i
 /// Returns the events of one node for 60 blocks, with incompressible hashes, times and counters.
 fn generate_events() -> Vec<(i64, Event)> {
     let mut events = vec![(-1, Event::ProcessStarted)];
-    for index in 0..60 {
-        let block = BlockId::new(index);
-        let root = *blake3::hash(&index.to_le_bytes()).as_bytes();
+    for block in 0..60_usize {
+        let root = *blake3::hash(&block.to_le_bytes()).as_bytes();
         let noise = |at: usize| u64::from(u16::from_le_bytes([root[at], root[at + 1]])) * 17;
         let content = Content { len: noise(0) * 50, root };
         let mut block_events = vec![
@@ -47,7 +46,7 @@ fn generate_events() -> Vec<(i64, Event)> {
             }),
         ];
         block_events.extend(vec![Event::WitnessRead { block, client: Client::Reader, content }; 4]);
-        let start_us = index as i64 * 2_000_000;
+        let start_us = block as i64 * 2_000_000;
         for (event_index, event) in block_events.into_iter().enumerate() {
             events.push((start_us + noise(10 + event_index) as i64, event));
         }

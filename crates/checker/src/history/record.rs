@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The index of a node in the scenario.
 pub type NodeIndex = usize;
+/// The position of a block in `Plan::blocks`. The two blocks of a failover differ in it.
+pub type BlockSequence = usize;
 
 /// One observation about one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,30 +17,6 @@ pub struct Record {
     /// The node that was called, probed, sampled or faulted.
     pub node: NodeIndex,
     pub event: Event,
-}
-
-/// A block of the scenario.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BlockId {
-    /// The scenario's block index, from 0.
-    pub index: usize,
-    /// True for the block that a successor publishes at the same height after a failover.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_replacement: bool,
-}
-
-impl BlockId {
-    /// The block that the originally scheduled producer publishes at `index`.
-    pub fn new(index: usize) -> Self {
-        Self { index, is_replacement: false }
-    }
-}
-
-impl fmt::Display for BlockId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let prefix = if self.is_replacement { "replacement " } else { "" };
-        write!(formatter, "{prefix}block {}", self.index)
-    }
 }
 
 /// Identifies the bytes of a witness.
@@ -66,44 +44,47 @@ pub enum Event {
     ProcessKilled,
     /// The relay process ended although the backend had not stopped it.
     ProcessExited { status: String },
-    /// The scenario's `faults[fault_index]` took effect at this node.
-    FaultStarted { fault_index: usize },
-    /// That fault was lifted. A fault without a duration has no such record.
-    FaultEnded { fault_index: usize },
-    /// This node began to behave as the scenario's `adversaries[adversary_index]`.
-    AdversaryStarted { adversary_index: usize },
+    /// The fault or adversary `Plan::disruptions[disruption_index]` took effect at this node.
+    DisruptionStarted { disruption_index: usize },
+    /// That fault was lifted. A disruption without an end has no such record.
+    DisruptionEnded { disruption_index: usize },
     /// The backend stopped observing this node. A history without this record is incomplete.
     RunFinished,
     /// This host's clock minus host 0's clock; it applies to every record of the same file.
     ClockMeasured { offset_us: i64, uncertainty_us: i64 },
 
-    /// The validator gave its relay the schedule up to and including `version`.
+    /// The validator gave its relay the schedule update with this `version`.
     ScheduleSubmitted { version: u64 },
     /// The validator gave its relay the block's header. Recorded again after a restart.
-    HeaderSubmitted { block: BlockId },
+    HeaderSubmitted { block: BlockSequence },
     /// The producer's validator began to publish. The backend computes `content` from the bytes.
-    /// `schedule_version` is the first version that schedules this producer for the block.
-    PublishStarted { block: BlockId, content: Content, schedule_version: u64 },
+    /// An equivocation has two such records; a bogus commitment has the content that it signs.
+    PublishStarted { block: BlockSequence, content: Content },
     /// The publish call returned, with `error` unless it succeeded.
-    PublishFinished { block: BlockId, error: Option<String> },
+    PublishFinished { block: BlockSequence, error: Option<String> },
     /// The relay held every chunk of the witness, whether or not it had the header.
-    WitnessHeld { block: BlockId },
+    WitnessHeld { block: BlockSequence },
     /// A client received the last byte of a complete witness at this time. The backend computes
     /// `content` from the received bytes, never from a response header.
-    WitnessRead { block: BlockId, client: Client, content: Content },
+    WitnessRead { block: BlockSequence, client: Client, content: Content },
     /// A read ended without the witness. `reason` is the relay's `state` or the transport error.
-    ReadFailed { block: BlockId, client: Client, reason: String },
+    ReadFailed { block: BlockSequence, client: Client, reason: String },
     /// The relay returned `content` as its accepted commitment for the block.
-    CommitmentRead { block: BlockId, content: Content },
+    CommitmentRead { block: BlockSequence, content: Content },
     /// The validator reported the result of executing the witness, and the relay accepted the call.
-    VerdictSubmitted { block: BlockId, is_valid: bool },
+    VerdictSubmitted { block: BlockSequence, is_valid: bool },
     /// The probing peer received chunks from this node under a commitment to `content`, and
     /// compared each with the published bytes.
-    ChunksServed { block: BlockId, content: Content, matching_count: u32, mismatching_count: u32 },
+    ChunksServed {
+        block: BlockSequence,
+        content: Content,
+        matching_count: u32,
+        mismatching_count: u32,
+    },
 
     /// An item of the relay's evidence list; each is recorded once. `offender` is the node that
     /// owns the blamed identity or producer key, and `None` if no node of the scenario does.
-    EvidenceListed { kind: String, offender: Option<NodeIndex>, block: Option<BlockId> },
+    EvidenceListed { kind: String, offender: Option<NodeIndex>, block: Option<BlockSequence> },
     /// The relay's `penalty_count` for `peer` rose to this value. `None` is the probing peer.
     PeerPenalized { peer: Option<NodeIndex>, penalty_count: u64 },
     /// Sampled about once per block on real processes, and at least before a kill and at the end.
