@@ -1,0 +1,90 @@
+//! The messages that peers exchange after the handshake. `R` is the type of a raw chunk.
+
+use std::sync::Arc;
+
+use witness_commitment::{Announcement, CommitmentId};
+
+use crate::{ChunkSummary, Equivocation};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message<R> {
+    /// A request sent ahead: the receiver may push each chunk of any announced witness once.
+    Subscribe,
+    /// Withdraws the subscription. It ends at `UnsubscribeAck`.
+    Unsubscribe,
+    UnsubscribeAck,
+    /// `is_live` is false for a commitment that the sender recovered by reconciliation.
+    Announce { announcement: Box<Announcement>, is_live: bool },
+    Equivocation(Box<Equivocation>),
+    /// Asks for the commitments in an inclusive range of heights.
+    SyncRequest { first_height: u64, last_height: u64 },
+    SyncReply(Box<SyncReply>),
+    Status(Status),
+    /// Asks for chunks. The request stays parked until it is served, the requester's `Have` shows
+    /// the chunk, or either side sends `Decline`.
+    Request { id: CommitmentId, indexes: Vec<u32> },
+    Chunk { id: CommitmentId, duty: Option<Duty>, chunk: R },
+    /// The sender keeps no transfer state for this commitment and this peer: its offers, its
+    /// requests and the requests parked at it are void, and it takes no pushed chunks.
+    Decline { id: CommitmentId },
+    /// Asks for `len` bytes of padding, which open the sender's congestion window.
+    PaddingRequest { len: u32 },
+    Padding { len: u32 },
+}
+
+impl<R> Message<R> {
+    /// Returns true if the message must stay in order with chunks.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Chunk { .. } | Self::Padding { .. } | Self::UnsubscribeAck)
+    }
+}
+
+/// One page of the answer to a `SyncRequest`, from the highest height down.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncReply {
+    pub equivocations: Vec<Equivocation>,
+    /// Each with its `is_live` flag.
+    pub announcements: Vec<(Announcement, bool)>,
+    /// The `last_height` with which to request the next page.
+    pub next_last_height: Option<u64>,
+}
+
+/// The heartbeat: delay measurements, the sender's load, and optionally its progress.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The sender's clock.
+    pub sent_at: u64,
+    /// The lowest recent `arrival time - sent_at` of the receiver's heartbeats. It includes the
+    /// clock offset, which cancels in the sum of both directions.
+    pub min_delay_us: Option<i64>,
+    /// How far the receiver's latest heartbeat exceeded `min_delay_us`.
+    pub queue_delay_us: u32,
+    /// How long the oldest chunk in the sender's queue for the receiver has waited.
+    pub queue_age_us: u32,
+    /// How long the sender's uplink needs for the chunks that it has queued.
+    pub backlog_us: u32,
+    /// How much one more duty adds to `backlog_us`.
+    pub duty_cost_us: u32,
+    pub have: Option<Have>,
+}
+
+/// Offers chunks, cancels the sender's requests for them, and shows interest in the rest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Have {
+    pub id: CommitmentId,
+    pub chunks: Arc<ChunkSummary>,
+    /// The cell at which the sender saw this witness enter the network.
+    pub root_cell: Option<u16>,
+    /// No peer of the sender offers the remaining chunks.
+    pub is_stalled: bool,
+}
+
+/// Asks the receiver of a chunk to forward it to its cell and to the child cells. It is a hint:
+/// ignoring it is no offense.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Duty {
+    /// The root of the cell tree. `None` makes the receiver's cell the root.
+    pub root_cell: Option<u16>,
+    /// How often the duty was handed on within the receiver's cell.
+    pub delegation_count: u8,
+}

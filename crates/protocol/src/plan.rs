@@ -1,0 +1,205 @@
+//! The cell plan: a function of the roster alone.
+//!
+//! Each region is split into fully connected cells. A fixed, sparse graph joins the cells, and
+//! each of its edges is a bundle of links between their members. Connections therefore do not
+//! depend on the producer: a rotation or failover only selects another tree within that graph.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use witness_commitment::PublicKey;
+
+use crate::RosterNode;
+
+/// A duty takes `CELL_SIZE` chunk times (17 ms at 1 Gbit/s), and each child cell adds
+/// `1 / CELL_SIZE` to the upload of every member.
+const CELL_SIZE: usize = 32;
+/// A smaller region cannot feed child cells, so its nodes join the cells of the largest region.
+const REGION_SIZE_MIN: usize = 8;
+/// Links from each member into an adjacent cell. With 20% of the nodes down, 0.2% of the members
+/// lose all four.
+const LINKS_PER_MEMBER: usize = 4;
+
+/// Costs in milliseconds by which a tree is chosen. The roster has no distances, so they are
+/// typical values for a 60 MiB witness at 1 Gbit/s.
+const LOCAL_HOP_COST: usize = 8;
+const REMOTE_HOP_COST: usize = 80;
+const COPY_COST: usize = 535;
+
+#[derive(Debug)]
+struct Cell {
+    region: usize,
+    /// Roster indexes.
+    members: Vec<usize>,
+    neighbors: BTreeSet<u16>,
+    /// The parent of every cell in the tree that has this cell as its root.
+    tree: OnceLock<Vec<u16>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    cells: Vec<Cell>,
+    node_indexes: BTreeMap<PublicKey, usize>,
+    /// The cell and the position within it, by roster index.
+    positions: Vec<(u16, usize)>,
+}
+
+impl Plan {
+    pub fn new(nodes: &[RosterNode]) -> Self {
+        let node_indexes: BTreeMap<_, _> =
+            nodes.iter().enumerate().map(|(index, node)| (node.identity, index)).collect();
+        let mut plan = Self { cells: vec![], node_indexes, positions: vec![(0, 0); nodes.len()] };
+        let regions: Vec<Range<usize>> = (group_regions(nodes).iter().enumerate())
+            .map(|(region, members)| plan.add_region(region, members))
+            .collect();
+        for (first, first_cells) in regions.iter().enumerate() {
+            for (second, second_cells) in regions.iter().enumerate().skip(first + 1) {
+                // Spreads the gateways of a region evenly over its cells.
+                let select_gateway = |cells: &Range<usize>, offset: usize| {
+                    cells.start + (offset - 1) * cells.len() / (regions.len() - 1)
+                };
+                plan.join_cells(
+                    select_gateway(first_cells, second - first),
+                    select_gateway(second_cells, regions.len() + first - second),
+                );
+            }
+        }
+        plan
+    }
+
+    /// Splits `members` into cells and joins those in a circulant graph of low diameter.
+    fn add_region(&mut self, region: usize, members: &[usize]) -> Range<usize> {
+        let count = ((members.len() + CELL_SIZE / 2) / CELL_SIZE).max(1);
+        let start = self.cells.len();
+        for offset in 0..count {
+            let get_boundary = |offset: usize| offset * members.len() / count;
+            let members = members[get_boundary(offset)..get_boundary(offset + 1)].to_vec();
+            for (position, &node) in members.iter().enumerate() {
+                self.positions[node] = (self.cells.len() as u16, position);
+            }
+            let (neighbors, tree) = Default::default();
+            self.cells.push(Cell { region, members, neighbors, tree });
+        }
+        let strides = match count {
+            ..=32 => vec![1, count.isqrt()],
+            _ => {
+                let base = (1..count).find(|base| base.pow(3) >= count).unwrap_or(1);
+                vec![1, base, base * base]
+            }
+        };
+        for offset in 0..count {
+            for stride in &strides {
+                self.join_cells(start + offset, start + (offset + stride) % count);
+            }
+        }
+        start..start + count
+    }
+
+    fn join_cells(&mut self, first: usize, second: usize) {
+        if first != second {
+            self.cells[first].neighbors.insert(second as u16);
+            self.cells[second].neighbors.insert(first as u16);
+        }
+    }
+
+    pub fn find_node(&self, identity: &PublicKey) -> Option<usize> {
+        self.node_indexes.get(identity).copied()
+    }
+
+    pub fn get_cell(&self, node: usize) -> u16 {
+        self.positions[node].0
+    }
+
+    /// Returns the other members of the cell of `node`, and its links into adjacent cells.
+    pub fn list_peers(&self, node: usize) -> Vec<usize> {
+        let (cell_index, position) = self.positions[node];
+        let cell = &self.cells[usize::from(cell_index)];
+        let mut peers: Vec<usize> = cell.members.iter().copied().filter(|m| *m != node).collect();
+        for &neighbor in &cell.neighbors {
+            let others = &self.cells[usize::from(neighbor)].members;
+            let local = (cell.members.len(), cell_index, position);
+            peers.extend((0..others.len()).filter_map(|other_position| {
+                let remote = (others.len(), neighbor, other_position);
+                // Both ends evaluate the same expression, from the larger cell to the smaller.
+                let ((large_len, _, large_position), (small_len, _, small_position)) =
+                    (local.max(remote), local.min(remote));
+                let first_position = large_position * small_len / large_len;
+                let distance = (small_position + small_len - first_position) % small_len;
+                (distance < LINKS_PER_MEMBER).then_some(others[other_position])
+            }));
+        }
+        peers
+    }
+
+    /// Returns the parent of every cell in the tree from `root`; the root is its own parent.
+    /// Returns `None` if `root` is no cell of this plan.
+    pub fn get_tree(&self, root: u16) -> Option<&[u16]> {
+        Some(self.cells.get(usize::from(root))?.tree.get_or_init(|| self.compute_tree(root)))
+    }
+
+    pub fn list_children(&self, root: u16, cell: u16) -> impl Iterator<Item = u16> {
+        let tree = self.get_tree(root);
+        (self.cells[usize::from(cell)].neighbors.iter().copied())
+            .filter(move |child| tree.is_some_and(|tree| tree[usize::from(*child)] == cell))
+    }
+
+    /// Runs Dijkstra's algorithm with edges that become dearer as their tail gains children.
+    fn compute_tree(&self, root: u16) -> Vec<u16> {
+        let root_region = self.cells[usize::from(root)].region;
+        let is_export = |parent: &Cell, child: u16| {
+            parent.region == root_region && self.cells[usize::from(child)].region != root_region
+        };
+        // The edges that leave the root's region are the longest paths, so they are counted first.
+        let mut child_counts: Vec<usize> = (self.cells.iter())
+            .map(|cell| cell.neighbors.iter().filter(|child| is_export(cell, **child)).count())
+            .collect();
+        let mut parents = vec![None; self.cells.len()];
+        let mut costs = vec![0; self.cells.len()];
+        let mut edges = BinaryHeap::from([Reverse((0, root, root))]);
+        while let Some(Reverse((queued_cost, parent, child))) = edges.pop() {
+            let (parent_index, child_index) = (usize::from(parent), usize::from(child));
+            if parents[child_index].is_some() {
+                continue;
+            }
+            if parent != child {
+                let cell = &self.cells[parent_index];
+                let is_local = cell.region == self.cells[child_index].region;
+                let hop_cost = if is_local { LOCAL_HOP_COST } else { REMOTE_HOP_COST };
+                let is_counted = is_export(cell, child);
+                let sibling_count = child_counts[parent_index] - usize::from(is_counted);
+                let load_cost = sibling_count.saturating_sub(1) * COPY_COST / cell.members.len();
+                let cost = costs[parent_index] + hop_cost + load_cost;
+                if cost > queued_cost {
+                    edges.push(Reverse((cost, parent, child)));
+                    continue;
+                }
+                child_counts[parent_index] += usize::from(!is_counted);
+                costs[child_index] = cost;
+            }
+            parents[child_index] = Some(parent);
+            let neighbors = self.cells[child_index].neighbors.iter();
+            edges.extend(neighbors.map(|next| Reverse((costs[child_index], child, *next))));
+        }
+        parents.into_iter().map(|parent| parent.unwrap_or(root)).collect()
+    }
+}
+
+/// Returns the roster indexes of each region, ordered by identity so that the order of the roster
+/// file does not matter.
+fn group_regions(nodes: &[RosterNode]) -> Vec<Vec<usize>> {
+    let mut by_name: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+    for (index, node) in nodes.iter().enumerate() {
+        by_name.entry(node.region.trim().to_ascii_lowercase()).or_default().push(index);
+    }
+    let mut regions: Vec<Vec<usize>> = by_name.into_values().collect();
+    regions.sort_by_key(|members| Reverse(members.len()));
+    while regions.len() > 1
+        && let Some(members) = regions.pop_if(|members| members.len() < REGION_SIZE_MIN)
+    {
+        regions[0].extend(members);
+    }
+    regions.iter_mut().for_each(|members| members.sort_by_key(|index| nodes[*index].identity));
+    regions
+}

@@ -1,0 +1,149 @@
+//! What a node reports about itself: states, counters, peers and timelines.
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::{Hash, PublicKey};
+
+use crate::Timestamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessState {
+    AwaitingCommitment,
+    AwaitingSchedule,
+    AwaitingHeader,
+    Downloading,
+    Available,
+    Unavailable,
+    HeaderMismatch,
+    Descheduled,
+    Equivocated,
+    Pruned,
+}
+
+impl WitnessState {
+    /// Returns true if this state ends a wait without a witness.
+    pub fn is_terminal(self) -> bool {
+        matches!(self, Self::HeaderMismatch | Self::Descheduled | Self::Equivocated | Self::Pruned)
+    }
+}
+
+impl std::fmt::Display for WitnessState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// What keeps a node from being ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    Schedule,
+    Peers,
+}
+
+/// Totals since the node started. Chunk byte counts cover witness bytes only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counters {
+    pub chunk_bytes_received: u64,
+    pub chunk_bytes_sent: u64,
+    /// The part of `chunk_bytes_received` that the node already held.
+    pub duplicate_bytes_received: u64,
+    pub padding_bytes_received: u64,
+    pub padding_bytes_sent: u64,
+    pub useless_bytes_received: u64,
+    pub invalid_bytes_received: u64,
+    pub control_messages_sent: u64,
+    pub chunks_requested: u64,
+    pub requests_expired: u64,
+    /// Chunks that this node forwarded to its cell.
+    pub duties_performed: u64,
+    pub duties_delegated: u64,
+    /// Overdue chunks that this node requested from outside on behalf of its cell.
+    pub chunks_imported: u64,
+    /// Ranking changes for slowness. They are not penalties.
+    pub demotions: u64,
+    pub penalties: u64,
+    pub bans: u64,
+    pub bodies_completed: u64,
+    pub bodies_evicted: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// `None` once the node is ready.
+    pub waiting_for: Option<WaitingFor>,
+    pub finalized_height: Option<u64>,
+    /// The highest header that the validator has supplied since the start.
+    pub header_height: Option<u64>,
+    pub schedule_last_height: Option<u64>,
+    pub roster_version: Option<u64>,
+    pub connected_peer_count: usize,
+    pub commitment_count: usize,
+    pub memory_cache_bytes: u64,
+    /// The current pacing rate.
+    pub uplink_estimate_mbit: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerRole {
+    /// A member of this node's cell.
+    Cell,
+    /// A planned peer in an adjacent cell.
+    Link,
+    Configured,
+    Private,
+    /// A roster node that either side chose at random.
+    Random,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerInfo {
+    pub identity: PublicKey,
+    pub connected: bool,
+    pub role: PeerRole,
+    /// Offenses since this node started.
+    pub penalty_count: u64,
+    /// Disconnections as a penalty.
+    pub ban_count: u64,
+    pub rtt_us: Option<u64>,
+    /// Ranked last for slowness, which is not a penalty.
+    pub demoted: bool,
+    pub chunk_bytes_received: u64,
+    pub chunk_bytes_sent: u64,
+    pub invalid_bytes_received: u64,
+    pub useless_bytes_received: u64,
+}
+
+/// When each step of one block happened at this node, on the driver's clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub height: u64,
+    pub block_hash: Hash,
+    pub producer: PublicKey,
+    pub witness_len: u64,
+    pub announced_at: Timestamp,
+    /// `None` if this node published it.
+    pub announced_by: Option<PublicKey>,
+    pub header_at: Option<Timestamp>,
+    pub persisted_at: Option<Timestamp>,
+    pub first_chunk_at: Option<Timestamp>,
+    pub completed_at: Option<Timestamp>,
+    pub sources: Vec<ChunkSource>,
+    pub stalls: Vec<Stall>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkSource {
+    pub peer: PublicKey,
+    pub byte_count: u64,
+}
+
+/// A peer that did not answer requests in time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub peer: PublicKey,
+    pub started_at: Timestamp,
+    pub duration_us: u64,
+}
