@@ -24,8 +24,10 @@ pub trait ChunkScheme: Send + 'static {
     /// A chunk that matches its commitment. Only these are cached, served and delivered.
     type Verified: Clone + Send + std::fmt::Debug;
 
-    fn verify_chunk(commitment: &Commitment, chunk: Self::Raw)
-    -> Result<Self::Verified, ChunkError>;
+    fn verify_chunk(
+        commitment: &Commitment,
+        chunk: Self::Raw,
+    ) -> Result<Self::Verified, ChunkError>;
     fn to_raw(chunk: &Self::Verified) -> Self::Raw;
     fn get_index(chunk: &Self::Raw) -> u32;
     /// Returns the length of the witness bytes plus the length of the Merkle path.
@@ -129,49 +131,93 @@ pub enum Event<S: ChunkScheme> {
     /// Authentication and the version handshake succeeded. The core answers with
     /// [`Action::Close`] if the identity is not admitted, banned or already connected. An outbound
     /// connection completes its [`Action::Dial`].
-    Connected { connection: ConnectionId, identity: PublicKey, is_outbound: bool },
-    DialFailed { identity: PublicKey },
+    Connected {
+        connection: ConnectionId,
+        identity: PublicKey,
+        is_outbound: bool,
+    },
+    DialFailed {
+        identity: PublicKey,
+    },
     /// Optional after [`Action::Close`]. Events for an unknown connection are ignored.
-    Disconnected { connection: ConnectionId },
-    Message { connection: ConnectionId, message: Message<S::Raw> },
+    Disconnected {
+        connection: ConnectionId,
+    },
+    Message {
+        connection: ConnectionId,
+        message: Message<S::Raw>,
+    },
     /// A complete frame did not decode, or a length prefix was out of range. `len` is the number
     /// of bytes read. After a bad length prefix the driver also closes the connection.
-    MalformedFrame { connection: ConnectionId, len: usize, reason: String },
+    MalformedFrame {
+        connection: ConnectionId,
+        len: usize,
+        reason: String,
+    },
     /// The driver holds about three chunks that the socket has not taken. The core sends only
     /// control messages until [`Event::SendUnblocked`].
-    SendBlocked { connection: ConnectionId },
-    SendUnblocked { connection: ConnectionId },
+    SendBlocked {
+        connection: ConnectionId,
+    },
+    SendUnblocked {
+        connection: ConnectionId,
+    },
     /// The [`Record::Commitment`] with this ID is on disk.
     CommitmentPersisted(CommitmentId),
     /// This node's producer signed `announcement`, after [`Node::check_publish`]. `chunks` is the
     /// whole body in order. Repeating it restores a lost body. The driver stores this body itself;
     /// the core keeps it in memory until `BodyStored` or `BodyLost`.
-    Publish { announcement: VerifiedAnnouncement, chunks: Vec<S::Verified> },
+    Publish {
+        announcement: VerifiedAnnouncement,
+        chunks: Vec<S::Verified>,
+    },
     /// The disk cache can now serve this body.
     BodyStored(CommitmentId),
     /// The disk cache evicted this body, failed to write it, or found it damaged.
     BodyLost(CommitmentId),
     /// Completes [`Action::LoadChunk`]; `None` if the read failed. The core verifies the chunk.
-    ChunkLoaded { id: CommitmentId, index: u32, chunk: Option<S::Raw> },
+    ChunkLoaded {
+        id: CommitmentId,
+        index: u32,
+        chunk: Option<S::Raw>,
+    },
 }
 
 #[derive(Debug)]
 pub enum Action<S: ChunkScheme> {
     /// A message for which [`Message::is_bulk`] is false should overtake queued bulk messages.
     /// Within each of the two classes the order must be kept.
-    Send { connection: ConnectionId, message: Message<S::Raw> },
+    Send {
+        connection: ConnectionId,
+        message: Message<S::Raw>,
+    },
     /// Must be answered by `Connected` or `DialFailed`.
-    Dial { identity: PublicKey, address: String },
-    Close { connection: ConnectionId, reason: CloseReason },
+    Dial {
+        identity: PublicKey,
+        address: String,
+    },
+    Close {
+        connection: ConnectionId,
+        reason: CloseReason,
+    },
     /// Read nothing more from this connection before `until`.
-    PauseReads { connection: ConnectionId, until: Timestamp },
+    PauseReads {
+        connection: ConnectionId,
+        until: Timestamp,
+    },
     /// Write this record durably, in order. After a failure the driver keeps the latest record of
     /// each key and retries.
     Persist(Record),
     /// Offers a complete body to the disk cache, which may ignore it.
-    StoreBody { commitment: Commitment, chunks: Vec<S::Verified> },
+    StoreBody {
+        commitment: Commitment,
+        chunks: Vec<S::Verified>,
+    },
     /// Must be answered by `ChunkLoaded`.
-    LoadChunk { id: CommitmentId, index: u32 },
+    LoadChunk {
+        id: CommitmentId,
+        index: u32,
+    },
     /// The stored body failed verification or its commitment was pruned.
     DeleteBody(CommitmentId),
     /// The node has caught up. Emitted once.
@@ -180,7 +226,10 @@ pub enum Action<S: ChunkScheme> {
     CommitmentAccepted(VerifiedAnnouncement),
     /// The result of [`Node::get_state`] changed for a block with a commitment or a header. After
     /// a schedule or finality update, waiters for other blocks must query again.
-    StateChanged { block: BlockId, state: WitnessState },
+    StateChanged {
+        block: BlockId,
+        state: WitnessState,
+    },
     /// [`Node::read_chunks`] can return more of this block.
     ChunksReadable(BlockId),
     /// Every chunk is verified and in memory, with or without a header.

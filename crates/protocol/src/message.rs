@@ -14,22 +14,41 @@ pub enum Message<R> {
     Unsubscribe,
     UnsubscribeAck,
     /// `is_live` is false for a commitment that the sender recovered by reconciliation.
-    Announce { announcement: Box<Announcement>, is_live: bool },
+    Announce {
+        announcement: Box<Announcement>,
+        is_live: bool,
+    },
     Equivocation(Box<Equivocation>),
     /// Asks for the commitments in an inclusive range of heights.
-    SyncRequest { first_height: u64, last_height: u64 },
+    SyncRequest {
+        first_height: u64,
+        last_height: u64,
+    },
     SyncReply(Box<SyncReply>),
     Status(Status),
     /// Asks for chunks. The request stays parked until it is served, the requester's `Have` shows
     /// the chunk, or either side sends `Decline`.
-    Request { id: CommitmentId, indexes: Vec<u32> },
-    Chunk { id: CommitmentId, duty: Option<Duty>, chunk: R },
+    Request {
+        id: CommitmentId,
+        indexes: Vec<u32>,
+    },
+    Chunk {
+        id: CommitmentId,
+        duty: Option<Duty>,
+        chunk: R,
+    },
     /// The sender keeps no transfer state for this commitment and this peer: its offers, its
     /// requests and the requests parked at it are void, and it takes no pushed chunks.
-    Decline { id: CommitmentId },
+    Decline {
+        id: CommitmentId,
+    },
     /// Asks for `len` bytes of padding, which open the sender's congestion window.
-    PaddingRequest { len: u32 },
-    Padding { len: u32 },
+    PaddingRequest {
+        len: u32,
+    },
+    Padding {
+        len: u32,
+    },
 }
 
 impl<R> Message<R> {

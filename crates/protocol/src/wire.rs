@@ -293,9 +293,10 @@ impl Reader {
 
     fn read_chunk(&mut self) -> Result<Message<RawChunk>, DecodeError> {
         let id = self.read_id()?;
-        let duty = self
-            .read_flag()?
-            .then_some(Duty { root_cell: self.read_cell()?, delegation_count: self.0.try_get_u8()? });
+        let duty = self.read_flag()?.then_some(Duty {
+            root_cell: self.read_cell()?,
+            delegation_count: self.0.try_get_u8()?,
+        });
         let index = self.0.try_get_u32()?;
         let path_len = usize::from(self.0.try_get_u16()?);
         if path_len > self.0.len() {
