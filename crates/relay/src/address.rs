@@ -7,6 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
+use witness_protocol::is_valid_address;
 
 /// `HOST:PORT`, where `HOST` is a host name, an IPv4 address or an IPv6 address in brackets.
 ///
@@ -26,13 +27,9 @@ impl FromStr for Address {
 
     fn from_str(text: &str) -> Result<Self> {
         let text = text.trim();
-        let is_host_name =
-            |host: &str| host.bytes().all(|b| b.is_ascii_alphanumeric() || b"-._".contains(&b));
-        let is_name_and_port = text.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && is_host_name(host) && port.parse::<u16>().is_ok()
-        });
+        // Port 0 is valid for a listener: the kernel chooses one.
         ensure!(
-            is_name_and_port || text.parse::<SocketAddr>().is_ok(),
+            is_valid_address(text) || text.parse::<SocketAddr>().is_ok(),
             "address {text:?} is not HOST:PORT (examples: relay.example.org:7400, 192.0.2.1:7400, \
              [2001:db8::1]:7400)"
         );
@@ -100,7 +97,7 @@ mod tests {
 
     #[test]
     fn accepts_host_names_ipv4_and_ipv6() {
-        for text in ["relay-1.example.org:7400", "localhost:0", "192.0.2.1:7400", "[::1]:7400"] {
+        for text in ["relay-1.example.org:7400", "127.0.0.1:0", "192.0.2.1:7400", "[::1]:7400"] {
             assert_eq!(text.parse::<Address>().unwrap().as_str(), text);
         }
     }

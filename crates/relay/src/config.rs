@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
+use witness_protocol::Roster;
+use witness_protocol::limits::WITNESS_MIB_MAX;
 
 pub use crate::address::{Address, PeerAddress};
 use crate::keys::read_key_file;
@@ -114,6 +116,7 @@ pub struct ConfigFiles {
     pub identity_key: SecretKey,
     /// In the order of [`Config::producer_key_files`].
     pub producer_keys: Vec<SecretKey>,
+    pub roster: Option<Roster>,
 }
 
 impl Config {
@@ -155,17 +158,24 @@ impl Config {
         if let Some(key) = find_duplicate(producer_keys.iter().map(SecretKey::get_public_key)) {
             bail!("producer_key_files names the key {key} twice");
         }
-        Ok(ConfigFiles { identity_key, producer_keys })
+        let roster = self.network.roster_file.as_deref().map(read_roster_file);
+        let roster = roster.transpose().context("network.roster_file")?;
+        Ok(ConfigFiles { identity_key, producer_keys, roster })
     }
 
     fn validate(&self) -> Result<()> {
         let network = &self.network;
         for (key, value) in [
             ("network.uplink_mbit", network.uplink_mbit),
-            ("network.max_witness_mib", network.max_witness_mib),
             ("storage.memory_cache_mib", Some(self.storage.memory_cache_mib)),
         ] {
             ensure!(value != Some(0), "{key} is 0: expected at least 1");
+        }
+        if let Some(limit_mib) = network.max_witness_mib {
+            ensure!(
+                (1..=WITNESS_MIB_MAX).contains(&limit_mib.into()),
+                "network.max_witness_mib is {limit_mib}: expected 1 to {WITNESS_MIB_MAX}"
+            );
         }
         let identities = network.peers.iter().map(|peer| &peer.identity);
         if let Some(identity) = find_duplicate(identities.chain(&network.private_peers)) {
@@ -178,6 +188,13 @@ impl Config {
         crate::logging::parse_filter(&self.log.filter)?;
         Ok(())
     }
+}
+
+/// Reads and validates the roster file at `path`.
+pub fn read_roster_file(path: &Path) -> Result<Roster> {
+    let roster: Roster = read_toml(path)?;
+    roster.validate().with_context(|| path.display().to_string())?;
+    Ok(roster)
 }
 
 fn find_duplicate<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {

@@ -4,6 +4,7 @@ mod address;
 pub mod config;
 pub mod keys;
 pub mod logging;
+pub mod metrics;
 mod text_file;
 
 pub use config::Config;

@@ -1,0 +1,225 @@
+//! One method per API call. Each sends exactly one request.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use eventsource_stream::Eventsource;
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use hyper::{Method, Response};
+use serde::Serialize;
+
+use crate::connection::{Connection, RESPONSE_TIMEOUT, create_body, read_body, read_json};
+use crate::types::*;
+use crate::{Error, Result, WitnessStream};
+
+/// The slowest upload that a publish call waits for, in bytes per second.
+const UPLOAD_RATE_MIN: u64 = 1 << 20;
+
+/// Events, each with the ID from which a later stream can resume.
+pub type EventStream = BoxStream<'static, Result<(String, RelayEvent)>>;
+
+/// A client of one relay. Clones share a connection pool.
+///
+/// It never retries and keeps no state: a validator should use [`crate::Session`], which does both.
+#[derive(Clone)]
+pub struct Client {
+    connection: Arc<Connection>,
+}
+
+impl Client {
+    /// Creates a client for `url` (`http://HOST:PORT` or `HOST:PORT`). It connects at the first call.
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        Ok(Self { connection: Arc::new(Connection::new(url, token)?) })
+    }
+
+    /// Returns the `Relay-Instance` of the latest response.
+    pub fn get_instance(&self) -> Option<String> {
+        self.connection.get_instance()
+    }
+
+    pub async fn put_schedule(&self, schedule: &ScheduleUpdate) -> Result<()> {
+        self.send_json(Method::PUT, "/v1/schedule", schedule).await
+    }
+
+    pub async fn get_schedule(&self) -> Result<ScheduleBody> {
+        read_json(self.send_get("/v1/schedule").await?).await
+    }
+
+    pub async fn put_roster(&self, roster: &Roster) -> Result<()> {
+        self.send_json(Method::PUT, "/v1/roster", roster).await
+    }
+
+    pub async fn get_roster(&self) -> Result<Roster> {
+        read_json(self.send_get("/v1/roster").await?).await
+    }
+
+    /// Posts headers that the validator has authenticated.
+    pub async fn post_headers(&self, headers: &[Header]) -> Result<()> {
+        self.send_json(Method::POST, "/v1/headers", &headers).await
+    }
+
+    /// Declares that this validator no longer needs the blocks up to `height`.
+    pub async fn put_finalized(&self, height: u64) -> Result<()> {
+        self.send_json(Method::PUT, "/v1/finalized", &FinalizedBody { height }).await
+    }
+
+    /// Publishes `witness` without copying it. Returns when it is on the relay's disk.
+    pub async fn publish_witness(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        witness: Bytes,
+    ) -> Result<CommitmentBody> {
+        let witness_len = witness.len() as u64;
+        let body = futures_util::stream::iter([Ok(witness)]);
+        self.publish_witness_stream(height, block_hash, witness_len, body).await
+    }
+
+    /// Publishes the `witness_len` bytes that `body` yields.
+    pub async fn publish_witness_stream(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        witness_len: u64,
+        body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    ) -> Result<CommitmentBody> {
+        let request = self
+            .connection
+            .build_request(Method::PUT, &format!("/v1/witnesses/{height}/{block_hash}"))
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .header(CONTENT_LENGTH, witness_len);
+        let body = StreamBody::new(body.map_ok(Frame::data)).boxed_unsync();
+        let timeout = RESPONSE_TIMEOUT + Duration::from_secs(witness_len / UPLOAD_RATE_MIN);
+        read_json(self.connection.send_request(request, body, timeout).await?).await
+    }
+
+    /// Waits up to `timeout` until the relay holds the whole witness, then returns its bytes.
+    pub async fn get_witness(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        timeout: Duration,
+    ) -> Result<WitnessStream> {
+        self.request_witness(height, block_hash, timeout, false).await
+    }
+
+    /// Like [`Client::get_witness`], but verified bytes flow while the relay still downloads. The
+    /// last byte comes sooner, and the stream fails if the rest does not arrive.
+    pub async fn stream_witness(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        timeout: Duration,
+    ) -> Result<WitnessStream> {
+        self.request_witness(height, block_hash, timeout, true).await
+    }
+
+    pub async fn get_commitment(&self, height: u64, block_hash: Hash) -> Result<CommitmentBody> {
+        read_json(self.send_get(&format!("/v1/commitments/{height}/{block_hash}")).await?).await
+    }
+
+    /// Chooses the side with `witness_root` of an equivocated block.
+    pub async fn pin_commitment(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        witness_root: Hash,
+    ) -> Result<()> {
+        let path = format!("/v1/commitments/{height}/{block_hash}");
+        self.send_json(Method::PUT, &path, &PinBody { witness_root }).await
+    }
+
+    pub async fn post_verdict(&self, height: u64, block_hash: Hash, result: Verdict) -> Result<()> {
+        let path = format!("/v1/witnesses/{height}/{block_hash}/verdict");
+        self.send_json(Method::POST, &path, &VerdictBody { result }).await
+    }
+
+    /// Returns up to `limit` evidence items, with IDs above `after_id`. IDs start at 1.
+    pub async fn list_evidence(&self, after_id: u64, limit: usize) -> Result<Vec<Evidence>> {
+        read_json(self.send_get(&format!("/v1/evidence?after={after_id}&limit={limit}")).await?)
+            .await
+    }
+
+    pub async fn list_peers(&self) -> Result<Vec<PeerInfo>> {
+        read_json(self.send_get("/v1/peers").await?).await
+    }
+
+    pub async fn get_status(&self) -> Result<Status> {
+        read_json(self.send_get("/v1/status").await?).await
+    }
+
+    /// Returns one timeline for each block that the relay knows at `height`.
+    pub async fn get_timelines(&self, height: u64) -> Result<Vec<TimelineBody>> {
+        read_json(self.send_get(&format!("/v1/timeline/{height}")).await?).await
+    }
+
+    /// Succeeds if the relay is running.
+    pub async fn check_health(&self) -> Result<()> {
+        read_body(self.send_get("/healthz").await?).await.map(drop)
+    }
+
+    /// Succeeds if the relay has caught up.
+    pub async fn check_readiness(&self) -> Result<()> {
+        read_body(self.send_get("/readyz").await?).await.map(drop)
+    }
+
+    /// Returns the metrics in the Prometheus text format.
+    pub async fn get_metrics(&self) -> Result<String> {
+        let body = read_body(self.send_get("/metrics").await?).await?;
+        Ok(String::from_utf8_lossy(&body).into_owned())
+    }
+
+    /// Opens the event stream, at the present or after `last_event_id`.
+    pub async fn open_events(&self, last_event_id: Option<&str>) -> Result<EventStream> {
+        let mut request = self.connection.build_request(Method::GET, "/v1/events");
+        if let Some(id) = last_event_id {
+            request = request.header("last-event-id", id);
+        }
+        let response = self.connection.send_request(request, create_body(""), RESPONSE_TIMEOUT);
+        let events = response.await?.into_body().into_data_stream().eventsource();
+        let events = events.map(|event| {
+            let event = event.map_err(Error::connection)?;
+            let data: serde_json::Value = serde_json::from_str(&event.data)?;
+            let tagged_data = serde_json::json!({ "event": event.event, "data": data });
+            Ok((event.id, serde_json::from_value(tagged_data)?))
+        });
+        Ok(events.boxed())
+    }
+
+    async fn request_witness(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        timeout: Duration,
+        is_streamed: bool,
+    ) -> Result<WitnessStream> {
+        let timeout_ms = timeout.as_millis();
+        let path = format!(
+            "/v1/witnesses/{height}/{block_hash}?timeout_ms={timeout_ms}&stream={is_streamed}"
+        );
+        let request = self.connection.build_request(Method::GET, &path);
+        let timeout = timeout.saturating_add(RESPONSE_TIMEOUT);
+        let response = self.connection.send_request(request, create_body(""), timeout).await?;
+        WitnessStream::new(response, timeout)
+    }
+
+    async fn send_get(&self, path: &str) -> Result<Response<Incoming>> {
+        let request = self.connection.build_request(Method::GET, path);
+        self.connection.send_request(request, create_body(""), RESPONSE_TIMEOUT).await
+    }
+
+    async fn send_json(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
+        let request = self.connection.build_request(method, path);
+        let request = request.header(CONTENT_TYPE, "application/json");
+        let body = create_body(serde_json::to_vec(body).expect("API types serialize to JSON"));
+        let response = self.connection.send_request(request, body, RESPONSE_TIMEOUT).await?;
+        // A connection returns to the pool only after its body is read.
+        read_body(response).await.map(drop)
+    }
+}

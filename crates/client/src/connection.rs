@@ -1,0 +1,105 @@
+//! HTTP plumbing: the connection pool, the token, timeouts and error responses.
+
+use std::io;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, HeaderValue};
+use hyper::http::request::Builder;
+use hyper::http::uri::Authority;
+use hyper::{Method, Request, Response};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use serde::de::DeserializeOwned;
+
+use crate::types::INSTANCE_HEADER;
+use crate::{Error, Result};
+
+/// How long the relay may be silent, beyond any wait that the call itself asks for.
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) type RequestBody = UnsyncBoxBody<Bytes, io::Error>;
+
+pub(crate) fn create_body(bytes: impl Into<Bytes>) -> RequestBody {
+    Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
+}
+
+pub(crate) struct Connection {
+    pool: Client<HttpConnector, RequestBody>,
+    authority: Authority,
+    authorization: HeaderValue,
+    instance: Mutex<Option<String>>,
+}
+
+impl Connection {
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        let authority = url.strip_prefix("http://").unwrap_or(url).trim_end_matches('/');
+        let authority = authority.parse().map_err(|_| {
+            Error::InvalidArgument(format!("API URL {url:?} is not http://HOST:PORT"))
+        })?;
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::InvalidArgument("API token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let pool = Client::builder(TokioExecutor::new()).build(connector);
+        Ok(Self { pool, authority, authorization, instance: Mutex::new(None) })
+    }
+
+    pub fn get_instance(&self) -> Option<String> {
+        self.instance.lock().expect("no holder panics").clone()
+    }
+
+    pub fn build_request(&self, method: Method, path: &str) -> Builder {
+        Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.authority))
+            .header(AUTHORIZATION, &self.authorization)
+    }
+
+    /// Sends one request and waits up to `timeout` for the head of a successful response.
+    pub async fn send_request(
+        &self,
+        request: Builder,
+        body: RequestBody,
+        timeout: Duration,
+    ) -> Result<Response<Incoming>> {
+        let request =
+            request.body(body).map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        let response = apply_timeout(timeout, self.pool.request(request)).await?;
+        let response = response.map_err(Error::connection)?;
+        let instance = get_header(&response, INSTANCE_HEADER)?.to_owned();
+        *self.instance.lock().expect("no holder panics") = Some(instance);
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        Err(Error::Api { status: response.status().as_u16(), body: read_json(response).await? })
+    }
+}
+
+pub(crate) async fn apply_timeout<T>(
+    timeout: Duration,
+    call: impl Future<Output = T>,
+) -> Result<T> {
+    tokio::time::timeout(timeout, call).await.map_err(|_| Error::Timeout(timeout))
+}
+
+pub(crate) fn get_header<'a>(response: &'a Response<Incoming>, name: &str) -> Result<&'a str> {
+    response.headers().get(name).and_then(|value| value.to_str().ok()).ok_or_else(|| {
+        Error::InvalidResponse(format!("HTTP {} without a {name} header", response.status()))
+    })
+}
+
+pub(crate) async fn read_body(response: Response<Incoming>) -> Result<Bytes> {
+    let body = apply_timeout(RESPONSE_TIMEOUT, response.into_body().collect()).await?;
+    Ok(body.map_err(Error::connection)?.to_bytes())
+}
+
+pub(crate) async fn read_json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T> {
+    Ok(serde_json::from_slice(&read_body(response).await?)?)
+}

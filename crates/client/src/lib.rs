@@ -1,0 +1,34 @@
+//! An async client of the witness-relay validator API.
+//!
+//! A validator uses [`Session`], which retries and sends its state again when the relay restarts.
+//! Tools use [`Client`], in which each method is one request. [`types`] has the JSON bodies.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use witness_client::types::{Header, ScheduleUpdate, Verdict};
+//! use witness_client::{Client, Session};
+//!
+//! # async fn validate(token: &str, schedule: ScheduleUpdate, header: Header) -> witness_client::Result<()> {
+//! # let execute_block = |_: &[u8]| true;
+//! let session = Session::new(Client::new("http://127.0.0.1:7401", token)?);
+//! session.put_schedule(&schedule).await?;
+//! session.post_headers(&[header]).await?;
+//! let timeout = Duration::from_secs(5);
+//! let witness = session.wait_for_witness(header.height, header.block_hash, timeout).await?;
+//! let verdict = if execute_block(&witness.bytes) { Verdict::Valid } else { Verdict::Invalid };
+//! session.post_verdict(header.height, header.block_hash, verdict).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod connection;
+mod error;
+mod session;
+pub mod types;
+mod witness;
+
+pub use client::{Client, EventStream};
+pub use error::{Error, Result};
+pub use session::Session;
+pub use witness::{Witness, WitnessStream};

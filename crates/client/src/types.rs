@@ -1,0 +1,126 @@
+//! Request and response bodies of the validator API. The server uses the same types.
+
+use serde::{Deserialize, Serialize};
+pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
+pub use witness_protocol::{
+    Counters, Evidence, Header, Offense, PeerInfo, Roster, RosterNode, ScheduleUpdate, Timeline,
+    Timestamp, Turn, Verdict, VersionedTurn, WaitingFor, WitnessState,
+};
+
+/// The response header that identifies one run of a relay process.
+pub const INSTANCE_HEADER: &str = "relay-instance";
+/// The response header that carries the BLAKE3 hash of a witness.
+pub const WITNESS_ROOT_HEADER: &str = "witness-root";
+
+/// The body of every error response.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// A stable identifier in snake case.
+    pub code: String,
+    pub message: String,
+    /// Whether the same request can succeed later.
+    pub retryable: bool,
+    /// Why a witness or a commitment is not available.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<WitnessState>,
+    /// After a failed publish: whether the block is signed, so that only the same bytes are accepted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed: Option<bool>,
+    /// What a relay that is not ready lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waiting_for: Option<WaitingFor>,
+}
+
+/// A block's commitment and the state of its witness: the result of a publish or a lookup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitmentBody {
+    /// The version of the signed layout, [`Announcement::VERSION`].
+    pub version: u8,
+    pub chain_id: ChainId,
+    #[serde(flatten)]
+    pub announcement: Announcement,
+    pub state: WitnessState,
+}
+
+/// The body of `GET /v1/schedule`: the merge of all updates.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduleBody {
+    /// The highest version among `turns`, or 0 if there is none.
+    pub version: u64,
+    pub turns: Vec<VersionedTurn>,
+}
+
+/// One item of `GET /v1/timeline/{height}`. Every time is in microseconds since the Unix epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimelineBody {
+    #[serde(flatten)]
+    pub timeline: Timeline,
+    /// When a client first asked for the witness.
+    pub read_started_at: Option<Timestamp>,
+    /// When the last byte was first written to a client.
+    pub read_completed_at: Option<Timestamp>,
+}
+
+/// The body of `PUT /v1/finalized`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FinalizedBody {
+    pub height: u64,
+}
+
+/// The body of `PUT /v1/commitments/{block}`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PinBody {
+    pub witness_root: Hash,
+}
+
+/// The body of `POST /v1/witnesses/{block}/verdict`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VerdictBody {
+    pub result: Verdict,
+}
+
+/// The body of `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The relay's software version.
+    pub version: String,
+    pub chain_id: ChainId,
+    pub identity: PublicKey,
+    /// The public keys with which this relay can sign.
+    pub producers: Vec<PublicKey>,
+    pub ready: bool,
+    /// What the relay lacks while it is not ready.
+    pub waiting_for: Option<WaitingFor>,
+    pub finalized_height: Option<u64>,
+    /// The highest header that the validator has posted since the start.
+    pub header_height: Option<u64>,
+    pub schedule_last_height: Option<u64>,
+    pub roster_version: Option<u64>,
+    pub connected_peer_count: usize,
+    pub uptime_s: u64,
+    /// Conditions that cost latency or availability, each with its fix.
+    pub warnings: Vec<String>,
+    pub counters: Counters,
+}
+
+/// The data of a `state` event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StateChange {
+    pub height: u64,
+    pub block_hash: Hash,
+    pub state: WitnessState,
+}
+
+/// One server-sent event of `GET /v1/events`. `event` and `data` are its fields of the same names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", content = "data", rename_all = "snake_case")]
+pub enum RelayEvent {
+    Commitment(Box<CommitmentBody>),
+    State(StateChange),
+    Evidence(Box<Evidence>),
+    /// Events were lost: query the blocks and the evidence of interest.
+    Gap {},
+}

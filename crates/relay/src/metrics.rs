@@ -1,0 +1,207 @@
+//! Prometheus metrics. Every label has a fixed set of values: none comes from a peer or a client.
+
+use std::time::Duration;
+
+use prometheus::core::Collector;
+use prometheus::{
+    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
+};
+use witness_protocol::{Counters, Evidence, NodeStatus};
+
+/// The `Content-Type` of [`Metrics::encode`]'s output.
+pub const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// In seconds. The alert on late witnesses needs a boundary at the deadline, 1.5.
+const TRANSFER_BUCKETS: [f64; 12] = [0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 4.0, 10.0];
+const FSYNC_BUCKETS: [f64; 9] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 2.0];
+
+/// Exported from the start at 0, because `increase()` misses the first event of a new series.
+const EVIDENCE_KINDS: [&str; 6] = [
+    "equivocation",
+    "invalid_chunk",
+    "invalid_signature",
+    "invalid_witness",
+    "malformed_frame",
+    "unrequested_bytes",
+];
+
+/// What the daemon counts as it happens. Clones share their values.
+#[derive(Clone)]
+pub struct Metrics {
+    registry: Registry,
+    download_duration: Histogram,
+    publish_duration: Histogram,
+    fsync_duration: Histogram,
+    witness_timeouts: IntCounter,
+    storage_errors: IntCounter,
+    evidence: IntCounterVec,
+    api_responses: IntCounterVec,
+}
+
+/// What is read from the node at each scrape.
+pub struct Snapshot {
+    pub status: NodeStatus,
+    pub counters: Counters,
+    pub disk_cache_bytes: u64,
+    /// The space left on the file system of the data directory.
+    pub disk_available_bytes: u64,
+    /// The length of the status's `warnings`.
+    pub warning_count: usize,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let registry = create_registry();
+        let histogram = |name, help, buckets: &[f64]| {
+            let options = HistogramOpts::new(name, help).buckets(buckets.to_vec());
+            register(&registry, Histogram::with_opts(options))
+        };
+        let counter = |name, help| register(&registry, IntCounter::new(name, help));
+        let labeled_counter = |name, help, labels: &[&str]| {
+            register(&registry, IntCounterVec::new(Opts::new(name, help), labels))
+        };
+        let build_info = Opts::new("build_info", "Always 1; the label is the software version.")
+            .const_label("version", env!("CARGO_PKG_VERSION"));
+        register(&registry, Gauge::with_opts(build_info)).set(1.0);
+        let evidence = labeled_counter("evidence_total", "Evidence items recorded.", &["kind"]);
+        for kind in EVIDENCE_KINDS {
+            evidence.with_label_values(&[kind]);
+        }
+        Self {
+            download_duration: histogram(
+                "witness_download_seconds",
+                "Time from a witness's announcement to its last verified chunk.",
+                &TRANSFER_BUCKETS,
+            ),
+            publish_duration: histogram(
+                "witness_publish_seconds",
+                "Duration of successful publish calls.",
+                &TRANSFER_BUCKETS,
+            ),
+            fsync_duration: histogram(
+                "fsync_seconds",
+                "Duration of durable writes to the commitment store.",
+                &FSYNC_BUCKETS,
+            ),
+            witness_timeouts: counter(
+                "witness_timeouts_total",
+                "Waits for a witness that reached their timeout_ms.",
+            ),
+            storage_errors: counter("storage_errors_total", "Failed writes to the disk."),
+            api_responses: labeled_counter(
+                "api_responses_total",
+                "API responses, by route pattern and HTTP status.",
+                &["route", "status"],
+            ),
+            evidence,
+            registry,
+        }
+    }
+}
+
+impl Metrics {
+    /// Records the first completion of a witness that came from peers, timed from its announcement.
+    pub fn record_download(&self, duration: Duration) {
+        self.download_duration.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_publish(&self, duration: Duration) {
+        self.publish_duration.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_fsync(&self, duration: Duration) {
+        self.fsync_duration.observe(duration.as_secs_f64());
+    }
+
+    /// Records a read with a `timeout_ms` above 0 that ended without the witness.
+    pub fn record_witness_timeout(&self) {
+        self.witness_timeouts.inc();
+    }
+
+    pub fn record_storage_error(&self) {
+        self.storage_errors.inc();
+    }
+
+    pub fn record_evidence(&self, evidence: &Evidence) {
+        self.evidence.with_label_values(&[evidence.offense.get_kind()]).inc();
+    }
+
+    /// `route` must be the router's pattern (`/v1/timeline/{height}`), never a request's path.
+    pub fn record_api_response(&self, route: &str, status: u16) {
+        self.api_responses.with_label_values(&[route, &status.to_string()]).inc();
+    }
+
+    /// Returns every metric in the Prometheus text format.
+    pub fn encode(&self, snapshot: &Snapshot) -> String {
+        let scraped = create_registry();
+        for (name, help, value) in snapshot.list_gauges() {
+            // An unknown height is an absent series, not 0.
+            if let Some(value) = value {
+                register(&scraped, Gauge::new(name, help)).set(value as f64);
+            }
+        }
+        for (name, help, value) in snapshot.list_counters() {
+            register(&scraped, IntCounter::new(name, help)).inc_by(value);
+        }
+        let families = [self.registry.gather(), scraped.gather()].concat();
+        TextEncoder.encode_to_string(&families).expect("gathered families have names and values")
+    }
+}
+
+#[rustfmt::skip]
+impl Snapshot {
+    fn list_gauges(&self) -> Vec<(&'static str, &'static str, Option<u64>)> {
+        let status = &self.status;
+        vec![
+            ("ready", "1 once the relay has caught up.", Some(status.waiting_for.is_none().into())),
+            ("warnings", "Warnings in the status.", Some(self.warning_count as u64)),
+            ("connected_peers", "Connected peers.", Some(status.connected_peer_count as u64)),
+            ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),
+            ("header_height", "Highest header that the validator has posted.", status.header_height),
+            ("finalized_height", "Finalized height.", status.finalized_height),
+            ("schedule_last_height", "Last height that the schedule covers.", status.schedule_last_height),
+            ("roster_version", "Highest roster version.", status.roster_version),
+            ("memory_cache_bytes", "Witness bytes in memory.", Some(status.memory_cache_bytes)),
+            ("disk_cache_bytes", "Witness bytes on disk.", Some(self.disk_cache_bytes)),
+            ("disk_available_bytes", "Space left on the data directory's file system.", Some(self.disk_available_bytes)),
+            ("uplink_bytes_per_second", "Rate to which uploads are paced.", Some(status.uplink_estimate_mbit * 125_000)),
+        ]
+    }
+
+    fn list_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
+        let counters = &self.counters;
+        vec![
+            ("chunk_received_bytes_total", "Witness bytes received from peers.", counters.chunk_bytes_received),
+            ("chunk_sent_bytes_total", "Witness bytes sent to peers.", counters.chunk_bytes_sent),
+            ("duplicate_received_bytes_total", "Received witness bytes that were already held.", counters.duplicate_bytes_received),
+            ("padding_received_bytes_total", "Padding received to keep long connections warm.", counters.padding_bytes_received),
+            ("padding_sent_bytes_total", "Padding sent to keep long connections warm.", counters.padding_bytes_sent),
+            ("useless_received_bytes_total", "Received bytes that were unusable but possibly honest.", counters.useless_bytes_received),
+            ("invalid_received_bytes_total", "Received bytes that no honest peer sends.", counters.invalid_bytes_received),
+            ("control_messages_sent_total", "Messages sent other than chunks and padding.", counters.control_messages_sent),
+            ("chunks_requested_total", "Chunks requested one by one.", counters.chunks_requested),
+            ("requests_expired_total", "Chunk requests that a peer did not answer in time.", counters.requests_expired),
+            ("duties_performed_total", "Chunks forwarded to this node's cell.", counters.duties_performed),
+            ("duties_delegated_total", "Chunks passed to another cell member to forward.", counters.duties_delegated),
+            ("chunks_imported_total", "Overdue chunks requested on behalf of the cell.", counters.chunks_imported),
+            ("peer_demotions_total", "Peers ranked last for slowness, which is no penalty.", counters.demotions),
+            ("peer_penalties_total", "Offenses charged to peers.", counters.penalties),
+            ("peer_bans_total", "Peers disconnected as a penalty.", counters.bans),
+            ("witnesses_completed_total", "Witnesses held in full.", counters.bodies_completed),
+            ("witnesses_evicted_total", "Witnesses evicted from memory.", counters.bodies_evicted),
+        ]
+    }
+}
+
+fn create_registry() -> Registry {
+    Registry::new_custom(Some("witness_relay".to_owned()), None).expect("the prefix is not empty")
+}
+
+fn register<C: Collector + Clone + 'static>(
+    registry: &Registry,
+    metric: prometheus::Result<C>,
+) -> C {
+    let metric = metric.expect("metric names are valid constants");
+    registry.register(Box::new(metric.clone())).expect("metric names are distinct");
+    metric
+}
