@@ -1,0 +1,41 @@
+//! What is known about a faulty node before it starts.
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{Hash, SecretKey};
+use witness_scenario::{Plan, ProducerFault};
+
+/// About 1 Gbit/s of the smallest flood messages.
+const DEFAULT_FLOOD_MESSAGES_PER_S: u64 = 500_000;
+
+#[derive(Clone, Debug)]
+pub struct FaultConfig {
+    /// The node's producer key. It signs the surplus commitments of a producer fault, and the
+    /// forgeries for heights at which the node is not scheduled.
+    pub producer_key: SecretKey,
+    /// By block hash. Kinds that need no protocol behavior are ignored: the backend applies them.
+    pub producer_faults: BTreeMap<Hash, ProducerFault>,
+    /// Limits a flood that the driver does not block. The total over all peers; at least 1.
+    pub flood_messages_per_s: u64,
+}
+
+impl FaultConfig {
+    /// Returns a configuration without producer faults.
+    pub fn new(producer_key: SecretKey) -> Self {
+        Self {
+            producer_key,
+            producer_faults: BTreeMap::new(),
+            flood_messages_per_s: DEFAULT_FLOOD_MESSAGES_PER_S,
+        }
+    }
+
+    /// Takes the faults of the blocks that `node_index` produces. Any `producer_key` will do for a
+    /// node that produces none.
+    pub fn from_plan(plan: &Plan, node_index: usize, producer_key: SecretKey) -> Self {
+        let producer_faults = (plan.blocks.iter())
+            .filter(|block| block.producer == node_index)
+            .filter_map(|block| Some((Hash(block.block_hash), block.fault?)))
+            .collect();
+        Self { producer_faults, ..Self::new(producer_key) }
+    }
+}

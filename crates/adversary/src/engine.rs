@@ -1,0 +1,273 @@
+//! The wrapper between a driver and an honest node.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use witness_commitment::PublicKey;
+use witness_protocol::wire::get_frame_len;
+use witness_protocol::{
+    Action, ChunkSummary, ConnectionId, Engine, Event, Message, Node, Status, Timestamp,
+};
+use witness_scenario::Adversary;
+
+use crate::connections::Connections;
+use crate::flood::FloodSource;
+use crate::producer::FaultyProducer;
+use crate::{FaultConfig, FaultHandle, TamperScheme};
+
+/// A flood is sent in bursts of this duration, so that timers stay coarse.
+const FLOOD_BURST_US: u64 = 2000;
+/// The wait after no connection had anything to be flooded with.
+const FLOOD_IDLE_US: u64 = 20_000;
+/// Forgeries for the next height. Each real announcement is preceded by one more for each peer.
+const FORGERIES_PER_S: u64 = 20;
+/// How many surplus commitments precede the real one: more than a peer keeps for one height.
+const LEADING_SURPLUS_COUNT: usize = 16;
+
+pub struct FaultyEngine<S: TamperScheme> {
+    node: Node<S>,
+    handle: FaultHandle,
+    adversary: Option<Adversary>,
+    producer: FaultyProducer<S>,
+    connections: Connections,
+    flood_source: FloodSource,
+    flood_messages_per_s: u64,
+    /// The earliest time of the next flood message, in nanoseconds.
+    flood_at_ns: u64,
+    /// A trickler tells its node that every connection is blocked until then.
+    throttled_until: Option<Timestamp>,
+    actions: VecDeque<Action<S>>,
+}
+
+impl<S: TamperScheme> FaultyEngine<S> {
+    /// `node` must not have had a connection yet.
+    pub fn new(node: Node<S>, config: FaultConfig, handle: FaultHandle) -> Self {
+        let chain_id = node.get_config().chain_id.clone();
+        Self {
+            node,
+            handle,
+            adversary: None,
+            connections: Connections::default(),
+            flood_source: FloodSource::new(chain_id.clone(), config.producer_key.clone()),
+            flood_messages_per_s: config.flood_messages_per_s,
+            flood_at_ns: 0,
+            throttled_until: None,
+            actions: VecDeque::new(),
+            producer: FaultyProducer::new(chain_id, config),
+        }
+    }
+
+    /// Returns false if the node must not receive `message`.
+    fn alter_inbound(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        message: &mut Message<S::Raw>,
+    ) -> bool {
+        // The node did not ask for these chunks, and would penalize their servers.
+        if self.adversary == Some(Adversary::FloodRequests)
+            && let Message::Chunk { .. } = message
+        {
+            self.connections.open.entry(connection).and_modify(|state| state.served_at = now);
+            return false;
+        }
+        self.producer.alter_inbound(message)
+    }
+
+    /// Queues what is sent instead of the node's `message`.
+    fn alter_outbound(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        mut message: Message<S::Raw>,
+    ) {
+        let Some(peer) = self.connections.open.get(&connection).map(|state| state.identity) else {
+            return;
+        };
+        if let Message::Announce { announcement, .. } = &message {
+            self.flood_source.add_announcement(**announcement);
+            for _ in 0..LEADING_SURPLUS_COUNT {
+                let Some(surplus) = self.producer.pop_surplus(peer) else { break };
+                self.send_flood(connection, surplus);
+            }
+        }
+        if !self.producer.alter_outbound(peer, &mut message) {
+            return;
+        }
+        match (self.adversary, &mut message) {
+            (Some(Adversary::CorruptChunks), Message::Chunk { chunk, .. }) => {
+                *chunk = S::corrupt_chunk(chunk.clone());
+            }
+            (Some(Adversary::Withhold), Message::Chunk { .. }) => return,
+            (Some(Adversary::Withhold), Message::Status(status)) => {
+                hide_load(status);
+                if let Some(have) = &mut status.have
+                    && let Some(chunk_count) = self.flood_source.get_chunk_count(&have.id)
+                {
+                    have.chunks = Arc::new(ChunkSummary::build_full(chunk_count));
+                    have.is_stalled = false;
+                }
+            }
+            (Some(Adversary::Trickle { mbit }), chunk @ Message::Chunk { .. }) => {
+                let duration_us = (get_frame_len::<S>(chunk) as f64 * 8.0 / mbit).ceil() as u64;
+                self.set_throttle(now, Some(now.saturating_add(duration_us)));
+            }
+            (Some(Adversary::Trickle { .. }), Message::Status(status)) => hide_load(status),
+            (Some(Adversary::ForgeAnnouncements), Message::Announce { announcement, .. }) => {
+                let forgery = self.flood_source.forge_announcement(**announcement);
+                self.send_flood(connection, forgery);
+            }
+            // An offer would cancel the requests for the same chunks.
+            (Some(Adversary::FloodRequests), Message::Status(Status { have: Some(have), .. })) => {
+                have.chunks = Arc::default();
+            }
+            _ => {}
+        }
+        self.actions.push_back(Action::Send { connection, message });
+    }
+
+    fn set_throttle(&mut self, now: Timestamp, throttled_until: Option<Timestamp>) {
+        self.throttled_until = throttled_until;
+        for (&connection, state) in &self.connections.open {
+            match throttled_until {
+                _ if state.is_blocked => {}
+                Some(_) => self.node.handle_event(now, Event::SendBlocked { connection }),
+                None => self.node.handle_event(now, Event::SendUnblocked { connection }),
+            }
+        }
+    }
+
+    fn send_flood(&mut self, connection: ConnectionId, message: Message<S::Raw>) {
+        if let Some(state) = self.connections.open.get_mut(&connection) {
+            let len = get_frame_len::<S>(&message);
+            self.handle.record_flood(state.identity, len, state.flood_message_count == 0);
+            state.flood_message_count += 1;
+            self.actions.push_back(Action::Send { connection, message });
+        }
+    }
+
+    /// Returns the time between flood messages, or `None` if this node does not flood.
+    fn get_flood_interval_ns(&self) -> Option<u64> {
+        let messages_per_s = match self.adversary {
+            Some(Adversary::ForgeAnnouncements) => FORGERIES_PER_S,
+            Some(
+                Adversary::ReplayAnnouncements | Adversary::FloodInvalid | Adversary::FloodRequests,
+            ) => self.flood_messages_per_s,
+            _ => self.producer.has_surplus().then_some(self.flood_messages_per_s)?,
+        };
+        Some(1_000_000_000_u64.div_ceil(messages_per_s))
+    }
+
+    /// Queues one flood message if one is due and a connection takes it.
+    fn continue_flood(&mut self, now: Timestamp) {
+        let Some(interval_ns) = self.get_flood_interval_ns() else { return };
+        if self.flood_at_ns > now * 1000 {
+            return;
+        }
+        for _ in 0..self.connections.open.len() {
+            let Some((connection, state)) = self.connections.select_writable() else { return };
+            let message = self
+                .producer
+                .pop_surplus(state.identity)
+                .or_else(|| self.flood_source.build_message::<S>(now, self.adversary?, state));
+            if let Some(message) = message {
+                let burst_start_ns = now.saturating_sub(FLOOD_BURST_US) * 1000;
+                self.flood_at_ns = self.flood_at_ns.max(burst_start_ns) + interval_ns;
+                return self.send_flood(connection, message);
+            }
+        }
+        self.flood_at_ns = (now + FLOOD_IDLE_US) * 1000;
+    }
+
+    /// Returns `None` for a private peer, which cannot be dialed.
+    fn find_address(&self, identity: PublicKey) -> Option<String> {
+        let configured = self.node.get_config().peers.iter().find(|peer| peer.identity == identity);
+        configured.map(|peer| peer.address.clone()).or_else(|| {
+            let node =
+                self.node.get_roster()?.nodes.iter().find(|node| node.identity == identity)?;
+            Some(node.address.clone())
+        })
+    }
+
+    /// Queues what replaces one action of the node.
+    fn alter_action(&mut self, now: Timestamp, action: Action<S>) {
+        match action {
+            Action::Send { connection, message } => {
+                return self.alter_outbound(now, connection, message);
+            }
+            Action::Dial { identity, .. } if !self.connections.begin_dial(identity) => return,
+            Action::Close { connection, .. } => self.connections.remove_connection(now, connection),
+            Action::CommitmentAccepted(announcement) => {
+                self.flood_source.add_announcement(*announcement);
+            }
+            _ => {}
+        }
+        self.actions.push_back(action);
+    }
+}
+
+/// Makes the node look idle, so that peers prefer it.
+fn hide_load(status: &mut Status) {
+    status.queue_age_us = 0;
+    status.backlog_us = 0;
+}
+
+impl<S: TamperScheme> Engine<S> for FaultyEngine<S> {
+    fn handle_event(&mut self, now: Timestamp, mut event: Event<S>) {
+        self.adversary = self.handle.get_adversary();
+        self.connections.is_redialing = self.adversary == Some(Adversary::FloodInvalid);
+        self.connections.observe_event(now, &event);
+        let is_passed_on = match &mut event {
+            Event::Message { connection, message } => self.alter_inbound(now, *connection, message),
+            Event::Publish { announcement, chunks } => {
+                self.producer.observe_publish(announcement.commitment, chunks);
+                true
+            }
+            Event::SendUnblocked { .. } => self.throttled_until.is_none(),
+            _ => true,
+        };
+        let is_new_connection = matches!(event, Event::Connected { .. });
+        if is_passed_on {
+            self.node.handle_event(now, event);
+        }
+        if is_new_connection && self.throttled_until.is_some() {
+            self.set_throttle(now, self.throttled_until);
+        }
+    }
+
+    fn poll_action(&mut self, now: Timestamp) -> Option<Action<S>> {
+        if self.throttled_until.is_some_and(|until| until <= now) {
+            self.set_throttle(now, None);
+        }
+        while self.actions.is_empty() {
+            if let Some(action) = self.node.poll_action(now) {
+                self.alter_action(now, action);
+            } else if let Some(identity) = self.connections.pop_redial(now) {
+                if let Some(address) = self.find_address(identity) {
+                    self.alter_action(now, Action::Dial { identity, address });
+                }
+            } else {
+                self.continue_flood(now);
+                break;
+            }
+        }
+        self.actions.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        let is_flooding = self.get_flood_interval_ns().is_some() && self.connections.has_writable();
+        let flood_at = is_flooding.then(|| self.flood_at_ns / 1000 + FLOOD_BURST_US);
+        [flood_at, self.throttled_until, self.connections.get_redial_time()]
+            .into_iter()
+            .flatten()
+            .fold(self.node.poll_timeout(), Timestamp::min)
+    }
+
+    fn get_node(&self) -> &Node<S> {
+        &self.node
+    }
+
+    fn get_node_mut(&mut self) -> &mut Node<S> {
+        &mut self.node
+    }
+}

@@ -1,0 +1,135 @@
+//! The messages that adversaries add to those of their node, built from real announcements.
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{
+    Announcement, CHUNK_LEN, ChainId, Commitment, CommitmentId, Hash, SecretKey, Signature,
+};
+use witness_protocol::{Message, SyncReply, Timestamp};
+use witness_scenario::Adversary;
+
+use crate::TamperScheme;
+use crate::connections::Connection;
+
+/// As many as one `SyncReply` frame holds, rounded down.
+const ANNOUNCEMENT_COUNT_MAX: usize = 256;
+/// One replay in this many is a full frame of announcements.
+const REPLAY_BATCH_PERIOD: u64 = 8;
+const REQUEST_INDEX_COUNT_MAX: u32 = 2048;
+/// After this long without a chunk, a request flooder makes the peer forget what it has served.
+const SERVING_RESET_US: u64 = 300_000;
+
+pub(crate) struct FloodSource {
+    chain_id: ChainId,
+    forging_key: SecretKey,
+    /// The most recent valid announcements.
+    announcements: BTreeMap<CommitmentId, Announcement>,
+    forgery_count: u64,
+}
+
+impl FloodSource {
+    pub fn new(chain_id: ChainId, forging_key: SecretKey) -> Self {
+        Self { chain_id, forging_key, announcements: BTreeMap::new(), forgery_count: 0 }
+    }
+
+    pub fn add_announcement(&mut self, announcement: Announcement) {
+        if self.announcements.last_key_value().is_some_and(|(_, last)| *last == announcement) {
+            return;
+        }
+        self.announcements.insert(announcement.commitment.compute_id(), announcement);
+        if self.announcements.len() > ANNOUNCEMENT_COUNT_MAX {
+            self.announcements.pop_first();
+        }
+    }
+
+    pub fn get_chunk_count(&self, id: &CommitmentId) -> Option<u32> {
+        self.announcements.get(id).map(|announcement| announcement.commitment.get_chunk_count())
+    }
+
+    /// Returns the next message of `adversary` for one connection, if it has any.
+    pub fn build_message<S: TamperScheme>(
+        &mut self,
+        now: Timestamp,
+        adversary: Adversary,
+        connection: &mut Connection,
+    ) -> Option<Message<S::Raw>> {
+        let sequence = connection.flood_message_count;
+        match adversary {
+            Adversary::CorruptChunks | Adversary::Withhold | Adversary::Trickle { .. } => None,
+            Adversary::ForgeAnnouncements => {
+                // The next height: this forgery precedes the real announcement.
+                let mut template = self.get_latest()?.1;
+                template.commitment.height += 1;
+                Some(self.forge_announcement(template))
+            }
+            Adversary::ReplayAnnouncements => self.build_replay(sequence),
+            Adversary::FloodInvalid => Some(self.build_invalid::<S>(sequence)),
+            Adversary::FloodRequests => self.build_request(now, connection),
+        }
+    }
+
+    /// Returns an announcement of another root for the block of `real`. The kinds of forgery
+    /// rotate: the real signature, a valid signature of an unscheduled key, and a zero signature.
+    pub fn forge_announcement<R>(&mut self, real: Announcement) -> Message<R> {
+        self.forgery_count += 1;
+        let witness_root = derive_hash(real.commitment.witness_root, self.forgery_count);
+        let commitment = Commitment { witness_root, ..real.commitment };
+        let producer = self.forging_key.get_public_key();
+        build_announce(match self.forgery_count % 3 {
+            0 => Announcement { commitment, ..real },
+            // This key may have produced the block, and would then equivocate.
+            1 if producer != commitment.producer => {
+                *Commitment { producer, ..commitment }.sign(&self.chain_id, &self.forging_key)
+            }
+            _ => Announcement { commitment, signature: Signature([0; 64]) },
+        })
+    }
+
+    fn get_latest(&self) -> Option<(CommitmentId, Announcement)> {
+        self.announcements.last_key_value().map(|(id, announcement)| (*id, *announcement))
+    }
+
+    fn build_replay<R>(&self, sequence: u64) -> Option<Message<R>> {
+        let offset = (sequence as usize).checked_rem(self.announcements.len())?;
+        let mut replays = self.announcements.values().cycle().skip(offset).copied();
+        if !(sequence + 1).is_multiple_of(REPLAY_BATCH_PERIOD) {
+            return replays.next().map(build_announce);
+        }
+        let announcements = replays.take(ANNOUNCEMENT_COUNT_MAX).map(|item| (item, true)).collect();
+        Some(Message::SyncReply(Box::new(SyncReply { announcements, ..SyncReply::default() })))
+    }
+
+    fn build_invalid<S: TamperScheme>(&mut self, sequence: u64) -> Message<S::Raw> {
+        let build_chunk =
+            |id, index| Message::Chunk { id, duty: None, chunk: S::build_junk_chunk(index) };
+        match (sequence % 4, self.get_latest()) {
+            (0, Some((id, latest))) => {
+                let chunk_count = u64::from(latest.commitment.get_chunk_count());
+                build_chunk(id, (sequence / 4 % chunk_count) as u32)
+            }
+            (1, Some((_, latest))) => self.forge_announcement(latest),
+            (2, _) => Message::Padding { len: CHUNK_LEN as u32 },
+            _ => build_chunk(CommitmentId { height: sequence, digest: [0xa5; 24] }, 0),
+        }
+    }
+
+    fn build_request<R>(&self, now: Timestamp, connection: &mut Connection) -> Option<Message<R>> {
+        let (id, latest) = self.get_latest()?;
+        if now >= connection.served_at + SERVING_RESET_US {
+            connection.served_at = now;
+            return Some(Message::Decline { id });
+        }
+        let index_count = latest.commitment.get_chunk_count().min(REQUEST_INDEX_COUNT_MAX);
+        Some(Message::Request { id, indexes: (0..index_count).collect() })
+    }
+}
+
+pub(crate) fn build_announce<R>(announcement: Announcement) -> Message<R> {
+    Message::Announce { announcement: Box::new(announcement), is_live: true }
+}
+
+/// Returns a hash that differs from `hash`, and from the result for any other nonzero `counter`.
+pub(crate) fn derive_hash(mut hash: Hash, counter: u64) -> Hash {
+    hash.0.iter_mut().zip(counter.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    hash
+}
