@@ -110,3 +110,21 @@ fn rejects_missing_duplicated_and_unrelated_histories() {
     write_host(&directory.path().join("b"), 0, &other_run, events());
     assert!(matches!(read(), HistoryError::DifferentRuns { .. }));
 }
+
+#[test]
+fn resumes_the_file_of_a_killed_runner() {
+    let directory = tempfile::tempdir().unwrap();
+    let record = |time_us| Record { time_us, node: 0, event: Event::ProcessStarted };
+    let (mut writer, records) =
+        HistoryWriter::resume(directory.path(), 0, &build_manifest()).unwrap();
+    assert_eq!(records, []);
+    writer.append(&record(1)).unwrap();
+    std::mem::forget(writer);
+
+    let (mut writer, records) =
+        HistoryWriter::resume(directory.path(), 0, &build_manifest()).unwrap();
+    assert_eq!(records, [record(1)]);
+    writer.append(&record(2)).unwrap();
+    writer.finish().unwrap();
+    assert_eq!(History::read(&[directory.path()]).unwrap().records, [record(1), record(2)]);
+}

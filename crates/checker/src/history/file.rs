@@ -59,6 +59,10 @@ fn wrap_io_error(path: &Path) -> impl Fn(io::Error) -> HistoryError {
     move |cause| HistoryError::Io { path: path.to_owned(), cause }
 }
 
+fn build_path(output_directory: &Path, host_index: usize) -> PathBuf {
+    output_directory.join(format!("{FILE_PREFIX}{host_index}{FILE_SUFFIX}"))
+}
+
 /// Appends records to one host's history file. Records need not be in time order.
 pub struct HistoryWriter {
     path: PathBuf,
@@ -73,14 +77,40 @@ impl HistoryWriter {
         host_index: usize,
         manifest: &Manifest,
     ) -> Result<Self, HistoryError> {
-        fs::create_dir_all(output_directory).map_err(wrap_io_error(output_directory))?;
-        let path = output_directory.join(format!("{FILE_PREFIX}{host_index}{FILE_SUFFIX}"));
-        let file = File::create(&path).map_err(wrap_io_error(&path))?;
+        Self::replace_file(build_path(output_directory, host_index), manifest, &[])
+    }
+
+    /// Continues the file that a killed runner of the same run left, and returns its records.
+    /// Without such a file it is [`HistoryWriter::create`].
+    pub fn resume(
+        output_directory: &Path,
+        host_index: usize,
+        manifest: &Manifest,
+    ) -> Result<(Self, Vec<Record>), HistoryError> {
+        let path = build_path(output_directory, host_index);
+        let previous = path.exists().then(|| read_file(&path)).transpose()?;
+        let records = previous.filter(|(found, _)| found == manifest).map(|(_, records)| records);
+        let records = records.unwrap_or_default();
+        Ok((Self::replace_file(path, manifest, &records)?, records))
+    }
+
+    /// The previous file stays in place until the new one has all of `records`.
+    fn replace_file(
+        path: PathBuf,
+        manifest: &Manifest,
+        records: &[Record],
+    ) -> Result<Self, HistoryError> {
+        let temporary_path = path.with_extension("new");
+        let file = (path.parent().map_or(Ok(()), fs::create_dir_all))
+            .and_then(|()| File::create(&temporary_path))
+            .map_err(wrap_io_error(&temporary_path))?;
         let stream = BufWriter::new(GzEncoder::new(file, Compression::default()));
         let mut writer = Self { path, stream, next_flush_us: i64::MIN };
         let header = FileHeader { format_version: FORMAT_VERSION, manifest: manifest.clone() };
         writer.write_line(&header)?;
+        records.iter().try_for_each(|record| writer.write_line(record))?;
         writer.flush()?;
+        fs::rename(&temporary_path, &writer.path).map_err(wrap_io_error(&writer.path))?;
         Ok(writer)
     }
 

@@ -1,0 +1,142 @@
+//! P2: no honest node is blamed, and the right node is.
+
+use std::collections::BTreeSet;
+
+use witness_scenario::{Adversary, Effect, Fault, ProducerFault};
+
+use crate::run::{NEVER_US, Run};
+use crate::violation::{Violations, convert_to_ms};
+use crate::{BlockSequence, Event, NodeIndex, Record, Rule};
+
+/// Corrupting nodes that have served this much must have been noticed by someone.
+const CORRUPT_BYTES_NOTICED_MIN: u64 = 4 << 20;
+/// The probing peer blames nobody, so its chunks are deducted.
+const CHUNK_BYTES: u64 = 64 << 10;
+
+pub(crate) fn check_blame(run: &Run, violations: &mut Violations) {
+    check_honest_nodes_unblamed(run, violations);
+    check_invalid_witnesses_blamed(run, violations);
+    check_corrupt_chunks_blamed(run, violations);
+}
+
+fn check_honest_nodes_unblamed(run: &Run, violations: &mut Violations) {
+    for &Record { time_us, node, ref event } in run.records {
+        let (accused, evidence_kind, block) = match event {
+            Event::EvidenceListed { kind, offender, block } => {
+                (*offender, Some(kind.as_str()), *block)
+            }
+            Event::PeerPenalized { peer, .. } => (*peer, None, None),
+            _ => continue,
+        };
+        let is_justified = accused
+            .is_some_and(|accused| is_blame_justified(run, accused, evidence_kind, block, time_us));
+        if !is_justified && !run.nodes[node].is_adversary_at(time_us) {
+            let accused = accused
+                .map_or("an identity outside the scenario".to_owned(), |it| format!("node {it}"));
+            let action = evidence_kind
+                .map_or("penalized".to_owned(), |kind| format!("listed {kind} evidence against"));
+            let time_ms = convert_to_ms(time_us);
+            let detail =
+                format!("node {node} {action} {accused} at {time_ms:.0} ms, without cause");
+            violations.add(Rule::HonestNodeBlamed, detail);
+        }
+    }
+}
+
+/// Whether `accused` had by then done what it is blamed for. A penalty has no `evidence_kind`.
+fn is_blame_justified(
+    run: &Run,
+    accused: NodeIndex,
+    evidence_kind: Option<&str>,
+    block: Option<BlockSequence>,
+    time_us: i64,
+) -> bool {
+    let is_producer_offense = matches!(evidence_kind, Some("invalid_witness" | "equivocation"));
+    if !is_producer_offense && run.nodes[accused].is_adversary_at(time_us) {
+        return true;
+    }
+    let mut faults = (run.plan.blocks.iter())
+        .filter(|it| it.producer == accused && block.is_none_or(|block| block == it.sequence))
+        .filter(|it| run.blocks[it.sequence].publish_us.is_some_and(|start| start <= time_us))
+        .filter_map(|it| it.fault);
+    faults.any(|fault| match fault {
+        ProducerFault::InvalidWitness => matches!(evidence_kind, None | Some("invalid_witness")),
+        ProducerFault::Equivocate => matches!(evidence_kind, None | Some("equivocation")),
+        ProducerFault::BogusCommitment => matches!(evidence_kind, None | Some("invalid_chunk")),
+        // Surplus announcements, silence and crashes are nothing that only a culprit could cause.
+        ProducerFault::WithholdWitness { .. }
+        | ProducerFault::FloodCommitments { .. }
+        | ProducerFault::Failover { .. }
+        | ProducerFault::CrashAfterPublish { .. } => false,
+    })
+}
+
+/// An `invalid` verdict leaves evidence against the producer at the node that was told.
+fn check_invalid_witnesses_blamed(run: &Run, violations: &mut Violations) {
+    let blamed: BTreeSet<_> = (run.records.iter())
+        .filter_map(|record| match &record.event {
+            Event::EvidenceListed { kind, offender, block } if kind == "invalid_witness" => {
+                Some((record.node, *offender, *block))
+            }
+            _ => None,
+        })
+        .collect();
+    for &Record { time_us, node, ref event } in run.records {
+        let Event::VerdictSubmitted { block, is_valid: false } = *event else { continue };
+        // An outage may strike before the backend has listed the evidence.
+        let is_excused = run.nodes[node].has_outage_during(&(time_us..NEVER_US));
+        let producer = run.plan.blocks[block].producer;
+        if !is_excused && !blamed.contains(&(node, Some(producer), Some(block))) {
+            let name = run.describe_block(block);
+            let detail = format!("{name}: node {node} has no evidence after an invalid verdict");
+            violations.add(Rule::MissingBlame, detail);
+        }
+    }
+}
+
+/// A history does not say who received which chunk. So this check needs a run whose only
+/// disruptions are corrupting nodes and late headers, where every receiver verifies and reports.
+fn check_corrupt_chunks_blamed(run: &Run, violations: &mut Violations) {
+    let has_reliable_receivers = run.plan.disruptions.iter().all(|disruption| {
+        matches!(
+            disruption.effect,
+            Effect::Adversary(Adversary::CorruptChunks) | Effect::Fault(Fault::DelayHeaders { .. })
+        )
+    });
+    let is_blamed = run.records.iter().any(|record| match &record.event {
+        Event::EvidenceListed { kind, offender: Some(offender), .. } => {
+            kind == "invalid_chunk" && run.nodes[*offender].adversary.is_some()
+        }
+        _ => false,
+    });
+    if has_reliable_receivers && !is_blamed {
+        let byte_count = count_adversary_payload_bytes(run);
+        if byte_count >= CORRUPT_BYTES_NOTICED_MIN {
+            let detail = format!("corrupting nodes served {byte_count} bytes, and none is blamed");
+            violations.add(Rule::MissingBlame, detail);
+        }
+    }
+}
+
+/// Returns a lower bound on the payload that nodes sent to other nodes as adversaries.
+fn count_adversary_payload_bytes(run: &Run) -> u64 {
+    // A node that turned adversary before the first publish has sent nothing honestly.
+    let mut previous_bytes: Vec<_> =
+        run.nodes.iter().map(|node| node.is_adversary_at(0).then_some(0)).collect();
+    let (mut sent_bytes, mut probed_bytes) = (0, 0);
+    for record in run.records.iter().filter(|it| run.nodes[it.node].is_adversary_at(it.time_us)) {
+        match record.event {
+            Event::TrafficSampled(traffic) => {
+                let previous = previous_bytes[record.node].replace(traffic.payload_sent_bytes);
+                sent_bytes +=
+                    previous.map_or(0, |it| traffic.payload_sent_bytes.saturating_sub(it));
+            }
+            Event::ChunksServed { matching_count, mismatching_count, .. } => {
+                probed_bytes +=
+                    (u64::from(matching_count) + u64::from(mismatching_count)) * CHUNK_BYTES;
+            }
+            _ => {}
+        }
+    }
+    sent_bytes.saturating_sub(probed_bytes)
+}

@@ -1,0 +1,103 @@
+//! P3: every due node delivers by the deadline, and no late header or schedule loses a witness.
+
+use std::collections::BTreeMap;
+
+use crate::due::{Obligation, RECOVERY_US};
+use crate::run::{NEVER_US, Run};
+use crate::violation::{Violations, convert_to_ms};
+use crate::{DEADLINE_US, Exemption, NodeIndex, Rule};
+
+/// A violation names this many of its nodes, the latest first.
+const EXAMPLE_NODE_COUNT: usize = 5;
+
+/// A node that broke a rule, and when it got the witness (`NEVER_US` if it did not).
+struct Miss {
+    rule: Rule,
+    node: NodeIndex,
+    time_us: i64,
+}
+
+/// Adds at most one violation per rule for the block.
+pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mut Violations) {
+    let block = obligation.block;
+    let name = run.describe_block(block.sequence);
+    if block.fault.is_none() && obligation.is_producer_running() {
+        if let Some(error) = &run.blocks[block.sequence].publish_error {
+            violations
+                .add(Rule::FailedPublish, format!("{name}: the publish call failed: {error}"));
+        }
+        if obligation.exemption == Some(Exemption::NoConnectedNode) {
+            let detail = format!("{name}: no running honest node is connected to the producer");
+            violations.add(Rule::NoDueNode, detail);
+        }
+    }
+    if obligation.exemption.is_some() {
+        return;
+    }
+
+    let due_misses = obligation.receivers.iter().filter_map(|&it| check_due(run, obligation, it));
+    let late_misses =
+        (0..run.nodes.len()).filter_map(|it| check_late_schedule(run, obligation, it));
+    let mut misses: BTreeMap<Rule, Vec<Miss>> = BTreeMap::new();
+    for miss in due_misses.chain(late_misses) {
+        misses.entry(miss.rule).or_default().push(miss);
+    }
+    for (rule, mut misses) in misses {
+        misses.sort_by_key(|miss| std::cmp::Reverse(miss.time_us));
+        violations.add(rule, format!("{name}: {}", describe_misses(obligation, rule, &misses)));
+    }
+}
+
+fn check_due(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {
+    let delivery = run.blocks[obligation.block.sequence].deliveries[node];
+    let read_us = delivery.read_us.unwrap_or(NEVER_US);
+    let held_us = delivery.held_us.unwrap_or(NEVER_US);
+    let read_deadline_us = obligation.get_read_deadline_us(node);
+    // With a timely header the read decides. Only with a late one is the relay's word taken.
+    let has_timely_header = read_deadline_us == Some(obligation.deadline_us);
+    let time_us = if has_timely_header { read_us } else { held_us };
+    if time_us == NEVER_US {
+        Some(Miss { rule: Rule::Undelivered, node, time_us })
+    } else if time_us > obligation.deadline_us {
+        Some(Miss { rule: Rule::MissedDeadline, node, time_us })
+    } else {
+        let is_late = read_deadline_us.is_some_and(|deadline_us| read_us > deadline_us);
+        is_late.then_some(Miss { rule: Rule::LateHeader, node, time_us: read_us })
+    }
+}
+
+/// A node that gets the schedule late has returned at that moment: it is due 2 s later, and then
+/// has the usual time, provided that it can still reach a node that holds the witness.
+fn check_late_schedule(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {
+    let delivery = run.blocks[obligation.block.sequence].deliveries[node];
+    let start_us = obligation.find_late_schedule_us(node)?.max(delivery.header_us?);
+    let deadline_us = start_us + RECOVERY_US + DEADLINE_US;
+    let is_holder = |&holder: &NodeIndex| {
+        run.plan.can_connect(node, holder) && obligation.is_readable_until(holder, deadline_us)
+    };
+    // Its link may be shared with the other blocks that it missed, so only a loss is a violation.
+    let is_lost = delivery.read_us.is_none()
+        && obligation.is_readable_until(node, deadline_us)
+        && obligation.receivers.iter().any(is_holder);
+    is_lost.then_some(Miss { rule: Rule::LateSchedule, node, time_us: NEVER_US })
+}
+
+fn describe_misses(obligation: &Obligation, rule: Rule, misses: &[Miss]) -> String {
+    let deadline_ms = convert_to_ms(obligation.deadline_us - obligation.publish_us);
+    let due_count = obligation.receivers.len();
+    let problem = match rule {
+        Rule::MissedDeadline => format!("of {due_count} due nodes missed {deadline_ms:.0} ms"),
+        Rule::LateHeader => "nodes had not delivered 250 ms after their late header".to_owned(),
+        Rule::LateSchedule => "nodes never delivered after their late schedule".to_owned(),
+        _ => format!("of {due_count} due nodes never delivered"),
+    };
+    let describe_miss = |miss: &Miss| match miss.time_us {
+        NEVER_US => format!("node {}", miss.node),
+        time_us => {
+            let latency_ms = convert_to_ms(time_us - obligation.publish_us);
+            format!("node {} at {latency_ms:.0} ms", miss.node)
+        }
+    };
+    let examples: Vec<_> = misses.iter().take(EXAMPLE_NODE_COUNT).map(describe_miss).collect();
+    format!("{} {problem}: {}", misses.len(), examples.join(", "))
+}

@@ -1,0 +1,296 @@
+//! Decides to which nodes a block's deadline applies, from the scenario and the applied faults.
+//!
+//! A node is due if it is honest, has no outage from 2 s before the publish call until the
+//! deadline, has the schedule and a link that is fast enough, and is joined to the producer by
+//! such nodes. The producer is not due for its own block.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use witness_scenario::{Block, Plan, ProducerFault, RECOVERY_MS};
+
+use crate::NodeIndex;
+use crate::run::{NEVER_US, Run, has_overlap};
+
+/// Every due node holds the witness this long after the publish call starts.
+pub const DEADLINE_US: i64 = 1_500_000;
+/// A held witness is readable this long after a late header.
+const HEADER_GRACE_US: i64 = 250_000;
+pub(crate) const RECOVERY_US: i64 = RECOVERY_MS * 1000;
+const FAULTY_PERCENT_MAX: usize = 20;
+/// Link rates include framing, so a witness takes this much more than its length.
+const FRAMING_PERCENT: u64 = 6;
+const DEFAULT_MEMORY_CACHE_MIB: u64 = 256;
+const DEFAULT_DISK_CACHE_MIB: u64 = 16_384;
+
+/// Why the deadline does not apply to a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exemption {
+    /// The producer equivocated, flooded commitments or served less than one valid copy.
+    FaultyProducer,
+    /// The producer failed before any running honest node held a full copy.
+    ProducerDown,
+    /// A new schedule version replaced the producer before the deadline.
+    Descheduled,
+    /// No running honest node was connected to the producer.
+    NoConnectedNode,
+    /// More than 20% of the nodes were faulty at the same time.
+    TooManyFaults,
+    /// The floor, with framing, exceeds the deadline.
+    LinksTooSlow,
+}
+
+/// What one published block owes to whom.
+pub(crate) struct Obligation<'a> {
+    run: &'a Run<'a>,
+    pub block: &'a Block,
+    pub publish_us: i64,
+    pub deadline_us: i64,
+    pub exemption: Option<Exemption>,
+    /// The due nodes. With an exemption: the connected nodes, which are measured but not judged.
+    pub receivers: Vec<NodeIndex>,
+    /// The floor among the producer and `receivers`.
+    pub floor_ms: f64,
+    schedule_version: Option<u64>,
+    /// When the first node learned that the producer is replaced.
+    descheduled_us: i64,
+}
+
+impl<'a> Obligation<'a> {
+    pub fn compute(run: &'a Run<'a>, block: &'a Block, publish_us: i64) -> Self {
+        // Like any node, a producer that has just returned is held to nothing for 2 s.
+        let producer_outages = run.nodes[block.producer].outages.iter();
+        let start_us = (producer_outages.filter(|outage| outage.end <= publish_us))
+            .map(|outage| outage.end + RECOVERY_US)
+            .fold(publish_us, i64::max);
+        let mut obligation = Self {
+            run,
+            block,
+            publish_us,
+            deadline_us: start_us + DEADLINE_US,
+            exemption: None,
+            receivers: Vec::new(),
+            floor_ms: 0.0,
+            schedule_version: run.find_schedule_version(block),
+            descheduled_us: find_descheduled_us(run, block),
+        };
+        obligation.select_receivers();
+        obligation
+    }
+
+    /// Returns when a due node's validator must have read the witness. `None`: the header came
+    /// late, and before it was due the node failed, the run ended, the producer was replaced or
+    /// later witnesses could have filled the cache.
+    pub fn get_read_deadline_us(&self, node: NodeIndex) -> Option<i64> {
+        let header_us = self.run.blocks[self.block.sequence].deliveries[node].header_us;
+        let deadline_us = header_us.map_or(NEVER_US, |header_us| header_us + HEADER_GRACE_US);
+        if deadline_us <= self.deadline_us {
+            return Some(self.deadline_us);
+        }
+        self.is_readable_until(node, deadline_us).then_some(deadline_us)
+    }
+
+    /// Whether nothing excuses the node from having the witness at `time_us`.
+    pub fn is_readable_until(&self, node: NodeIndex, time_us: i64) -> bool {
+        time_us < self.descheduled_us
+            && self.run.nodes[node].is_observed_during(&(self.publish_us - RECOVERY_US..time_us))
+            && self.is_cached_until(time_us)
+    }
+
+    /// Returns when the node got the block's schedule, if a fault delayed that past the publish.
+    pub fn find_late_schedule_us(&self, node: NodeIndex) -> Option<i64> {
+        let timeline = Some(&self.run.nodes[node]).filter(|it| it.has_schedule_delay)?;
+        let time_us = timeline.schedules_us.get(&self.schedule_version?).copied();
+        Some(time_us.unwrap_or(NEVER_US)).filter(|&time_us| time_us > self.publish_us)
+    }
+
+    /// Whether the producer had no outage from the publish call until the deadline.
+    pub fn is_producer_running(&self) -> bool {
+        !self.run.nodes[self.block.producer].has_outage_during(&self.get_window())
+    }
+
+    fn get_window(&self) -> Range<i64> {
+        self.publish_us..self.deadline_us
+    }
+
+    fn get_window_with_recovery(&self) -> Range<i64> {
+        self.publish_us - RECOVERY_US..self.deadline_us
+    }
+
+    /// A cache also holds paths and partial downloads, so only 3/4 of it is counted on.
+    fn is_cached_until(&self, time_us: i64) -> bool {
+        let relay = &self.run.plan.scenario.relay;
+        let memory_mib = relay.memory_cache_mib.unwrap_or(DEFAULT_MEMORY_CACHE_MIB);
+        let cache_mib = memory_mib.max(relay.disk_cache_mib.unwrap_or(DEFAULT_DISK_CACHE_MIB));
+        let later_blocks = self.run.blocks[self.block.sequence..].iter();
+        let published_bytes: u64 = later_blocks
+            .take_while(|block| block.publish_us.is_none_or(|publish_us| publish_us < time_us))
+            .flat_map(|block| block.contents.iter().map(|content| content.len))
+            .sum();
+        published_bytes <= cache_mib.saturating_mul(1 << 20) / 4 * 3
+    }
+
+    fn select_receivers(&mut self) {
+        let plan = self.apply_throttles();
+        let node_indexes = 0..plan.nodes.len();
+        let is_running: Vec<bool> = (node_indexes.clone())
+            .map(|node| {
+                !self.run.nodes[node].has_outage_during(&self.get_window_with_recovery())
+                    && self.find_late_schedule_us(node).is_none()
+            })
+            .collect();
+        let is_usable: Vec<bool> =
+            (node_indexes).map(|node| is_running[node] && !self.is_too_slow(&plan, node)).collect();
+
+        let sources = self.list_sources(&is_running);
+        let connected = self.list_connected(&sources, &is_running);
+        let due = self.list_connected(&sources, &is_usable);
+        let framed_block = Block { witness_len: self.get_framed_len(), ..self.block.clone() };
+        let framed_floor_ms = plan.get_floor_ms_among(&framed_block, &self.mark_nodes(&due));
+
+        self.exemption = if is_uncovered(self.block.fault) {
+            Some(Exemption::FaultyProducer)
+        } else if self.descheduled_us <= self.deadline_us {
+            Some(Exemption::Descheduled)
+        } else if sources.is_empty() {
+            Some(Exemption::ProducerDown)
+        } else if connected.is_empty() {
+            Some(Exemption::NoConnectedNode)
+        } else if due.is_empty() || framed_floor_ms * 1e3 > DEADLINE_US as f64 {
+            Some(Exemption::LinksTooSlow)
+        } else if self.count_faulty_nodes(&plan) * 100 > plan.nodes.len() * FAULTY_PERCENT_MAX {
+            Some(Exemption::TooManyFaults)
+        } else {
+            None
+        };
+        self.receivers = match self.exemption {
+            None => due,
+            Some(_) => self.list_connected(&[self.block.producer], &is_running),
+        };
+        self.floor_ms = plan.get_floor_ms_among(self.block, &self.mark_nodes(&self.receivers));
+    }
+
+    /// Returns the plan with the rates of the nodes that were throttled around this block.
+    fn apply_throttles(&self) -> Cow<'a, Plan> {
+        let mut plan = Cow::Borrowed(self.run.plan);
+        for (index, timeline) in self.run.nodes.iter().enumerate() {
+            for (period, mbit) in &timeline.throttles {
+                if has_overlap(period, &self.get_window_with_recovery()) {
+                    let node = &mut plan.to_mut().nodes[index];
+                    for rate_mbit in [&mut node.uplink_mbit, &mut node.downlink_mbit] {
+                        *rate_mbit = Some(rate_mbit.map_or(*mbit, |rate| rate.min(*mbit)));
+                    }
+                }
+            }
+        }
+        plan
+    }
+
+    fn get_framed_len(&self) -> u64 {
+        self.block.witness_len * (100 + FRAMING_PERCENT) / 100
+    }
+
+    /// Whether the node's downlink cannot take the witness by the deadline or by the next block.
+    fn is_too_slow(&self, plan: &Plan, node: NodeIndex) -> bool {
+        let rate_mbit = plan.nodes[node].downlink_mbit.unwrap_or(f64::INFINITY);
+        let transfer_us = self.get_framed_len() as f64 * 8.0 / rate_mbit;
+        let delay_us = plan.get_link(self.block.producer, node).rtt_ms * 1e3 / 2.0;
+        transfer_us + delay_us > DEADLINE_US as f64
+            || transfer_us > plan.scenario.chain.block_interval_ms as f64 * 1e3
+    }
+
+    /// Returns the producer. If it failed in mid-block, returns the running nodes that held the
+    /// witness before it came back, which proves that it had uploaded a full copy.
+    fn list_sources(&self, is_running: &[bool]) -> Vec<NodeIndex> {
+        let outages = &self.run.nodes[self.block.producer].outages;
+        let outages = outages.iter().filter(|outage| has_overlap(outage, &self.get_window()));
+        let Some(return_us) = outages.map(|outage| outage.end).min() else {
+            return vec![self.block.producer];
+        };
+        let deliveries = &self.run.blocks[self.block.sequence].deliveries;
+        (0..deliveries.len())
+            .filter(|&node| deliveries[node].held_us.is_some_and(|held_us| held_us < return_us))
+            .filter(|&node| is_running[node])
+            .collect()
+    }
+
+    /// Returns the marked nodes that are joined to `sources` by marked nodes, ascending and
+    /// without the producer.
+    fn list_connected(&self, sources: &[NodeIndex], is_marked: &[bool]) -> Vec<NodeIndex> {
+        let plan = self.run.plan;
+        let mut is_visited = vec![false; plan.nodes.len()];
+        let mut is_roster_visited = false;
+        let mut pending = sources.to_vec();
+        while let Some(node) = pending.pop() {
+            if std::mem::replace(&mut is_visited[node], true) {
+                continue;
+            }
+            pending.extend(plan.nodes[node].list_neighbors().filter(|&peer| is_marked[peer]));
+            // Every roster member could dial every other, so the first one reaches them all.
+            if plan.is_managed() && !plan.nodes[node].is_private && !is_roster_visited {
+                is_roster_visited = true;
+                let members = plan.nodes.iter().filter(|it| !it.is_private && is_marked[it.index]);
+                pending.extend(members.map(|member| member.index));
+            }
+        }
+        (0..plan.nodes.len())
+            .filter(|&node| is_visited[node] && is_marked[node] && node != self.block.producer)
+            .collect()
+    }
+
+    fn mark_nodes(&self, receivers: &[NodeIndex]) -> Vec<bool> {
+        let mut is_marked = vec![false; self.run.nodes.len()];
+        for &node in receivers.iter().chain([&self.block.producer]) {
+            is_marked[node] = true;
+        }
+        is_marked
+    }
+
+    /// Returns the most nodes that were faulty at one time before the deadline. A node that is
+    /// throttled below what the witness needs counts as cut off.
+    fn count_faulty_nodes(&self, plan: &Plan) -> usize {
+        let window = self.get_window();
+        let list_periods = |node: NodeIndex| -> Vec<Range<i64>> {
+            let timeline = &self.run.nodes[node];
+            let throttles = timeline.throttles.iter().filter(|_| self.is_too_slow(plan, node));
+            (timeline.outages.iter().chain(throttles.map(|(period, _)| period)).cloned())
+                .chain(self.find_late_schedule_us(node).map(|end_us| window.start..end_us))
+                .filter(|period| has_overlap(period, &window))
+                .collect()
+        };
+        let faulty_nodes: Vec<_> =
+            (0..plan.nodes.len()).map(list_periods).filter(|it| !it.is_empty()).collect();
+        let count_at = |time_us: i64| {
+            let contains_time = |period: &Range<i64>| period.contains(&time_us);
+            faulty_nodes.iter().filter(|periods| periods.iter().any(contains_time)).count()
+        };
+        let starts_us = faulty_nodes.iter().flatten().map(|it| it.start.max(window.start));
+        let starts_us: BTreeSet<i64> = starts_us.collect();
+        starts_us.into_iter().map(count_at).max().unwrap_or(0)
+    }
+}
+
+/// Whether the promise excludes every block with this producer fault.
+fn is_uncovered(fault: Option<ProducerFault>) -> bool {
+    fault.is_some_and(|fault| match fault {
+        ProducerFault::Equivocate
+        | ProducerFault::FloodCommitments { .. }
+        | ProducerFault::BogusCommitment => true,
+        ProducerFault::WithholdWitness { served_fraction } => served_fraction < 1.0,
+        ProducerFault::InvalidWitness
+        | ProducerFault::Failover { .. }
+        | ProducerFault::CrashAfterPublish { .. } => false,
+    })
+}
+
+fn find_descheduled_us(run: &Run, block: &Block) -> i64 {
+    let successor = run.plan.blocks.get(block.sequence + 1).filter(|it| it.index == block.index);
+    let Some(version) = successor.and_then(|it| run.find_schedule_version(it)) else {
+        return NEVER_US;
+    };
+    let times_us = run.nodes.iter().filter_map(|node| node.schedules_us.get(&version));
+    times_us.copied().min().unwrap_or(NEVER_US)
+}

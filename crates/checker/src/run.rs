@@ -1,0 +1,241 @@
+//! A history indexed by node and by block, for the checks to query.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use witness_scenario::{Adversary, Block, Effect, Fault, Plan};
+
+use crate::{BlockSequence, CheckError, Client, Content, Event, NodeIndex, Record};
+
+/// Later than every record, and small enough to add durations to.
+pub(crate) const NEVER_US: i64 = i64::MAX / 4;
+
+pub(crate) struct Run<'a> {
+    pub plan: &'a Plan,
+    pub records: &'a [Record],
+    pub nodes: Vec<NodeTimeline>,
+    pub blocks: Vec<BlockTimeline>,
+}
+
+/// What the backend did to one node.
+#[derive(Clone, Default)]
+pub(crate) struct NodeTimeline {
+    pub process_starts_us: Vec<i64>,
+    pub finished_us: Option<i64>,
+    /// When the node was crashed, paused, cut off, without a writable disk or an adversary.
+    pub outages: Vec<Range<i64>>,
+    /// When its links were limited, and to how many Mbit/s.
+    pub throttles: Vec<(Range<i64>, f64)>,
+    pub adversary: Option<(Adversary, i64)>,
+    pub has_schedule_delay: bool,
+    /// The first submission of each schedule version.
+    pub schedules_us: BTreeMap<u64, i64>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct BlockTimeline {
+    /// The start of the first publish call.
+    pub publish_us: Option<i64>,
+    /// What the producer committed to: two entries in an equivocation.
+    pub contents: Vec<Content>,
+    pub publish_error: Option<String>,
+    /// By node index.
+    pub deliveries: Vec<Delivery>,
+}
+
+/// The first time of each step of one block at one node.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Delivery {
+    pub header_us: Option<i64>,
+    /// Never later than `read_us`: a read proves that the relay held the witness.
+    pub held_us: Option<i64>,
+    /// When the validator had read published bytes. Wrong bytes are no delivery.
+    pub read_us: Option<i64>,
+}
+
+pub(crate) fn has_overlap(first: &Range<i64>, second: &Range<i64>) -> bool {
+    first.start < second.end && second.start < first.end
+}
+
+impl NodeTimeline {
+    pub fn is_adversary_at(&self, time_us: i64) -> bool {
+        self.adversary.is_some_and(|(_, start_us)| start_us <= time_us)
+    }
+
+    pub fn has_outage_during(&self, period: &Range<i64>) -> bool {
+        self.outages.iter().any(|outage| has_overlap(outage, period))
+    }
+
+    /// Whether the node was observed, and free of outages, for the whole period.
+    pub fn is_observed_during(&self, period: &Range<i64>) -> bool {
+        !self.has_outage_during(period) && self.finished_us.is_some_and(|end| end >= period.end)
+    }
+
+    pub fn count_restarts_during(&self, period: &Range<i64>) -> usize {
+        self.process_starts_us.iter().skip(1).filter(|time_us| period.contains(time_us)).count()
+    }
+
+    fn apply_disruption(&mut self, effect: Effect, period: Range<i64>) {
+        match effect {
+            Effect::Adversary(adversary) => {
+                self.adversary = Some((adversary, period.start));
+                self.outages.push(period);
+            }
+            Effect::Fault(Fault::Throttle { mbit }) => self.throttles.push((period, mbit)),
+            Effect::Fault(Fault::DelaySchedule { .. }) => self.has_schedule_delay = true,
+            Effect::Fault(Fault::DelayHeaders { .. }) => {}
+            Effect::Fault(
+                Fault::Crash
+                | Fault::CrashWipe
+                | Fault::CrashCorrupt
+                | Fault::CrashRollback { .. }
+                | Fault::Pause
+                | Fault::Partition
+                | Fault::PartitionOutbound
+                | Fault::DiskFull,
+            ) => self.outages.push(period),
+        }
+    }
+}
+
+impl<'a> Run<'a> {
+    /// Indexes `records`, which are in time order. Afterwards every index in them is in range.
+    pub fn build(plan: &'a Plan, records: &'a [Record]) -> Result<Self, CheckError> {
+        records.iter().try_for_each(|record| validate_indexes(plan, record))?;
+        let deliveries = vec![Delivery::default(); plan.nodes.len()];
+        let mut run = Self {
+            plan,
+            records,
+            nodes: vec![NodeTimeline::default(); plan.nodes.len()],
+            blocks: vec![BlockTimeline { deliveries, ..Default::default() }; plan.blocks.len()],
+        };
+        run.index_nodes();
+        run.index_publishes();
+        run.index_deliveries();
+        Ok(run)
+    }
+
+    /// Returns the block as reports name it.
+    pub fn describe_block(&self, sequence: BlockSequence) -> String {
+        let block = &self.plan.blocks[sequence];
+        format!("block {} (producer {})", block.index, block.producer)
+    }
+
+    /// Returns the schedule version that makes the block's producer the scheduled one.
+    pub fn find_schedule_version(&self, block: &Block) -> Option<u64> {
+        let update = self.plan.schedule_updates.iter().find(|update| {
+            update.producer == block.producer
+                && (update.first_height..=update.last_height).contains(&block.height)
+        });
+        update.map(|update| update.version)
+    }
+
+    fn index_nodes(&mut self) {
+        let mut kills_us = BTreeMap::new();
+        let mut disruptions: BTreeMap<(NodeIndex, usize), Range<i64>> = BTreeMap::new();
+        for &Record { time_us, node, ref event } in self.records {
+            let timeline = &mut self.nodes[node];
+            match *event {
+                Event::ProcessStarted => {
+                    timeline.process_starts_us.push(time_us);
+                    timeline.outages.extend(kills_us.remove(&node).map(|start| start..time_us));
+                }
+                Event::ProcessKilled => _ = kills_us.entry(node).or_insert(time_us),
+                Event::DisruptionStarted { disruption_index } => {
+                    disruptions.insert((node, disruption_index), time_us..NEVER_US);
+                }
+                Event::DisruptionEnded { disruption_index } => {
+                    disruptions.entry((node, disruption_index)).and_modify(|it| it.end = time_us);
+                }
+                Event::ScheduleSubmitted { version } => {
+                    timeline.schedules_us.entry(version).or_insert(time_us);
+                }
+                Event::RunFinished => timeline.finished_us = Some(time_us),
+                _ => {}
+            }
+        }
+        for (node, kill_us) in kills_us {
+            self.nodes[node].outages.push(kill_us..NEVER_US);
+        }
+        for ((node, disruption_index), period) in disruptions {
+            let effect = self.plan.disruptions[disruption_index].effect;
+            self.nodes[node].apply_disruption(effect, period);
+        }
+    }
+
+    fn index_publishes(&mut self) {
+        for record in self.records {
+            match &record.event {
+                &Event::PublishStarted { block, content } => {
+                    self.blocks[block].publish_us.get_or_insert(record.time_us);
+                    self.blocks[block].contents.push(content);
+                }
+                Event::PublishFinished { block, error } => {
+                    self.blocks[*block].publish_error.clone_from(error);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn index_deliveries(&mut self) {
+        for &Record { time_us, node, ref event } in self.records {
+            match *event {
+                Event::HeaderSubmitted { block } => {
+                    self.blocks[block].deliveries[node].header_us.get_or_insert(time_us);
+                }
+                Event::WitnessHeld { block } => {
+                    self.blocks[block].deliveries[node].held_us.get_or_insert(time_us);
+                }
+                Event::WitnessRead { block, client: Client::Validator, content }
+                    if self.blocks[block].contents.contains(&content) =>
+                {
+                    let delivery = &mut self.blocks[block].deliveries[node];
+                    delivery.held_us.get_or_insert(time_us);
+                    delivery.read_us.get_or_insert(time_us);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
+    let validate = |name, index: Option<usize>, count| match index {
+        Some(index) if index >= count => Err(CheckError::IndexOutOfRange { name, index, count }),
+        _ => Ok(()),
+    };
+    let validate_node = |node| validate("node", node, plan.nodes.len());
+    let validate_block = |block| validate("block", block, plan.blocks.len());
+    validate_node(Some(record.node))?;
+    match record.event {
+        Event::DisruptionStarted { disruption_index }
+        | Event::DisruptionEnded { disruption_index } => {
+            validate("disruption", Some(disruption_index), plan.disruptions.len())
+        }
+        Event::HeaderSubmitted { block }
+        | Event::PublishStarted { block, .. }
+        | Event::PublishFinished { block, .. }
+        | Event::WitnessHeld { block }
+        | Event::WitnessRead { block, .. }
+        | Event::ReadFailed { block, .. }
+        | Event::CommitmentRead { block, .. }
+        | Event::VerdictSubmitted { block, .. }
+        | Event::ChunksServed { block, .. } => validate_block(Some(block)),
+        Event::EvidenceListed { offender, block, .. } => {
+            validate_node(offender).and(validate_block(block))
+        }
+        Event::PeerPenalized { peer, .. } => validate_node(peer),
+        Event::FloodSent { target: peer, .. } | Event::FloodRead { peer, .. } => {
+            validate_node(Some(peer))
+        }
+        Event::ProcessStarted
+        | Event::ProcessKilled
+        | Event::ProcessExited { .. }
+        | Event::RunFinished
+        | Event::ClockMeasured { .. }
+        | Event::ScheduleSubmitted { .. }
+        | Event::TrafficSampled(_)
+        | Event::ResourcesSampled(_) => Ok(()),
+    }
+}

@@ -1,0 +1,188 @@
+//! P3, and who is due.
+
+use witness_checker::*;
+
+use crate::fixture::*;
+
+#[test]
+fn deadline_is_exactly_1500_ms_and_ignores_the_relays_claim_to_hold() {
+    let mut fixture = Fixture::new("");
+    fixture.move_read(1500, 3, 0);
+    fixture.assert_rules(&[]);
+    fixture.move_read(1501, 3, 0);
+    fixture.assert_rules(&[Rule::MissedDeadline]);
+
+    let block = &fixture.check().blocks[0];
+    assert_eq!((block.last_node_ms, block.last_node), (Some(1501.0), Some(3)));
+    assert_eq!((block.two_thirds_ms, block.last_held_ms), (Some(700.0), Some(700.0)));
+    assert_eq!((block.due_node_count, block.floor_ms.round()), (9, 168.0));
+}
+
+#[test]
+fn undelivered_witness_has_infinite_latency() {
+    let mut fixture = Fixture::new("");
+    fixture.remove_read(3, 1);
+    fixture.assert_rules(&[Rule::Undelivered]);
+    let report = fixture.check();
+    assert_eq!((report.blocks[1].last_node_ms, report.worst_last_node_ms), (None, None));
+    assert_eq!(report.median_last_node_ms, Some(700.0));
+}
+
+#[test]
+fn faulty_node_is_due_again_two_seconds_after_it_returns() {
+    for kind in ["crash", "crash_wipe", "pause", "partition", "partition_outbound", "disk_full"] {
+        let mut fixture = Fixture::new(&build_fault(kind, &[3], "at_ms = 1499, duration_ms = 501"));
+        assert_eq!(fixture.list_due_counts(), [8, 8, 9, 9], "{kind}");
+        fixture.remove_delivery(3, 0);
+        fixture.remove_delivery(3, 1);
+        fixture.assert_rules(&[]);
+        fixture.remove_delivery(3, 2);
+        fixture.assert_rules(&[Rule::Undelivered]);
+    }
+    let fixture = Fixture::new(&build_fault("pause", &[3], "at_ms = 1500, duration_ms = 501"));
+    assert_eq!(fixture.list_due_counts(), [9, 8, 8, 9]);
+}
+
+#[test]
+fn deadline_applies_up_to_twenty_percent_of_simultaneous_faults() {
+    let pause = build_fault("pause", &[1, 2], "at_ms = 0, duration_ms = 2500");
+    let sections = pause.clone() + &build_fault("pause", &[3, 4], "at_ms = 2500");
+    assert_eq!(Fixture::new(&sections).list_due_counts(), [7, 5, 5, 7]);
+
+    let mut fixture = Fixture::new(&(pause + &build_adversary("withhold", &[3], 2000)));
+    fixture.move_read(9000, 5, 1);
+    fixture.assert_rules(&[]);
+    let block = &fixture.check().blocks[1];
+    assert_eq!((block.due_node_count, block.exemption), (0, Some(Exemption::TooManyFaults)));
+    assert_eq!(block.last_node_ms, Some(7000.0));
+}
+
+#[test]
+fn node_behind_a_faulty_node_is_due_only_where_it_could_dial_around_it() {
+    let crash = build_fault("crash", &[6], "at_ms = 3600");
+    assert_eq!(Fixture::new(&crash).list_due_counts(), [9, 9, 8, 8]);
+    let line = Fixture::new(&format!("topology.kind = 'line'\n{crash}"));
+    assert_eq!(line.list_due_counts(), [9, 9, 5, 5]);
+}
+
+#[test]
+fn private_node_is_due_while_one_of_its_sentries_runs() {
+    let topology = "topology.sentry_fraction = 0.1\n";
+    let plan = Fixture::new(topology).plan;
+    let sentries = &plan.nodes.iter().find(|node| node.is_private).unwrap().peers;
+    let count_due = |crashed: &[usize]| {
+        Fixture::new(&format!("{topology}{}", build_fault("crash", crashed, ""))).list_due_counts()
+            [0]
+    };
+    assert_eq!((count_due(&sentries[..1]), count_due(sentries)), (8, 6));
+}
+
+#[test]
+fn isolated_honest_producer_fails_the_run() {
+    let crash = build_fault("crash", &[1], "at_ms = 5600");
+    Fixture::new(&format!("topology.kind = 'line'\n{crash}")).assert_rules(&[Rule::NoDueNode]);
+}
+
+#[test]
+fn throttled_node_is_due_while_its_link_can_carry_the_witness() {
+    let count_due = |mbit| {
+        Fixture::new(&build_fault("throttle", &[3], &format!("mbit = {mbit}"))).list_due_counts()[0]
+    };
+    assert_eq!((count_due(120), count_due(118)), (9, 8));
+
+    let long_line = "topology.kind = 'line'\nlinks = [{ between = ['eu', 'eu'], rtt_ms = 300 }]";
+    assert_eq!(Fixture::new(long_line).check().blocks[0].exemption, Some(Exemption::LinksTooSlow));
+}
+
+#[test]
+fn late_header_needs_the_witness_held_on_time_and_read_within_250_ms() {
+    let sections = build_fault("delay_headers", &[3], "delay_ms = 5000");
+    let mut fixture = Fixture::new(&sections);
+    fixture.move_read(5250, 3, 0);
+    fixture.assert_rules(&[]);
+    fixture.move_read(5251, 3, 0);
+    fixture.assert_rules(&[Rule::LateHeader]);
+    fixture.remove_read(3, 0);
+    fixture.assert_rules(&[Rule::LateHeader]);
+
+    fixture.remove_delivery(3, 0);
+    fixture.add_read(5100, 3, 0);
+    fixture.assert_rules(&[Rule::MissedDeadline]);
+}
+
+#[test]
+fn late_header_needs_no_read_after_a_crash_or_an_eviction() {
+    let delay = build_fault("delay_headers", &[3], "delay_ms = 5000, duration_ms = 1");
+    let crash = build_fault("crash", &[3], "at_ms = 3000");
+    let small_cache = "relay = { memory_cache_mib = 64, disk_cache_mib = 0 }\n";
+    for sections in [format!("{delay}{crash}"), format!("{small_cache}{delay}")] {
+        let mut fixture = Fixture::new(&sections);
+        fixture.remove_read(3, 0);
+        fixture.assert_rules(&[]);
+        assert_eq!(fixture.check().blocks[0].last_node_ms, Some(700.0));
+    }
+}
+
+#[test]
+fn node_without_the_schedule_is_not_due_but_delivers_after_the_update() {
+    let delay = build_fault("delay_schedule", &[3], "at_ms = -10000, delay_ms = 13000");
+    let mut fixture = Fixture::new(&delay);
+    assert_eq!(fixture.list_due_counts(), [8, 8, 9, 9]);
+    fixture.move_read(4000, 3, 0);
+    fixture.assert_rules(&[]);
+    fixture.remove_delivery(3, 0);
+    fixture.assert_rules(&[Rule::LateSchedule]);
+}
+
+#[test]
+fn only_the_listed_producer_faults_lift_the_deadline() {
+    for (kind, key, due_count) in [
+        ("equivocate", "", 0),
+        ("flood_commitments", "count = 9", 0),
+        ("bogus_commitment", "", 0),
+        ("withhold_witness", "served_fraction = 0.9", 0),
+        ("withhold_witness", "served_fraction = 1.0", 9),
+        ("invalid_witness", "", 9),
+    ] {
+        let fixture = Fixture::new(&build_producer_fault(kind, key));
+        assert_eq!(fixture.list_due_counts(), [9, due_count, 9, 9], "{kind}");
+    }
+}
+
+#[test]
+fn crashed_producer_owes_the_block_once_a_full_copy_has_left_it() {
+    let mut fixture = Fixture::new(&build_producer_fault("crash_after_publish", "after_ms = 300"));
+    fixture.add(2300, 0, Event::ProcessKilled);
+    fixture.add(3300, 0, Event::ProcessStarted);
+    (2..10).for_each(|node| fixture.remove_delivery(node, 1));
+    fixture.assert_rules(&[Rule::Undelivered]);
+    fixture.remove_delivery(1, 1);
+    fixture.assert_rules(&[]);
+
+    // The next block's deadline counts from 2 s after the producer's return.
+    fixture.move_read(6800, 3, 2);
+    fixture.assert_rules(&[]);
+    fixture.move_read(6801, 3, 2);
+    fixture.assert_rules(&[Rule::MissedDeadline]);
+}
+
+#[test]
+fn failover_owes_the_successors_block() {
+    let mut fixture = Fixture::new(&build_producer_fault("failover", "after_ms = 600"));
+    fixture.remove_delivery(3, 1);
+    fixture.assert_rules(&[]);
+    let report = fixture.check();
+    assert_eq!(report.replaced_blocks[0].exemption, Some(Exemption::Descheduled));
+    assert_eq!((report.blocks.len(), report.blocks[1].publish_ms), (4, 2600.0));
+    fixture.remove_delivery(0, 2);
+    fixture.assert_rules(&[Rule::Undelivered]);
+}
+
+#[test]
+fn publish_call_of_a_running_producer_must_succeed() {
+    let mut fixture = Fixture::new("");
+    fixture.add(100, 0, Event::PublishFinished { block: 0, error: None });
+    fixture.assert_rules(&[]);
+    fixture.add(2100, 0, Event::PublishFinished { block: 1, error: Some("503".into()) });
+    fixture.assert_rules(&[Rule::FailedPublish]);
+}

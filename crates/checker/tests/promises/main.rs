@@ -1,0 +1,9 @@
+//! Each check fires on a history that breaks its rule, and stays silent on the nearest legal one.
+
+mod blame;
+mod completeness;
+mod delivery;
+mod fixture;
+mod flooding;
+mod integrity;
+mod usage;
