@@ -72,7 +72,12 @@ impl Connection {
         let request =
             request.body(body).map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let response = apply_timeout(timeout, self.pool.request(request)).await?;
-        let response = response.map_err(Error::connection)?;
+        let response = response.map_err(|error| {
+            let causes =
+                std::iter::successors(Some(&error as &dyn std::error::Error), |e| e.source());
+            let root_cause = causes.last().unwrap_or(&error);
+            Error::Connection(format!("{}: {root_cause}", self.authority).into())
+        })?;
         let instance = get_header(&response, INSTANCE_HEADER)?.to_owned();
         *self.instance.lock().expect("no holder panics") = Some(instance);
         if response.status().is_success() {

@@ -12,7 +12,7 @@ pub enum Error {
     #[error("{0}")]
     InvalidArgument(String),
     /// The relay is unreachable or closed the connection. The request may have taken effect.
-    #[error("connection to the relay failed")]
+    #[error("the connection to the relay failed")]
     Connection(#[source] Box<dyn std::error::Error + Send + Sync>),
     /// The relay sent nothing for this long. The request may have taken effect.
     #[error("the relay did not respond within {0:?}")]

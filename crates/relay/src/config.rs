@@ -137,14 +137,24 @@ impl Config {
 
     /// Reads and validates the file at `path`, and resolves relative paths from its directory.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::load_with_overrides(path, |_| {})
+    }
+
+    /// Like [`Config::load`], but validates the result of `apply_overrides`. A path that it sets
+    /// stays relative to the working directory.
+    pub fn load_with_overrides(
+        path: &Path,
+        apply_overrides: impl FnOnce(&mut Self),
+    ) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
-        config.validate().with_context(|| path.display().to_string())?;
         let directory = std::path::absolute(get_parent_directory(path))?;
         [&mut config.data_directory, &mut config.identity_key_file, &mut config.api.token_file]
             .into_iter()
             .chain(&mut config.producer_key_files)
             .chain(&mut config.network.roster_file)
             .for_each(|path| *path = directory.join(&*path));
+        apply_overrides(&mut config);
+        config.validate().with_context(|| path.display().to_string())?;
         Ok(config)
     }
 

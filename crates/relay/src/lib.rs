@@ -5,6 +5,6 @@ pub mod config;
 pub mod keys;
 pub mod logging;
 pub mod metrics;
-mod text_file;
+pub mod text_file;
 
 pub use config::Config;

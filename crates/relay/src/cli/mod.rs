@@ -1,0 +1,105 @@
+//! The command line: one subcommand per module, and the mapping from errors to exit codes.
+
+mod connection;
+mod evidence;
+mod init;
+mod key;
+mod node;
+mod output;
+mod roster;
+mod status;
+mod timeline;
+mod transfer;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use witness_client::Error;
+
+use self::connection::{ConnectionArguments, block_on};
+
+const EXIT_CODES: &str = "\
+Flags override environment variables, which override the configuration file.
+
+Exit codes:
+  0  success
+  1  a local failure, such as an invalid file or evidence that proves nothing
+  2  invalid usage
+  3  the relay is unreachable or did not respond
+  4  not available, or the relay is not ready (HTTP 404 or 503)
+  5  the relay refused the request (any other HTTP error)";
+
+/// Delivers verified block witnesses to stateless validators
+#[derive(Parser)]
+#[command(name = "witness-relay", version, after_help = EXIT_CODES)]
+enum Command {
+    /// Create keys, an API token and a commented configuration
+    Init(init::InitArguments),
+    /// Run a node until SIGTERM or SIGINT
+    Run(node::NodeArguments),
+    /// Check or print the configuration
+    #[command(subcommand)]
+    Config(node::ConfigCommand),
+    /// Create or show a key
+    #[command(subcommand)]
+    Key(key::KeyCommand),
+    /// Sign and publish a block's witness
+    Publish(transfer::PublishArguments),
+    /// Read a block's verified witness
+    Get(transfer::GetArguments),
+    /// Show the relay's state and its warnings
+    Status(ConnectionArguments),
+    /// List the relay's peers
+    Peers(ConnectionArguments),
+    /// Show when each step of a block happened at this relay
+    Timeline(timeline::TimelineArguments),
+    /// List or verify evidence of faults
+    #[command(subcommand)]
+    Evidence(evidence::EvidenceCommand),
+    /// Show or replace the roster of a running relay
+    #[command(subcommand)]
+    Roster(roster::RosterCommand),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+pub fn run_command_line() -> ExitCode {
+    let Err(error) = run_command(Command::parse()) else { return ExitCode::SUCCESS };
+    // A reader such as `head` has seen enough.
+    if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    ExitCode::from(match error.downcast_ref() {
+        Some(Error::Connection(_) | Error::Timeout(_)) => 3,
+        Some(Error::Api { status: 404 | 503, .. }) => 4,
+        Some(Error::Api { .. }) => 5,
+        Some(Error::InvalidArgument(_) | Error::InvalidResponse(_)) | None => 1,
+    })
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Init(arguments) => init::create_node_directory(arguments),
+        Command::Run(arguments) => node::run_node(arguments),
+        Command::Config(command) => node::run_config_command(command),
+        Command::Key(command) => key::run_key_command(command),
+        Command::Publish(arguments) => block_on(transfer::publish_witness(arguments)),
+        Command::Get(arguments) => block_on(transfer::get_witness(arguments)),
+        Command::Status(arguments) => block_on(status::show_status(arguments)),
+        Command::Peers(arguments) => block_on(status::show_peers(arguments)),
+        Command::Timeline(arguments) => block_on(timeline::show_timelines(arguments)),
+        Command::Evidence(command) => block_on(evidence::run_evidence_command(command)),
+        Command::Roster(command) => block_on(roster::run_roster_command(command)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "witness-relay", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
+    }
+}

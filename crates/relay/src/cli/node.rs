@@ -1,0 +1,119 @@
+//! `run`, `config check` and `config show`, which share the overrides of the configuration.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use witness_relay::Config;
+use witness_relay::config::{Address, LogFormat};
+use witness_relay::keys::read_token_file;
+use witness_relay::logging::initialize_logging;
+
+use super::connection::DEFAULT_CONFIG_FILE;
+use super::output::{format_table, print_line};
+
+#[derive(clap::Subcommand)]
+pub enum ConfigCommand {
+    /// Validate the configuration and the files that it names
+    Check(NodeArguments),
+    /// Print the configuration that `run` would use, with defaults and overrides
+    Show(NodeArguments),
+}
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The configuration file
+    #[arg(long, value_name = "FILE", env = "WITNESS_RELAY_CONFIG", default_value = DEFAULT_CONFIG_FILE)]
+    config: PathBuf,
+    /// Overrides data_directory
+    #[arg(long, value_name = "DIRECTORY", env = "WITNESS_RELAY_DATA_DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// Overrides network.listen_address
+    #[arg(long, value_name = "HOST:PORT", env = "WITNESS_RELAY_LISTEN_ADDRESS")]
+    listen_address: Option<Address>,
+    /// Overrides api.listen_address
+    #[arg(long, value_name = "HOST:PORT", env = "WITNESS_RELAY_API_ADDRESS")]
+    api_address: Option<Address>,
+    /// Overrides api.token_file
+    #[arg(long, value_name = "FILE", env = "WITNESS_RELAY_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+    /// Overrides metrics.listen_address
+    #[arg(long, value_name = "HOST:PORT", env = "WITNESS_RELAY_METRICS_ADDRESS")]
+    metrics_address: Option<Address>,
+    /// Overrides log.format
+    #[arg(long, value_name = "FORMAT", env = "WITNESS_RELAY_LOG_FORMAT")]
+    log_format: Option<LogFormat>,
+    /// Overrides log.filter
+    #[arg(long, value_name = "FILTER", env = "WITNESS_RELAY_LOG_FILTER")]
+    log_filter: Option<String>,
+}
+
+impl NodeArguments {
+    fn load_config(self) -> Result<Config> {
+        Config::load_with_overrides(&self.config, |config| {
+            set_if_some(&mut config.data_directory, self.data_directory);
+            set_if_some(&mut config.network.listen_address, self.listen_address.map(Some));
+            set_if_some(&mut config.api.listen_address, self.api_address);
+            set_if_some(&mut config.api.token_file, self.token_file);
+            set_if_some(&mut config.metrics.listen_address, self.metrics_address.map(Some));
+            set_if_some(&mut config.log.format, self.log_format);
+            set_if_some(&mut config.log.filter, self.log_filter);
+        })
+    }
+}
+
+fn set_if_some<T>(setting: &mut T, value: Option<T>) {
+    if let Some(value) = value {
+        *setting = value;
+    }
+}
+
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    let config = arguments.load_config()?;
+    initialize_logging(&config.log)?;
+    anyhow::bail!("not linked") // daemon: replace with witness_relay::run(config, None)
+}
+
+pub fn run_config_command(command: ConfigCommand) -> Result<()> {
+    match command {
+        ConfigCommand::Check(arguments) => check_config(&arguments.load_config()?),
+        ConfigCommand::Show(arguments) => {
+            print_line(toml::to_string(&arguments.load_config()?)?.trim_end())
+        }
+    }
+}
+
+fn check_config(config: &Config) -> Result<()> {
+    let files = config.read_files()?;
+    if config.api.token_file.exists() {
+        read_token_file(&config.api.token_file).context("api.token_file")?;
+    }
+    let identity = files.identity_key.get_public_key();
+    let network = &config.network;
+    let mut rows =
+        vec![("chain_id", config.chain_id.to_string()), ("identity", identity.to_string())];
+    rows.extend(
+        files.producer_keys.iter().map(|key| ("producer", key.get_public_key().to_string())),
+    );
+    rows.extend(network.peers.iter().map(|peer| ("peer", peer.clone().into())));
+    rows.extend(network.private_peers.iter().map(|peer| ("private peer", peer.to_string())));
+    if let Some(roster) = &files.roster {
+        rows.push(("roster", format!("version {}, {} nodes", roster.version, roster.nodes.len())));
+        let is_member = roster.nodes.iter().any(|node| node.identity == identity);
+        if !is_member && network.peers.is_empty() {
+            rows.push((
+                "warning",
+                "the roster does not list this identity: no peer admits it".into(),
+            ));
+        }
+        if is_member && network.listen_address.is_none() {
+            rows.push((
+                "warning",
+                "the roster lists this node, but it has no listen_address".into(),
+            ));
+        }
+    } else if network.peers.is_empty() && network.private_peers.is_empty() {
+        rows.push(("warning", "no peer is known: set network.roster_file or network.peers".into()));
+    }
+    print_line(format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value])))?;
+    print_line("The configuration is valid.")
+}

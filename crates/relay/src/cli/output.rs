@@ -1,0 +1,45 @@
+//! Text for people: tables and units.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use anyhow::Result;
+use comfy_table::{Table, presets};
+
+/// Like `println!`, but a closed pipe is an error and not a panic.
+pub fn print_line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Aligns `rows` in columns, under `header` unless it is empty.
+pub fn format_table<const N: usize>(
+    header: &[&str],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    if !header.is_empty() {
+        table.set_header(header);
+    }
+    // A cell can hold a peer's text, which must not reach the terminal as a control sequence.
+    table.add_rows(rows.into_iter().map(|row| row.map(|cell| cell.replace(char::is_control, "?"))));
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+pub fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+pub fn format_bytes(byte_count: u64) -> String {
+    indicatif::HumanBytes(byte_count).to_string()
+}
+
+pub fn format_microseconds(duration_us: u64) -> String {
+    format!("{:.1} ms", duration_us as f64 / 1000.0)
+}
+
+/// Returns the name that a unit variant has in JSON.
+pub fn format_variant(variant: impl serde::Serialize) -> String {
+    std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
+}

@@ -1,0 +1,60 @@
+//! `status` and `peers`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use witness_client::types::{PeerInfo, Status};
+
+use super::connection::ConnectionArguments;
+use super::output::*;
+
+pub async fn show_status(arguments: ConnectionArguments) -> Result<()> {
+    arguments.print_result(&arguments.create_client()?.get_status().await?, format_status)
+}
+
+pub async fn show_peers(arguments: ConnectionArguments) -> Result<()> {
+    let peers = arguments.create_client()?.list_peers().await?;
+    let header = ["IDENTITY", "ROLE", "STATE", "RTT", "RECEIVED", "SENT", "PENALTIES"];
+    arguments.print_result(&peers, |peers| format_table(&header, peers.iter().map(format_peer)))
+}
+
+fn format_status(status: &Status) -> String {
+    let readiness = match status.waiting_for {
+        None => "yes".to_owned(),
+        Some(waiting_for) => format!("no, waiting for {}", format_variant(waiting_for)),
+    };
+    let mut rows = vec![
+        ("version", status.version.clone()),
+        ("chain_id", status.chain_id.to_string()),
+        ("identity", status.identity.to_string()),
+    ];
+    rows.extend(status.producers.iter().map(|producer| ("producer", producer.to_string())));
+    rows.extend([
+        ("ready", readiness),
+        ("uptime", humantime::format_duration(Duration::from_secs(status.uptime_s)).to_string()),
+        ("connected peers", status.connected_peer_count.to_string()),
+        ("header height", format_optional(status.header_height)),
+        ("finalized height", format_optional(status.finalized_height)),
+        ("schedule ends at", format_optional(status.schedule_last_height)),
+        ("roster version", format_optional(status.roster_version)),
+    ]);
+    rows.extend(status.warnings.iter().map(|warning| ("warning", warning.clone())));
+    format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
+}
+
+fn format_peer(peer: &PeerInfo) -> [String; 7] {
+    let state = match (peer.connected, peer.demoted) {
+        (false, _) => "disconnected",
+        (true, true) => "slow",
+        (true, false) => "connected",
+    };
+    [
+        format!("{:.16}", peer.identity),
+        format_variant(peer.role),
+        state.to_owned(),
+        format_optional(peer.rtt_us.map(format_microseconds)),
+        format_bytes(peer.chunk_bytes_received),
+        format_bytes(peer.chunk_bytes_sent),
+        peer.penalty_count.to_string(),
+    ]
+}

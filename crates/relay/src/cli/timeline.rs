@@ -1,0 +1,97 @@
+//! `timeline`: why a block was late at this relay.
+
+use std::cmp::Reverse;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use witness_client::types::{Timeline, TimelineBody, Timestamp};
+
+use super::connection::ConnectionArguments;
+use super::output::{format_bytes, format_microseconds, format_optional, format_table};
+
+#[derive(clap::Args)]
+pub struct TimelineArguments {
+    /// The block's height. After a failover there are two blocks, and both are shown
+    height: u64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn show_timelines(
+    TimelineArguments { height, connection }: TimelineArguments,
+) -> Result<()> {
+    let timelines = connection.create_client()?.get_timelines(height).await?;
+    ensure!(!timelines.is_empty(), "the relay has no recent announcement at height {height}");
+    connection.print_result(&timelines, |timelines| {
+        timelines.iter().map(format_timeline).collect::<Vec<_>>().join("\n\n")
+    })
+}
+
+fn format_timeline(body: &TimelineBody) -> String {
+    let timeline = &body.timeline;
+    let origin = match timeline.announced_by {
+        Some(peer) => format!("announced by peer {peer:.16}"),
+        None => "published here".to_owned(),
+    };
+    let announced_at = UNIX_EPOCH + Duration::from_micros(timeline.announced_at);
+    let mut sections = vec![format!(
+        "Block {}/{}\n{} from producer {:.16}, {origin} at {}",
+        timeline.height,
+        timeline.block_hash,
+        format_bytes(timeline.witness_len),
+        timeline.producer,
+        humantime::format_rfc3339_millis(announced_at),
+    )];
+
+    let mut steps = [
+        ("announcement", Some(timeline.announced_at)),
+        ("header", timeline.header_at),
+        ("commitment fsync", timeline.persisted_at),
+        ("first chunk", timeline.first_chunk_at),
+        ("last chunk", timeline.completed_at),
+        ("read requested", body.read_started_at),
+        ("read completed", body.read_completed_at),
+    ];
+    steps.sort_by_key(|(_, time)| time.unwrap_or(Timestamp::MAX));
+    let format_offset = |time: Timestamp| {
+        format!("{:+.1} ms", time.wrapping_sub(timeline.announced_at) as i64 as f64 / 1000.0)
+    };
+    let rows =
+        steps.map(|(step, time)| [step.to_owned(), format_optional(time.map(format_offset))]);
+    sections.push(format_table(&["STEP", "TIME"], rows));
+
+    if !timeline.sources.is_empty() {
+        let mut sources = timeline.sources.clone();
+        sources.sort_by_key(|source| Reverse(source.byte_count));
+        let rows = (sources.iter())
+            .map(|source| [format!("{:.16}", source.peer), format_bytes(source.byte_count)]);
+        sections.push(format_table(&["PEER", "RECEIVED"], rows));
+    }
+    if !timeline.stalls.is_empty() {
+        let rows = timeline.stalls.iter().map(|stall| {
+            let duration = format_microseconds(stall.duration_us);
+            [format!("{:.16}", stall.peer), format_offset(stall.started_at), duration]
+        });
+        sections.push(format_table(&["STALLED PEER", "FROM", "DURATION"], rows));
+    }
+    sections.push(describe_last_step(timeline));
+    sections.join("\n\n")
+}
+
+/// Names the step that delivery waited for longest, or those for which it still waits.
+fn describe_last_step(timeline: &Timeline) -> String {
+    let steps = [
+        ("the commitment's fsync", timeline.persisted_at),
+        ("the last chunk", timeline.completed_at),
+        ("the validator's header", timeline.header_at),
+    ];
+    let missing_steps: Vec<_> =
+        steps.iter().filter(|(_, time)| time.is_none()).map(|(step, _)| *step).collect();
+    match steps.iter().max_by_key(|(_, time)| *time) {
+        Some((step, Some(time))) if missing_steps.is_empty() => {
+            let delay = format_microseconds(time.saturating_sub(timeline.announced_at));
+            format!("Readable {delay} after the announcement. The last step was {step}.")
+        }
+        _ => format!("Not readable: waiting for {}.", missing_steps.join(" and ")),
+    }
+}

@@ -1,0 +1,132 @@
+//! `publish` and `get`.
+
+use std::fs::{File, Permissions};
+use std::io::{self, IsTerminal, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::io::AsyncRead;
+use tokio_util::io::ReaderStream;
+use witness_client::WitnessStream;
+use witness_client::types::{CommitmentBody, Hash};
+use witness_relay::text_file::get_parent_directory;
+
+use super::connection::ConnectionArguments;
+use super::output::format_table;
+
+/// Large enough that the thread switch of each asynchronous file read does not matter.
+const READ_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct PublishArguments {
+    /// The block's height, at which one of the relay's producer keys must be scheduled
+    height: u64,
+    /// The block's hash, in hexadecimal
+    block_hash: Hash,
+    /// The witness, or - for standard input
+    file: PathBuf,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    /// The block's height. The validator must post the block's header
+    height: u64,
+    /// The block's hash, in hexadecimal
+    block_hash: Hash,
+    /// Write the witness here and print its commitment. Default: the witness on standard output
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// How long to wait for the witness
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 5000)]
+    timeout_ms: u64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
+    let PublishArguments { height, block_hash, file, connection } = arguments;
+    let client = connection.create_client()?;
+    let (witness_len, reader) =
+        open_witness(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let reader = create_progress_bar(witness_len).wrap_async_read(reader);
+    let body = ReaderStream::with_capacity(reader, READ_BUFFER_BYTES);
+    let commitment = client.publish_witness_stream(height, block_hash, witness_len, body).await?;
+    connection.print_result(&commitment, format_commitment)
+}
+
+pub async fn get_witness(arguments: GetArguments) -> Result<()> {
+    let GetArguments { height, block_hash, output, timeout_ms, connection } = arguments;
+    let (client, timeout) = (connection.create_client()?, Duration::from_millis(timeout_ms));
+    let Some(path) = output else {
+        ensure!(
+            !io::stdout().is_terminal(),
+            "a witness is binary: pass --output FILE or use a pipe"
+        );
+        return copy_witness(client.get_witness(height, block_hash, timeout).await?, io::stdout())
+            .await;
+    };
+    let describe_failure = || format!("cannot write {}", path.display());
+    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        // A rename would replace the device, pipe or symbolic link itself.
+        let witness = client.get_witness(height, block_hash, timeout).await?;
+        copy_witness(witness, File::create(&path).with_context(describe_failure)?).await?;
+    } else {
+        // The file gets its name only when it is complete.
+        let file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o666)))
+            .tempfile_in(get_parent_directory(&path))
+            .with_context(describe_failure)?;
+        copy_witness(client.stream_witness(height, block_hash, timeout).await?, &file).await?;
+        file.persist(&path).with_context(describe_failure)?;
+    }
+    connection.print_result(&client.get_commitment(height, block_hash).await?, format_commitment)
+}
+
+/// Returns the length and the bytes. A pipe is read in full first, because it has no length.
+fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn AsyncRead + Send + Unpin>)> {
+    let mut bytes = Vec::new();
+    if path == Path::new("-") {
+        io::stdin().read_to_end(&mut bytes)?;
+    } else {
+        let mut file = File::open(path)?;
+        let metadata = file.metadata()?;
+        if metadata.is_file() {
+            return Ok((metadata.len(), Box::new(tokio::fs::File::from_std(file))));
+        }
+        file.read_to_end(&mut bytes)?;
+    }
+    Ok((bytes.len() as u64, Box::new(io::Cursor::new(bytes))))
+}
+
+async fn copy_witness(mut witness: WitnessStream, output: impl Write) -> Result<()> {
+    let mut output = create_progress_bar(witness.witness_len).wrap_write(output);
+    while let Some(bytes) = witness.read_bytes().await? {
+        output.write_all(&bytes).context("cannot write the witness")?;
+    }
+    output.flush().context("cannot write the witness")
+}
+
+/// The bar draws on standard error, and only if that is a terminal.
+fn create_progress_bar(byte_count: u64) -> ProgressBar {
+    let template = "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec}";
+    ProgressBar::new(byte_count)
+        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+        .with_finish(ProgressFinish::AndClear)
+}
+
+fn format_commitment(body: &CommitmentBody) -> String {
+    let commitment = &body.announcement.commitment;
+    let rows = [
+        ("height", commitment.height.to_string()),
+        ("block_hash", commitment.block_hash.to_string()),
+        ("witness_len", commitment.witness_len.to_string()),
+        ("witness_root", commitment.witness_root.to_string()),
+        ("producer", commitment.producer.to_string()),
+        ("state", body.state.to_string()),
+    ];
+    format_table(&[], rows.map(|(name, value)| [name.to_owned(), value]))
+}

@@ -1,0 +1,125 @@
+//! `init`, `key` and `config`.
+
+use std::fs;
+
+use tempfile::TempDir;
+use witness_relay::Config;
+use witness_relay::config::LogFormat;
+
+use crate::{build_command, expect_failure, expect_success};
+
+const REQUIRED_KEYS: &str =
+    "chain_id = 'farrow-1'\ndata_directory = 'data'\nidentity_key_file = 'identity.key'\n";
+
+fn create_node(config_text: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(&mut build_command(&directory, "key generate identity.key"));
+    fs::write(directory.path().join("config.toml"), config_text).unwrap();
+    directory
+}
+
+fn format_roster(identity: &str) -> String {
+    format!(
+        "version = 3\n[[nodes]]\nidentity = '{identity}'\naddress = '[2001:db8::1]:7400'\n\
+         region = 'eu'\nuplink_mbit = 1000\n"
+    )
+}
+
+#[test]
+fn init_writes_its_flags_and_keeps_existing_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let identity = expect_success(&mut build_command(&directory, "key generate identity.key"));
+    let (peer, private_peer) = ("11".repeat(32), "22".repeat(32));
+    let arguments = format!(
+        "init --chain-id a\"b\\c --producer --listen-address [::]:1 --api-address localhost:2 \
+         --peer {peer}@relay.example.org:3 --private-peer {private_peer}"
+    );
+    assert!(expect_success(&mut build_command(&directory, &arguments)).contains(identity.trim()));
+    expect_failure(&mut build_command(&directory, &arguments), 1, "already exists");
+
+    let config = Config::load(&directory.path().join("config.toml")).unwrap();
+    assert_eq!(config.chain_id.as_str(), "a\"b\\c");
+    assert_eq!(config.read_files().unwrap().producer_keys.len(), 1);
+    assert_eq!(config.network.listen_address.unwrap().as_str(), "[::]:1");
+    assert_eq!(config.api.listen_address.as_str(), "localhost:2");
+    assert_eq!(config.network.peers, [format!("{peer}@relay.example.org:3").parse().unwrap()]);
+    assert_eq!(config.network.private_peers, [private_peer.parse().unwrap()]);
+    assert_eq!(config.metrics.listen_address, None);
+}
+
+#[test]
+fn template_documents_every_key_and_the_true_defaults() {
+    let template = include_str!("../../src/cli/config_template.toml");
+    let uncommented = template.replace("\n# ", "\n").replacen("IDENTITY", &"11".repeat(32), 1);
+    let config: Config =
+        toml::from_str(&uncommented.replace("IDENTITY", &"22".repeat(32))).unwrap();
+
+    let json = serde_json::to_string(&config).unwrap();
+    assert!(!json.contains("null") && !json.contains("[]"), "a key has no example: {json}");
+    let written = toml::to_string(&config).unwrap();
+    assert_eq!(toml::from_str::<Config>(&written).unwrap(), config);
+    let count_keys = |text: &str| text.lines().filter(|line| line.contains(" = ")).count();
+    assert_eq!(count_keys(&written), count_keys(template));
+
+    let defaults = Config::new(config.chain_id);
+    assert_eq!(
+        (config.api, config.storage, config.log),
+        (defaults.api, defaults.storage, defaults.log)
+    );
+}
+
+#[test]
+fn flag_overrides_environment_which_overrides_file() {
+    let directory = create_node(&format!("{REQUIRED_KEYS}[log]\nformat = 'json'\nfilter = 'warn'"));
+    let mut command = build_command(&directory, "config show --api-address 127.0.0.1:1");
+    command
+        .env("WITNESS_RELAY_API_ADDRESS", "127.0.0.1:2")
+        .env("WITNESS_RELAY_LOG_FILTER", "debug");
+    let config: Config = toml::from_str(&expect_success(&mut command)).unwrap();
+    assert_eq!(config.api.listen_address.as_str(), "127.0.0.1:1");
+    assert_eq!(config.log.filter, "debug");
+    assert_eq!(config.log.format, LogFormat::Json);
+}
+
+#[test]
+fn reads_windows_files_relative_to_the_configuration() {
+    let config_text = format!("\u{feff}{REQUIRED_KEYS}[network]\nroster_file = 'roster.toml'\n");
+    let directory = create_node(&config_text.replace('\n', "\r\n"));
+    let identity = expect_success(&mut build_command(&directory, "key show identity.key"));
+    let roster_text =
+        format!("\u{feff}{}", format_roster(&format!("0x{}", identity.trim().to_uppercase())));
+    let utf16_bytes: Vec<u8> = roster_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    fs::write(directory.path().join("roster.toml"), utf16_bytes).unwrap();
+
+    let mut command = build_command("/", "config check --config");
+    let output = expect_success(command.arg(directory.path().join("config.toml")));
+    assert!(output.contains("version 3, 1 nodes") && output.contains("roster lists this node"));
+    assert!(!directory.path().join("api.token").exists(), "config check wrote a file");
+}
+
+#[test]
+fn config_check_names_the_cause_of_each_error() {
+    let peer = "11".repeat(32);
+    for (added_text, expected_message) in [
+        ("chainid = 'x'", "unknown field `chainid`"),
+        ("[storage]\nmemory_cache_mb = 1", "unknown field `memory_cache_mb`"),
+        ("[storage]\nmemory_cache_mib = 0", "storage.memory_cache_mib is 0"),
+        ("[storage]\ndisk_cache_mib = -1", "line 5"),
+        ("[network]\nlisten_address = '::1:7400'", "is not HOST:PORT"),
+        ("[network]\nmax_witness_mib = 5000", "network.max_witness_mib is 5000"),
+        ("[network]\npeers = ['host:7400']", "is not IDENTITY@HOST:PORT"),
+        (&format!("[network]\npeers = ['{peer}@a:1', '{peer}@b:1']"), "appears twice"),
+        (&format!("[network]\nprivate_peers = ['{peer}']"), "needs network.listen_address"),
+        ("[network]\nroster_file = 'missing.toml'", "missing.toml"),
+        ("[network]\nroster_file = 'roster.toml'", "uplink_mbit of node"),
+        ("producer_key_files = ['identity.key', './identity.key']", "twice"),
+        ("producer_key_files = ['config.toml']", "config.toml is not a key file"),
+        ("[api]\ntoken_file = 'config.toml'", "config.toml is not a token file"),
+        ("[log]\nfilter = 'verbose'", "log filter \"verbose\" is invalid"),
+    ] {
+        let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
+        fs::write(directory.path().join("roster.toml"), format_roster(&peer).replace("1000", "0"))
+            .unwrap();
+        expect_failure(&mut build_command(&directory, "config check"), 1, expected_message);
+    }
+}
