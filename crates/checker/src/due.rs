@@ -22,8 +22,6 @@ pub(crate) const RECOVERY_US: i64 = RECOVERY_MS * 1000;
 const FAULTY_PERCENT_MAX: usize = 20;
 /// Link rates include framing, so a witness takes this much more than its length.
 const FRAMING_PERCENT: u64 = 6;
-const DEFAULT_MEMORY_CACHE_MIB: u64 = 256;
-const DEFAULT_DISK_CACHE_MIB: u64 = 16_384;
 
 /// Why the deadline does not apply to a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +95,7 @@ impl<'a> Obligation<'a> {
     pub fn is_readable_until(&self, node: NodeIndex, time_us: i64) -> bool {
         time_us < self.descheduled_us
             && self.run.nodes[node].is_observed_during(&(self.publish_us - RECOVERY_US..time_us))
-            && self.is_cached_until(time_us)
+            && self.is_cached_until(node, time_us)
     }
 
     /// Returns when the node got the block's schedule, if a fault delayed that past the publish.
@@ -121,10 +119,8 @@ impl<'a> Obligation<'a> {
     }
 
     /// A cache also holds paths and partial downloads, so only 3/4 of it is counted on.
-    fn is_cached_until(&self, time_us: i64) -> bool {
-        let relay = &self.run.plan.scenario.relay;
-        let memory_mib = relay.memory_cache_mib.unwrap_or(DEFAULT_MEMORY_CACHE_MIB);
-        let cache_mib = memory_mib.max(relay.disk_cache_mib.unwrap_or(DEFAULT_DISK_CACHE_MIB));
+    fn is_cached_until(&self, node: NodeIndex, time_us: i64) -> bool {
+        let Some(cache_mib) = self.run.nodes[node].cache_mib else { return true };
         let later_blocks = self.run.blocks[self.block.sequence..].iter();
         let published_bytes: u64 = later_blocks
             .take_while(|block| block.publish_us.is_none_or(|publish_us| publish_us < time_us))

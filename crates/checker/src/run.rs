@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use witness_commitment::CHUNK_LEN;
 use witness_scenario::{Adversary, Block, Effect, Fault, Plan};
 
 use crate::{BlockSequence, CheckError, Client, Content, Event, NodeIndex, Record};
@@ -27,6 +28,7 @@ pub(crate) struct NodeTimeline {
     /// When its links were limited, and to how many Mbit/s.
     pub throttles: Vec<(Range<i64>, f64)>,
     pub adversary: Option<(Adversary, i64)>,
+    pub cache_mib: Option<u64>,
     pub has_schedule_delay: bool,
     /// The first submission of each schedule version.
     pub schedules_us: BTreeMap<u64, i64>,
@@ -121,6 +123,15 @@ impl<'a> Run<'a> {
         format!("block {} (producer {})", block.index, block.producer)
     }
 
+    /// Returns the payload that the probing peer received in `event`, which is no relay traffic.
+    pub fn count_probed_bytes(event: &Event) -> u64 {
+        let &Event::ChunksServed { content, matching_count, mismatching_count, .. } = event else {
+            return 0;
+        };
+        let chunk_count = u64::from(matching_count) + u64::from(mismatching_count);
+        (chunk_count * CHUNK_LEN as u64).min(content.len)
+    }
+
     /// Returns the schedule version that makes the block's producer the scheduled one.
     pub fn find_schedule_version(&self, block: &Block) -> Option<u64> {
         let update = self.plan.schedule_updates.iter().find(|update| {
@@ -150,6 +161,7 @@ impl<'a> Run<'a> {
                 Event::ScheduleSubmitted { version } => {
                     timeline.schedules_us.entry(version).or_insert(time_us);
                 }
+                Event::CacheConfigured { capacity_mib } => timeline.cache_mib = Some(capacity_mib),
                 Event::RunFinished => timeline.finished_us = Some(time_us),
                 _ => {}
             }
@@ -230,6 +242,7 @@ fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
             validate_node(Some(peer))
         }
         Event::ProcessStarted
+        | Event::CacheConfigured { .. }
         | Event::ProcessKilled
         | Event::ProcessExited { .. }
         | Event::RunFinished

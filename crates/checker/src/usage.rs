@@ -14,7 +14,7 @@ pub struct Usage {
     pub download_ratio: Option<f64>,
     /// Padding received, on the same basis.
     pub padding_ratio: Option<f64>,
-    /// Bytes that the busiest node sent per published byte.
+    /// Bytes that the busiest node sent to other nodes, per published byte.
     pub max_upload_ratio: Option<f64>,
     pub busiest_node: Option<NodeIndex>,
     pub max_rss_mib: Option<f64>,
@@ -61,6 +61,7 @@ impl Usage {
     pub(crate) fn measure(run: &Run) -> Self {
         let is_honest = |node: NodeIndex| run.nodes[node].adversary.is_none();
         let mut counters = vec![NodeCounters::default(); run.nodes.len()];
+        let mut probed_bytes = vec![0; run.nodes.len()];
         let mut resources = Vec::new();
         let mut max_flood_read_bytes = 0;
         for &Record { time_us, node, ref event } in
@@ -85,11 +86,16 @@ impl Usage {
                     }
                     resources.push((time_us, sample));
                 }
+                Event::ChunksServed { .. } => probed_bytes[node] += Run::count_probed_bytes(event),
                 Event::FloodRead { byte_count, .. } => {
                     max_flood_read_bytes = max_flood_read_bytes.max(byte_count);
                 }
                 _ => {}
             }
+        }
+
+        for (node, probed_bytes) in counters.iter_mut().zip(probed_bytes) {
+            node.sent.total = node.sent.total.saturating_sub(probed_bytes);
         }
 
         let (mut published_bytes, mut held_bytes) = (0, 0);

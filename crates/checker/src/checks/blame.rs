@@ -10,8 +10,6 @@ use crate::{BlockSequence, Event, NodeIndex, Record, Rule};
 
 /// Corrupting nodes that have served this much must have been noticed by someone.
 const CORRUPT_BYTES_NOTICED_MIN: u64 = 4 << 20;
-/// The probing peer blames nobody, so its chunks are deducted.
-const CHUNK_BYTES: u64 = 64 << 10;
 
 pub(crate) fn check_blame(run: &Run, violations: &mut Violations) {
     check_honest_nodes_unblamed(run, violations);
@@ -131,11 +129,7 @@ fn count_adversary_payload_bytes(run: &Run) -> u64 {
                 sent_bytes +=
                     previous.map_or(0, |it| traffic.payload_sent_bytes.saturating_sub(it));
             }
-            Event::ChunksServed { matching_count, mismatching_count, .. } => {
-                probed_bytes +=
-                    (u64::from(matching_count) + u64::from(mismatching_count)) * CHUNK_BYTES;
-            }
-            _ => {}
+            ref event => probed_bytes += Run::count_probed_bytes(event),
         }
     }
     sent_bytes.saturating_sub(probed_bytes)

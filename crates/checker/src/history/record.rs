@@ -40,6 +40,8 @@ impl fmt::Display for Content {
 pub enum Event {
     /// The relay process was started, also after a crash. Cumulative counters restart at 0.
     ProcessStarted,
+    /// The larger of the relay's two witness caches. Without this record it counts as unlimited.
+    CacheConfigured { capacity_mib: u64 },
     /// The backend killed the relay process, for a crash fault or `crash_after_publish`.
     ProcessKilled,
     /// The relay process ended although the backend had not stopped it.

@@ -114,9 +114,9 @@ fn late_header_needs_the_witness_held_on_time_and_read_within_250_ms() {
 fn late_header_needs_no_read_after_a_crash_or_an_eviction() {
     let delay = build_fault("delay_headers", &[3], "delay_ms = 5000, duration_ms = 1");
     let crash = build_fault("crash", &[3], "at_ms = 3000");
-    let small_cache = "relay = { memory_cache_mib = 64, disk_cache_mib = 0 }\n";
-    for sections in [format!("{delay}{crash}"), format!("{small_cache}{delay}")] {
+    for (sections, capacity_mib) in [(format!("{delay}{crash}"), 1024), (delay, 64)] {
         let mut fixture = Fixture::new(&sections);
+        fixture.add(-1, 3, Event::CacheConfigured { capacity_mib });
         fixture.remove_read(3, 0);
         fixture.assert_rules(&[]);
         assert_eq!(fixture.check().blocks[0].last_node_ms, Some(700.0));
