@@ -1,10 +1,20 @@
 //! The witness relay: a sidecar that delivers verified block witnesses to stateless validators.
 
 mod address;
+mod api;
+mod buffer_pool;
 pub mod config;
+mod driver;
+mod engine_handle;
 pub mod keys;
 pub mod logging;
 pub mod metrics;
+mod rate_limited_log;
+mod runtime;
+mod sockets;
+mod storage;
 pub mod text_file;
+pub mod transport;
 
 pub use config::Config;
+pub use runtime::{EngineWrapper, run};

@@ -70,7 +70,7 @@ fn set_if_some<T>(setting: &mut T, value: Option<T>) {
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let config = arguments.load_config()?;
     initialize_logging(&config.log)?;
-    anyhow::bail!("not linked") // daemon: replace with witness_relay::run(config, None)
+    witness_relay::run(config, None)
 }
 
 pub fn run_config_command(command: ConfigCommand) -> Result<()> {

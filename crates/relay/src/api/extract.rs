@@ -1,0 +1,74 @@
+//! Request extractors whose rejections are the API's JSON errors.
+
+use std::time::Duration;
+
+use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use bytes::Bytes;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use super::ApiError;
+
+const UTF8_BOM: &[u8] = b"\xef\xbb\xbf";
+
+pub(super) struct Path<T>(pub(super) T);
+
+pub(super) struct Query<T>(pub(super) T);
+
+/// A JSON body with any `Content-Type`, so that `curl -d` works, and an optional byte order mark.
+pub(super) struct JsonBody<T>(pub(super) T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let path = extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|error| ApiError::invalid_request(error.body_text()))
+    }
+}
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query
+            .map(|query| Self(query.0))
+            .map_err(|error| ApiError::invalid_request(error.body_text()))
+    }
+}
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        let body = Bytes::from_request(request, state)
+            .await
+            .map_err(|error| ApiError::new(error.status(), "invalid_request", error.body_text()))?;
+        parse_json(body.strip_prefix(UTF8_BOM).unwrap_or(&body)).map(Self)
+    }
+}
+
+/// The error names the field whose value is invalid.
+pub(super) fn parse_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {
+    let value = axum::Json::from_bytes(json);
+    value.map(|value| value.0).map_err(|error| ApiError::invalid_request(error.body_text()))
+}
+
+/// The query of a call that can wait.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct WaitQuery {
+    pub(super) timeout_ms: u64,
+    /// Only for a witness read.
+    pub(super) stream: bool,
+}
+
+impl WaitQuery {
+    pub(super) fn compute_deadline(&self) -> Instant {
+        // 49 days, which cannot overflow the clock.
+        Instant::now() + Duration::from_millis(self.timeout_ms.min(u32::MAX.into()))
+    }
+}

@@ -1,0 +1,171 @@
+//! The validator API. `docs/api.md` describes the calls.
+//!
+//! Handlers call the core directly, under its lock, and wait through [`Waiters`].
+
+mod chain;
+mod error;
+mod events;
+mod extract;
+mod monitoring;
+mod publish;
+mod read;
+mod server;
+mod upload;
+mod waiters;
+mod witness_body;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use tokio::sync::Semaphore;
+use witness_client::types::{CommitmentBody, INSTANCE_HEADER};
+use witness_commitment::Announcement;
+use witness_protocol::CommitmentKey;
+
+use self::error::ApiError;
+pub(crate) use self::events::EventLog;
+use self::monitoring::ReadTimes;
+use self::upload::UploadBudget;
+pub(crate) use self::waiters::{Interest, Waiters};
+use crate::Config;
+use crate::engine_handle::RelayNode;
+use crate::keys::read_or_create_token_file;
+use crate::runtime::Relay;
+use crate::sockets::listen_on;
+
+/// Holds a roster or a schedule of the greatest size.
+const JSON_BYTES_MAX: usize = 16 << 20;
+
+/// The state of the handlers.
+struct Api {
+    relay: Arc<Relay>,
+    /// Hashes compare in constant time, whatever the length of the presented token.
+    token_hash: blake3::Hash,
+    /// The value of `Relay-Instance`.
+    instance: String,
+    upload_budget: UploadBudget,
+    response_slots: Arc<Semaphore>,
+    disk_read_slots: Semaphore,
+    read_times: ReadTimes,
+}
+
+type ApiState = State<Arc<Api>>;
+
+/// Binds the API's listener and the optional one for metrics, and serves them on the current runtime.
+pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Result<()> {
+    let api = Arc::new(Api {
+        relay,
+        token_hash: blake3::hash(read_or_create_token_file(&config.api.token_file)?.as_bytes()),
+        instance: format!("{:016x}", rand::random::<u64>()),
+        upload_budget: UploadBudget::default(),
+        response_slots: Arc::new(Semaphore::new(witness_body::RESPONSES_MAX)),
+        disk_read_slots: Semaphore::new(witness_body::DISK_READS_MAX),
+        read_times: ReadTimes::default(),
+    });
+    for (key, address, routes) in [
+        ("api.listen_address", Some(&config.api.listen_address), build_api_routes()),
+        ("metrics.listen_address", config.metrics.listen_address.as_ref(), build_health_routes()),
+    ] {
+        let Some(address) = address else { continue };
+        let router = routes
+            .fallback(async || {
+                ApiError::new(StatusCode::NOT_FOUND, "unknown_path", "no call has this path")
+            })
+            .method_not_allowed_fallback(async || {
+                let message = "this path does not support this method";
+                ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+            })
+            .layer(DefaultBodyLimit::max(JSON_BYTES_MAX))
+            .layer(from_fn_with_state(api.clone(), handle_request))
+            .with_state(api.clone());
+        tokio::spawn(server::serve_http(listen_on(key, address, server::bind_listener)?, router));
+    }
+    Ok(())
+}
+
+fn build_health_routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/healthz", get(monitoring::get_health))
+        .route("/readyz", get(monitoring::get_readiness))
+        .route("/metrics", get(monitoring::get_metrics))
+}
+
+fn build_api_routes() -> Router<Arc<Api>> {
+    build_health_routes()
+        .route("/v1/schedule", get(chain::get_schedule).put(chain::put_schedule))
+        .route("/v1/roster", get(chain::get_roster).put(chain::put_roster))
+        .route("/v1/headers", post(chain::post_headers))
+        .route("/v1/finalized", put(chain::put_finalized))
+        .route(
+            "/v1/witnesses/{height}/{block_hash}",
+            get(read::get_witness).put(publish::put_witness),
+        )
+        .route("/v1/witnesses/{height}/{block_hash}/verdict", post(read::post_verdict))
+        .route(
+            "/v1/commitments/{height}/{block_hash}",
+            get(read::get_commitment).put(read::pin_commitment),
+        )
+        .route("/v1/evidence", get(monitoring::list_evidence))
+        .route("/v1/peers", get(monitoring::list_peers))
+        .route("/v1/status", get(monitoring::get_status))
+        .route("/v1/timeline/{height}", get(monitoring::list_timelines))
+        .route("/v1/events", get(events::get_events))
+}
+
+/// Checks the token, and gives every response its `Relay-Instance` and its count in the metrics.
+async fn handle_request(State(api): ApiState, request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let mut response = if !request.uri().path().starts_with("/v1") || api.has_valid_token(&request)
+    {
+        next.run(request).await
+    } else {
+        let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \
+                       than api.token_file";
+        let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
+        ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
+    };
+    let instance = HeaderValue::from_str(&api.instance).expect("the instance is hexadecimal");
+    response.headers_mut().insert(INSTANCE_HEADER, instance);
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    api.relay.metrics.record_api_response(route, response.status().as_u16());
+    response
+}
+
+impl Api {
+    fn has_valid_token(&self, request: &Request) -> bool {
+        let credentials =
+            request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        credentials.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("bearer")
+                && blake3::hash(token.trim().as_bytes()) == self.token_hash
+        })
+    }
+
+    /// Waits until every record that the core has emitted so far is on disk.
+    async fn sync_records(&self) -> Result<(), ApiError> {
+        let (request, result) = tokio::sync::oneshot::channel();
+        self.relay.driver.send_command(crate::driver::Command::SyncRecords(request)).await;
+        let result = result.await.unwrap_or_else(|_| Err("the relay is stopping".to_owned()));
+        result.map_err(ApiError::storage_failed)
+    }
+}
+
+/// Runs disk I/O or hashing outside the API's thread.
+async fn run_blocking<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(call).await.expect("a blocking call panicked")
+}
+
+pub(crate) fn describe_commitment(node: &RelayNode, announcement: &Announcement) -> CommitmentBody {
+    CommitmentBody {
+        version: Announcement::VERSION,
+        chain_id: node.get_config().chain_id.clone(),
+        announcement: *announcement,
+        state: node.get_state(CommitmentKey::from(&announcement.commitment).get_block()),
+    }
+}

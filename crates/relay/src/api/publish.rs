@@ -1,0 +1,132 @@
+//! `PUT /v1/witnesses/{block}`: hash, record, sign, announce, and store, in that order.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
+use axum::http::StatusCode;
+use witness_client::types::CommitmentBody;
+use witness_commitment::{Commitment, Hash, VerifiedAnnouncement};
+use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
+
+use super::extract::{Path, Query, WaitQuery};
+use super::upload::{Upload, check_witness_len, receive_witness};
+use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
+use crate::storage::{SignError, Signer};
+
+pub(super) async fn put_witness(
+    State(api): ApiState,
+    block: Result<Path<BlockId>, ApiError>,
+    query: Result<Query<WaitQuery>, ApiError>,
+    body: Body,
+) -> Result<Json<CommitmentBody>, ApiError> {
+    let started_at = Instant::now();
+    let Path(block) = block.map_err(|error| error.with_signed(false))?;
+    let result = async {
+        let upload = receive_upload(&api, block, query?.0, body).await?;
+        // A task of its own: once the block is signed, a client's disconnect must not stop the rest.
+        tokio::spawn(publish_upload(api.clone(), block, upload)).await.expect("publishing panicked")
+    };
+    let announcement = result.await.map_err(|error| error.with_signed(is_signed(&api, block)))?;
+    api.relay.metrics.record_publish(started_at.elapsed());
+    Ok(Json(api.relay.engine.query_node(|node| describe_commitment(node, &announcement))))
+}
+
+/// Makes every check that needs no witness byte, and then reads the witness.
+async fn receive_upload(
+    api: &Api,
+    block: BlockId,
+    query: WaitQuery,
+    body: Body,
+) -> Result<Upload, ApiError> {
+    let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len());
+    if let Some(witness_len) = body.size_hint().exact() {
+        check_witness_len(witness_len, len_max)?;
+    }
+    api.wait_until_ready(block, query.compute_deadline()).await?;
+    find_signer(api, block)?;
+    receive_witness(body, len_max, &api.upload_budget).await
+}
+
+async fn publish_upload(
+    api: Arc<Api>,
+    block: BlockId,
+    upload: Upload,
+) -> Result<VerifiedAnnouncement, ApiError> {
+    // The schedule or the known commitments may have changed during the upload.
+    let (target, signer) = find_signer(&api, block)?;
+    let commitment = Commitment {
+        height: block.height,
+        block_hash: block.block_hash,
+        witness_len: upload.witness_len,
+        witness_root: upload.witness_root,
+        producer: target.producer,
+    };
+    if let Some(existing) = target.existing.filter(|existing| existing.commitment != commitment) {
+        return Err(describe_conflict(existing.commitment.witness_root));
+    }
+
+    let (relay, chunks) = (api.relay.clone(), upload.chunks.clone());
+    let announcement = run_blocking(move || {
+        let finalized_height = relay.engine.query_node(|node| node.get_status().finalized_height);
+        let announcement = signer.sign_commitment(commitment, finalized_height)?;
+        relay.engine.submit_event(Event::Publish { announcement, chunks });
+        Ok(announcement)
+    });
+    let announcement = announcement.await.map_err(|error| match error {
+        SignError::Conflict(signed_root) => describe_conflict(signed_root),
+        SignError::Finalized(_) => ApiError::conflict("finalized", error),
+        SignError::Storage(_) => ApiError::storage_failed(error),
+    })?;
+
+    // Serving waits for the commitment's fsync, so that goes to the disk before the body.
+    let record_result = api.sync_records().await;
+    let relay = api.relay.clone();
+    let body_result = run_blocking(move || {
+        let result = relay.body_queue.store_body(&commitment, &upload.chunks, true);
+        // This releases the upload's part of the memory budget.
+        drop(upload);
+        result
+    });
+    body_result.await.map_err(|error| {
+        ApiError::storage_failed(format!("the witness is signed, but cannot be stored: {error}"))
+    })?;
+    record_result?;
+    tracing::info!(block.height, %block.block_hash, commitment.witness_len, "witness published");
+    Ok(announcement)
+}
+
+fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Arc<Signer>), ApiError> {
+    let target = api.relay.engine.query_node(|node| node.check_publish(block));
+    let target = target.map_err(|error| match error {
+        PublishError::NotReady => ApiError::not_ready(WaitingFor::Peers),
+        PublishError::Unscheduled { .. } => {
+            ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", error).with_retryable(true)
+        }
+        PublishError::Finalized { .. } => ApiError::conflict("finalized", error),
+        PublishError::Equivocated => ApiError::conflict("equivocated", error),
+        PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
+    })?;
+    let signer = api.relay.signers.get(&target.producer).ok_or_else(|| {
+        let message = format!(
+            "the producer of height {} is {}, whose key is not in producer_key_files",
+            block.height, target.producer
+        );
+        ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message)
+    })?;
+    Ok((target, signer.clone()))
+}
+
+/// Returns whether one of this relay's keys has signed a witness for `block`, here or elsewhere.
+fn is_signed(api: &Api, block: BlockId) -> bool {
+    let signers = &api.relay.signers;
+    let known = api.relay.engine.query_node(|node| node.get_commitment(block));
+    known.is_some_and(|known| signers.contains_key(&known.commitment.producer))
+        || signers.values().any(|signer| signer.has_signed(block))
+}
+
+fn describe_conflict(signed_root: Hash) -> ApiError {
+    ApiError::conflict("witness_conflict", SignError::Conflict(signed_root))
+}

@@ -1,0 +1,138 @@
+//! The calls about one block that a validator executes: witness, commitment, pin and verdict.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use tokio::time::Instant;
+use witness_client::types::{CommitmentBody, PinBody, VerdictBody, WITNESS_ROOT_HEADER};
+use witness_commitment::Commitment;
+use witness_protocol::{BlockId, PinError, ReadResult, WitnessState};
+
+use super::extract::{JsonBody, Path, Query, WaitQuery};
+use super::witness_body::{create_witness_body, is_stored_body_intact};
+use super::{Api, ApiError, ApiState, Interest, describe_commitment};
+use crate::engine_handle::RelayNode;
+
+pub(super) async fn get_witness(
+    State(api): ApiState,
+    Path(block): Path<BlockId>,
+    Query(query): Query<WaitQuery>,
+) -> Result<Response, ApiError> {
+    let deadline = query.compute_deadline();
+    api.read_times.record_start(block, api.relay.engine.clock.get_time());
+    api.wait_until_ready(block, deadline).await?;
+    let commitment =
+        wait_for_witness(&api, block, query.stream, deadline).await.map_err(|state| {
+            if query.timeout_ms > 0 && !state.is_terminal() {
+                api.relay.metrics.record_witness_timeout();
+            }
+            ApiError::not_available("witness", state)
+        })?;
+    let slot = api.response_slots.clone().try_acquire_owned().map_err(|_| {
+        let message = "too many witness responses are in progress";
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_readers", message)
+    })?;
+    let headers = [
+        (CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
+        (CONTENT_LENGTH.as_str(), commitment.witness_len.to_string()),
+        (WITNESS_ROOT_HEADER, commitment.witness_root.to_string()),
+    ];
+    Ok((headers, create_witness_body(api, commitment, deadline, slot)).into_response())
+}
+
+/// Waits until the first chunk is deliverable, or with `is_streamed` false, all of them.
+async fn wait_for_witness(
+    api: &Api,
+    block: BlockId,
+    is_streamed: bool,
+    deadline: Instant,
+) -> Result<Commitment, WitnessState> {
+    let interest = if is_streamed { Interest::Chunks } else { Interest::State };
+    let query = |node: &RelayNode| {
+        let state = node.get_state(block);
+        let is_stored = match node.read_chunks(block, 0, 1) {
+            ReadResult::Pending(state) => return Err(state),
+            ReadResult::Chunks(_) if !is_streamed && state != WitnessState::Available => {
+                return Err(state);
+            }
+            result => matches!(result, ReadResult::Stored),
+        };
+        Ok((node.get_commitment(block).ok_or(state)?.commitment, is_stored))
+    };
+    loop {
+        let demand = || api.demand_witness(block);
+        demand();
+        let (commitment, is_stored) =
+            api.wait_for_block(block, interest, deadline, query, demand).await?;
+        // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
+        if is_streamed || !is_stored || is_stored_body_intact(api, commitment).await {
+            return Ok(commitment);
+        }
+    }
+}
+
+pub(super) async fn get_commitment(
+    State(api): ApiState,
+    Path(block): Path<BlockId>,
+    Query(query): Query<WaitQuery>,
+) -> Result<Json<CommitmentBody>, ApiError> {
+    let deadline = query.compute_deadline();
+    api.wait_until_ready(block, deadline).await?;
+    wait_for_commitment(&api, block, deadline).await
+}
+
+async fn wait_for_commitment(
+    api: &Api,
+    block: BlockId,
+    deadline: Instant,
+) -> Result<Json<CommitmentBody>, ApiError> {
+    let query = |node: &RelayNode| match node.get_commitment(block) {
+        Some(announcement) => Ok(Json(describe_commitment(node, &announcement))),
+        None => Err(node.get_state(block)),
+    };
+    let result = api.wait_for_block(block, Interest::State, deadline, query, || ()).await;
+    result.map_err(|state| ApiError::not_available("commitment", state))
+}
+
+pub(super) async fn pin_commitment(
+    State(api): ApiState,
+    Path(block): Path<BlockId>,
+    Query(query): Query<WaitQuery>,
+    JsonBody(pin): JsonBody<PinBody>,
+) -> Result<Json<PinBody>, ApiError> {
+    api.wait_until_ready(block, query.compute_deadline()).await?;
+    let result =
+        api.relay.engine.update_node(|node, now| node.pin_root(now, block, pin.witness_root));
+    result.map_err(|error| match error {
+        PinError::OtherAccepted { .. } => ApiError::conflict("commitment_conflict", error),
+        PinError::NotEquivocated { state } => {
+            ApiError::conflict("not_equivocated", error).with_state(state)
+        }
+    })?;
+    api.sync_records().await?;
+    Ok(Json(pin))
+}
+
+pub(super) async fn post_verdict(
+    State(api): ApiState,
+    Path(block): Path<BlockId>,
+    Query(query): Query<WaitQuery>,
+    JsonBody(verdict): JsonBody<VerdictBody>,
+) -> Result<Json<VerdictBody>, ApiError> {
+    api.wait_until_ready(block, query.compute_deadline()).await?;
+    let result =
+        api.relay.engine.update_node(|node, now| node.submit_verdict(now, block, verdict.result));
+    result.map_err(|error| {
+        ApiError::conflict("witness_not_available", error).with_state(error.state)
+    })?;
+    Ok(Json(verdict))
+}
+
+impl Api {
+    /// Makes the core fetch the body again if it was evicted.
+    pub(super) fn demand_witness(&self, block: BlockId) {
+        self.relay.engine.update_node(|node, now| node.demand_witness(now, block));
+    }
+}

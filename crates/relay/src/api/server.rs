@@ -1,0 +1,101 @@
+//! HTTP connections and their limits.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::Router;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+
+use crate::sockets::accept_stream;
+
+/// Further clients wait in the listen backlog.
+const CONNECTIONS_MAX: usize = 4096;
+
+/// What a connection buffers in each direction, and so the most that a stalled reader pins.
+const BUFFER_BYTES_MAX: usize = 256 << 10;
+
+/// Longer than common clients keep an idle connection, so that they close it first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The kernel ends a connection whose client has taken no byte for this long.
+const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit both options.
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_STALL_TIMEOUT))?;
+    socket.bind(address)?;
+    socket.listen(CONNECTIONS_MAX as u32)
+}
+
+/// Serves `router` for as long as the runtime runs.
+pub(super) async fn serve_http(listener: TcpListener, router: Router) {
+    let connection_slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    loop {
+        let slot = connection_slots.clone().acquire_owned().await;
+        let (stream, _) = accept_stream(&listener).await;
+        let router = TowerToHyperService::new(router.clone());
+        let service = service_fn(move |request: hyper::Request<Incoming>| {
+            router.call(request.map(|body| DrainingBody(Some(body))))
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(BUFFER_BYTES_MAX)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "API connection ended");
+            }
+            drop(slot);
+        });
+    }
+}
+
+/// A request body whose unread rest is discarded in the background.
+///
+/// Closing a socket with unread bytes resets it. A client that sends its whole upload before it
+/// reads would then see a broken pipe instead of the error response.
+struct DrainingBody(Option<Incoming>);
+
+impl Body for DrainingBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        self.0.as_mut().map_or(Poll::Ready(None), |body| Pin::new(body).poll_frame(context))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.as_ref().map(Body::size_hint).unwrap_or_default()
+    }
+}
+
+impl Drop for DrainingBody {
+    fn drop(&mut self) {
+        if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream()) {
+            let drain = async move { while let Some(Ok(_)) = body.frame().await {} };
+            tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, drain));
+        }
+    }
+}

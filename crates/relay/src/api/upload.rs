@@ -1,0 +1,127 @@
+//! Receiving a witness: it is cut into chunks and hashed on other cores while it arrives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
+use witness_commitment::{
+    CHUNK_LEN, Hash, HashedChunk, VerifiedChunk, assemble_witness, hash_chunk,
+};
+
+use super::ApiError;
+use crate::buffer_pool::PartialBuffer;
+
+/// Memory for witnesses that are not yet on disk: two of 60 MiB, or one of any size. More wait.
+const BUDGET_BYTES: u32 = 128 << 20;
+
+/// A silent upload holds its part of the budget for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One hashing job takes about 0.25 ms, which is also all that is left to do after the last byte.
+const CHUNKS_PER_JOB: usize = 16;
+
+pub(super) struct UploadBudget(Arc<Semaphore>);
+
+impl Default for UploadBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(BUDGET_BYTES as usize)))
+    }
+}
+
+pub(super) struct Upload {
+    pub(super) witness_len: u64,
+    pub(super) witness_root: Hash,
+    pub(super) chunks: Vec<VerifiedChunk>,
+    _reservation: OwnedSemaphorePermit,
+}
+
+/// Rejects an empty witness, and one longer than `len_max`.
+pub(super) fn check_witness_len(witness_len: u64, len_max: u64) -> Result<(), ApiError> {
+    if witness_len == 0 {
+        Err(ApiError::new(StatusCode::BAD_REQUEST, "empty_witness", "the witness has no bytes"))
+    } else if witness_len > len_max {
+        let message =
+            format!("the witness has {witness_len} bytes or more: the limit is {len_max}");
+        Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "witness_too_large", message))
+    } else {
+        Ok(())
+    }
+}
+
+/// Reads `body` to its end and hashes it.
+pub(super) async fn receive_witness(
+    mut body: Body,
+    len_max: u64,
+    budget: &UploadBudget,
+) -> Result<Upload, ApiError> {
+    let reserved_len = body.size_hint().exact().unwrap_or(len_max).min(BUDGET_BYTES.into());
+    let reservation = budget.0.clone().acquire_many_owned(reserved_len as u32).await;
+    let (mut hasher, mut witness_len) = (ChunkHasher::default(), 0);
+    while let Some(bytes) = read_bytes(&mut body).await? {
+        witness_len += bytes.len() as u64;
+        check_witness_len(witness_len.max(1), len_max)?;
+        hasher.append_bytes(&bytes);
+    }
+    check_witness_len(witness_len, len_max)?;
+    let (witness_root, chunks) = hasher.finish_witness().await;
+    let _reservation = reservation.expect("the semaphore is never closed");
+    Ok(Upload { witness_len, witness_root, chunks, _reservation })
+}
+
+async fn read_bytes(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
+    let frame = timeout(IDLE_TIMEOUT, body.frame()).await.map_err(|_| {
+        let message = format!("no byte of the witness arrived for {IDLE_TIMEOUT:?}");
+        ApiError::new(StatusCode::REQUEST_TIMEOUT, "upload_timeout", message).with_retryable(true)
+    })?;
+    let frame = frame.transpose().map_err(|error| {
+        ApiError::invalid_request(format!("the upload is incomplete: {error}")).with_retryable(true)
+    })?;
+    // A frame without data holds trailers.
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+#[derive(Default)]
+struct ChunkHasher {
+    partial_chunk: Option<PartialBuffer>,
+    /// The complete chunks that are not yet in a job.
+    batch: Vec<Bytes>,
+    jobs: Vec<JoinHandle<Vec<HashedChunk>>>,
+}
+
+impl ChunkHasher {
+    fn append_bytes(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let chunk =
+                self.partial_chunk.get_or_insert_with(|| PartialBuffer::allocate(CHUNK_LEN));
+            if chunk.fill_from(&mut bytes) {
+                self.batch.extend(self.partial_chunk.take().map(PartialBuffer::freeze));
+            }
+            if self.batch.len() == CHUNKS_PER_JOB {
+                let job = self.take_job();
+                self.jobs.push(spawn_blocking(job));
+            }
+        }
+    }
+
+    fn take_job(&mut self) -> impl FnOnce() -> Vec<HashedChunk> + use<> {
+        let first_index = (self.jobs.len() * CHUNKS_PER_JOB) as u32;
+        let batch = std::mem::take(&mut self.batch);
+        move || (first_index..).zip(batch).map(|(index, bytes)| hash_chunk(index, bytes)).collect()
+    }
+
+    async fn finish_witness(mut self) -> (Hash, Vec<VerifiedChunk>) {
+        self.batch.extend(self.partial_chunk.take().map(PartialBuffer::freeze));
+        let mut chunks = self.take_job()();
+        for job in self.jobs {
+            chunks.extend(job.await.expect("hashing does not panic"));
+        }
+        assemble_witness(chunks)
+            .expect("the indexes are consecutive and only the last chunk is short")
+    }
+}

@@ -1,0 +1,100 @@
+//! Waiting for a change of one block, without waking the calls that wait for other blocks.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use witness_protocol::{BlockId, WitnessState};
+
+use super::{Api, ApiError};
+use crate::engine_handle::RelayNode;
+
+/// A wait looks at the core at least this often, and a read then renews its demand.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Interest {
+    State,
+    /// More chunks became readable, or the state changed.
+    Chunks,
+}
+
+/// One channel for each block and interest that a call is waiting for.
+#[derive(Default)]
+pub(crate) struct Waiters(Mutex<HashMap<(BlockId, Interest), watch::Sender<()>>>);
+
+struct Subscription<'a> {
+    waiters: &'a Waiters,
+    key: (BlockId, Interest),
+    receiver: watch::Receiver<()>,
+}
+
+impl Waiters {
+    pub(crate) fn wake_block(&self, block: BlockId, interest: Interest) {
+        self.0.lock().get(&(block, interest)).inspect(|sender| sender.send_replace(()));
+    }
+
+    /// For changes that can affect any block: readiness, schedule and finality.
+    pub(crate) fn wake_all(&self) {
+        self.0.lock().values().for_each(|sender| sender.send_replace(()));
+    }
+
+    fn subscribe(&self, key: (BlockId, Interest)) -> Subscription<'_> {
+        let receiver = self.0.lock().entry(key).or_default().subscribe();
+        Subscription { waiters: self, key, receiver }
+    }
+}
+
+impl Drop for Subscription<'_> {
+    fn drop(&mut self) {
+        let mut senders = self.waiters.0.lock();
+        if senders.get(&self.key).is_some_and(|sender| sender.receiver_count() == 1) {
+            senders.remove(&self.key);
+        }
+    }
+}
+
+impl Api {
+    /// Waits until the node has caught up. The error is the 503.
+    pub(super) async fn wait_until_ready(
+        &self,
+        block: BlockId,
+        deadline: Instant,
+    ) -> Result<(), ApiError> {
+        let mut subscription = self.relay.waiters.subscribe((block, Interest::State));
+        while let Some(waiting_for) =
+            self.relay.engine.query_node(|node| node.get_status().waiting_for)
+        {
+            if timeout_at(deadline, subscription.receiver.changed()).await.is_err() {
+                return Err(ApiError::not_ready(waiting_for));
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `query` after each change of `block` until it succeeds. The error is the state that
+    /// ended the wait or that held at `deadline`. `renew` runs every few seconds of waiting.
+    pub(super) async fn wait_for_block<T>(
+        &self,
+        block: BlockId,
+        interest: Interest,
+        deadline: Instant,
+        query: impl Fn(&RelayNode) -> Result<T, WitnessState>,
+        renew: impl Fn(),
+    ) -> Result<T, WitnessState> {
+        let mut subscription = self.relay.waiters.subscribe((block, interest));
+        let mut renew_at = Instant::now() + RECHECK_INTERVAL;
+        loop {
+            match self.relay.engine.query_node(&query) {
+                Err(state) if !state.is_terminal() && Instant::now() < deadline => {}
+                result => return result,
+            }
+            if timeout_at(deadline.min(renew_at), subscription.receiver.changed()).await.is_err() {
+                renew();
+                renew_at = Instant::now() + RECHECK_INTERVAL;
+            }
+        }
+    }
+}

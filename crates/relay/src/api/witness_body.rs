@@ -1,0 +1,161 @@
+//! The body of a witness response: verified chunks in order, from memory or from the disk cache.
+//!
+//! Chunks are taken from the core only as the socket accepts them, so a slow client keeps no
+//! witness in memory. If the witness is evicted or found damaged meanwhile, the response continues
+//! from the disk or from peers.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+use tracing::warn;
+use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
+use witness_protocol::{BlockId, CommitmentKey, ReadResult};
+
+use super::{Api, ApiError, Interest, run_blocking};
+use crate::engine_handle::RelayNode;
+use crate::storage::BodyCache;
+
+/// Responses in progress. Each pins at most one batch and the connection's buffer, 0.5 MiB.
+pub(super) const RESPONSES_MAX: usize = 256;
+
+/// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
+pub(super) const DISK_READS_MAX: usize = 2;
+
+const CHUNKS_PER_BATCH: u32 = 4;
+
+/// A response waits for a missing chunk until its `timeout_ms` ends, and at least this long.
+const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
+
+/// The pause before a read is repeated that failed for a reason other than damage.
+const DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+struct WitnessReader {
+    api: Arc<Api>,
+    block: BlockId,
+    commitment: Commitment,
+    deadline: Instant,
+    next_index: u32,
+    batch: VecDeque<VerifiedChunk>,
+    _slot: OwnedSemaphorePermit,
+}
+
+/// Returns the bytes of `commitment`. An error in the stream aborts the response.
+pub(super) fn create_witness_body(
+    api: Arc<Api>,
+    commitment: Commitment,
+    deadline: Instant,
+    slot: OwnedSemaphorePermit,
+) -> Body {
+    let block = CommitmentKey::from(&commitment).get_block();
+    let batch = VecDeque::new();
+    let reader =
+        WitnessReader { api, block, commitment, deadline, next_index: 0, batch, _slot: slot };
+    Body::from_stream(futures_util::stream::try_unfold(reader, async |mut reader| {
+        reader.read_bytes().await.map(|bytes| bytes.map(|bytes| (bytes, reader)))
+    }))
+}
+
+impl WitnessReader {
+    async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
+        let chunk_count = self.commitment.get_chunk_count();
+        while self.batch.is_empty() && self.next_index < chunk_count {
+            self.batch = self.fetch_batch().await?.into();
+        }
+        let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
+        self.next_index += 1;
+        if self.next_index == chunk_count {
+            self.api
+                .read_times
+                .record_completion(self.block, self.api.relay.engine.clock.get_time());
+        }
+        Ok(Some(chunk.get_bytes().clone()))
+    }
+
+    /// Returns the chunks from `next_index` on, or none if the call must be repeated.
+    async fn fetch_batch(&self) -> Result<Vec<VerifiedChunk>, ApiError> {
+        let Self { ref api, block, commitment, next_index, .. } = *self;
+        let query = |node: &RelayNode| {
+            match node.read_chunks(block, next_index, CHUNKS_PER_BATCH as usize) {
+                ReadResult::Pending(state) => Err(state),
+                // A schedule update can give the block another commitment in mid-response.
+                _ if node.get_commitment(block).map(|known| known.commitment)
+                    != Some(commitment) =>
+                {
+                    Err(witness_protocol::WitnessState::Descheduled)
+                }
+                ReadResult::Chunks(chunks) => Ok(Some(chunks)),
+                ReadResult::Stored => Ok(None),
+            }
+        };
+        let chunks = match api.relay.engine.query_node(query) {
+            Err(state) => {
+                let demand = || api.demand_witness(block);
+                if state != witness_protocol::WitnessState::Downloading {
+                    demand();
+                }
+                let deadline = self.deadline.max(Instant::now() + CHUNK_WAIT_MIN);
+                api.wait_for_block(block, Interest::Chunks, deadline, query, demand).await
+            }
+            chunks => chunks,
+        };
+        if let Some(chunks) = chunks.map_err(|state| ApiError::not_available("witness", state))? {
+            return Ok(chunks);
+        }
+        let indexes = next_index..commitment.get_chunk_count().min(next_index + CHUNKS_PER_BATCH);
+        let read =
+            move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
+        Ok(read_from_disk(api, commitment, read).await.unwrap_or_default())
+    }
+}
+
+/// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.
+pub(super) async fn is_stored_body_intact(api: &Api, commitment: Commitment) -> bool {
+    let verify = move |cache: &BodyCache| {
+        let indexes = 0..commitment.get_chunk_count();
+        read_stored_chunks(cache, commitment, indexes)?.try_for_each(|chunk| chunk.map(drop))
+    };
+    read_from_disk(api, commitment, verify).await.is_some()
+}
+
+/// Runs `read` on a blocking thread. After a failure the caller asks the core again.
+async fn read_from_disk<T: Send + 'static>(
+    api: &Api,
+    commitment: Commitment,
+    read: impl FnOnce(&BodyCache) -> io::Result<T> + Send + 'static,
+) -> Option<T> {
+    let relay = api.relay.clone();
+    let slot = api.disk_read_slots.acquire().await;
+    let result = run_blocking(move || read(&relay.body_queue.cache)).await;
+    drop(slot);
+    let error = match result {
+        Ok(value) => return Some(value),
+        Err(error) => error,
+    };
+    // A lack of descriptors or memory says nothing about the file, which may be the only copy.
+    if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) {
+        tokio::time::sleep(DISK_RETRY_DELAY).await;
+    } else {
+        warn!(height = commitment.height, %error, "discarding an unreadable stored witness");
+        api.relay.body_queue.discard_body(commitment.compute_id());
+    }
+    None
+}
+
+fn read_stored_chunks(
+    cache: &BodyCache,
+    commitment: Commitment,
+    indexes: Range<u32>,
+) -> io::Result<impl Iterator<Item = io::Result<VerifiedChunk>>> {
+    let reader = cache.open_body(commitment.compute_id())?;
+    Ok(indexes.map(move |index| {
+        verify_chunk(&commitment, reader.read_chunk(index)?)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+    }))
+}

@@ -1,0 +1,131 @@
+//! Recycled buffers for chunks, aligned for direct I/O.
+//!
+//! A general allocator returns evicted witnesses to the kernel and then takes 15,000 page faults
+//! for the next one. The pool keeps its memory instead, so its size is the peak of chunk bytes in
+//! use, which the memory cache, the upload budget and the disk queue bound.
+
+use std::ops::{Deref, DerefMut};
+
+use bytes::Bytes;
+use memmap2::{Advice, MmapMut};
+use parking_lot::Mutex;
+use witness_commitment::CHUNK_LEN;
+use witness_protocol::wire::FRAME_LEN_MAX;
+
+/// The pool grows by one huge page at a time.
+const SLAB_BYTES: usize = 2 << 20;
+
+/// A buffer ends where its slot ends. A chunk is the last field of its frame, so it starts on a
+/// sector boundary and goes to disk without a copy.
+const SLOT_BYTES: usize = FRAME_LEN_MAX.next_multiple_of(512);
+
+static FREE_SLOTS: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
+
+/// A writable buffer whose initial content is unspecified. Overwrite all of it before freezing it.
+pub(crate) enum Buffer {
+    Pooled(Slot),
+    Heap(Vec<u8>),
+}
+
+/// Memory that returns to the pool on drop.
+pub(crate) struct Slot {
+    memory: &'static mut [u8],
+    start: usize,
+}
+
+impl Buffer {
+    /// Returns a buffer of `len` bytes. Only a full chunk or its frame is pooled: the caches count
+    /// bytes, so a short chunk must not occupy a whole slot.
+    pub(crate) fn allocate(len: usize) -> Self {
+        match len {
+            CHUNK_LEN..=SLOT_BYTES => {
+                Self::Pooled(Slot { memory: take_slot_memory(), start: SLOT_BYTES - len })
+            }
+            _ => Self::Heap(vec![0; len]),
+        }
+    }
+
+    /// Makes the buffer immutable and shareable, without copying it.
+    pub(crate) fn freeze(self) -> Bytes {
+        match self {
+            Self::Pooled(slot) => Bytes::from_owner(slot),
+            Self::Heap(bytes) => bytes.into(),
+        }
+    }
+}
+
+fn take_slot_memory() -> &'static mut [u8] {
+    let mut free_slots = FREE_SLOTS.lock();
+    if free_slots.is_empty() {
+        let slab = MmapMut::map_anon(SLAB_BYTES).expect("out of memory for chunk buffers");
+        // The advice fails only on kernels without huge pages, where small pages work too.
+        let _ = slab.advise(Advice::HugePage);
+        free_slots.extend(Box::leak(Box::new(slab)).chunks_exact_mut(SLOT_BYTES).rev());
+    }
+    free_slots.pop().expect("a slab was just added")
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        FREE_SLOTS.lock().push(std::mem::take(&mut self.memory));
+    }
+}
+
+impl AsRef<[u8]> for Slot {
+    fn as_ref(&self) -> &[u8] {
+        &self.memory[self.start..]
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Pooled(slot) => slot.as_ref(),
+            Self::Heap(bytes) => bytes,
+        }
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match self {
+            Self::Pooled(slot) => &mut slot.memory[slot.start..],
+            Self::Heap(bytes) => bytes,
+        }
+    }
+}
+
+/// A [`Buffer`] that is filled from pieces of any size.
+pub(crate) struct PartialBuffer {
+    buffer: Buffer,
+    filled_len: usize,
+}
+
+impl PartialBuffer {
+    pub(crate) fn allocate(len: usize) -> Self {
+        Self { buffer: Buffer::allocate(len), filled_len: 0 }
+    }
+
+    /// Moves as many bytes as fit from the front of `input`. Returns whether the buffer is full.
+    pub(crate) fn fill_from(&mut self, input: &mut &[u8]) -> bool {
+        let (piece, rest) = input.split_at(input.len().min(self.get_missing_len()));
+        self.buffer[self.filled_len..][..piece.len()].copy_from_slice(piece);
+        self.filled_len += piece.len();
+        *input = rest;
+        self.get_missing_len() == 0
+    }
+
+    pub(crate) fn get_missing_len(&self) -> usize {
+        self.buffer.len() - self.filled_len
+    }
+
+    /// Returns the bytes filled so far. They are copied only if the buffer is not full.
+    pub(crate) fn freeze(self) -> Bytes {
+        match self.get_missing_len() {
+            0 => self.buffer.freeze(),
+            _ => Bytes::copy_from_slice(&self.buffer[..self.filled_len]),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What the driver does for each action of the core.
+
+use std::io;
+use std::time::Duration;
+
+use tracing::{debug, info};
+use witness_client::types::{RelayEvent, StateChange};
+use witness_commitment::{Commitment, RawChunk};
+use witness_protocol::{Action, Blake3Chunks, CloseReason, ConnectionId, Message};
+
+use super::{Driver, READ_BYTES_AFTER_PAUSE};
+use crate::api::{Interest, describe_commitment};
+use crate::rate_limited_log::warn_about_peer;
+
+/// Actions in one round, so that a long transfer to a fast peer does not hold up reads.
+const ACTIONS_PER_ROUND_MAX: usize = 256;
+
+/// The core stops sending chunks long before this. Only control frames for a peer that has stopped
+/// reading get here, and the connection is then dropped.
+const QUEUED_BYTES_MAX: usize = 1 << 20;
+
+impl Driver {
+    pub(super) fn execute_actions(&mut self) {
+        for _ in 0..ACTIONS_PER_ROUND_MAX {
+            let Some(action) = self.relay.engine.call_engine(|engine, now| engine.poll_action(now))
+            else {
+                self.has_pending_actions = false;
+                return;
+            };
+            self.execute_action(action);
+        }
+        self.has_pending_actions = true;
+    }
+
+    fn execute_action(&mut self, action: Action<Blake3Chunks>) {
+        let relay = &self.relay;
+        match action {
+            Action::Send { connection, message } => self.send_message(connection, &message),
+            Action::Dial { identity, address } => relay.connector.start_dial(identity, address),
+            Action::Close { connection, reason } => self.close_connection(connection, reason),
+            Action::PauseReads { connection, until } => {
+                if let Some(peer) = self.peers.get_mut(&connection) {
+                    peer.paused_until = until;
+                    peer.read_len_max = READ_BYTES_AFTER_PAUSE;
+                }
+            }
+            Action::Persist(record) => relay.records.queue_record(record),
+            Action::StoreBody { commitment, chunks } => {
+                relay.body_queue.queue_write(commitment, chunks);
+            }
+            Action::LoadChunk { id, index } => relay.body_queue.queue_read(id, index),
+            Action::DeleteBody(id) => relay.body_queue.queue_removal(id),
+            Action::Ready => {
+                info!("caught up and ready");
+                relay.waiters.wake_all();
+            }
+            Action::CommitmentAccepted(announcement) => {
+                let commitment =
+                    relay.engine.query_node(|node| describe_commitment(node, &announcement));
+                relay.waiters.wake_block(get_block(&announcement.commitment), Interest::State);
+                relay.events.push_event(RelayEvent::Commitment(commitment.into()));
+            }
+            Action::StateChanged { block, state } => {
+                debug!(height = block.height, block_hash = %block.block_hash, %state, "state changed");
+                relay.waiters.wake_block(block, Interest::State);
+                relay.waiters.wake_block(block, Interest::Chunks);
+                let change =
+                    StateChange { height: block.height, block_hash: block.block_hash, state };
+                relay.events.push_event(RelayEvent::State(change));
+            }
+            Action::ChunksReadable(block) => relay.waiters.wake_block(block, Interest::Chunks),
+            Action::BodyCompleted(commitment) => self.record_completion(&commitment),
+            Action::EvidenceRecorded(evidence) => {
+                let (id, kind, offender) =
+                    (evidence.id, evidence.offense.get_kind(), evidence.offender);
+                warn_about_peer(format_args!("evidence {id}: {kind} by {offender}"));
+                relay.metrics.record_evidence(&evidence);
+                relay.events.push_event(RelayEvent::Evidence(evidence.into()));
+            }
+        }
+    }
+
+    fn send_message(&mut self, id: ConnectionId, message: &Message<RawChunk>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if let Err(error) = peer.connection.queue_message(message) {
+            self.drop_connection(id, &error);
+        } else if peer.connection.get_queued_len() > QUEUED_BYTES_MAX {
+            self.drop_connection(id, &io::Error::other("the peer does not read"));
+        } else if let Some(event) = peer.update_send_blocked(id) {
+            self.handle_event(event);
+        }
+    }
+
+    fn close_connection(&mut self, id: ConnectionId, reason: CloseReason) {
+        let Some(mut peer) = self.peers.remove(&id) else { return };
+        // The connection ends either way; queued frames go out only if the socket has room.
+        let _ = peer.connection.write_queued_frames();
+        let identity = peer.identity;
+        match reason {
+            CloseReason::NotAdmitted
+            | CloseReason::OwnIdentity
+            | CloseReason::Duplicate
+            | CloseReason::Banned => {
+                warn_about_peer(format_args!("closed the connection with {identity}: {reason}"));
+            }
+            _ => debug!(%identity, %reason, "closed the connection"),
+        }
+    }
+
+    /// Logs and measures the download of a witness that came from peers.
+    fn record_completion(&self, commitment: &Commitment) {
+        let Commitment { height, block_hash, witness_len, producer, .. } = *commitment;
+        let timelines = self.relay.engine.query_node(|node| node.list_timelines(height));
+        let timeline = timelines
+            .iter()
+            .find(|timeline| (timeline.block_hash, timeline.producer) == (block_hash, producer));
+        if let Some(timeline) = timeline.filter(|timeline| timeline.announced_by.is_some())
+            && let Some(completed_at) = timeline.completed_at
+        {
+            let duration =
+                Duration::from_micros(completed_at.saturating_sub(timeline.announced_at));
+            info!(height, %block_hash, witness_len, download_ms = duration.as_millis(), "witness held");
+            self.relay.metrics.record_download(duration);
+        }
+    }
+}
+
+fn get_block(commitment: &Commitment) -> witness_protocol::BlockId {
+    witness_protocol::CommitmentKey::from(commitment).get_block()
+}

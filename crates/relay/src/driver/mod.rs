@@ -1,0 +1,252 @@
+//! The event loop that moves frames between the sockets and the core, and executes its actions.
+//!
+//! One thread owns every peer socket, so a chunk is decrypted, verified, encrypted and forwarded
+//! while it is in one core's cache, with no wake-up in between. The thread never waits for a disk or
+//! for an API client. Each round reads every ready socket once, executes the resulting actions, and
+//! then writes each socket once.
+
+mod actions;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tracing::debug;
+use witness_commitment::{CHUNK_LEN, PublicKey};
+use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message};
+use witness_protocol::{Blake3Chunks, ConnectionId, Event, Timestamp};
+
+use crate::engine_handle::EngineHandle;
+use crate::runtime::Relay;
+use crate::storage::SyncRequest;
+use crate::transport::{Connection, Frame};
+
+/// A socket's token is its connection ID.
+pub(crate) const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
+
+/// Senders wait when the queue is full.
+const COMMANDS_MAX: usize = 256;
+
+/// The most that one connection reads in a round. It fits the L2 cache with its plaintext.
+const READ_BYTES_MAX: usize = 256 << 10;
+
+/// The first read after a pause. It doubles with each read, so a capped peer overshoots by little.
+const READ_BYTES_AFTER_PAUSE: usize = 16 << 10;
+
+/// The queued bytes at which a congested connection takes no more chunks from the core.
+const SEND_BLOCKED_BYTES: usize = CHUNK_LEN;
+
+/// A request to the driver from another thread.
+pub(crate) enum Command {
+    AddConnection {
+        connection: Box<Connection>,
+        identity: PublicKey,
+        is_outbound: bool,
+    },
+    /// Answered when every record that the core has emitted so far is on disk.
+    SyncRecords(SyncRequest),
+    Stop,
+}
+
+#[derive(Clone)]
+pub(crate) struct DriverHandle {
+    commands: mpsc::Sender<Command>,
+    engine: Arc<EngineHandle>,
+}
+
+impl DriverHandle {
+    pub(crate) fn new(engine: Arc<EngineHandle>) -> (Self, mpsc::Receiver<Command>) {
+        let (commands, receiver) = mpsc::channel(COMMANDS_MAX);
+        (Self { commands, engine }, receiver)
+    }
+
+    /// The command is dropped if the driver has stopped.
+    pub(crate) async fn send_command(&self, command: Command) {
+        if self.commands.send(command).await.is_ok() {
+            self.engine.wake_driver();
+        }
+    }
+}
+
+struct Peer {
+    identity: PublicKey,
+    connection: Box<Connection>,
+    paused_until: Timestamp,
+    read_len_max: usize,
+    /// The core was sent `SendBlocked` and not yet `SendUnblocked`.
+    is_send_blocked: bool,
+}
+
+pub(crate) struct Driver {
+    relay: Arc<Relay>,
+    poll: mio::Poll,
+    commands: mpsc::Receiver<Command>,
+    peers: BTreeMap<ConnectionId, Peer>,
+    connection_count: u64,
+    scratch: Box<[u8]>,
+    /// The core may have actions that this round did not execute.
+    has_pending_actions: bool,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        relay: Arc<Relay>,
+        poll: mio::Poll,
+        commands: mpsc::Receiver<Command>,
+    ) -> Self {
+        Self {
+            relay,
+            poll,
+            commands,
+            peers: BTreeMap::new(),
+            connection_count: 0,
+            scratch: vec![0; READ_BYTES_MAX].into(),
+            has_pending_actions: true,
+        }
+    }
+
+    /// Runs until [`Command::Stop`].
+    pub(crate) fn run(mut self) -> io::Result<()> {
+        let mut events = mio::Events::with_capacity(256);
+        let mut sync_requests = Vec::new();
+        loop {
+            self.wait_for_sockets(&mut events)?;
+            while let Ok(command) = self.commands.try_recv() {
+                match command {
+                    Command::AddConnection { connection, identity, is_outbound } => {
+                        self.add_connection(connection, identity, is_outbound);
+                    }
+                    Command::SyncRecords(request) => sync_requests.push(request),
+                    Command::Stop => return Ok(()),
+                }
+            }
+            // Reads come first: after a pause of this process, they show that peers were not silent.
+            self.read_connections();
+            self.relay.engine.call_engine(|engine, now| {
+                if engine.poll_timeout() <= now {
+                    engine.handle_event(now, Event::Timeout);
+                }
+            });
+            self.execute_actions();
+            if !self.has_pending_actions {
+                sync_requests
+                    .drain(..)
+                    .for_each(|request| self.relay.records.request_sync(request));
+            }
+            self.write_connections();
+        }
+    }
+
+    fn wait_for_sockets(&mut self, events: &mut mio::Events) -> io::Result<()> {
+        let (timeout_at, now) =
+            self.relay.engine.call_engine(|engine, now| (engine.poll_timeout(), now));
+        let readable_peers = self.peers.values().filter(|peer| peer.connection.is_readable());
+        let wake_at = readable_peers.map(|peer| peer.paused_until).fold(timeout_at, Timestamp::min);
+        let wait_us = if self.has_pending_actions { 0 } else { wake_at.saturating_sub(now) };
+        match self.poll.poll(events, Some(Duration::from_micros(wait_us))) {
+            // SIGCONT interrupts the wait. The round is repeated, so that reads precede timeouts.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                return self.wait_for_sockets(events);
+            }
+            result => result?,
+        }
+        for event in events.iter() {
+            if let Some(peer) = self.peers.get_mut(&ConnectionId(event.token().0 as u64)) {
+                peer.connection.record_readiness(event);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_connection(
+        &mut self,
+        mut connection: Box<Connection>,
+        identity: PublicKey,
+        is_outbound: bool,
+    ) {
+        self.connection_count += 1;
+        let id = ConnectionId(self.connection_count);
+        let registration = connection.register_socket(&self.poll, mio::Token(id.0 as usize));
+        let peer = Peer {
+            identity,
+            connection,
+            paused_until: 0,
+            read_len_max: READ_BYTES_AFTER_PAUSE,
+            is_send_blocked: false,
+        };
+        self.peers.insert(id, peer);
+        self.handle_event(Event::Connected { connection: id, identity, is_outbound });
+        if let Err(error) = registration {
+            self.drop_connection(id, &error);
+        }
+        // The core may refuse or pause the connection, which must take effect before any read.
+        self.execute_actions();
+    }
+
+    fn read_connections(&mut self) {
+        let engine = &self.relay.engine;
+        let now = engine.clock.get_time();
+        let mut failures = Vec::new();
+        for (&id, peer) in &mut self.peers {
+            if !peer.connection.is_readable() || peer.paused_until > now {
+                continue;
+            }
+            let result =
+                peer.connection.read_frames(&mut self.scratch[..peer.read_len_max], |frame| {
+                    let event = decode_frame(id, frame);
+                    engine.call_engine(|engine, now| engine.handle_event(now, event));
+                });
+            peer.read_len_max = READ_BYTES_MAX.min(2 * peer.read_len_max);
+            failures.extend(result.err().map(|error| (id, error)));
+        }
+        failures.into_iter().for_each(|(id, error)| self.drop_connection(id, &error));
+    }
+
+    fn write_connections(&mut self) {
+        let (mut failures, mut events) = (Vec::new(), Vec::new());
+        for (&id, peer) in &mut self.peers {
+            match peer.connection.write_queued_frames() {
+                Ok(()) => events.extend(peer.update_send_blocked(id)),
+                Err(error) => failures.push((id, error)),
+            }
+        }
+        events.into_iter().for_each(|event| self.handle_event(event));
+        failures.into_iter().for_each(|(id, error)| self.drop_connection(id, &error));
+    }
+
+    /// Closes a connection that has failed, and tells the core. It is never a penalty.
+    fn drop_connection(&mut self, id: ConnectionId, error: &io::Error) {
+        if let Some(peer) = self.peers.remove(&id) {
+            debug!(identity = %peer.identity, %error, "connection lost");
+            self.handle_event(Event::Disconnected { connection: id });
+        }
+    }
+
+    fn handle_event(&mut self, event: Event<Blake3Chunks>) {
+        self.relay.engine.call_engine(|engine, now| engine.handle_event(now, event));
+        self.has_pending_actions = true;
+    }
+}
+
+impl Peer {
+    /// Returns the event that the core needs if the connection became blocked or unblocked.
+    fn update_send_blocked(&mut self, connection: ConnectionId) -> Option<Event<Blake3Chunks>> {
+        let is_blocked = self.connection.is_congested()
+            && self.connection.get_queued_len() >= SEND_BLOCKED_BYTES;
+        match (std::mem::replace(&mut self.is_send_blocked, is_blocked), is_blocked) {
+            (false, true) => Some(Event::SendBlocked { connection }),
+            (true, false) => Some(Event::SendUnblocked { connection }),
+            _ => None,
+        }
+    }
+}
+
+fn decode_frame(connection: ConnectionId, frame: Frame) -> Event<Blake3Chunks> {
+    let len = FRAME_PREFIX_LEN + frame.as_ref().map_or(0, |frame| frame.len());
+    match frame.and_then(decode_message) {
+        Ok(message) => Event::Message { connection, message },
+        Err(error) => Event::MalformedFrame { connection, len, reason: error.to_string() },
+    }
+}

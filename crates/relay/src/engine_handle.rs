@@ -1,0 +1,81 @@
+//! Access to the protocol core from every thread.
+
+use std::io;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use witness_protocol::{Blake3Chunks, Engine, Event, Node, Timestamp};
+
+pub(crate) type RelayNode = Node<Blake3Chunks>;
+
+/// A monotonic clock that starts at the Unix time, so that its timestamps can be shown as they are.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    started_at: Instant,
+    start_time: Timestamp,
+}
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self { started_at: Instant::now(), start_time: unix_time.as_micros() as Timestamp }
+    }
+
+    pub(crate) fn get_time(&self) -> Timestamp {
+        self.start_time + self.started_at.elapsed().as_micros() as Timestamp
+    }
+
+    pub(crate) fn get_uptime_s(&self) -> u64 {
+        self.started_at.elapsed().as_secs()
+    }
+}
+
+/// The core behind a lock that is held for one call, never during I/O.
+///
+/// Any thread may change the core, but only the driver executes its actions.
+pub(crate) struct EngineHandle {
+    engine: Mutex<Box<dyn Engine<Blake3Chunks>>>,
+    driver_waker: mio::Waker,
+    pub(crate) clock: Clock,
+}
+
+impl EngineHandle {
+    /// Changes wake the `poll` of the driver with [`crate::driver::WAKER_TOKEN`].
+    pub(crate) fn new(
+        engine: Box<dyn Engine<Blake3Chunks>>,
+        clock: Clock,
+        poll: &mio::Poll,
+    ) -> io::Result<Self> {
+        let driver_waker = mio::Waker::new(poll.registry(), crate::driver::WAKER_TOKEN)?;
+        Ok(Self { engine: Mutex::new(engine), driver_waker, clock })
+    }
+
+    /// Calls the engine without waking the driver. The time is read under the lock, so it never
+    /// decreases between calls.
+    pub(crate) fn call_engine<T>(
+        &self,
+        call: impl FnOnce(&mut dyn Engine<Blake3Chunks>, Timestamp) -> T,
+    ) -> T {
+        let mut engine = self.engine.lock();
+        call(engine.as_mut(), self.clock.get_time())
+    }
+
+    pub(crate) fn query_node<T>(&self, query: impl FnOnce(&RelayNode) -> T) -> T {
+        query(self.engine.lock().get_node())
+    }
+
+    pub(crate) fn update_node<T>(&self, update: impl FnOnce(&mut RelayNode, Timestamp) -> T) -> T {
+        let result = self.call_engine(|engine, now| update(engine.get_node_mut(), now));
+        self.wake_driver();
+        result
+    }
+
+    pub(crate) fn submit_event(&self, event: Event<Blake3Chunks>) {
+        self.call_engine(|engine, now| engine.handle_event(now, event));
+        self.wake_driver();
+    }
+
+    pub(crate) fn wake_driver(&self) {
+        self.driver_waker.wake().expect("writing to an open eventfd does not fail");
+    }
+}

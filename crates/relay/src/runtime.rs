@@ -1,0 +1,235 @@
+//! Starting and stopping a node: its stores, its core, its listeners and its threads.
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | the caller's | async runtime: API, handshakes, signals |
+//! | `driver` | peer sockets and the core's actions |
+//! | `records` | commits of the record store |
+//! | `body-writer`, `body-reader` | the disk cache |
+//! | `blocking`, on demand | hashing uploads, signing, API reads from disk, name resolution |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tracing::{info, warn};
+use witness_commitment::PublicKey;
+use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
+use witness_protocol::wire::PROTOCOL_VERSION;
+use witness_protocol::{Blake3Chunks, Engine, Node, NodeConfig, PeerAddress};
+
+use crate::api::{self, EventLog, Waiters};
+use crate::config::{Config, ConfigFiles};
+use crate::driver::{Command, Driver, DriverHandle};
+use crate::engine_handle::{Clock, EngineHandle};
+use crate::metrics::Metrics;
+use crate::sockets::listen_on;
+use crate::storage::{BodyCache, BodyQueue, RecordQueue, RecordStore, Signer};
+use crate::transport::{Connector, Endpoint};
+
+/// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_secs(1);
+
+const BLOCKING_THREADS_MAX: usize = 64;
+
+/// Turns the node into the engine that runs, so that a test can alter its behavior.
+pub type EngineWrapper =
+    Box<dyn FnOnce(Node<Blake3Chunks>) -> Box<dyn Engine<Blake3Chunks>> + Send>;
+
+/// What the threads of a node share.
+pub(crate) struct Relay {
+    pub(crate) engine: Arc<EngineHandle>,
+    pub(crate) driver: DriverHandle,
+    pub(crate) connector: Arc<Connector>,
+    pub(crate) records: RecordQueue,
+    pub(crate) body_queue: BodyQueue,
+    pub(crate) signers: BTreeMap<PublicKey, Arc<Signer>>,
+    pub(crate) waiters: Waiters,
+    pub(crate) events: EventLog,
+    pub(crate) metrics: Metrics,
+    /// The warnings that hold for the whole run.
+    pub(crate) start_warnings: Vec<String>,
+}
+
+/// Runs a node on the calling thread until SIGTERM or SIGINT, or until an error that it cannot survive.
+///
+/// It must not be called from an async runtime. It raises the process's soft limit on open files
+/// and catches SIGXFSZ, so that a file size limit acts like a full disk.
+pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
+    let file_limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: file_limit, maximum: file_limit })
+        .context("cannot raise the limit on open files")?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .thread_name("blocking")
+        .build()?;
+    let result = runtime.block_on(run_node(config, wrapper));
+    runtime.shutdown_timeout(BLOCKING_POOL_TIMEOUT);
+    result
+}
+
+async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let _file_size_exceeded = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+
+    let (relay, driver, record_store) = open_relay(&config, wrapper)?;
+    if let Some(address) = &config.network.listen_address {
+        let bind = |address| relay.connector.endpoint.bind_listener(address);
+        let listener = listen_on("network.listen_address", address, bind)?;
+        tokio::spawn(relay.connector.clone().accept_peers(listener));
+    }
+    api::start_servers(&config, relay.clone())?;
+
+    let mut workers = Workers::new(relay.clone());
+    workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
+    workers.spawn_thread("records", |relay| {
+        record_store.run(&relay.records, &relay.engine, &relay.metrics)
+    })?;
+    workers.spawn_thread("body-writer", |relay| {
+        relay.body_queue.run_writer();
+        Ok(())
+    })?;
+    workers.spawn_thread("body-reader", |relay| {
+        relay.body_queue.run_reader();
+        Ok(())
+    })?;
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        result = workers.wait_for_exit() => return result,
+    }
+    info!("stopping");
+    relay.driver.send_command(Command::Stop).await;
+    workers.wait_for_exit().await?;
+    relay.records.close();
+    relay.body_queue.close();
+    let flush = async {
+        while workers.running_count > 0 {
+            workers.wait_for_exit().await?;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(FLUSH_TIMEOUT, flush).await.unwrap_or_else(|_| {
+        warn!("stopping with unfinished writes, none of which was confirmed");
+        Ok(())
+    })
+}
+
+/// Loads everything from disk and builds the core. Nothing runs yet.
+fn open_relay(
+    config: &Config,
+    wrapper: Option<EngineWrapper>,
+) -> Result<(Arc<Relay>, Driver, RecordStore)> {
+    let files = config.read_files()?;
+    let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
+    let body_directory = config.data_directory.join("bodies");
+    let body_cache =
+        BodyCache::open(&body_directory, u64::from(config.storage.disk_cache_mib) << 20)
+            .with_context(|| format!("cannot open {}", body_directory.display()))?;
+    stored.bodies = body_cache.list_ids();
+    let mut signers = BTreeMap::new();
+    for (key_file, key) in config.producer_key_files.iter().zip(&files.producer_keys) {
+        let signer = Signer::open(key_file, key.clone(), &config.chain_id)?;
+        signers.insert(key.get_public_key(), Arc::new(signer));
+    }
+
+    let congestion_control = config.network.congestion_control.clone();
+    let endpoint =
+        Endpoint::new(&files.identity_key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
+    let mut start_warnings = endpoint.list_warnings().to_vec();
+    start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
+        format!("the commitment store was damaged and is now {}: check the disk", path.display())
+    }));
+    let identity = files.identity_key.get_public_key();
+    info!(%identity, chain_id = %config.chain_id, version = env!("CARGO_PKG_VERSION"), "starting");
+    start_warnings.iter().for_each(|warning| warn!("{warning}"));
+
+    let clock = Clock::start();
+    let node = Node::new(clock.get_time(), build_node_config(config, files), stored);
+    let engine = match wrapper {
+        Some(wrap_node) => wrap_node(node),
+        None => Box::new(node),
+    };
+    let poll = mio::Poll::new()?;
+    let engine = Arc::new(EngineHandle::new(engine, clock, &poll)?);
+    let (driver, commands) = DriverHandle::new(engine.clone());
+    let metrics = Metrics::default();
+    let relay = Arc::new(Relay {
+        connector: Arc::new(Connector::new(endpoint, engine.clone(), driver.clone())),
+        records: RecordQueue::default(),
+        body_queue: BodyQueue::new(body_cache, engine.clone(), metrics.clone()),
+        waiters: Waiters::default(),
+        events: EventLog::default(),
+        engine,
+        driver,
+        signers,
+        metrics,
+        start_warnings,
+    });
+    Ok((relay.clone(), Driver::new(relay, poll, commands), record_store))
+}
+
+fn build_node_config(config: &Config, files: ConfigFiles) -> NodeConfig {
+    let network = &config.network;
+    let peers = network.peers.iter();
+    NodeConfig {
+        chain_id: config.chain_id.clone(),
+        identity: files.identity_key.get_public_key(),
+        roster: files.roster.map(Arc::new),
+        peers: peers
+            .map(|peer| PeerAddress { identity: peer.identity, address: peer.address.to_string() })
+            .collect(),
+        private_peers: network.private_peers.clone(),
+        uplink_mbit: network.uplink_mbit,
+        memory_cache_bytes: u64::from(config.storage.memory_cache_mib) << 20,
+        max_witness_bytes: network
+            .max_witness_mib
+            .map_or(DEFAULT_MAX_WITNESS_BYTES, |limit_mib| u64::from(limit_mib) << 20),
+        seed: rand::random(),
+    }
+}
+
+/// The node's own threads. None of them returns before the stop unless it has failed.
+struct Workers {
+    relay: Arc<Relay>,
+    exit_sender: mpsc::Sender<Result<()>>,
+    exits: mpsc::Receiver<Result<()>>,
+    running_count: usize,
+}
+
+impl Workers {
+    fn new(relay: Arc<Relay>) -> Self {
+        let (exit_sender, exits) = mpsc::channel(1);
+        Self { relay, exit_sender, exits, running_count: 0 }
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&Relay) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (relay, exit_sender) = (self.relay.clone(), self.exit_sender.clone());
+        std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| work(&relay)));
+            let result = result.unwrap_or_else(|_| Err(anyhow!("the {name} thread panicked")));
+            // The receiver is gone if the node has already stopped.
+            let _ = exit_sender.blocking_send(result);
+        })?;
+        self.running_count += 1;
+        Ok(())
+    }
+
+    async fn wait_for_exit(&mut self) -> Result<()> {
+        let result = self.exits.recv().await.expect("self holds a sender");
+        self.running_count -= 1;
+        result
+    }
+}

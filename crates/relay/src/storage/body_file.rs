@@ -1,0 +1,121 @@
+//! One witness on disk: its bytes, then a fixed-size entry with the Merkle path of each chunk.
+//!
+//! The file has no checksum of its own. Every chunk that is read back is verified against the
+//! commitment, like a chunk from a peer.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use bytes::Bytes;
+use witness_commitment::{CHUNK_LEN, RawChunk, VerifiedChunk};
+use witness_protocol::limits::WITNESS_MIB_MAX;
+
+use crate::buffer_pool::Buffer;
+
+const HASH_LEN: usize = 32;
+const PATH_HASHES_MAX: usize = 16;
+/// The number of hashes in one byte, the hashes, and zeros.
+const PATH_ENTRY_LEN: usize = 1 + PATH_HASHES_MAX * HASH_LEN;
+const _: () = assert!(WITNESS_MIB_MAX << 20 <= (CHUNK_LEN as u64) << PATH_HASHES_MAX);
+
+/// 2 MiB at a time, so that a commitment's fsync waits for little in the device's queue.
+const CHUNKS_PER_WRITE: usize = 32;
+
+pub(super) fn get_file_len(witness_len: u64) -> u64 {
+    witness_len + witness_len.div_ceil(CHUNK_LEN as u64) * PATH_ENTRY_LEN as u64
+}
+
+/// Writes the whole witness `chunks` to a new file, and returns that file, not yet synced.
+pub(super) fn write_body(path: &Path, chunks: &[VerifiedChunk]) -> io::Result<File> {
+    let file = File::create(path)?;
+    let full_count = chunks.partition_point(|chunk| chunk.get_bytes().len() == CHUNK_LEN);
+    let (full_chunks, short_chunks) = chunks.split_at(full_count);
+    // Direct I/O saves a copy into the page cache and the eviction of those pages. A file system
+    // without it, or with a stricter alignment than the buffer pool's, answers EINVAL.
+    let direct_file = File::options().write(true).custom_flags(libc::O_DIRECT).open(path);
+    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks)) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => write_chunks(&file, full_chunks)?,
+        result => result?,
+    }
+    let mut tail = short_chunks.first().map_or(Vec::new(), |chunk| chunk.get_bytes().to_vec());
+    for path in chunks.iter().map(VerifiedChunk::get_path) {
+        let entry_end = tail.len() + PATH_ENTRY_LEN;
+        tail.push((path.len() / HASH_LEN) as u8);
+        tail.extend_from_slice(path);
+        tail.resize(entry_end, 0);
+    }
+    file.write_all_at(&tail, (full_count * CHUNK_LEN) as u64)?;
+    Ok(file)
+}
+
+fn write_chunks(mut file: &File, chunks: &[VerifiedChunk]) -> io::Result<()> {
+    for batch in chunks.chunks(CHUNKS_PER_WRITE) {
+        let mut slices: Vec<_> =
+            batch.iter().map(|chunk| IoSlice::new(chunk.get_bytes())).collect();
+        let mut remaining = &mut slices[..];
+        while !remaining.is_empty() {
+            match file.write_vectored(remaining)? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                written_len => IoSlice::advance_slices(&mut remaining, written_len),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// An open body file. It stays readable if the cache evicts the body meanwhile.
+pub(crate) struct BodyReader {
+    file: File,
+    witness_len: u64,
+}
+
+impl BodyReader {
+    pub(super) fn open(path: &Path, witness_len: u64) -> io::Result<Self> {
+        Ok(Self { file: File::open(path)?, witness_len })
+    }
+
+    /// Returns whatever the file has at the position of chunk `index`. The caller verifies it.
+    pub(crate) fn read_chunk(&self, index: u32) -> io::Result<RawChunk> {
+        let offset = u64::from(index) * CHUNK_LEN as u64;
+        let chunk_len = self.witness_len.saturating_sub(offset).min(CHUNK_LEN as u64);
+        let mut bytes = Buffer::allocate(chunk_len as usize);
+        self.file.read_exact_at(&mut bytes, offset)?;
+        let mut entry = [0; PATH_ENTRY_LEN];
+        let entry_offset =
+            self.witness_len.saturating_add(u64::from(index) * PATH_ENTRY_LEN as u64);
+        self.file.read_exact_at(&mut entry, entry_offset)?;
+        let path_len = usize::from(entry[0]).min(PATH_HASHES_MAX) * HASH_LEN;
+        Ok(RawChunk {
+            index,
+            path: Bytes::copy_from_slice(&entry[1..][..path_len]),
+            bytes: bytes.freeze(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::split_witness;
+
+    use super::*;
+
+    #[test]
+    fn reads_back_each_chunk_with_its_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("body");
+        for witness_len in [1, CHUNK_LEN, CHUNK_LEN + 1, 35 * CHUNK_LEN, 35 * CHUNK_LEN + 77] {
+            // These bytes are not aligned, so the write also takes the buffered path.
+            let witness: Bytes = (0..=witness_len).map(|index| (index % 251) as u8).collect();
+            let (_, chunks) = split_witness(witness.slice(1..));
+            let file = write_body(&path, &chunks).unwrap();
+            assert_eq!(file.metadata().unwrap().len(), get_file_len(witness_len as u64));
+            let reader = BodyReader::open(&path, witness_len as u64).unwrap();
+            for chunk in &chunks {
+                assert_eq!(reader.read_chunk(chunk.get_index()).unwrap(), chunk.to_raw());
+            }
+            assert!(reader.read_chunk(chunks.len() as u32).is_err());
+        }
+    }
+}

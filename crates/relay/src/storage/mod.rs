@@ -1,0 +1,16 @@
+//! Everything that the relay keeps on disk. `docs/storage.md` describes the files.
+//!
+//! Three threads do the I/O, so that none waits behind another: one commits records, one writes
+//! and removes bodies, and one reads chunks for peers.
+
+mod body_cache;
+mod body_file;
+mod body_queue;
+mod database;
+mod record_store;
+mod signing_record;
+
+pub(crate) use body_cache::BodyCache;
+pub(crate) use body_queue::BodyQueue;
+pub(crate) use record_store::{RecordQueue, RecordStore, SyncRequest};
+pub(crate) use signing_record::{SignError, Signer};

@@ -1,0 +1,100 @@
+//! Cutting a byte stream into frames.
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use witness_commitment::RawChunk;
+use witness_protocol::Message;
+use witness_protocol::wire::{
+    DecodeError, FRAME_PREFIX_LEN, decode_frame_len, decode_message, encode_message,
+};
+
+use super::Session;
+use crate::buffer_pool::{Buffer, PartialBuffer};
+
+/// The bytes after a length prefix, or the error for a prefix that is out of range. After an error
+/// the stream has no further frame boundary.
+pub(crate) type Frame = Result<Bytes, DecodeError>;
+
+/// Collects frames from pieces of any size. It holds at most one frame.
+#[derive(Default)]
+pub(super) struct FrameReader {
+    prefix: [u8; FRAME_PREFIX_LEN],
+    prefix_len: usize,
+    frame: Option<PartialBuffer>,
+}
+
+impl FrameReader {
+    /// Consumes `input` up to the end of the next frame, or all of it if no frame ends there.
+    pub(super) fn read_frame(&mut self, input: &mut &[u8]) -> Option<Frame> {
+        if self.frame.is_none() {
+            let copy_len = input.len().min(FRAME_PREFIX_LEN - self.prefix_len);
+            input.copy_to_slice(&mut self.prefix[self.prefix_len..][..copy_len]);
+            self.prefix_len = (self.prefix_len + copy_len) % FRAME_PREFIX_LEN;
+            if copy_len == 0 || self.prefix_len > 0 {
+                return None;
+            }
+            match decode_frame_len(self.prefix) {
+                Ok(len) => self.frame = Some(PartialBuffer::allocate(len)),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        self.frame.take_if(|frame| frame.fill_from(input)).map(|frame| Ok(frame.freeze()))
+    }
+}
+
+impl Session {
+    /// Writes one message and flushes it.
+    pub async fn send_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
+        let mut head = BytesMut::new();
+        let payload = encode_message(message, &mut head);
+        self.stream.write_all_buf(&mut head.chain(payload)).await?;
+        self.stream.flush().await
+    }
+
+    /// Reads the next message. Cancelling the call can lose part of a frame.
+    pub async fn receive_message(&mut self) -> io::Result<Message<RawChunk>> {
+        let to_io_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let mut prefix = [0; FRAME_PREFIX_LEN];
+        self.stream.read_exact(&mut prefix).await?;
+        let mut frame = Buffer::allocate(decode_frame_len(prefix).map_err(to_io_error)?);
+        self.stream.read_exact(&mut frame).await?;
+        decode_message(frame.freeze()).map_err(to_io_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_protocol::wire::FRAME_LEN_MAX;
+
+    use super::*;
+
+    fn read_frames(stream: &[u8], piece_len: usize) -> Vec<Frame> {
+        let (mut reader, mut frames) = (FrameReader::default(), Vec::new());
+        for mut piece in stream.chunks(piece_len) {
+            frames.extend(std::iter::from_fn(|| reader.read_frame(&mut piece)));
+            assert!(piece.is_empty());
+        }
+        frames
+    }
+
+    #[test]
+    fn reads_the_same_frames_from_pieces_of_any_size() {
+        let bodies =
+            [1, 300, FRAME_LEN_MAX, 2].map(|len| (0..len).map(|i| i as u8).collect::<Bytes>());
+        let encode = |body: &Bytes| [&(body.len() as u32).to_be_bytes()[..], body].concat();
+        let stream: Vec<u8> = bodies.iter().flat_map(encode).collect();
+        for piece_len in [1, 2, 3, 4, 5, 7, 16_384, stream.len()] {
+            assert_eq!(read_frames(&stream, piece_len), bodies.clone().map(Ok), "{piece_len}");
+        }
+    }
+
+    #[test]
+    fn rejects_a_length_out_of_range() {
+        for len in [0, FRAME_LEN_MAX as u32 + 1, u32::MAX] {
+            let expected = Err(DecodeError::FrameLength(len as usize));
+            assert_eq!(read_frames(&len.to_be_bytes(), 3), [expected]);
+        }
+    }
+}

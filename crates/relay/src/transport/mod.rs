@@ -1,0 +1,18 @@
+//! Authenticated peer connections: TCP, TLS 1.3 and the frames of [`witness_protocol::wire`].
+//!
+//! A tool speaks the wire protocol through an [`Endpoint`] and its [`Session`]s. The daemon does its
+//! handshakes the same way, and then moves each session to the driver's thread as a `Connection`.
+
+mod admission;
+mod connection;
+mod connector;
+mod endpoint;
+mod frame;
+mod send_queue;
+mod socket;
+mod tls;
+
+pub(crate) use connection::Connection;
+pub(crate) use connector::Connector;
+pub use endpoint::{Endpoint, HandshakeError, Session};
+pub(crate) use frame::Frame;

@@ -1,0 +1,131 @@
+//! TCP options of peer connections, and warnings about kernel settings that cost latency.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Holds one round trip of a long path at a tenth of a 1 Gbit/s link, with room for a burst.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// Unsent bytes beyond which the kernel accepts no more, so a control frame waits for two chunks at most.
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
+
+/// From this round-trip time on, BBR is the default: CUBIC needs seconds to recover from one loss.
+const BBR_RTT_MIN: Duration = Duration::from_millis(30);
+
+/// Room for every node of a large roster to dial at once. The kernel caps it at `somaxconn`.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// The options that this kernel grants.
+#[derive(Clone, Debug)]
+pub(super) struct SocketOptions {
+    /// An explicit size turns autotuning off, which is worse than no size if the kernel caps it.
+    has_explicit_receive_buffer: bool,
+    has_explicit_send_buffer: bool,
+    congestion_control: Option<String>,
+    pub(super) warnings: Vec<String>,
+}
+
+impl SocketOptions {
+    /// Tries every option on an unconnected socket, and records a warning for each one refused.
+    pub(super) fn probe(congestion_control: Option<String>) -> io::Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        let socket = SockRef::from(&socket);
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        // Linux reports twice the granted size (socket(7)).
+        let has_explicit_receive_buffer = socket.recv_buffer_size()? >= 2 * SOCKET_BUFFER_BYTES;
+        let has_explicit_send_buffer = socket.send_buffer_size()? >= 2 * SOCKET_BUFFER_BYTES;
+
+        let mut warnings = Vec::new();
+        for (is_granted, name) in [
+            (has_explicit_receive_buffer, "net.core.rmem_max"),
+            (has_explicit_send_buffer, "net.core.wmem_max"),
+        ] {
+            if !is_granted {
+                warnings.push(format!(
+                    "{name} is below {SOCKET_BUFFER_BYTES}, so socket buffers are autotuned and \
+                     long paths are slow: run `sysctl -w {name}={SOCKET_BUFFER_BYTES}` and restart"
+                ));
+            }
+        }
+        for name in congestion_control.as_deref().map_or(vec!["bbr", "cubic"], |name| vec![name]) {
+            if let Err(error) = socket.set_tcp_congestion(name.as_bytes()) {
+                warnings.push(format!(
+                    "the kernel refuses congestion control {name:?} ({error}), so its default \
+                     applies: run `modprobe tcp_{name}` and add {name} to \
+                     net.ipv4.tcp_allowed_congestion_control"
+                ));
+            }
+        }
+        let slow_start_after_idle =
+            std::fs::read_to_string("/proc/sys/net/ipv4/tcp_slow_start_after_idle");
+        if slow_start_after_idle.is_ok_and(|value| value.trim() != "0") {
+            warnings.push(
+                "net.ipv4.tcp_slow_start_after_idle is 1, so connections can slow down between \
+                 blocks: run `sysctl -w net.ipv4.tcp_slow_start_after_idle=0`"
+                    .to_owned(),
+            );
+        }
+        Ok(Self {
+            has_explicit_receive_buffer,
+            has_explicit_send_buffer,
+            congestion_control,
+            warnings,
+        })
+    }
+
+    /// Creates a socket for `address`. Buffer sizes precede the SYN, which fixes the window scale.
+    pub(super) fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        let options = SockRef::from(&socket);
+        if self.has_explicit_receive_buffer {
+            options.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        }
+        if self.has_explicit_send_buffer {
+            options.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        }
+        options.set_tcp_nodelay(true)?;
+        options.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        // Also on a dialing socket: its ephemeral port must not keep a restarting node from binding.
+        options.set_reuse_address(true)?;
+        Ok(socket)
+    }
+
+    /// Listens on `address`. Accepted sockets inherit the listener's options.
+    pub(super) fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
+        let socket = self.create_socket(address)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    }
+
+    /// Selects the configured congestion control, or else the better one for a path with `rtt`.
+    pub(super) fn set_congestion_control(&self, stream: &TcpStream, rtt: Duration) {
+        let default = if rtt >= BBR_RTT_MIN { "bbr" } else { "cubic" };
+        let name = self.congestion_control.as_deref().unwrap_or(default);
+        // `probe` has already reported a refusal.
+        let _ = SockRef::from(stream).set_tcp_congestion(name.as_bytes());
+    }
+}
+
+/// Returns the kernel's smoothed round-trip time. Unlike a timer around the handshake, it excludes
+/// the time that either process waits for a core.
+pub(super) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
+    use std::os::fd::AsRawFd;
+
+    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
+    let mut info_len = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the kernel writes at most `info_len` bytes to `info`, which has that size, and
+    // `tcp_info` consists of integers, so zeroed or partly overwritten memory is a valid value.
+    let info = unsafe {
+        let (fd, output) = (stream.as_raw_fd(), info.as_mut_ptr().cast());
+        if libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut info_len) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        info.assume_init()
+    };
+    Ok(Duration::from_micros(info.tcpi_rtt.into()))
+}
