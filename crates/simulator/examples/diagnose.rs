@@ -1,0 +1,62 @@
+//! Simulates a scenario and prints where the time of each block went.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use clap::Parser;
+use witness_checker::check_history;
+use witness_scenario::{Plan, Scenario};
+use witness_simulator::{Options, simulate};
+
+#[derive(Parser)]
+struct Arguments {
+    scenario: PathBuf,
+    /// The default depends on the node count and the available cores.
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<usize>,
+    /// Replaces the scenario's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Replaces the scenario's block_count.
+    #[arg(long, value_name = "COUNT")]
+    blocks: Option<usize>,
+    /// Print only the summary.
+    #[arg(long)]
+    quiet: bool,
+    /// Also print the history records of these nodes.
+    #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
+    records: Vec<usize>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let mut scenario = Scenario::load(&arguments.scenario)?;
+    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+    scenario.chain.block_count = arguments.blocks.unwrap_or(scenario.chain.block_count);
+    let options = Options { thread_count: arguments.threads, has_diagnostics: !arguments.quiet };
+
+    let start = Instant::now();
+    let outcome = simulate(&Plan::resolve(scenario)?, &options)?;
+    let elapsed = start.elapsed();
+    print!("{}", outcome.diagnostics.unwrap_or_default());
+    for record in outcome.history.records.iter().filter(|it| arguments.records.contains(&it.node)) {
+        let time_ms = record.time_us as f64 / 1e3;
+        println!("{time_ms:.1} node {} {}", record.node, serde_json::to_string(&record.event)?);
+    }
+
+    let report = check_history(&outcome.history)?;
+    let format_block = |block: &witness_checker::BlockReport| {
+        let suffix = if block.due_node_count == 0 { "*" } else { "" };
+        block
+            .last_node_ms
+            .map_or(format!("never{suffix}"), |time_ms| format!("{time_ms:.0}{suffix}"))
+    };
+    let latencies: Vec<_> = report.blocks.iter().map(format_block).collect();
+    println!("last_node_ms (* no deadline): {}", latencies.join(" "));
+    println!("{}", serde_json::to_string(&report.usage)?);
+    for violation in &report.violations {
+        println!("{:?}: {}", violation.promise, violation.detail);
+    }
+    println!("{} events in {elapsed:.1?}", outcome.event_count);
+    Ok(())
+}

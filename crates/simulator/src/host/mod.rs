@@ -1,0 +1,134 @@
+//! One simulated host: a relay process, its network stack and disk, and the validator beside it.
+
+mod disk;
+mod faults;
+mod publisher;
+mod reads;
+mod recorder;
+mod relay;
+mod validator;
+
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use witness_adversary::FaultHandle;
+use witness_commitment::{Commitment, CommitmentId};
+use witness_protocol::Message;
+
+pub use recorder::{BlockTimeline, Recorder};
+
+use crate::calibration::STARTUP_SPREAD;
+use crate::executor::Process;
+use crate::network::{NetworkEvent, SocketId, Stack};
+use crate::setup::Setup;
+use crate::symbolic::Chunk;
+use crate::time::Nanos;
+
+pub type Context<'a> = crate::executor::Context<'a, HostEvent>;
+
+pub enum HostEvent {
+    Network(NetworkEvent<Message<Chunk>>),
+    StartProcess,
+    /// The end of `crash_after_publish`'s delay.
+    KillProducer,
+    /// Dropped if that process has ended, and deferred while it is paused.
+    Relay {
+        start_count: usize,
+        event: RelayEvent,
+    },
+    Validator(validator::ValidatorEvent),
+}
+
+/// A timer or a completion within the relay process.
+pub enum RelayEvent {
+    Timer(Nanos),
+    ResumeReads(SocketId),
+    RecordsWritten,
+    BodyWritten(Box<Commitment>),
+    ChunkLoaded {
+        id: CommitmentId,
+        index: u32,
+    },
+    /// The witness of this block has been uploaded and hashed.
+    WitnessUploaded(usize),
+    ReadFinished {
+        read_id: u64,
+    },
+}
+
+impl From<NetworkEvent<Message<Chunk>>> for HostEvent {
+    fn from(event: NetworkEvent<Message<Chunk>>) -> Self {
+        Self::Network(event)
+    }
+}
+
+pub struct Host {
+    setup: Arc<Setup>,
+    stack: Stack<Message<Chunk>>,
+    relay: Option<relay::Relay>,
+    /// How many relay processes have started.
+    start_count: usize,
+    /// For each disruption that has started: this node alone if it was selected, and otherwise empty.
+    selections: Vec<Vec<usize>>,
+    /// Present if the node may become an adversary or a faulty producer.
+    fault_handle: Option<FaultHandle>,
+    is_adversary: bool,
+    disk: disk::Disk,
+    validator: validator::Validator,
+    rng: ChaCha8Rng,
+    pub recorder: Recorder,
+}
+
+impl Host {
+    pub fn new(setup: Arc<Setup>, node: usize, can_misbehave: bool) -> Self {
+        Self {
+            stack: Stack::new(setup.get_tcp_settings(), setup.plan.derive_seed("network", &[node])),
+            relay: None,
+            start_count: 0,
+            selections: Vec::new(),
+            fault_handle: can_misbehave.then(FaultHandle::default),
+            is_adversary: false,
+            disk: disk::Disk::new(&setup),
+            validator: validator::Validator::default(),
+            rng: ChaCha8Rng::from_seed(setup.plan.derive_seed("host", &[node])),
+            recorder: Recorder::new(setup.clone(), node),
+            setup,
+        }
+    }
+
+    /// Schedules the start of the relay and everything that the chain gives the validator.
+    pub fn start(&mut self, context: &mut Context) {
+        context.schedule_event(self.rng.random_range(0..STARTUP_SPREAD), HostEvent::StartProcess);
+        self.schedule_chain_inputs(context);
+        let capacity_mib =
+            self.setup.get_memory_cache_bytes().max(self.setup.get_disk_cache_bytes()) >> 20;
+        self.recorder.record(context.now, witness_checker::Event::CacheConfigured { capacity_mib });
+    }
+
+    pub fn get_cpu_time(&self) -> Nanos {
+        self.stack.cpu.busy_time
+    }
+
+    fn schedule_relay_event(&self, time: Nanos, event: RelayEvent, context: &mut Context) {
+        context.schedule_event(time, HostEvent::Relay { start_count: self.start_count, event });
+    }
+}
+
+impl Process for Host {
+    type Event = HostEvent;
+
+    fn handle_event(&mut self, event: HostEvent, context: &mut Context) {
+        match event {
+            HostEvent::Network(event) => self.stack.handle_event(event, context),
+            HostEvent::StartProcess => self.restart_process(context),
+            HostEvent::KillProducer => self.kill_producer(context),
+            HostEvent::Relay { start_count, event } if start_count == self.start_count => {
+                self.handle_relay_event(event, context);
+            }
+            HostEvent::Relay { .. } => {}
+            HostEvent::Validator(event) => self.handle_validator_event(event, context),
+        }
+        self.run_relay(context);
+    }
+}

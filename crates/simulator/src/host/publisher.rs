@@ -1,0 +1,126 @@
+//! The publish call: upload, hashing, the signing record, and the body's write.
+
+use witness_checker::{Content, Event as HistoryEvent};
+use witness_commitment::{Commitment, Hash, SecretKey};
+use witness_protocol::{Event, PublishError};
+use witness_scenario::ProducerFault;
+
+use super::{Context, Host, HostEvent, RelayEvent};
+use crate::calibration::{API_CALL_LATENCY, CORE_COUNT, FSYNC_LATENCY, PUBLISH_TIME_PER_BYTE};
+use crate::cpu::compute_byte_cost;
+use crate::symbolic::{build_chunks, derive_conflicting_root, derive_root};
+use crate::time::{MILLISECOND, Nanos};
+
+/// A witness that the validator has not yet published successfully.
+pub struct Publish {
+    block: usize,
+    /// False while the call waits for a relay that is running, ready and has the schedule.
+    is_in_progress: bool,
+}
+
+impl Host {
+    pub(super) fn add_publish(&mut self, block: usize, context: &mut Context) {
+        let (now, planned) = (context.now, &self.setup.plan.blocks[block]);
+        let root = derive_root(planned.witness_seed);
+        let conflicting_root = (planned.fault == Some(ProducerFault::Equivocate))
+            .then(|| derive_conflicting_root(&root));
+        for root in [root].into_iter().chain(conflicting_root) {
+            let content = Content { len: planned.witness_len, root: root.0 };
+            self.recorder.record(now, HistoryEvent::PublishStarted { block, content });
+        }
+        if let Some(ProducerFault::CrashAfterPublish { after_ms }) = planned.fault {
+            context.schedule_event(
+                now + after_ms.unsigned_abs() * MILLISECOND,
+                HostEvent::KillProducer,
+            );
+        }
+        self.validator.publishes.push(Publish { block, is_in_progress: false });
+    }
+
+    /// Starts the uploads that the relay now accepts.
+    pub(super) fn start_publishes(&mut self, context: &mut Context) {
+        for index in (0..self.validator.publishes.len()).rev() {
+            let Publish { block, is_in_progress: false } = self.validator.publishes[index] else {
+                continue;
+            };
+            if self.check_publish(block, context) {
+                self.validator.publishes[index].is_in_progress = true;
+                let len = self.setup.plan.blocks[block].witness_len;
+                let duration = compute_byte_cost(len, PUBLISH_TIME_PER_BYTE);
+                self.stack.cpu.record_background_task(duration * CORE_COUNT);
+                // The signing record's fsync precedes the signature.
+                let time = context.now + API_CALL_LATENCY + duration + FSYNC_LATENCY;
+                self.schedule_relay_event(time, RelayEvent::WitnessUploaded(block), context);
+            }
+        }
+    }
+
+    pub(super) fn sign_witness(&mut self, block: usize, context: &mut Context) {
+        if !self.check_publish(block, context) {
+            let is_block = |publish: &&mut Publish| publish.block == block;
+            self.validator
+                .publishes
+                .iter_mut()
+                .filter(is_block)
+                .for_each(|it| it.is_in_progress = false);
+            return;
+        }
+        let (setup, Some(relay)) = (&self.setup, &mut self.relay) else { return };
+        let planned = &setup.plan.blocks[block];
+        let commitment = Commitment {
+            height: planned.height,
+            block_hash: Hash(planned.block_hash),
+            witness_len: planned.witness_len,
+            witness_root: derive_root(planned.witness_seed),
+            producer: setup.producer_keys[context.node],
+        };
+        let secret_key = SecretKey::from_bytes(setup.plan.nodes[context.node].producer_secret);
+        let announcement = commitment.sign(&setup.chain_id, &secret_key);
+        // The signing record makes the producer's choice durable before the commitment store does.
+        self.recorder.add_commitment(commitment);
+        relay.handle_event(
+            context.now,
+            Event::Publish { announcement, chunks: build_chunks(&commitment) },
+        );
+        self.write_body(commitment, context);
+    }
+
+    /// Ends the publish call for `commitment`, if there is one, after the body's write.
+    pub(super) fn finish_publish(&mut self, commitment: &Commitment, context: &mut Context) {
+        if let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) {
+            let error = self.disk.is_full.then(|| "the disk is full".to_owned());
+            self.end_publish(block, error, context.now);
+        }
+    }
+
+    /// Fails the calls in progress because the process is killed. The validator repeats them.
+    pub(super) fn abort_publishes(&mut self, now: Nanos) {
+        for publish in self.validator.publishes.iter_mut().filter(|it| it.is_in_progress) {
+            publish.is_in_progress = false;
+            let (block, error) = (publish.block, Some("connection reset".to_owned()));
+            self.recorder.record(now, HistoryEvent::PublishFinished { block, error });
+        }
+    }
+
+    /// Returns whether the relay may sign `block` now. Ends the call if it never will.
+    fn check_publish(&mut self, block: usize, context: &Context) -> bool {
+        let Some(relay) = self.relay.as_ref().filter(|relay| !relay.is_paused()) else {
+            return false;
+        };
+        let error = match relay.engine.get_node().check_publish(self.setup.get_block_id(block)) {
+            // With another producer, the schedule update that names this node has not arrived.
+            Ok(target) => return target.producer == self.setup.producer_keys[context.node],
+            Err(PublishError::NotReady | PublishError::Unscheduled { .. }) => return false,
+            Err(error) => error,
+        };
+        self.end_publish(block, Some(error.to_string()), context.now);
+        false
+    }
+
+    fn end_publish(&mut self, block: usize, error: Option<String>, now: Nanos) {
+        if let Some(index) = self.validator.publishes.iter().position(|it| it.block == block) {
+            self.validator.publishes.remove(index);
+            self.recorder.record(now, HistoryEvent::PublishFinished { block, error });
+        }
+    }
+}

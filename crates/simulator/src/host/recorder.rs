@@ -1,0 +1,234 @@
+//! Turns what happens at one host into history records.
+//!
+//! No probing peer is needed: the recorder compares every chunk that the relay sends with the
+//! commitment that it names.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use witness_checker::{Content, Event, Record, Traffic};
+use witness_commitment::{Commitment, CommitmentId};
+use witness_protocol::{Counters, Evidence, Offense, StoredState, Timeline};
+
+use super::relay::Relay;
+use super::{Context, Host};
+use crate::setup::Setup;
+use crate::symbolic::Chunk;
+use crate::time::Nanos;
+
+/// The core's timeline of one block, for diagnostics.
+pub struct BlockTimeline {
+    pub block: usize,
+    /// The history time at which the timeline's clock was 0.
+    pub clock_origin_us: i64,
+    pub timeline: Timeline,
+}
+
+/// The chunks that the current process has sent under one commitment.
+struct ServedChunks {
+    /// `None` if the node has not recorded the commitment, and so must not serve it.
+    commitment: Option<Commitment>,
+    first_sent_at: Option<Nanos>,
+    matching_count: u32,
+    mismatching_count: u32,
+}
+
+pub struct Recorder {
+    setup: Arc<Setup>,
+    node: usize,
+    pub records: Vec<Record>,
+    pub timelines: Vec<BlockTimeline>,
+    /// The counters of the processes that have ended.
+    retired_counters: Vec<Counters>,
+    served: BTreeMap<CommitmentId, ServedChunks>,
+    /// For each peer, the last recorded penalty count and invalid or useless byte count.
+    peer_samples: BTreeMap<usize, (u64, u64)>,
+    /// The sum of the counters that a peer sample depends on, at the last sample.
+    sampled_total: u64,
+}
+
+fn get_content(commitment: &Commitment) -> Content {
+    Content { len: commitment.witness_len, root: commitment.witness_root.0 }
+}
+
+impl Recorder {
+    pub fn new(setup: Arc<Setup>, node: usize) -> Self {
+        Self {
+            setup,
+            node,
+            records: Vec::new(),
+            timelines: Vec::new(),
+            retired_counters: Vec::new(),
+            served: BTreeMap::new(),
+            peer_samples: BTreeMap::new(),
+            sampled_total: 0,
+        }
+    }
+
+    pub(super) fn record(&mut self, time: Nanos, event: Event) {
+        self.records.push(Record {
+            time_us: self.setup.to_history_us(time),
+            node: self.node,
+            event,
+        });
+    }
+
+    pub(super) fn record_start(&mut self, now: Nanos, stored: &StoredState) {
+        self.record(now, Event::ProcessStarted);
+        (self.served, self.peer_samples, self.sampled_total) = Default::default();
+        stored.commitments.values().for_each(|it| self.add_commitment(it.commitment));
+    }
+
+    /// Notes a commitment that is on disk, which the node may therefore serve.
+    pub(super) fn add_commitment(&mut self, commitment: Commitment) {
+        self.get_served(commitment.compute_id()).commitment = Some(commitment);
+    }
+
+    pub(super) fn count_served_chunk(&mut self, now: Nanos, id: &CommitmentId, chunk: &Chunk) {
+        let served = self.get_served(*id);
+        served.first_sent_at.get_or_insert(now);
+        match &served.commitment {
+            Some(commitment) if chunk.matches_commitment(commitment) => served.matching_count += 1,
+            _ => served.mismatching_count += 1,
+        }
+    }
+
+    pub(super) fn record_acceptance(&mut self, now: Nanos, commitment: Commitment) {
+        if let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) {
+            self.record(now, Event::CommitmentRead { block, content: get_content(&commitment) });
+        }
+    }
+
+    pub(super) fn record_completion(&mut self, now: Nanos, commitment: &Commitment, relay: &Relay) {
+        let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) else { return };
+        self.record(now, Event::WitnessHeld { block });
+        if self.setup.collects_timelines {
+            let clock_origin_us = self.setup.to_history_us(relay.started_at);
+            let timelines = relay.engine.get_node().list_timelines(commitment.height).into_iter();
+            let timelines = timelines.filter(|it| it.block_hash == commitment.block_hash);
+            self.timelines.extend(timelines.map(|timeline| BlockTimeline {
+                block,
+                clock_origin_us,
+                timeline,
+            }));
+        }
+    }
+
+    pub(super) fn record_evidence(&mut self, now: Nanos, evidence: &Evidence) {
+        let announcement = match &evidence.offense {
+            Offense::InvalidChunk { commitment, .. }
+            | Offense::InvalidSignature { commitment }
+            | Offense::InvalidWitness { commitment } => Some(commitment),
+            Offense::Equivocation(equivocation) => Some(&equivocation.first),
+            Offense::MalformedFrame { .. } | Offense::UnrequestedBytes { .. } => None,
+        };
+        let event = Event::EvidenceListed {
+            kind: evidence.offense.get_kind().to_owned(),
+            offender: self.setup.find_key_owner(&evidence.offender),
+            block: announcement
+                .and_then(|it| self.setup.find_block_sequence(&it.commitment.block_hash)),
+        };
+        self.record(now, event);
+    }
+
+    fn get_served(&mut self, id: CommitmentId) -> &mut ServedChunks {
+        self.served.entry(id).or_insert(ServedChunks {
+            commitment: None,
+            first_sent_at: None,
+            matching_count: 0,
+            mismatching_count: 0,
+        })
+    }
+
+    fn record_served_chunks(&mut self) {
+        for (id, served) in std::mem::take(&mut self.served) {
+            let ServedChunks { commitment, first_sent_at, matching_count, mismatching_count } =
+                served;
+            let block = match &commitment {
+                Some(commitment) => self.setup.find_block_sequence(&commitment.block_hash),
+                None => self.setup.plan.blocks.iter().position(|it| it.height == id.height),
+            };
+            let content =
+                commitment.as_ref().map_or(Content { len: 0, root: [0; 32] }, get_content);
+            if let (Some(time), Some(block)) = (first_sent_at, block) {
+                self.record(
+                    time,
+                    Event::ChunksServed { block, content, matching_count, mismatching_count },
+                );
+            }
+        }
+    }
+}
+
+impl Host {
+    /// Returns the counters of every process that this host has run.
+    pub fn list_counters(&self) -> impl Iterator<Item = Counters> {
+        let current = self.relay.as_ref().map(|relay| relay.engine.get_node().get_counters());
+        self.recorder.retired_counters.iter().copied().chain(current)
+    }
+
+    pub fn list_connected_peers(&self, context: &Context) -> Vec<usize> {
+        let Some(relay) = &self.relay else { return Vec::new() };
+        let peers = relay.engine.get_node().list_peers(relay.get_timestamp(context.now));
+        let peers = peers.iter().filter(|peer| peer.connected);
+        peers.filter_map(|peer| self.setup.find_key_owner(&peer.identity)).collect()
+    }
+
+    pub fn finish_run(&mut self, context: &Context) {
+        self.retire_process(context.now);
+        for (identity, count) in self.fault_handle.iter().flat_map(|it| it.list_flood_counts()) {
+            if let Some(target) = self.setup.find_key_owner(&identity) {
+                let (byte_count, connection_count) = (count.byte_count, count.connection_count);
+                self.recorder
+                    .record(context.now, Event::FloodSent { target, byte_count, connection_count });
+            }
+        }
+        self.recorder.record(context.now, Event::RunFinished);
+    }
+
+    /// Takes the last samples of the relay process, and drops it.
+    pub(super) fn retire_process(&mut self, now: Nanos) {
+        self.record_peer_samples(now);
+        self.record_traffic(now);
+        self.recorder.record_served_chunks();
+        let counters = self.relay.take().map(|relay| relay.engine.get_node().get_counters());
+        self.recorder.retired_counters.extend(counters);
+    }
+
+    pub(super) fn record_traffic(&mut self, now: Nanos) {
+        let Some(relay) = &self.relay else { return };
+        let counters = relay.engine.get_node().get_counters();
+        let traffic = Traffic {
+            payload_received_bytes: counters.chunk_bytes_received,
+            payload_sent_bytes: counters.chunk_bytes_sent,
+            padding_received_bytes: counters.padding_bytes_received,
+            padding_sent_bytes: counters.padding_bytes_sent,
+        };
+        self.recorder.record(now, Event::TrafficSampled(traffic));
+    }
+
+    /// Records the penalties and the invalid or useless bytes that have changed since the last call.
+    pub(super) fn record_peer_samples(&mut self, now: Nanos) {
+        let (recorder, Some(relay)) = (&mut self.recorder, &self.relay) else { return };
+        let node = relay.engine.get_node();
+        let counters = node.get_counters();
+        let total =
+            counters.penalties + counters.invalid_bytes_received + counters.useless_bytes_received;
+        if std::mem::replace(&mut recorder.sampled_total, total) == total {
+            return;
+        }
+        for info in node.list_peers(relay.get_timestamp(now)) {
+            let Some(peer) = self.setup.find_key_owner(&info.identity) else { continue };
+            let penalty_count = info.penalty_count;
+            let byte_count = info.invalid_bytes_received + info.useless_bytes_received;
+            let previous = recorder.peer_samples.insert(peer, (penalty_count, byte_count));
+            let (previous_penalty_count, previous_byte_count) = previous.unwrap_or_default();
+            if penalty_count > previous_penalty_count {
+                recorder.record(now, Event::PeerPenalized { peer: Some(peer), penalty_count });
+            }
+            if byte_count > previous_byte_count {
+                recorder.record(now, Event::FloodRead { peer, byte_count });
+            }
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The relay process: feeds events to the protocol core and executes its actions, as the daemon does.
+
+use witness_adversary::{FaultConfig, FaultyEngine};
+use witness_checker::Event as HistoryEvent;
+use witness_commitment::SecretKey;
+use witness_protocol::wire::get_frame_len;
+use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Timestamp};
+
+use super::disk::WriteQueue;
+use super::reads::Reads;
+use super::{Context, Host, RelayEvent};
+use crate::calibration::{FLOOD_MESSAGES_PER_S, TIMER_RESOLUTION};
+use crate::network::{Notification, SocketId};
+use crate::symbolic::{Chunk, SymbolicChunks};
+use crate::time::{MICROSECOND, NEVER, Nanos};
+
+/// The state that ends with the process.
+pub struct Relay {
+    pub engine: Box<dyn Engine<SymbolicChunks>>,
+    /// The process's clock counts from here, so the clocks of any two nodes differ.
+    pub started_at: Nanos,
+    /// The core may have actions or a new timeout.
+    needs_poll: bool,
+    timer_at: Nanos,
+    /// While the process is paused, the events that have become due.
+    pub deferred_events: Option<Vec<RelayEvent>>,
+    /// The connections that are not read, each with the end of its pause.
+    read_pauses: Vec<(SocketId, Nanos)>,
+    pub writes: WriteQueue,
+    pub reads: Reads,
+}
+
+impl Relay {
+    pub fn get_timestamp(&self, now: Nanos) -> Timestamp {
+        (now - self.started_at) / MICROSECOND
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.deferred_events.is_some()
+    }
+
+    pub fn handle_event(&mut self, now: Nanos, event: Event<SymbolicChunks>) {
+        self.needs_poll = true;
+        self.engine.handle_event(self.get_timestamp(now), event);
+    }
+
+    /// Calls a method of the core, with the process's current time.
+    pub fn call_node<R>(
+        &mut self,
+        now: Nanos,
+        call: impl FnOnce(&mut Node<SymbolicChunks>, Timestamp) -> R,
+    ) -> R {
+        self.needs_poll = true;
+        let timestamp = self.get_timestamp(now);
+        call(self.engine.get_node_mut(), timestamp)
+    }
+
+    /// Returns when a timer for `timestamp` fires: on a tick of the runtime, and after `now`.
+    fn get_timer_time(&self, now: Nanos, timestamp: Timestamp) -> Nanos {
+        let uptime = timestamp.saturating_mul(MICROSECOND).max(now - self.started_at + 1);
+        self.started_at
+            .saturating_add(uptime.div_ceil(TIMER_RESOLUTION).saturating_mul(TIMER_RESOLUTION))
+    }
+}
+
+impl Host {
+    pub(super) fn start_process(&mut self, context: &mut Context) {
+        let (now, index) = (context.now, context.node);
+        self.start_count += 1;
+        let stored = self.disk.load_state();
+        self.recorder.record_start(now, &stored);
+        let node = Node::new(0, self.setup.build_node_config(index, self.start_count), stored);
+        let engine: Box<dyn Engine<SymbolicChunks>> = match &self.fault_handle {
+            None => Box::new(node),
+            Some(handle) => {
+                let key = SecretKey::from_bytes(self.setup.plan.nodes[index].producer_secret);
+                let config = FaultConfig {
+                    flood_messages_per_s: FLOOD_MESSAGES_PER_S,
+                    ..FaultConfig::from_plan(&self.setup.plan, index, key)
+                };
+                Box::new(FaultyEngine::new(node, config, handle.clone()))
+            }
+        };
+        self.relay = Some(Relay {
+            engine,
+            started_at: now,
+            needs_poll: true,
+            timer_at: NEVER,
+            deferred_events: None,
+            read_pauses: Vec::new(),
+            writes: WriteQueue::default(),
+            reads: Reads::default(),
+        });
+        self.stack.is_listening = !self.setup.plan.nodes[index].is_private;
+        self.reconnect_validator(context);
+    }
+
+    pub(super) fn kill_process(&mut self, context: &mut Context) {
+        self.abort_reads(context.now);
+        self.abort_publishes(context.now);
+        self.retire_process(context.now);
+        self.stack.kill_process(context);
+        self.recorder.record(context.now, HistoryEvent::ProcessKilled);
+    }
+
+    pub(super) fn handle_relay_event(&mut self, event: RelayEvent, context: &mut Context) {
+        let (now, Some(relay)) = (context.now, &mut self.relay) else { return };
+        if let Some(deferred_events) = &mut relay.deferred_events {
+            return deferred_events.push(event);
+        }
+        match event {
+            RelayEvent::Timer(time) if time == relay.timer_at => {
+                (relay.timer_at, relay.needs_poll) = (NEVER, true);
+                if relay.engine.poll_timeout() <= relay.get_timestamp(now) {
+                    relay.handle_event(now, Event::Timeout);
+                }
+            }
+            RelayEvent::Timer(_) => {}
+            RelayEvent::ResumeReads(socket) => {
+                let is_over = |&(paused, end): &(SocketId, Nanos)| paused == socket && end <= now;
+                if let Some(index) = relay.read_pauses.iter().position(is_over) {
+                    relay.read_pauses.swap_remove(index);
+                    self.stack.set_reads_paused(socket, false);
+                }
+            }
+            RelayEvent::RecordsWritten => self.finish_record_write(context),
+            RelayEvent::BodyWritten(commitment) => self.finish_body_write(*commitment, context),
+            RelayEvent::ChunkLoaded { id, index } => {
+                let chunk = self.disk.read_chunk(&id, index);
+                relay.handle_event(now, Event::ChunkLoaded { id, index, chunk });
+            }
+            RelayEvent::WitnessUploaded(block) => self.sign_witness(block, context),
+            RelayEvent::ReadFinished { read_id } => self.finish_read(read_id, context),
+        }
+    }
+
+    /// Runs the process until it has nothing left to do at the current time.
+    pub(super) fn run_relay(&mut self, context: &mut Context) {
+        loop {
+            self.poll_core(context);
+            let Some(notification) = self.stack.poll_notification(context) else { return };
+            self.handle_notification(notification, context.now);
+        }
+    }
+
+    fn poll_core(&mut self, context: &mut Context) {
+        let now = context.now;
+        while let Some(relay) = self.relay.as_mut().filter(|it| it.needs_poll && !it.is_paused()) {
+            if let Some(action) = relay.engine.poll_action(relay.get_timestamp(now)) {
+                self.execute_action(action, context);
+                while let Some(notification) = self.stack.take_notification() {
+                    self.handle_notification(notification, now);
+                }
+            } else {
+                relay.needs_poll = false;
+                // A timer that is set too early is left to fire, which is cheaper than moving it.
+                let time = relay.get_timer_time(now, relay.engine.poll_timeout());
+                if time < relay.timer_at {
+                    relay.timer_at = time;
+                    self.schedule_relay_event(time, RelayEvent::Timer(time), context);
+                }
+            }
+        }
+    }
+
+    fn handle_notification(&mut self, notification: Notification<Message<Chunk>>, now: Nanos) {
+        let Some(relay) = &mut self.relay else { return };
+        let to_id = |socket: SocketId| ConnectionId(socket.0);
+        let event = match notification {
+            Notification::Message(socket, message) => {
+                Event::Message { connection: to_id(socket), message }
+            }
+            Notification::Connected { socket, peer, is_outbound } => {
+                let identity = self.setup.identities[peer];
+                Event::Connected { connection: to_id(socket), identity, is_outbound }
+            }
+            Notification::DialFailed { peer } => {
+                Event::DialFailed { identity: self.setup.identities[peer] }
+            }
+            Notification::Closed(socket) => Event::Disconnected { connection: to_id(socket) },
+            Notification::SendBlocked(socket) => Event::SendBlocked { connection: to_id(socket) },
+            Notification::SendUnblocked(socket) => {
+                Event::SendUnblocked { connection: to_id(socket) }
+            }
+        };
+        relay.handle_event(now, event);
+    }
+
+    fn execute_action(&mut self, action: Action<SymbolicChunks>, context: &mut Context) {
+        let (now, Some(relay)) = (context.now, &mut self.relay) else { return };
+        match action {
+            Action::Send { connection, message } => {
+                if let (Message::Chunk { id, chunk, .. }, false) = (&message, self.is_adversary) {
+                    self.recorder.count_served_chunk(now, id, chunk);
+                }
+                let len = get_frame_len::<SymbolicChunks>(&message) as u32;
+                self.stack.send(SocketId(connection.0), len, message.is_bulk(), message, context);
+            }
+            Action::Dial { identity, .. } => match self.setup.find_key_owner(&identity) {
+                Some(peer) if peer != context.node => self.stack.dial(peer, context),
+                _ => relay.handle_event(now, Event::DialFailed { identity }),
+            },
+            Action::Close { connection, .. } => self.stack.close(SocketId(connection.0), context),
+            Action::PauseReads { connection, until } => {
+                let (socket, end) = (SocketId(connection.0), relay.get_timer_time(now, until));
+                relay.read_pauses.retain(|pause| pause.0 != socket);
+                relay.read_pauses.push((socket, end));
+                self.stack.set_reads_paused(socket, true);
+                self.schedule_relay_event(end, RelayEvent::ResumeReads(socket), context);
+            }
+            Action::Persist(record) => self.persist_record(record, context),
+            Action::StoreBody { commitment, .. } => {
+                if commitment.witness_len <= self.setup.get_disk_cache_bytes() {
+                    self.write_body(commitment, context);
+                }
+            }
+            Action::LoadChunk { id, index } => self.load_chunk(id, index, context),
+            Action::DeleteBody(id) => self.disk.delete_body(now, id),
+            Action::Ready => {
+                self.start_publishes(context);
+                self.advance_reads(None, context);
+            }
+            Action::CommitmentAccepted(announcement) => {
+                self.recorder.record_acceptance(now, announcement.commitment);
+            }
+            Action::StateChanged { block, .. } | Action::ChunksReadable(block) => {
+                self.advance_reads(Some(block), context);
+            }
+            Action::BodyCompleted(commitment) => {
+                self.recorder.record_completion(now, &commitment, relay)
+            }
+            Action::EvidenceRecorded(evidence) => self.recorder.record_evidence(now, &evidence),
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The validator stand-in: it gives its relay the schedule, headers, verdicts and finality.
+//!
+//! The validator outlives its relay. It keeps every call in a log, which it submits when the relay
+//! is running, and submits again to each new process.
+
+use std::collections::BTreeSet;
+
+use witness_checker::{Client, Event as HistoryEvent};
+use witness_commitment::Hash;
+use witness_protocol::{Header, ScheduleUpdate, Turn, Verdict};
+use witness_scenario::{ProducerFault, ReaderRequest};
+
+use super::publisher::Publish;
+use super::{Context, Host, HostEvent};
+use crate::time::{MILLISECOND, SECOND};
+
+/// How often a waiting client renews its demand and the recorder samples the relay.
+const TICK_INTERVAL: u64 = SECOND;
+
+pub enum ValidatorEvent {
+    /// The planned time of an input, which a delay fault may postpone.
+    InputPlanned(Input),
+    InputArrived(Input),
+    PublishStarted(usize),
+    ExecutionFinished(usize),
+    ReaderRequest(usize),
+    Tick,
+}
+
+/// Blocks are identified by their sequence, and schedule updates by their index.
+#[derive(Clone, Copy)]
+pub enum Input {
+    Schedule(usize),
+    Header(usize),
+    Verdict(usize),
+    Finality(u64),
+}
+
+#[derive(Default)]
+pub struct Validator {
+    inputs: Vec<Input>,
+    /// How many of `inputs` the current relay process has received.
+    submitted_count: usize,
+    /// The blocks whose header has arrived and whose witness has not been read.
+    pub unread_blocks: BTreeSet<usize>,
+    /// The heights above `finalized_height` that have been executed.
+    executed_heights: BTreeSet<u64>,
+    finalized_height: u64,
+    pub publishes: Vec<Publish>,
+}
+
+impl From<ValidatorEvent> for HostEvent {
+    fn from(event: ValidatorEvent) -> Self {
+        Self::Validator(event)
+    }
+}
+
+impl Host {
+    pub(super) fn schedule_chain_inputs(&mut self, context: &mut Context) {
+        let (setup, node) = (&self.setup, context.node);
+        for (index, update) in setup.plan.schedule_updates.iter().enumerate() {
+            let input = Input::Schedule(index);
+            match index {
+                0 => self.validator.inputs.push(input),
+                _ => context.schedule_event(
+                    setup.to_virtual_time(update.at_ms),
+                    ValidatorEvent::InputPlanned(input),
+                ),
+            }
+        }
+        for block in &setup.plan.blocks {
+            let header_at = setup.to_virtual_time(setup.plan.get_header_ms(node, block, &[]));
+            context.schedule_event(
+                header_at,
+                ValidatorEvent::InputPlanned(Input::Header(block.sequence)),
+            );
+            if block.producer == node {
+                let event = ValidatorEvent::PublishStarted(block.sequence);
+                context.schedule_event(setup.to_virtual_time(block.publish_ms), event);
+            }
+        }
+        context.schedule_event(TICK_INTERVAL, ValidatorEvent::Tick);
+    }
+
+    pub fn schedule_reader_requests(&self, requests: &[ReaderRequest], context: &mut Context) {
+        for request in requests {
+            let event = ValidatorEvent::ReaderRequest(request.block_sequence);
+            context.schedule_event(self.setup.to_virtual_time(request.at_ms), event);
+        }
+    }
+
+    /// Returns whether the validator is waiting for a witness that an honest producer published.
+    pub fn is_awaiting_witness(&self) -> bool {
+        let is_honest = |&block: &usize| self.setup.plan.blocks[block].fault.is_none();
+        self.validator.unread_blocks.iter().any(is_honest)
+    }
+
+    pub(super) fn handle_validator_event(&mut self, event: ValidatorEvent, context: &mut Context) {
+        let (plan, node) = (&self.setup.plan, context.node);
+        match event {
+            ValidatorEvent::InputPlanned(input) => {
+                let time_ms = match input {
+                    Input::Schedule(index) => {
+                        plan.get_schedule_ms(node, &plan.schedule_updates[index], &self.selections)
+                    }
+                    Input::Header(block) => {
+                        plan.get_header_ms(node, &plan.blocks[block], &self.selections)
+                    }
+                    Input::Verdict(_) | Input::Finality(_) => i64::MIN,
+                };
+                let time = self.setup.to_virtual_time(time_ms);
+                context.schedule_event(time, ValidatorEvent::InputArrived(input));
+            }
+            ValidatorEvent::InputArrived(input) => {
+                if let Input::Header(block) = input {
+                    self.validator.unread_blocks.insert(block);
+                }
+                self.validator.inputs.push(input);
+            }
+            ValidatorEvent::PublishStarted(block) => self.add_publish(block, context),
+            ValidatorEvent::ExecutionFinished(block) => {
+                self.validator.inputs.push(Input::Verdict(block));
+                self.advance_finality(plan.blocks[block].height);
+            }
+            ValidatorEvent::ReaderRequest(block) => self.start_read(block, Client::Reader, context),
+            ValidatorEvent::Tick => {
+                self.renew_reads(context);
+                self.record_peer_samples(context.now);
+                context.schedule_event(context.now + TICK_INTERVAL, ValidatorEvent::Tick);
+            }
+        }
+        self.submit_inputs(context);
+    }
+
+    pub(super) fn start_execution(&mut self, block: usize, context: &mut Context) {
+        self.validator.unread_blocks.remove(&block);
+        let duration = self.setup.plan.scenario.chain.execution_ms.unsigned_abs() * MILLISECOND;
+        context.schedule_event(context.now + duration, ValidatorEvent::ExecutionFinished(block));
+    }
+
+    /// The validator has noticed a new relay process, and sends its state again.
+    pub(super) fn reconnect_validator(&mut self, context: &mut Context) {
+        let (validator, blocks) = (&mut self.validator, &self.setup.plan.blocks);
+        let (submitted_count, finalized_height) =
+            (validator.submitted_count, validator.finalized_height);
+        let mut index = 0;
+        validator.inputs.retain(|input| {
+            index += 1;
+            match *input {
+                Input::Schedule(_) => true,
+                Input::Header(block) => blocks[block].height > finalized_height,
+                Input::Verdict(_) => index > submitted_count,
+                Input::Finality(height) => height == finalized_height,
+            }
+        });
+        validator.submitted_count = 0;
+        self.submit_inputs(context);
+    }
+
+    /// Makes the calls that the relay has not received, unless it is down or paused.
+    pub(super) fn submit_inputs(&mut self, context: &mut Context) {
+        while self.relay.as_ref().is_some_and(|relay| !relay.is_paused())
+            && let Some(&input) = self.validator.inputs.get(self.validator.submitted_count)
+        {
+            self.validator.submitted_count += 1;
+            self.submit_input(input, context);
+        }
+        self.start_publishes(context);
+    }
+
+    fn submit_input(&mut self, input: Input, context: &mut Context) {
+        let (now, setup, Some(relay)) = (context.now, &self.setup, &mut self.relay) else { return };
+        match input {
+            Input::Schedule(index) => {
+                let planned = &setup.plan.schedule_updates[index];
+                let (version, producer) = (planned.version, setup.producer_keys[planned.producer]);
+                let (first_height, last_height) = (planned.first_height, planned.last_height);
+                let update = ScheduleUpdate {
+                    version,
+                    turns: vec![Turn { first_height, last_height, producer }],
+                };
+                if relay.call_node(now, |node, now| node.update_schedule(now, &update)).is_ok() {
+                    self.recorder.record(now, HistoryEvent::ScheduleSubmitted { version });
+                }
+                self.advance_reads(None, context);
+            }
+            Input::Header(block) => {
+                let planned = &setup.plan.blocks[block];
+                let (height, block_hash) = (planned.height, Hash(planned.block_hash));
+                let header =
+                    Header { height, block_hash, producer: setup.producer_keys[planned.producer] };
+                relay.call_node(now, |node, now| node.add_header(now, header));
+                self.recorder.record(now, HistoryEvent::HeaderSubmitted { block });
+                if self.validator.unread_blocks.contains(&block) {
+                    self.start_read(block, Client::Validator, context);
+                }
+            }
+            Input::Verdict(block) => {
+                let is_valid =
+                    setup.plan.blocks[block].fault != Some(ProducerFault::InvalidWitness);
+                let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
+                let id = setup.get_block_id(block);
+                if relay.call_node(now, |node, now| node.submit_verdict(now, id, verdict)).is_ok() {
+                    self.recorder.record(now, HistoryEvent::VerdictSubmitted { block, is_valid });
+                }
+            }
+            Input::Finality(height) => {
+                relay.call_node(now, |node, now| node.set_finalized_height(now, height));
+                self.advance_reads(None, context);
+            }
+        }
+    }
+
+    /// Finalizes the heights below which the validator has executed `finality_lag_block_count`
+    /// later ones, up to the first witness that it still waits for.
+    fn advance_finality(&mut self, executed_height: u64) {
+        let (validator, plan) = (&mut self.validator, &self.setup.plan);
+        validator.executed_heights.insert(executed_height);
+        let lag_count = plan.scenario.chain.finality_lag_block_count as usize;
+        let Some(&candidate) = validator.executed_heights.iter().rev().nth(lag_count) else {
+            return;
+        };
+        let is_needed = |block: &&witness_scenario::Block| {
+            block.fault.is_none() && !validator.executed_heights.contains(&block.height)
+        };
+        let first_index = plan.blocks.partition_point(|it| it.height <= validator.finalized_height);
+        let needed = plan.blocks[first_index..].iter().find(is_needed);
+        let height = needed.map_or(candidate, |block| candidate.min(block.height - 1));
+        if height > validator.finalized_height {
+            validator.finalized_height = height;
+            validator.executed_heights.retain(|&executed| executed > height);
+            validator.inputs.push(Input::Finality(height));
+        }
+    }
+}

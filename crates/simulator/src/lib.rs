@@ -1,0 +1,21 @@
+//! Runs the protocol core of every node of a scenario in deterministic virtual time.
+//!
+//! The core is the one that the daemon runs. Around it, this crate models what the daemon gets from
+//! its host: TCP connections over shared links, a CPU, a disk, and a validator that calls the API.
+//! Chunks are symbols instead of bytes. `docs/simulator.md` describes the models and their limits,
+//! and [`calibration`] has their constants.
+
+#![forbid(unsafe_code)]
+
+pub mod calibration;
+mod cpu;
+mod diagnostics;
+mod executor;
+mod host;
+mod network;
+mod run;
+mod setup;
+mod symbolic;
+mod time;
+
+pub use run::{Options, Outcome, SimulationError, run_scenario, simulate};

@@ -1,0 +1,65 @@
+//! What travels between stacks, and a stack's own timers.
+
+use crate::calibration::{FRAMING_FACTOR, PACKET_OVERHEAD_BYTES};
+use crate::time::Nanos;
+
+/// Names one end of a connection within its node. Values increase and are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SocketId(pub u64);
+
+/// One end of a connection within the network.
+#[derive(Clone, Copy)]
+pub struct Endpoint {
+    pub node: usize,
+    pub socket: SocketId,
+}
+
+pub enum Payload<M> {
+    /// Step 1 is the ClientHello; the steps alternate between the dialer and the acceptor.
+    Handshake {
+        step: u8,
+    },
+    Message(M),
+}
+
+/// A burst on its way. Its event fires when the first bit reaches the destination's downlink.
+pub struct Segment<M> {
+    pub socket: SocketId,
+    pub source: Endpoint,
+    pub len: u32,
+    pub end_offset: u64,
+    pub sent_at: Nanos,
+    /// When the last bit arrives, unless the downlink is slower.
+    pub last_bit_at: Nanos,
+    pub requests_ack: bool,
+    pub was_dropped: bool,
+    pub payload: Option<Payload<M>>,
+}
+
+pub struct Ack {
+    pub socket: SocketId,
+    /// The end of the acknowledged burst; 0 in a window update.
+    pub offset: u64,
+    pub sent_at: Nanos,
+    pub window_end: u64,
+    pub has_loss: bool,
+}
+
+pub enum NetworkEvent<M> {
+    Syn { dialer: Endpoint },
+    SynAck { socket: SocketId, acceptor: SocketId },
+    Segment(Segment<M>),
+    Ack(Ack),
+    Reset(SocketId),
+    HandshakeTimer(SocketId),
+    DeliveryTimer(SocketId),
+    PacingTimer(SocketId),
+    RetransmissionTimer(SocketId),
+    UplinkTimer,
+    DownlinkTimer,
+}
+
+/// Returns the bytes that a burst with `len` stream bytes occupies on a link.
+pub fn get_wire_len(len: u32) -> u32 {
+    ((f64::from(len) * FRAMING_FACTOR) as u32).max(len + PACKET_OVERHEAD_BYTES)
+}

@@ -1,0 +1,104 @@
+//! The receiving half of a connection: in-order delivery and the receive window.
+
+use std::collections::VecDeque;
+
+use super::packet::{NetworkEvent, Payload, Segment, SocketId};
+use crate::calibration::SOCKET_BUFFER_BYTES;
+use crate::executor::Context;
+use crate::time::{NEVER, Nanos};
+
+/// The receiver sends a window update when the window has grown by this much since the last one.
+const WINDOW_UPDATE_BYTES: u64 = SOCKET_BUFFER_BYTES / 4;
+
+struct ReceivedBurst<M> {
+    ready_at: Nanos,
+    end_offset: u64,
+    payload: Option<Payload<M>>,
+}
+
+pub struct Receiver<M> {
+    queue: VecDeque<ReceivedBurst<M>>,
+    /// Bursts that found the downlink's buffer full. They stand for the peer's retransmissions.
+    pub dropped_segments: VecDeque<Segment<M>>,
+    consumed_offset: u64,
+    advertised_window_end: u64,
+    /// The last burst lost a packet, and no later packet has revealed that to the sender.
+    has_tail_loss: bool,
+    /// A loss that no acknowledgment has reported yet.
+    pub has_unreported_loss: bool,
+    /// The time of the latest delivery timer.
+    delivery_at: Nanos,
+    pub is_paused: bool,
+}
+
+impl<M> Receiver<M> {
+    pub fn new() -> Self {
+        Self {
+            queue: VecDeque::new(),
+            dropped_segments: VecDeque::new(),
+            consumed_offset: 0,
+            advertised_window_end: SOCKET_BUFFER_BYTES,
+            has_tail_loss: false,
+            has_unreported_loss: false,
+            delivery_at: NEVER,
+            is_paused: false,
+        }
+    }
+
+    /// Appends a burst that can be read at `ready_at`, once all earlier bursts have been read.
+    pub fn push(&mut self, ready_at: Nanos, end_offset: u64, payload: Option<Payload<M>>) {
+        self.queue.push_back(ReceivedBurst { ready_at, end_offset, payload });
+    }
+
+    pub fn record_tail_loss(&mut self) {
+        self.has_tail_loss = true;
+    }
+
+    /// Replaces the timeout of a tail loss by a fast retransmission that arrives at `repaired_at`.
+    pub fn reveal_tail_loss(&mut self, repaired_at: Nanos) {
+        if std::mem::take(&mut self.has_tail_loss)
+            && let Some(burst) = self.queue.back_mut()
+        {
+            burst.ready_at = burst.ready_at.min(repaired_at);
+        }
+    }
+
+    pub fn get_next_ready_time(&self) -> Nanos {
+        self.queue.front().map_or(NEVER, |burst| burst.ready_at)
+    }
+
+    /// Makes sure that a timer fires when the first burst of the queue is ready.
+    pub fn set_delivery_timer<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        context: &mut Context<E>,
+    ) {
+        let ready_at = self.get_next_ready_time();
+        if ready_at != self.delivery_at {
+            self.delivery_at = ready_at;
+            context.schedule_event(ready_at, NetworkEvent::DeliveryTimer(socket));
+        }
+    }
+
+    /// Reads the next complete message, if it is ready at `now`.
+    pub fn read_payload(&mut self, now: Nanos) -> Option<Payload<M>> {
+        while let Some(burst) = self.queue.pop_front_if(|burst| burst.ready_at <= now) {
+            self.consumed_offset = burst.end_offset;
+            if burst.payload.is_some() {
+                return burst.payload;
+            }
+        }
+        None
+    }
+
+    pub fn needs_window_update(&self) -> bool {
+        self.consumed_offset + SOCKET_BUFFER_BYTES
+            >= self.advertised_window_end + WINDOW_UPDATE_BYTES
+    }
+
+    /// Returns the end of the receive window, and records that the peer has been told.
+    pub fn advertise_window(&mut self) -> u64 {
+        self.advertised_window_end = self.consumed_offset + SOCKET_BUFFER_BYTES;
+        self.advertised_window_end
+    }
+}

@@ -1,0 +1,275 @@
+//! A node's network stack as its application sees it: dialing, closing and notifications.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::congestion::TcpSettings;
+use super::connection::ConnectionTable;
+use super::link::Link;
+use super::packet::{Endpoint, NetworkEvent, Payload, SocketId};
+use crate::calibration::{
+    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, SYN_RETRANSMISSION_INTERVAL,
+    UPLINK_QUEUE_DELAY,
+};
+use crate::cpu::Cpu;
+use crate::executor::Context;
+
+/// After the TCP handshake: ClientHello, ServerHello, Finished with the dialer's hello, and the
+/// acceptor's hello. The acceptor is connected after 2.5 round trips, and the dialer after 3.
+const HANDSHAKE_STEP_COUNT: u8 = 4;
+
+pub enum Notification<M> {
+    Connected {
+        socket: SocketId,
+        peer: usize,
+        is_outbound: bool,
+    },
+    DialFailed {
+        peer: usize,
+    },
+    /// The peer closed or reset an established connection.
+    Closed(SocketId),
+    Message(SocketId, M),
+    SendBlocked(SocketId),
+    SendUnblocked(SocketId),
+}
+
+pub struct Stack<M> {
+    pub cpu: Cpu,
+    pub is_listening: bool,
+    /// The process is stopped. The kernel still transmits, receives and acknowledges.
+    pub(super) is_suspended: bool,
+    pub(super) connections: ConnectionTable<M>,
+    pub(super) uplink: Link,
+    pub(super) downlink: Link,
+    pub(super) notifications: VecDeque<Notification<M>>,
+    /// Connections that may have a message to read.
+    pub(super) readable: VecDeque<SocketId>,
+    pub(super) rng: ChaCha8Rng,
+    settings: TcpSettings,
+}
+
+impl<M> Stack<M> {
+    pub fn new(settings: TcpSettings, seed: [u8; 32]) -> Self {
+        Self {
+            cpu: Cpu::default(),
+            is_listening: false,
+            is_suspended: false,
+            connections: ConnectionTable::new(),
+            uplink: Link::new(UPLINK_QUEUE_DELAY),
+            downlink: Link::new(DOWNLINK_QUEUE_DELAY),
+            notifications: VecDeque::new(),
+            readable: VecDeque::new(),
+            rng: ChaCha8Rng::from_seed(seed),
+            settings,
+        }
+    }
+
+    /// Handles `event`. Call [`Self::poll_notification`] afterwards until it returns `None`.
+    pub fn handle_event<E: From<NetworkEvent<M>>>(
+        &mut self,
+        event: NetworkEvent<M>,
+        context: &mut Context<E>,
+    ) {
+        match event {
+            NetworkEvent::Syn { dialer } => self.handle_syn(dialer, context),
+            NetworkEvent::SynAck { socket, acceptor } => {
+                if let Some(connection) = self.connections.get_mut(socket)
+                    && connection.peer_socket.is_none()
+                {
+                    connection.peer_socket = Some(acceptor);
+                    self.send_handshake(socket, 1, context);
+                }
+            }
+            NetworkEvent::Segment(segment) => self.handle_segment(segment, context),
+            NetworkEvent::Ack(ack) => self.handle_ack(&ack, context),
+            NetworkEvent::Reset(socket) => {
+                if let Some(connection) = self.connections.get_mut(socket) {
+                    connection.is_reset = true;
+                    self.readable.push_back(socket);
+                }
+            }
+            NetworkEvent::HandshakeTimer(socket) => self.handle_handshake_timer(socket, context),
+            NetworkEvent::DeliveryTimer(socket) => self.readable.push_back(socket),
+            NetworkEvent::PacingTimer(socket) => self.handle_pacing_timer(socket, context),
+            NetworkEvent::RetransmissionTimer(socket) => {
+                self.handle_retransmission_timer(socket, context);
+            }
+            NetworkEvent::UplinkTimer => self.handle_uplink_timer(context),
+            NetworkEvent::DownlinkTimer => self.handle_downlink_timer(context),
+        }
+    }
+
+    /// Returns the next thing that the application must handle. Messages are read one call at a
+    /// time, so pausing or closing a connection takes effect at once.
+    pub fn poll_notification<E: From<NetworkEvent<M>>>(
+        &mut self,
+        context: &mut Context<E>,
+    ) -> Option<Notification<M>> {
+        while !self.is_suspended {
+            if let Some(notification) = self.notifications.pop_front() {
+                return Some(notification);
+            }
+            let socket = *self.readable.front()?;
+            match self.read_payload(socket, context) {
+                Some(Payload::Message(message)) => {
+                    return Some(Notification::Message(socket, message));
+                }
+                Some(Payload::Handshake { step }) => self.handle_handshake(socket, step, context),
+                None => drop(self.readable.pop_front()),
+            }
+        }
+        None
+    }
+
+    /// Returns a pending notification that needs no read, such as `SendBlocked` after a send.
+    pub fn take_notification(&mut self) -> Option<Notification<M>> {
+        self.notifications.pop_front()
+    }
+
+    /// Starts a connection, which ends in `Connected` or `DialFailed`.
+    pub fn dial<E: From<NetworkEvent<M>>>(&mut self, peer: usize, context: &mut Context<E>) {
+        let base_rtt = context.paths.get_base_rtt(context.node, peer);
+        let socket = self.connections.create(context.now, peer, None, self.settings, base_rtt).id;
+        self.handle_handshake_timer(socket, context);
+    }
+
+    /// Closes `socket` without a notification. Bytes that have not been transmitted are discarded.
+    pub fn close<E: From<NetworkEvent<M>>>(&mut self, socket: SocketId, context: &mut Context<E>) {
+        if let Some(connection) = self.connections.remove(socket)
+            && let (Some(remote), false) = (connection.get_remote(), connection.is_reset)
+        {
+            let event = NetworkEvent::Reset(remote.socket);
+            self.send_packet(remote.node, connection.last_arrival_at + 1, event, context);
+        }
+    }
+
+    /// The process has ended: the kernel resets its connections and refuses new ones.
+    pub fn kill_process<E: From<NetworkEvent<M>>>(&mut self, context: &mut Context<E>) {
+        for socket in self.connections.list_sockets() {
+            self.close(socket, context);
+        }
+        (self.is_listening, self.is_suspended) = (false, false);
+        self.notifications.clear();
+    }
+
+    /// Stops or continues the process.
+    pub fn set_suspended<E: From<NetworkEvent<M>>>(
+        &mut self,
+        is_suspended: bool,
+        context: &mut Context<E>,
+    ) {
+        self.is_suspended = is_suspended;
+        if !is_suspended {
+            for socket in self.connections.list_sockets() {
+                self.transmit(socket, false, context);
+            }
+        }
+    }
+
+    pub fn set_reads_paused(&mut self, socket: SocketId, is_paused: bool) {
+        if let Some(connection) = self.connections.get_mut(socket) {
+            connection.receiver.is_paused = is_paused;
+            if !is_paused {
+                self.readable.push_back(socket);
+            }
+        }
+    }
+
+    /// Closes `socket` after an error, and tells the application.
+    pub(super) fn fail_connection<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        context: &mut Context<E>,
+    ) {
+        let Some(connection) = self.connections.get_mut(socket) else { return };
+        if connection.handshake_deadline.is_none() {
+            self.notifications.push_back(Notification::Closed(socket));
+        } else if connection.is_outbound {
+            self.notifications.push_back(Notification::DialFailed { peer: connection.peer });
+        }
+        self.close(socket, context);
+    }
+
+    /// Sends a packet without stream bytes, which arrives no sooner than `earliest_arrival`. It
+    /// vanishes on a blocked path, and takes no link time.
+    pub(super) fn send_packet<E: From<NetworkEvent<M>>>(
+        &self,
+        peer: usize,
+        earliest_arrival: u64,
+        event: NetworkEvent<M>,
+        context: &mut Context<E>,
+    ) {
+        if !context.paths.is_blocked(context.node, peer) {
+            let arrival = context.now + context.paths.get_path(context.node, peer).delay;
+            context.send_event(peer, arrival.max(earliest_arrival), event);
+        }
+    }
+
+    fn handle_syn<E: From<NetworkEvent<M>>>(&mut self, dialer: Endpoint, context: &mut Context<E>) {
+        let reply = if self.is_listening {
+            let base_rtt = context.paths.get_base_rtt(context.node, dialer.node);
+            let (now, peer_socket) = (context.now, Some(dialer.socket));
+            let acceptor =
+                self.connections.create(now, dialer.node, peer_socket, self.settings, base_rtt).id;
+            self.handle_handshake_timer(acceptor, context);
+            NetworkEvent::SynAck { socket: dialer.socket, acceptor }
+        } else {
+            NetworkEvent::Reset(dialer.socket)
+        };
+        self.send_packet(dialer.node, 0, reply, context);
+    }
+
+    /// Sends or retransmits the SYN, and enforces the handshake timeout.
+    fn handle_handshake_timer<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        context: &mut Context<E>,
+    ) {
+        let Some(connection) = self.connections.get_mut(socket) else { return };
+        let Some(deadline) = connection.handshake_deadline else { return };
+        if context.now >= deadline {
+            return self.fail_connection(socket, context);
+        }
+        let next_time = deadline.min(context.now + SYN_RETRANSMISSION_INTERVAL);
+        context.schedule_event(next_time, NetworkEvent::HandshakeTimer(socket));
+        let (peer, is_unanswered) = (connection.peer, connection.peer_socket.is_none());
+        // The SYN and the SYN-ACK must both arrive.
+        let success_rate = (1.0 - context.paths.get_path(context.node, peer).loss_rate).powi(2);
+        if is_unanswered && self.rng.random_bool(success_rate) {
+            let dialer = Endpoint { node: context.node, socket };
+            self.send_packet(peer, 0, NetworkEvent::Syn { dialer }, context);
+        }
+    }
+
+    fn handle_handshake<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        step: u8,
+        context: &mut Context<E>,
+    ) {
+        if step < HANDSHAKE_STEP_COUNT {
+            self.send_handshake(socket, step + 1, context);
+        }
+        if step >= HANDSHAKE_STEP_COUNT - 1
+            && let Some(connection) = self.connections.get_mut(socket)
+        {
+            connection.handshake_deadline = None;
+            let (peer, is_outbound) = (connection.peer, connection.is_outbound);
+            self.notifications.push_back(Notification::Connected { socket, peer, is_outbound });
+        }
+    }
+
+    fn send_handshake<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        step: u8,
+        context: &mut Context<E>,
+    ) {
+        self.cpu.charge(context.now, HANDSHAKE_CPU);
+        let payload = Payload::Handshake { step };
+        self.send_payload(socket, HANDSHAKE_MESSAGE_BYTES, false, payload, context);
+    }
+}

@@ -1,0 +1,281 @@
+//! Runs one scenario: builds the hosts, applies the disruptions, and collects the history.
+
+use std::sync::Arc;
+
+use witness_checker::{History, Manifest};
+use witness_protocol::RosterError;
+use witness_scenario::{Effect, Fault, Observations, Plan, RECOVERY_MS, ScenarioError};
+
+use crate::diagnostics::Diagnostics;
+use crate::executor::{Executor, NODE_COUNT_MAX};
+use crate::host::Host;
+use crate::network::Partition;
+use crate::setup::Setup;
+
+/// With fewer nodes per thread, synchronization costs more than the thread gains.
+const NODES_PER_THREAD_MIN: usize = 48;
+/// After its last planned event, a run continues while a healthy validator waits for a witness.
+const DRAIN_DURATION_MS_MAX: i64 = 20_000;
+const DRAIN_STEP_MS: i64 = 250;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// It does not affect the result. `None` chooses by the node count and the available cores.
+    pub thread_count: Option<usize>,
+    /// Whether to fill [`Outcome::diagnostics`].
+    pub has_diagnostics: bool,
+}
+
+pub struct Outcome {
+    pub history: History,
+    /// Text for each block: arrival times by region, the slowest nodes, and the core's counters.
+    pub diagnostics: Option<String>,
+    pub event_count: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SimulationError {
+    #[error("the scenario has {0} nodes; the simulator's limit is {NODE_COUNT_MAX}")]
+    TooManyNodes(usize),
+    #[error("the scenario's roster is invalid: {0}")]
+    Roster(#[from] RosterError),
+    #[error(transparent)]
+    Scenario(#[from] ScenarioError),
+}
+
+/// What happens to the whole network at one time. At equal times, the variants apply in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    EndDisruption(usize),
+    StartDisruption(usize),
+    StartReaders,
+    SampleCounters,
+}
+
+/// Simulates `plan` with the default options.
+pub fn run_scenario(plan: &Plan) -> Result<History, SimulationError> {
+    Ok(simulate(plan, &Options::default())?.history)
+}
+
+/// Simulates `plan`. The history depends on nothing but the scenario.
+pub fn simulate(plan: &Plan, options: &Options) -> Result<Outcome, SimulationError> {
+    if plan.nodes.len() > NODE_COUNT_MAX {
+        return Err(SimulationError::TooManyNodes(plan.nodes.len()));
+    }
+    let manifest = Manifest {
+        scenario_toml: plan.scenario.to_toml()?,
+        backend: "sim".to_owned(),
+        origin_unix_ms: 0,
+    };
+    let setup = Arc::new(Setup::new(plan.clone(), options.has_diagnostics)?);
+    let mut run = Run::start(setup, options);
+    run.apply_steps();
+    run.drain();
+    Ok(run.finish(manifest))
+}
+
+struct Run {
+    setup: Arc<Setup>,
+    executor: Executor<Host>,
+    /// The nodes of each disruption that has started.
+    selections: Vec<Vec<usize>>,
+    time_ms: i64,
+    diagnostics: Option<Diagnostics>,
+}
+
+impl Run {
+    fn start(setup: Arc<Setup>, options: &Options) -> Self {
+        let (plan, node_count) = (&setup.plan, setup.plan.nodes.len());
+        let thread_count = options.thread_count.unwrap_or_else(|| {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            core_count.min(node_count / NODES_PER_THREAD_MIN)
+        });
+        let hosts = (mark_possible_offenders(plan).into_iter().enumerate())
+            .map(|(node, can_misbehave)| Host::new(setup.clone(), node, can_misbehave))
+            .collect();
+        let mut executor = Executor::new(hosts, setup.build_paths(), thread_count);
+        (0..node_count).for_each(|node| executor.update_process(node, Host::start));
+        let diagnostics = options.has_diagnostics.then(Diagnostics::default);
+        Self { setup, executor, selections: Vec::new(), time_ms: i64::MIN, diagnostics }
+    }
+
+    fn list_nodes(&self) -> std::ops::Range<usize> {
+        0..self.setup.plan.nodes.len()
+    }
+
+    fn advance_to(&mut self, time_ms: i64) {
+        self.time_ms = time_ms;
+        self.executor.advance_to(self.setup.to_virtual_time(time_ms));
+    }
+
+    /// Runs until the last block has had its time, and the last fault that it could meet has ended.
+    fn apply_steps(&mut self) {
+        let setup = self.setup.clone();
+        let plan = &setup.plan;
+        let mut steps = vec![(0, Step::StartReaders)];
+        steps.extend(plan.blocks.iter().map(|block| (block.publish_ms, Step::SampleCounters)));
+        let mut end_ms = get_planned_end_ms(plan);
+        for (index, disruption) in plan.disruptions.iter().enumerate() {
+            if disruption.start_ms < end_ms {
+                steps.push((disruption.start_ms, Step::StartDisruption(index)));
+                // An empty disruption must still start before it ends.
+                let end_times = disruption.end_ms.map(|end_ms| end_ms.max(disruption.start_ms + 1));
+                steps.extend(end_times.map(|end_ms| (end_ms, Step::EndDisruption(index))));
+            }
+        }
+        steps.sort_unstable();
+        let last_step_ms = end_ms + DRAIN_DURATION_MS_MAX;
+        for (time_ms, step) in steps.into_iter().take_while(|step| step.0 < last_step_ms) {
+            self.advance_to(time_ms);
+            match step {
+                Step::StartDisruption(index) => self.start_disruption(index),
+                Step::EndDisruption(index) => {
+                    self.end_disruption(index);
+                    end_ms = end_ms.max(time_ms + DRAIN_STEP_MS);
+                }
+                Step::StartReaders => self.start_readers(),
+                Step::SampleCounters => self.sample_counters(),
+            }
+        }
+        self.advance_to(end_ms.max(self.time_ms));
+    }
+
+    fn drain(&mut self) {
+        let end_ms = self.time_ms + DRAIN_DURATION_MS_MAX;
+        while self.time_ms < end_ms
+            && self.list_nodes().any(|node| {
+                self.executor.update_process(node, |host, context| {
+                    let is_healthy = matches!(
+                        host.find_effect(context),
+                        None | Some(Effect::Fault(
+                            Fault::DelayHeaders { .. } | Fault::DelaySchedule { .. }
+                        ))
+                    );
+                    is_healthy && host.is_awaiting_witness()
+                })
+            })
+        {
+            self.advance_to(self.time_ms + DRAIN_STEP_MS);
+        }
+    }
+
+    fn start_disruption(&mut self, index: usize) {
+        let observations = self.observe_network();
+        let nodes = self.setup.plan.select_nodes(&self.selections, &observations);
+        if let Effect::Fault(fault) = self.setup.plan.disruptions[index].effect {
+            for &node in &nodes {
+                let attachment = &mut self.executor.paths.attachments[node];
+                match fault {
+                    Fault::Partition | Fault::PartitionOutbound => {
+                        let is_outbound_only = fault == Fault::PartitionOutbound;
+                        attachment.partition =
+                            Some(Partition { id: index as u32, is_outbound_only });
+                    }
+                    Fault::Throttle { mbit } => {
+                        *attachment = self.setup.build_attachment(node, Some(mbit))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for node in self.list_nodes() {
+            let is_selected = nodes.binary_search(&node).is_ok();
+            self.executor
+                .update_process(node, |host, context| host.start_disruption(is_selected, context));
+        }
+        self.selections.push(nodes);
+    }
+
+    fn end_disruption(&mut self, index: usize) {
+        for &node in &self.selections[index] {
+            self.executor.paths.attachments[node] = self.setup.build_attachment(node, None);
+            self.executor.update_process(node, |host, context| host.end_disruption(index, context));
+        }
+    }
+
+    fn start_readers(&mut self) {
+        let observations = self.observe_network();
+        let plan = &self.setup.plan;
+        for index in 0..plan.scenario.readers.len() {
+            for node in plan.select_reader_nodes(index, &observations) {
+                let requests = plan.draw_reader_requests(index, node);
+                self.executor.update_process(node, |host, context| {
+                    host.schedule_reader_requests(&requests, context)
+                });
+            }
+        }
+    }
+
+    fn observe_network(&mut self) -> Observations {
+        let producer = self.setup.plan.get_current_block(self.time_ms).producer;
+        let count_served_bytes = |node| {
+            self.executor.get_process(node).list_counters().map(|it| it.chunk_bytes_sent).sum()
+        };
+        Observations {
+            served_bytes: self.list_nodes().map(count_served_bytes).collect(),
+            producer_peers: (self.executor)
+                .update_process(producer, |host, context| host.list_connected_peers(context)),
+        }
+    }
+
+    fn sample_counters(&mut self) {
+        let hosts = self.list_nodes().map(|node| self.executor.get_process(node));
+        if let Some(diagnostics) = &mut self.diagnostics {
+            diagnostics.sample_counters(hosts);
+        }
+    }
+
+    fn finish(mut self, manifest: Manifest) -> Outcome {
+        self.sample_counters();
+        for node in self.list_nodes() {
+            self.executor.update_process(node, |host, context| host.finish_run(context));
+        }
+        let event_count = self.executor.count_events();
+        let (mut records, mut timelines) = (Vec::new(), Vec::new());
+        for mut host in self.executor.into_processes() {
+            records.append(&mut host.recorder.records);
+            timelines.push(host.recorder.timelines);
+        }
+        let history = History::new(manifest, records);
+        let diagnostics = (self.diagnostics).map(|diagnostics| {
+            diagnostics.format(&self.setup, &self.selections, &history, &timelines)
+        });
+        Outcome { history, diagnostics, event_count }
+    }
+}
+
+/// Returns when the last header, with the longest delay, has had time to be answered.
+fn get_planned_end_ms(plan: &Plan) -> i64 {
+    let chain = &plan.scenario.chain;
+    let last_header_ms = plan.get_last_publish_ms() + chain.header_delay_ms.max.max(0);
+    let delayed_ends_ms =
+        plan.disruptions.iter().filter_map(|disruption| match disruption.effect {
+            Effect::Fault(Fault::DelayHeaders { delay_ms } | Fault::DelaySchedule { delay_ms }) => {
+                Some(
+                    disruption.end_ms.map_or(last_header_ms, |end_ms| end_ms.min(last_header_ms))
+                        + delay_ms,
+                )
+            }
+            _ => None,
+        });
+    delayed_ends_ms.fold(last_header_ms, i64::max) + RECOVERY_MS
+}
+
+/// Marks the nodes that need the adversaries' wrapper, which must be there from their start.
+fn mark_possible_offenders(plan: &Plan) -> Vec<bool> {
+    let mut is_marked = vec![false; plan.nodes.len()];
+    for block in plan.blocks.iter().filter(|block| block.fault.is_some()) {
+        is_marked[block.producer] = true;
+    }
+    let selections = plan.select_static_nodes();
+    for (index, disruption) in plan.disruptions.iter().enumerate() {
+        match (disruption.effect, &selections) {
+            (Effect::Fault(_), _) => {}
+            (Effect::Adversary(_), None) => is_marked.fill(true),
+            (Effect::Adversary(_), Some(selections)) => {
+                selections[index].iter().for_each(|&node| is_marked[node] = true);
+            }
+        }
+    }
+    is_marked
+}

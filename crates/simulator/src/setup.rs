@@ -1,0 +1,170 @@
+//! What all nodes of a run share: the plan, keys, the roster and the mapping of times.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use witness_commitment::{ChainId, Hash, PublicKey, SecretKey};
+use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
+use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster, RosterNode};
+use witness_scenario::{CHAIN_ID, Node, Plan};
+
+use crate::SimulationError;
+use crate::calibration::{DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, STARTUP_DURATION};
+use crate::network::{Attachment, Path, Paths, TcpSettings};
+use crate::time::{MICROSECOND, MILLISECOND, Nanos, from_milliseconds};
+
+pub struct Setup {
+    pub plan: Plan,
+    pub chain_id: ChainId,
+    pub identities: Vec<PublicKey>,
+    pub producer_keys: Vec<PublicKey>,
+    pub collects_timelines: bool,
+    /// The node of each identity and producer key.
+    key_owners: HashMap<PublicKey, usize>,
+    block_sequences: HashMap<Hash, usize>,
+    roster: Option<Arc<Roster>>,
+    /// The virtual time of the first publish call.
+    origin: Nanos,
+}
+
+fn format_address(node: usize) -> String {
+    format!("node-{node}:7400")
+}
+
+impl Setup {
+    pub fn new(plan: Plan, collects_timelines: bool) -> Result<Self, SimulationError> {
+        let derive_keys = |get_secret: fn(&Node) -> [u8; 32]| -> Vec<PublicKey> {
+            let secrets = plan.nodes.iter().map(get_secret);
+            secrets.map(|secret| SecretKey::from_bytes(secret).get_public_key()).collect()
+        };
+        let identities = derive_keys(|node| node.identity_secret);
+        let producer_keys = derive_keys(|node| node.producer_secret);
+        let key_owners = [&identities, &producer_keys].map(|keys| keys.iter().copied().zip(0..));
+        let mut setup = Self {
+            chain_id: CHAIN_ID.parse().expect("CHAIN_ID has a valid length"),
+            collects_timelines,
+            key_owners: key_owners.into_iter().flatten().collect(),
+            identities,
+            producer_keys,
+            block_sequences: plan
+                .blocks
+                .iter()
+                .map(|it| (Hash(it.block_hash), it.sequence))
+                .collect(),
+            roster: None,
+            origin: STARTUP_DURATION + plan.get_start_ms().unsigned_abs() * MILLISECOND,
+            plan,
+        };
+        if setup.plan.is_managed() {
+            let roster = setup.build_roster();
+            roster.validate()?;
+            setup.roster = Some(Arc::new(roster));
+        }
+        Ok(setup)
+    }
+
+    /// Converts a time of the plan. Times before the start of the simulation become 0.
+    pub fn to_virtual_time(&self, plan_ms: i64) -> Nanos {
+        self.origin.saturating_add_signed(plan_ms.saturating_mul(MILLISECOND as i64))
+    }
+
+    pub fn to_history_us(&self, time: Nanos) -> i64 {
+        (time / MICROSECOND) as i64 - (self.origin / MICROSECOND) as i64
+    }
+
+    pub fn find_key_owner(&self, key: &PublicKey) -> Option<usize> {
+        self.key_owners.get(key).copied()
+    }
+
+    pub fn find_block_sequence(&self, block_hash: &Hash) -> Option<usize> {
+        self.block_sequences.get(block_hash).copied()
+    }
+
+    pub fn get_block_id(&self, sequence: usize) -> BlockId {
+        let block = &self.plan.blocks[sequence];
+        BlockId { height: block.height, block_hash: Hash(block.block_hash) }
+    }
+
+    pub fn get_memory_cache_bytes(&self) -> u64 {
+        self.plan.scenario.relay.memory_cache_mib.unwrap_or(DEFAULT_MEMORY_CACHE_MIB) << 20
+    }
+
+    pub fn get_disk_cache_bytes(&self) -> u64 {
+        self.plan.scenario.relay.disk_cache_mib.unwrap_or(DEFAULT_DISK_CACHE_MIB) << 20
+    }
+
+    pub fn get_tcp_settings(&self) -> TcpSettings {
+        let transport = &self.plan.scenario.transport;
+        TcpSettings {
+            congestion_control: transport.congestion_control,
+            slow_start_after_idle: transport.slow_start_after_idle.unwrap_or(true),
+        }
+    }
+
+    /// `start_count` makes each process of a node choose other random peers.
+    pub fn build_node_config(&self, index: usize, start_count: usize) -> NodeConfig {
+        let (node, relay) = (&self.plan.nodes[index], &self.plan.scenario.relay);
+        let roster = self.roster.clone().filter(|_| !node.is_private);
+        let build_peer = |&peer: &usize| PeerAddress {
+            identity: self.identities[peer],
+            address: format_address(peer),
+        };
+        NodeConfig {
+            chain_id: self.chain_id.clone(),
+            identity: self.identities[index],
+            uplink_mbit: roster.is_none().then_some(node.roster_uplink_mbit),
+            roster,
+            peers: node.peers.iter().map(build_peer).collect(),
+            private_peers: node.private_peers.iter().map(|&peer| self.identities[peer]).collect(),
+            memory_cache_bytes: self.get_memory_cache_bytes(),
+            max_witness_bytes: relay
+                .max_witness_mib
+                .map_or(DEFAULT_MAX_WITNESS_BYTES, |mib| mib << 20),
+            seed: self.plan.derive_seed("relay", &[index, start_count]),
+        }
+    }
+
+    /// Returns the node's attachment, with both link rates capped at `throttle_mbit`.
+    pub fn build_attachment(&self, index: usize, throttle_mbit: Option<f64>) -> Attachment {
+        let node = &self.plan.nodes[index];
+        let cap = |mbit: Option<f64>| mbit.into_iter().chain(throttle_mbit).reduce(f64::min);
+        Attachment::new(node.region_index, cap(node.uplink_mbit), cap(node.downlink_mbit))
+    }
+
+    pub fn build_paths(&self) -> Paths {
+        let attachments = (0..self.plan.nodes.len()).map(|node| self.build_attachment(node, None));
+        Paths::new(attachments.collect(), |source, destination| {
+            let link = self.plan.links[source][destination];
+            Path {
+                delay: from_milliseconds(link.rtt_ms / 2.0),
+                jitter: from_milliseconds(link.jitter_ms / 2.0),
+                loss_rate: link.loss_percent / 100.0,
+            }
+        })
+    }
+
+    fn build_roster(&self) -> Roster {
+        let build_entry = |node: &Node| RosterNode {
+            identity: self.identities[node.index],
+            address: format_address(node.index),
+            region: self.plan.regions[node.region_index].clone(),
+            uplink_mbit: node.roster_uplink_mbit,
+            producers: (self.plan.list_roster_producers(node.index).into_iter())
+                .map(|producer| self.producer_keys[producer])
+                .collect(),
+            private_peer_count: node.private_peers.len() as u32,
+        };
+        Roster {
+            version: 1,
+            max_witness_mib: self.plan.scenario.relay.max_witness_mib,
+            nodes: self
+                .plan
+                .nodes
+                .iter()
+                .filter(|node| !node.is_private)
+                .map(build_entry)
+                .collect(),
+            ..Roster::default()
+        }
+    }
+}
