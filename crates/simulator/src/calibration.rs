@@ -30,14 +30,14 @@ pub const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
 pub const SOCKET_BUFFER_BYTES: u64 = 4 << 20;
 /// `TCP_NOTSENT_LOWAT`: a write blocks at this many unsent bytes, and resumes below half of it.
 pub const UNSENT_LIMIT_BYTES: u64 = 128 << 10;
-/// The daemon reports `SendBlocked` above this many unwritten bytes, and `SendUnblocked` at the next.
-pub const SEND_BLOCKED_BYTES: u64 = 160 << 10;
-pub const SEND_UNBLOCKED_BYTES: u64 = 68 << 10;
+/// The daemon reports `SendBlocked` while the kernel has not accepted this many queued bytes.
+pub const SEND_BLOCKED_BYTES: u64 = 64 << 10;
 /// The retransmission timeout is the smoothed RTT plus this.
 pub const RETRANSMISSION_MARGIN: Nanos = 200 * MILLISECOND;
 pub const RETRANSMISSION_TIMEOUT_MAX: Nanos = 120 * SECOND;
-pub const SYN_RETRANSMISSION_INTERVAL: Nanos = SECOND;
-/// The daemon's limit for the TCP, TLS and hello handshakes together.
+/// The daemon's limit for the TCP handshake. It ends before the kernel retransmits a lost SYN.
+pub const CONNECT_TIMEOUT: Nanos = SECOND;
+/// The daemon's limit for the TLS and hello handshakes.
 pub const HANDSHAKE_TIMEOUT: Nanos = 5 * SECOND;
 pub const HANDSHAKE_MESSAGE_BYTES: u32 = 600;
 /// The congestion control setting `auto` selects BBR from this RTT, and CUBIC below it.
@@ -48,6 +48,7 @@ pub const BBR_PROBE_RTT_DURATION: Nanos = 200 * MILLISECOND;
 
 // CPU. Costs per byte are in nanoseconds of one core.
 
+/// One core runs the daemon's event loop with all peer traffic; API calls use all of them.
 pub const CORE_COUNT: u64 = 2;
 /// A system call, a task wake-up and the protocol core's work, for each message sent or received.
 pub const MESSAGE_CPU: Nanos = 8 * MICROSECOND;
@@ -79,7 +80,9 @@ pub const DISK_READ_TIME_PER_BYTE: f64 = 1.0;
 /// From the start of the process until it listens and dials.
 pub const PROCESS_START_LATENCY: Nanos = 20 * MILLISECOND;
 /// The wait before the daemon repeats a failed write of records.
-pub const PERSIST_RETRY_INTERVAL: Nanos = SECOND;
+pub const PERSIST_RETRY_INTERVAL: Nanos = 200 * MILLISECOND;
+/// The daemon writes a relayed body this long after it is complete.
+pub const BODY_WRITE_DELAY: Nanos = 400 * MILLISECOND;
 /// The probability that `crash_corrupt` damages the commitment store, which is then set aside.
 pub const STORE_DAMAGE_PROBABILITY: f64 = 0.5;
 

@@ -1,9 +1,8 @@
 //! The processor of one node.
 
-use crate::calibration::CORE_COUNT;
 use crate::time::Nanos;
 
-/// A FIFO server with the capacity of all cores, on which one task runs at the speed of one core.
+/// The daemon's event loop: one thread that handles all peer traffic in FIFO order.
 #[derive(Default)]
 pub struct Cpu {
     idle_at: Nanos,
@@ -12,15 +11,14 @@ pub struct Cpu {
 }
 
 impl Cpu {
-    /// Charges a task that starts at `now` and needs `cost` on one core. Returns when it completes.
+    /// Charges a task that starts at `now` and takes `cost`. Returns when it completes.
     pub fn charge(&mut self, now: Nanos, cost: Nanos) -> Nanos {
         self.busy_time += cost;
-        self.idle_at = self.idle_at.max(now) + cost / CORE_COUNT;
-        self.idle_at.max(now + cost)
+        self.idle_at = self.idle_at.max(now) + cost;
+        self.idle_at
     }
 
-    /// Records a long task whose duration the caller models. The scheduler interleaves such a task
-    /// with message handling, so it does not enter the queue.
+    /// Records a task of another thread, whose duration the caller models.
     pub fn record_background_task(&mut self, cost: Nanos) {
         self.busy_time += cost;
     }

@@ -103,10 +103,11 @@ impl Host {
         }
     }
 
-    /// Overdue timers fire before any socket is read, which is the harder order for the core.
+    /// Like the daemon, reads the sockets before the overdue timers fire.
     fn resume_process(&mut self, context: &mut Context) {
         let deferred_events = self.relay.as_mut().and_then(|relay| relay.deferred_events.take());
         self.stack.set_suspended(false, context);
+        self.run_relay(context);
         for event in deferred_events.into_iter().flatten() {
             self.handle_relay_event(event, context);
         }

@@ -45,6 +45,8 @@ pub enum RelayEvent {
     Timer(Nanos),
     ResumeReads(SocketId),
     RecordsWritten,
+    /// The write of a relayed body is due.
+    BodyQueued(Box<Commitment>),
     BodyWritten(Box<Commitment>),
     ChunkLoaded {
         id: CommitmentId,

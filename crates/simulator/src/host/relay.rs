@@ -9,7 +9,7 @@ use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Times
 use super::disk::WriteQueue;
 use super::reads::Reads;
 use super::{Context, Host, RelayEvent};
-use crate::calibration::{FLOOD_MESSAGES_PER_S, TIMER_RESOLUTION};
+use crate::calibration::{BODY_WRITE_DELAY, FLOOD_MESSAGES_PER_S, TIMER_RESOLUTION};
 use crate::network::{Notification, SocketId};
 use crate::symbolic::{Chunk, SymbolicChunks};
 use crate::time::{MICROSECOND, NEVER, Nanos};
@@ -124,6 +124,7 @@ impl Host {
                 }
             }
             RelayEvent::RecordsWritten => self.finish_record_write(context),
+            RelayEvent::BodyQueued(commitment) => self.write_body(*commitment, context),
             RelayEvent::BodyWritten(commitment) => self.finish_body_write(*commitment, context),
             RelayEvent::ChunkLoaded { id, index } => {
                 let chunk = self.disk.read_chunk(&id, index);
@@ -211,7 +212,8 @@ impl Host {
             Action::Persist(record) => self.persist_record(record, context),
             Action::StoreBody { commitment, .. } => {
                 if commitment.witness_len <= self.setup.get_disk_cache_bytes() {
-                    self.write_body(commitment, context);
+                    let event = RelayEvent::BodyQueued(Box::new(commitment));
+                    self.schedule_relay_event(now + BODY_WRITE_DELAY, event, context);
                 }
             }
             Action::LoadChunk { id, index } => self.load_chunk(id, index, context),

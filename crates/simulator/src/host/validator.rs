@@ -3,7 +3,7 @@
 //! The validator outlives its relay. It keeps every call in a log, which it submits when the relay
 //! is running, and submits again to each new process.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use witness_checker::{Client, Event as HistoryEvent};
 use witness_commitment::Hash;
@@ -16,6 +16,9 @@ use crate::time::{MILLISECOND, SECOND};
 
 /// How often a waiting client renews its demand and the recorder samples the relay.
 const TICK_INTERVAL: u64 = SECOND;
+
+/// How many blocks a client reads again after a restart of the relay.
+const REREAD_BLOCK_COUNT: usize = 3;
 
 pub enum ValidatorEvent {
     /// The planned time of an input, which a delay fault may postpone.
@@ -43,6 +46,8 @@ pub struct Validator {
     submitted_count: usize,
     /// The blocks whose header has arrived and whose witness has not been read.
     pub unread_blocks: BTreeSet<usize>,
+    /// The last blocks that the validator has read.
+    recent_blocks: VecDeque<usize>,
     /// The heights above `finalized_height` that have been executed.
     executed_heights: BTreeSet<u64>,
     finalized_height: u64,
@@ -134,6 +139,8 @@ impl Host {
 
     pub(super) fn start_execution(&mut self, block: usize, context: &mut Context) {
         self.validator.unread_blocks.remove(&block);
+        self.validator.recent_blocks.push_front(block);
+        self.validator.recent_blocks.truncate(REREAD_BLOCK_COUNT);
         let duration = self.setup.plan.scenario.chain.execution_ms.unsigned_abs() * MILLISECOND;
         context.schedule_event(context.now + duration, ValidatorEvent::ExecutionFinished(block));
     }
@@ -155,6 +162,10 @@ impl Host {
         });
         validator.submitted_count = 0;
         self.submit_inputs(context);
+        // What the new process returns for these blocks shows whether it trusts its disk.
+        for block in self.validator.recent_blocks.clone() {
+            self.start_read(block, Client::Reader, context);
+        }
     }
 
     /// Makes the calls that the relay has not received, unless it is down or paused.

@@ -6,7 +6,7 @@ use super::congestion::TcpSettings;
 use super::packet::{Endpoint, Payload, SocketId};
 use super::receiver::Receiver;
 use super::sender::Sender;
-use crate::calibration::{SEND_BLOCKED_BYTES, SEND_UNBLOCKED_BYTES};
+use crate::calibration::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, SEND_BLOCKED_BYTES};
 use crate::time::{NEVER, Nanos};
 
 /// The low bits of a [`SocketId`] index the table; the high bits are a serial number.
@@ -31,7 +31,7 @@ pub struct Connection<M> {
     pub retransmission_at: Nanos,
     /// When the path was last seen blocked.
     pub blocked_at: Nanos,
-    /// The writer task's queues, with each message's length. Control messages overtake bulk ones.
+    /// The daemon's queues, with each message's length. Control messages overtake bulk ones.
     control_queue: VecDeque<(u32, Payload<M>)>,
     bulk_queue: VecDeque<(u32, Payload<M>)>,
     queued_len: u64,
@@ -55,7 +55,7 @@ impl<M> Connection<M> {
         }
     }
 
-    /// Runs the writer task: writes messages until the kernel accepts no more.
+    /// Writes messages until the kernel accepts no more.
     pub fn write_queued_messages(&mut self, now: Nanos) {
         if self.sender.get_unaccepted_len() > 0 {
             self.sender.accept_writes(true);
@@ -74,9 +74,7 @@ impl<M> Connection<M> {
     /// Returns the new value of the application's send-blocked flag if it has changed.
     pub fn update_send_blocked(&mut self) -> Option<bool> {
         let unwritten_len = self.queued_len + self.sender.get_unaccepted_len();
-        let threshold =
-            if self.is_send_blocked { SEND_UNBLOCKED_BYTES } else { SEND_BLOCKED_BYTES };
-        let is_blocked = unwritten_len > threshold;
+        let is_blocked = unwritten_len >= SEND_BLOCKED_BYTES;
         (std::mem::replace(&mut self.is_send_blocked, is_blocked) != is_blocked)
             .then_some(is_blocked)
     }
@@ -111,12 +109,13 @@ impl<M> ConnectionTable<M> {
             self.slots.len() - 1
         });
         self.created_count += 1;
+        let timeout = if peer_socket.is_none() { CONNECT_TIMEOUT } else { HANDSHAKE_TIMEOUT };
         self.slots[slot].insert(Connection {
             id: SocketId(self.created_count << SLOT_BITS | slot as u64),
             peer,
             peer_socket,
             is_outbound: peer_socket.is_none(),
-            handshake_deadline: Some(now + crate::calibration::HANDSHAKE_TIMEOUT),
+            handshake_deadline: Some(now + timeout),
             is_reset: false,
             is_waiting_for_uplink: false,
             is_pacing_timer_set: false,

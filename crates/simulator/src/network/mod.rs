@@ -1,4 +1,4 @@
-//! The network model: links, TCP connections and the daemon's per-connection tasks.
+//! The network model: links, TCP connections and the daemon's send queues.
 //!
 //! Each node owns one [`Stack`], with its uplink, its downlink and its end of every connection.
 //! Stacks interact only through [`NetworkEvent`]s that take at least the path's delay, which lets the

@@ -10,7 +10,7 @@ use super::connection::ConnectionTable;
 use super::link::Link;
 use super::packet::{Endpoint, NetworkEvent, Payload, SocketId};
 use crate::calibration::{
-    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, SYN_RETRANSMISSION_INTERVAL,
+    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
     UPLINK_QUEUE_DELAY,
 };
 use crate::cpu::Cpu;
@@ -80,6 +80,7 @@ impl<M> Stack<M> {
                     && connection.peer_socket.is_none()
                 {
                     connection.peer_socket = Some(acceptor);
+                    connection.handshake_deadline = Some(context.now + HANDSHAKE_TIMEOUT);
                     self.send_handshake(socket, 1, context);
                 }
             }
@@ -134,6 +135,14 @@ impl<M> Stack<M> {
         let base_rtt = context.paths.get_base_rtt(context.node, peer);
         let socket = self.connections.create(context.now, peer, None, self.settings, base_rtt).id;
         self.handle_handshake_timer(socket, context);
+        // The SYN and the SYN-ACK must both arrive.
+        if self
+            .rng
+            .random_bool((1.0 - context.paths.get_path(context.node, peer).loss_rate).powi(2))
+        {
+            let dialer = Endpoint { node: context.node, socket };
+            self.send_packet(peer, 0, NetworkEvent::Syn { dialer }, context);
+        }
     }
 
     /// Closes `socket` without a notification. Bytes that have not been transmitted are discarded.
@@ -222,25 +231,18 @@ impl<M> Stack<M> {
         self.send_packet(dialer.node, 0, reply, context);
     }
 
-    /// Sends or retransmits the SYN, and enforces the handshake timeout.
+    /// Fails the connection if its handshake has timed out, and otherwise sets the timer for that.
     fn handle_handshake_timer<E: From<NetworkEvent<M>>>(
         &mut self,
         socket: SocketId,
         context: &mut Context<E>,
     ) {
-        let Some(connection) = self.connections.get_mut(socket) else { return };
-        let Some(deadline) = connection.handshake_deadline else { return };
-        if context.now >= deadline {
-            return self.fail_connection(socket, context);
-        }
-        let next_time = deadline.min(context.now + SYN_RETRANSMISSION_INTERVAL);
-        context.schedule_event(next_time, NetworkEvent::HandshakeTimer(socket));
-        let (peer, is_unanswered) = (connection.peer, connection.peer_socket.is_none());
-        // The SYN and the SYN-ACK must both arrive.
-        let success_rate = (1.0 - context.paths.get_path(context.node, peer).loss_rate).powi(2);
-        if is_unanswered && self.rng.random_bool(success_rate) {
-            let dialer = Endpoint { node: context.node, socket };
-            self.send_packet(peer, 0, NetworkEvent::Syn { dialer }, context);
+        match self.connections.get_mut(socket).and_then(|it| it.handshake_deadline) {
+            Some(deadline) if context.now >= deadline => self.fail_connection(socket, context),
+            Some(deadline) => {
+                context.schedule_event(deadline, NetworkEvent::HandshakeTimer(socket))
+            }
+            None => {}
         }
     }
 

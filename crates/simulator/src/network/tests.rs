@@ -237,7 +237,8 @@ fn socket_buffer_limits_the_rate_of_a_long_path() {
     for conditions in [LONG_PATH, LONG_BBR_PATH] {
         let mut network = Network::connect(conditions);
         network.measure_transfer(1280);
-        assert_close(network.measure_transfer(3200), 200.0 / 4.0 * 0.1, 0.05);
+        // Of the 64 chunks that fit, two are still unread when the receiver advertises its window.
+        assert_close(network.measure_transfer(3200), 3200.0 / 62.0 * 0.1 + 0.05, 0.03);
     }
 }
 
@@ -307,8 +308,8 @@ fn unread_connection_blocks_the_sender_after_one_socket_buffer() {
         network.update_peer(1, |peer, context| set_stopped(peer, true, context));
         network.send_chunks(0, 200);
         network.advance_by(SECOND);
-        // 4 MiB at the receiver, two unsent chunks in the kernel, and three in the driver.
-        assert_eq!(network.get_peer(0).flows[0].sent_count, 64 + 2 + 3);
+        // 4 MiB at the receiver, one or two unsent chunks in the kernel, and one or two in the driver.
+        assert!((66..=68).contains(&network.get_peer(0).flows[0].sent_count));
         assert_eq!(network.get_peer(1).received, []);
         network.update_peer(1, |peer, context| set_stopped(peer, false, context));
         network.advance_by(SECOND);
