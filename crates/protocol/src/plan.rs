@@ -203,3 +203,6 @@ fn group_regions(nodes: &[RosterNode]) -> Vec<Vec<usize>> {
     regions.iter_mut().for_each(|members| members.sort_by_key(|index| nodes[*index].identity));
     regions
 }
+
+#[cfg(test)]
+mod tests;
