@@ -1,0 +1,215 @@
+//! Writes the keys, the roster and each relay's configuration.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, ensure};
+use procfs::{Current, Meminfo};
+use witness_commitment::{PublicKey, SecretKey};
+use witness_protocol::{Roster, RosterNode};
+use witness_relay::Config;
+use witness_relay::config::PeerAddress;
+use witness_relay::keys::{read_or_create_token_file, write_key_file};
+use witness_scenario::{CHAIN_ID, CongestionControl, Node, Plan};
+
+use super::layout::Layout;
+
+/// Unless the scenario sets `disk_cache_mib`, the relays of one host share this much disk.
+const HOST_DISK_CACHE_MIB: u64 = 4096;
+const DISK_CACHE_MIB_MAX: u64 = 512;
+/// Unless it sets `memory_cache_mib`, their memory caches share this fraction of the host's memory.
+const HOST_MEMORY_DIVISOR: u64 = 4;
+
+/// One `--relay-config` argument.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ConfigOverride {
+    path: Vec<String>,
+    value: toml::Value,
+}
+
+impl FromStr for ConfigOverride {
+    type Err = Error;
+
+    /// A value that is not valid TOML is a string, so that it needs no quotes in a shell.
+    fn from_str(text: &str) -> Result<Self> {
+        let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+        // Faults empty and damage the data directory, so it must stay inside the run's own.
+        ensure!(key.trim() != "data_directory", "use --data-directory instead");
+        Ok(Self {
+            path: key.split('.').map(|name| name.trim().to_owned()).collect(),
+            value: value.trim().parse().unwrap_or_else(|_| value.trim().into()),
+        })
+    }
+}
+
+impl ConfigOverride {
+    fn apply_to(&self, mut target: &mut toml::Value) -> Result<()> {
+        for name in &self.path {
+            let table = target.as_table_mut().with_context(|| {
+                format!("--relay-config {}: the parent of {name} is no table", self.path.join("."))
+            })?;
+            target = table.entry(name).or_insert_with(|| toml::Table::new().into());
+        }
+        *target = self.value.clone();
+        Ok(())
+    }
+}
+
+/// The public keys of all nodes, by node index.
+pub struct PublicKeys {
+    pub identities: Vec<PublicKey>,
+    pub producers: Vec<PublicKey>,
+    owners: HashMap<PublicKey, usize>,
+}
+
+impl PublicKeys {
+    pub fn derive(plan: &Plan) -> Self {
+        let derive_keys = |get_secret: fn(&Node) -> [u8; 32]| -> Vec<PublicKey> {
+            let secrets = plan.nodes.iter().map(get_secret);
+            secrets.map(|secret| SecretKey::from_bytes(secret).get_public_key()).collect()
+        };
+        let identities = derive_keys(|node| node.identity_secret);
+        let producers = derive_keys(|node| node.producer_secret);
+        let owners = [&identities, &producers].map(|keys| keys.iter().copied().zip(0..));
+        Self { owners: owners.into_iter().flatten().collect(), identities, producers }
+    }
+
+    /// Returns the node that has `key` as its identity or its producer key.
+    pub fn find_owner(&self, key: &PublicKey) -> Option<usize> {
+        self.owners.get(key).copied()
+    }
+}
+
+pub struct NodeFiles {
+    pub config_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub api_token: String,
+    /// The larger of the two caches.
+    pub cache_mib: u64,
+}
+
+/// Everything that a relay's configuration depends on.
+pub struct ConfigInputs<'a> {
+    pub plan: &'a Plan,
+    pub layout: &'a Layout,
+    pub keys: &'a PublicKeys,
+    pub overrides: &'a [ConfigOverride],
+    pub work_directory: &'a Path,
+}
+
+impl ConfigInputs<'_> {
+    /// Writes the files of this host's nodes. Keys, tokens and data that exist are kept, so a
+    /// runner can continue on the same `work_directory` after a power loss.
+    pub fn write_files(&self) -> Result<Vec<NodeFiles>> {
+        if self.plan.is_managed() {
+            fs::write(self.get_roster_path(), toml::to_string(&self.build_roster())?)?;
+        }
+        let local_nodes = &self.plan.nodes[self.layout.get_local_nodes()];
+        local_nodes.iter().map(|node| self.write_node_files(node)).collect()
+    }
+
+    fn get_roster_path(&self) -> PathBuf {
+        self.work_directory.join("roster.toml")
+    }
+
+    fn build_roster(&self) -> Roster {
+        let build_entry = |node: &Node| {
+            let producers = self.plan.list_roster_producers(node.index).into_iter();
+            RosterNode {
+                identity: self.keys.identities[node.index],
+                address: self.layout.endpoints[node.index].peer_address.to_string(),
+                region: self.plan.regions[node.region_index].clone(),
+                uplink_mbit: node.roster_uplink_mbit,
+                producers: producers.map(|index| self.keys.producers[index]).collect(),
+                private_peer_count: node.private_peers.len() as u32,
+            }
+        };
+        Roster {
+            version: 1,
+            max_witness_mib: self.plan.scenario.relay.max_witness_mib,
+            nodes: self
+                .plan
+                .nodes
+                .iter()
+                .filter(|node| !node.is_private)
+                .map(build_entry)
+                .collect(),
+            ..Roster::default()
+        }
+    }
+
+    fn write_node_files(&self, node: &Node) -> Result<NodeFiles> {
+        let directory = self.work_directory.join(format!("node-{}", node.index));
+        fs::create_dir_all(&directory)?;
+        let config = self.build_config(node)?;
+        let producer_keys =
+            config.producer_key_files.iter().map(|file| (file, node.producer_secret));
+        for (file, secret) in
+            producer_keys.chain([(&config.identity_key_file, node.identity_secret)])
+        {
+            if !directory.join(file).exists() {
+                write_key_file(&directory.join(file), &SecretKey::from_bytes(secret))?;
+            }
+        }
+        let mut document = toml::Value::try_from(&config)?;
+        self.overrides.iter().try_for_each(|item| item.apply_to(&mut document))?;
+        let config_file = directory.join("config.toml");
+        fs::write(&config_file, toml::to_string(&document)?)?;
+        // An override may have changed any key, or named one that only `--relay-binary` knows.
+        let config: Config = document.try_into().unwrap_or(config);
+        Ok(NodeFiles {
+            config_file,
+            data_directory: directory.join(&config.data_directory),
+            api_token: read_or_create_token_file(&directory.join(&config.api.token_file))?,
+            cache_mib: config.storage.memory_cache_mib.max(config.storage.disk_cache_mib).into(),
+        })
+    }
+
+    fn build_config(&self, node: &Node) -> Result<Config> {
+        let Self { plan, layout, keys, .. } = self;
+        let settings = &plan.scenario.relay;
+        let endpoints = &layout.endpoints[node.index];
+        let mut config = Config::new(CHAIN_ID.parse()?);
+        if plan.is_producer(node.index) {
+            config.producer_key_files.push("producer.key".into());
+        }
+        config.api.listen_address = endpoints.api_address.into();
+        if layout.host_count > 1 {
+            // The logs of hundreds of hosts are collected along with their histories.
+            config.log.filter = "warn".to_owned();
+        }
+
+        let network = &mut config.network;
+        network.listen_address = (!node.is_private).then(|| endpoints.listen_address.into());
+        if plan.is_managed() && !node.is_private {
+            network.roster_file = Some(self.get_roster_path());
+        } else {
+            network.uplink_mbit = Some(node.roster_uplink_mbit);
+            network.max_witness_mib = settings.max_witness_mib.map(u32::try_from).transpose()?;
+        }
+        let get_peer = |&index: &usize| PeerAddress {
+            identity: keys.identities[index],
+            address: layout.endpoints[index].peer_address.clone(),
+        };
+        network.peers = node.peers.iter().map(get_peer).collect();
+        network.private_peers = node.private_peers.iter().map(|&i| keys.identities[i]).collect();
+        network.congestion_control = match plan.scenario.transport.congestion_control {
+            CongestionControl::Auto => None,
+            CongestionControl::Cubic => Some("cubic".to_owned()),
+            CongestionControl::Bbr => Some("bbr".to_owned()),
+        };
+
+        let local_count = layout.get_local_nodes().len() as u64;
+        let memory_mib = Meminfo::current()?.mem_total >> 20;
+        let storage = &mut config.storage;
+        let memory_share_mib = memory_mib / HOST_MEMORY_DIVISOR / local_count;
+        let memory_cache_mib = memory_share_mib.clamp(1, storage.memory_cache_mib.into());
+        let disk_cache_mib = (HOST_DISK_CACHE_MIB / local_count).min(DISK_CACHE_MIB_MAX);
+        storage.memory_cache_mib =
+            settings.memory_cache_mib.unwrap_or(memory_cache_mib).try_into()?;
+        storage.disk_cache_mib = settings.disk_cache_mib.unwrap_or(disk_cache_mib).try_into()?;
+        Ok(config)
+    }
+}

@@ -1,0 +1,176 @@
+//! Records what a relay reports about itself, and what the kernel reports about it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+use witness_checker::{Event, Traffic};
+use witness_client::types::{Evidence, Offense, PeerInfo, PublicKey};
+
+use super::relay::Relay;
+use super::run::Run;
+
+const SAMPLE_INTERVAL_MS_MIN: i64 = 1000;
+/// Samples are taken this long before a publish, when the network is idle.
+const SAMPLE_LEAD_MS: i64 = 200;
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time at which a witness was held is asked for until the block is this old.
+const HELD_QUERY_AGE_MS_MAX: i64 = 20_000;
+const EVIDENCE_PAGE_LEN: usize = 100;
+/// Every honest peer sends a few useless bytes. Recording only this much growth keeps histories
+/// small, and is far below the cap.
+const FLOOD_GROWTH_BYTES_MIN: u64 = 512 * 1024;
+
+#[derive(Default)]
+pub struct Sampler {
+    state: Mutex<Recorded>,
+    served_bytes: AtomicU64,
+}
+
+/// What is already in the history.
+#[derive(Default)]
+struct Recorded {
+    held_blocks: BTreeSet<usize>,
+    evidence: BTreeSet<(&'static str, Option<usize>, Option<usize>)>,
+    process: RecordedForProcess,
+}
+
+/// The part that starts again with each process. A wiped relay also reuses evidence IDs.
+#[derive(Default)]
+struct RecordedForProcess {
+    start_count: u32,
+    sent_bytes: u64,
+    last_evidence_id: u64,
+    penalty_counts: HashMap<PublicKey, u64>,
+    flood_bytes: HashMap<PublicKey, u64>,
+}
+
+impl Sampler {
+    /// Returns the chunk bytes that all processes of the node had sent at their last samples.
+    pub fn get_served_bytes(&self) -> u64 {
+        self.served_bytes.load(Ordering::Relaxed)
+    }
+
+    pub async fn sample_periodically(&self, run: &Run, relay: &Relay) {
+        let block_interval_ms = run.testnet.plan.scenario.chain.block_interval_ms;
+        let block_count = (SAMPLE_INTERVAL_MS_MIN + block_interval_ms - 1) / block_interval_ms;
+        let interval_ms = block_count * block_interval_ms;
+        loop {
+            let next_index = (run.clock.get_time_ms() + SAMPLE_LEAD_MS).div_euclid(interval_ms) + 1;
+            run.clock.sleep_until(next_index.max(0) * interval_ms - SAMPLE_LEAD_MS).await;
+            self.take_sample(run, relay).await;
+        }
+    }
+
+    pub async fn take_sample(&self, run: &Run, relay: &Relay) {
+        if let Some(status) = relay.poll_exit().await {
+            print_progress!("warning: node {} exited: {status}", relay.index);
+        }
+        if let Some(resources) = relay.measure_resources().await {
+            relay.record(Event::ResourcesSampled(resources));
+        }
+        if run.is_responsive(relay) {
+            // A relay that is killed or paused meanwhile is sampled again when it returns.
+            let _ = timeout(SAMPLE_TIMEOUT, self.query_relay(run, relay)).await;
+        }
+    }
+
+    async fn query_relay(&self, run: &Run, relay: &Relay) -> witness_client::Result<()> {
+        let recorded = &mut *self.state.lock().await;
+        let start_count = relay.get_incarnation().start_count;
+        if recorded.process.start_count != start_count {
+            recorded.process = RecordedForProcess { start_count, ..Default::default() };
+        }
+
+        let counters = relay.client.get_status().await?.counters;
+        let previous =
+            std::mem::replace(&mut recorded.process.sent_bytes, counters.chunk_bytes_sent);
+        let added_bytes = counters.chunk_bytes_sent.saturating_sub(previous);
+        self.served_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        relay.record(Event::TrafficSampled(Traffic {
+            payload_received_bytes: counters.chunk_bytes_received,
+            payload_sent_bytes: counters.chunk_bytes_sent,
+            padding_received_bytes: counters.padding_bytes_received,
+            padding_sent_bytes: counters.padding_bytes_sent,
+        }));
+        for peer in relay.client.list_peers().await? {
+            recorded.process.record_peer(run, relay, &peer);
+        }
+        loop {
+            let after_id = recorded.process.last_evidence_id;
+            let page = relay.client.list_evidence(after_id, EVIDENCE_PAGE_LEN).await?;
+            page.iter().for_each(|evidence| recorded.record_evidence(run, relay, evidence));
+            if recorded.process.last_evidence_id == after_id {
+                break;
+            }
+        }
+        recorded.record_held_blocks(run, relay).await
+    }
+}
+
+impl RecordedForProcess {
+    fn record_peer(&mut self, run: &Run, relay: &Relay, info: &PeerInfo) {
+        let peer = run.testnet.keys.find_owner(&info.identity);
+        let recorded_count = self.penalty_counts.entry(info.identity).or_default();
+        if info.penalty_count > *recorded_count {
+            *recorded_count = info.penalty_count;
+            relay.record(Event::PeerPenalized { peer, penalty_count: info.penalty_count });
+        }
+        let byte_count = info.invalid_bytes_received + info.useless_bytes_received;
+        let recorded_bytes = self.flood_bytes.entry(info.identity).or_default();
+        if let Some(peer) = peer.filter(|_| byte_count >= *recorded_bytes + FLOOD_GROWTH_BYTES_MIN)
+        {
+            *recorded_bytes = byte_count;
+            relay.record(Event::FloodRead { peer, byte_count });
+        }
+    }
+}
+
+impl Recorded {
+    fn record_evidence(&mut self, run: &Run, relay: &Relay, evidence: &Evidence) {
+        self.process.last_evidence_id = self.process.last_evidence_id.max(evidence.id);
+        let announcement = match &evidence.offense {
+            Offense::InvalidChunk { commitment, .. }
+            | Offense::InvalidSignature { commitment }
+            | Offense::InvalidWitness { commitment } => Some(commitment),
+            Offense::Equivocation(equivocation) => Some(&equivocation.first),
+            Offense::MalformedFrame { .. } | Offense::UnrequestedBytes { .. } => None,
+        };
+        let block = announcement.and_then(|announcement| {
+            let block_hash = announcement.commitment.block_hash.0;
+            run.testnet.plan.blocks.iter().position(|block| block.block_hash == block_hash)
+        });
+        let offender = run.testnet.keys.find_owner(&evidence.offender);
+        let kind = evidence.offense.get_kind();
+        if self.evidence.insert((kind, offender, block)) {
+            relay.record(Event::EvidenceListed { kind: kind.to_owned(), offender, block });
+        }
+    }
+
+    async fn record_held_blocks(&mut self, run: &Run, relay: &Relay) -> witness_client::Result<()> {
+        let plan = &run.testnet.plan;
+        let now_ms = run.clock.get_time_ms();
+        let age_ms_max = HELD_QUERY_AGE_MS_MAX.max(2 * plan.scenario.chain.block_interval_ms);
+        let published = plan.blocks.iter().take_while(|block| block.publish_ms <= now_ms);
+        for block in published.skip_while(|block| block.publish_ms < now_ms - age_ms_max) {
+            if self.held_blocks.contains(&block.sequence) {
+                continue;
+            }
+            let timelines = relay.client.get_timelines(block.height).await?;
+            let mut timelines = timelines.into_iter().map(|body| body.timeline);
+            let timeline = timelines.find(|timeline| timeline.block_hash.0 == block.block_hash);
+            if let Some(completed_unix_us) = timeline.and_then(|timeline| timeline.completed_at) {
+                self.held_blocks.insert(block.sequence);
+                let time_us = completed_unix_us as i64 - run.clock.origin_unix_ms * 1000;
+                run.record_at_us(
+                    time_us,
+                    relay.index,
+                    Event::WitnessHeld { block: block.sequence },
+                );
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,214 @@
+//! The validator stand-in. It reaches its relay only through the public API.
+//!
+//! For each block it posts the header, reads the witness as a stream, "executes" it and posts the
+//! verdict. It publishes in its node's turns, and gives a restarted relay its state again.
+
+mod buffer_pool;
+mod chain_state;
+mod publisher;
+mod readers;
+mod witness;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::{join_all, try_join_all};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until};
+use witness_checker::{Client, Content, Event};
+use witness_client::types::{Hash, Verdict};
+use witness_scenario::{Block, ProducerFault, ScheduleUpdate};
+
+pub use self::buffer_pool::BufferPool;
+use self::buffer_pool::PooledBuffer;
+use self::chain_state::ChainState;
+pub use self::chain_state::build_schedule_update;
+use super::clock::to_duration;
+use super::relay::Relay;
+use super::run::Run;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// A block whose producer may never supply it is abandoned this long after its header.
+const FAULTY_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
+/// A read that starts this long after its header is catching up, and shares a few slots.
+const LIVE_READ_AGE_MAX: Duration = Duration::from_secs(3);
+const CATCH_UP_READ_COUNT: usize = 4;
+/// The bytes are hashed after this share of the execution time. By then the other nodes of the
+/// host have their witness, and the hashing takes no CPU from them.
+const HASH_DELAY_FRACTION: f64 = 0.8;
+/// After a restart, this many executed blocks are read again: their witnesses come from disk.
+const REREAD_BLOCK_COUNT: usize = 3;
+
+struct Validator<'a> {
+    run: &'a Run,
+    relay: &'a Relay,
+    chain: ChainState<'a>,
+    catch_up_slots: Semaphore,
+}
+
+/// Plays the validator of `relay`. Returns only with an error.
+pub async fn run_validator(run: &Run, relay: &Relay) -> Result<()> {
+    let plan = &run.testnet.plan;
+    let chain = ChainState::new(run, relay);
+    let validator =
+        Validator { run, relay, chain, catch_up_slots: Semaphore::new(CATCH_UP_READ_COUNT) };
+    let updates = plan.schedule_updates.iter().map(|update| validator.follow_schedule(update));
+    let blocks = plan.blocks.iter().map(|block| validator.follow_block(block));
+    let readers = readers::run_readers(run, relay);
+    let infallible_tasks = async {
+        tokio::join!(join_all(updates), readers, validator.follow_restarts());
+        Ok(())
+    };
+    tokio::try_join!(try_join_all(blocks), infallible_tasks).map(drop)
+}
+
+/// Returns the relay's `state`, or else the error.
+fn describe_failure(error: &witness_client::Error) -> String {
+    error.state().map_or_else(|| error.to_string(), |state| state.to_string())
+}
+
+/// Whether every honest node is expected to get the block's witness in the end.
+fn is_deliverable(block: &Block) -> bool {
+    matches!(
+        block.fault,
+        None | Some(ProducerFault::InvalidWitness | ProducerFault::CrashAfterPublish { .. })
+    )
+}
+
+impl Validator<'_> {
+    async fn follow_schedule(&self, update: &ScheduleUpdate) {
+        let Self { run, relay, .. } = self;
+        if update.version > 1 {
+            run.wait_for_selections(update.at_ms).await;
+            let time_ms =
+                run.testnet.plan.get_schedule_ms(relay.index, update, &run.selections.borrow());
+            run.clock.sleep_until(time_ms).await;
+        }
+        self.chain.add_schedule_update(update);
+        self.chain.submit_with_retries().await;
+    }
+
+    async fn follow_block(&self, block: &Block) -> Result<()> {
+        let Self { run, relay, .. } = self;
+        let plan = &run.testnet.plan;
+        let receive_header = async {
+            run.wait_for_selections(plan.get_header_ms(relay.index, block, &[])).await;
+            let time_ms = plan.get_header_ms(relay.index, block, &run.selections.borrow());
+            run.clock.sleep_until(time_ms).await;
+            let header_time = Instant::now();
+            self.chain.add_header(block);
+            self.chain.submit_with_retries().await;
+            Ok(header_time)
+        };
+        // A producer reads its own witness after the call, so as not to compete with the upload.
+        let publish = publisher::publish_if_producer(run, relay, &self.chain, block);
+        let (header_time, ()) = tokio::try_join!(receive_header, publish)?;
+
+        let state = run.get_node_state(relay);
+        if !state.lock_unfinished_blocks().contains(&block.sequence) {
+            return Ok(());
+        }
+        if let Some(buffer) = self.read_with_retries(block, header_time).await {
+            self.execute_block(block, buffer).await?;
+        }
+        state.lock_unfinished_blocks().remove(&block.sequence);
+        self.chain.submit_with_retries().await;
+        Ok(())
+    }
+
+    /// Returns the witness, or `None` if the block is abandoned.
+    async fn read_with_retries(&self, block: &Block, header_time: Instant) -> Option<PooledBuffer> {
+        let timeout = if is_deliverable(block) { READ_TIMEOUT } else { FAULTY_BLOCK_TIMEOUT };
+        let mut last_reason = String::new();
+        loop {
+            self.chain.submit_with_retries().await;
+            let _slot = match header_time.elapsed() > LIVE_READ_AGE_MAX {
+                true => self.catch_up_slots.acquire().await.ok(),
+                false => None,
+            };
+            let error = match self.read_witness(block, timeout).await {
+                Ok(buffer) => return Some(buffer),
+                Err(error) => error,
+            };
+            let reason = describe_failure(&error);
+            if reason != last_reason {
+                last_reason.clone_from(&reason);
+                let (block, client) = (block.sequence, Client::Validator);
+                self.relay.record(Event::ReadFailed { block, client, reason });
+            }
+            let is_terminal = error.state().is_some_and(|state| state.is_terminal());
+            if !is_deliverable(block) && (is_terminal || header_time.elapsed() >= timeout) {
+                return None;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn read_witness(
+        &self,
+        block: &Block,
+        timeout: Duration,
+    ) -> witness_client::Result<PooledBuffer> {
+        let client = &self.relay.client;
+        let mut stream =
+            client.stream_witness(block.height, Hash(block.block_hash), timeout).await?;
+        let mut buffer = self.run.buffers.take_buffer();
+        stream.read_into(&mut buffer.bytes).await?;
+        Ok(buffer)
+    }
+
+    /// Call this right after the last byte: its start is the time of the read.
+    async fn execute_block(&self, block: &Block, buffer: PooledBuffer) -> Result<()> {
+        let read_time = Instant::now();
+        let execution_time = to_duration(self.run.testnet.plan.scenario.chain.execution_ms);
+        sleep(execution_time.mul_f64(HASH_DELAY_FRACTION)).await;
+        let owned_block = block.clone();
+        let (content, is_valid) =
+            spawn_blocking(move || witness::execute_witness(&owned_block, &buffer.bytes)).await?;
+        let event =
+            Event::WitnessRead { block: block.sequence, client: Client::Validator, content };
+        self.run.testnet.recorder.record_at(read_time, self.relay.index, event);
+        sleep_until(read_time + execution_time).await;
+
+        // A relay that was restarted meanwhile may refuse the verdict; then none is recorded.
+        let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
+        let call = self.relay.client.post_verdict(block.height, Hash(block.block_hash), verdict);
+        if call.await.is_ok() {
+            self.relay.record(Event::VerdictSubmitted { block: block.sequence, is_valid });
+        }
+        self.read_commitment(block).await;
+        Ok(())
+    }
+
+    async fn read_commitment(&self, block: &Block) {
+        let call = self.relay.client.get_commitment(block.height, Hash(block.block_hash));
+        if let Ok(body) = call.await {
+            let commitment = body.announcement.commitment;
+            let content = Content { len: commitment.witness_len, root: commitment.witness_root.0 };
+            self.relay.record(Event::CommitmentRead { block: block.sequence, content });
+        }
+    }
+
+    /// Gives each new process the chain's state, and asks it again for what it had delivered.
+    async fn follow_restarts(&self) {
+        let Self { run, relay, .. } = self;
+        let mut seen_count = u32::from(run.previous_records.is_empty());
+        loop {
+            relay.wait_for_incarnation(|incarnation| incarnation.start_count > seen_count).await;
+            seen_count = relay.get_incarnation().start_count;
+            let executed: Vec<&Block> = {
+                let unfinished = run.get_node_state(relay).lock_unfinished_blocks();
+                let blocks = run.testnet.plan.blocks.iter().rev();
+                let blocks = blocks.filter(|block| !unfinished.contains(&block.sequence));
+                blocks.take(REREAD_BLOCK_COUNT).collect()
+            };
+            self.chain.submit_with_retries().await;
+            for block in executed {
+                readers::read_witness_once(relay, block).await;
+                self.read_commitment(block).await;
+            }
+        }
+    }
+}

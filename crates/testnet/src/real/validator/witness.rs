@@ -1,0 +1,61 @@
+//! Witness bytes that can be checked without a copy of the original.
+//!
+//! A witness is pseudorandom bytes followed by a seal: the hash of those bytes and the block's
+//! hash. "Executing" it verifies the seal, so every byte counts, and a witness of another block
+//! fails too.
+
+use witness_checker::Content;
+use witness_scenario::{Block, ProducerFault};
+
+const SEAL_LEN: usize = blake3::OUT_LEN;
+
+/// Fills `bytes` with the block's witness. That of an `invalid_witness` block has a wrong seal.
+pub fn generate_witness(block: &Block, bytes: &mut [u8]) -> Content {
+    let (payload, seal) = bytes.split_at_mut(bytes.len() - SEAL_LEN);
+    blake3::Hasher::new_keyed(&block.witness_seed).finalize_xof().fill(payload);
+    let mut hasher = blake3::Hasher::new();
+    seal.copy_from_slice(&compute_seal(block, hasher.update(payload)));
+    if block.fault == Some(ProducerFault::InvalidWitness) {
+        seal[0] ^= 1;
+    }
+    Content { root: hasher.update(seal).finalize().into(), len: bytes.len() as u64 }
+}
+
+/// Returns the length and BLAKE3 hash of `bytes` and whether they are valid, in one pass.
+pub fn execute_witness(block: &Block, bytes: &[u8]) -> (Content, bool) {
+    let (payload, seal) = bytes.split_at(bytes.len().saturating_sub(SEAL_LEN));
+    let mut hasher = blake3::Hasher::new();
+    let is_valid = compute_seal(block, hasher.update(payload)) == seal;
+    (Content { root: hasher.update(seal).finalize().into(), len: bytes.len() as u64 }, is_valid)
+}
+
+fn compute_seal(block: &Block, payload_hasher: &blake3::Hasher) -> [u8; SEAL_LEN] {
+    blake3::keyed_hash(&block.block_hash, payload_hasher.finalize().as_bytes()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_scenario::Plan;
+
+    use super::*;
+
+    #[test]
+    fn only_the_unaltered_witness_of_an_honest_block_is_valid() {
+        let plan = Plan::parse(
+            "[chain]\n[[groups]]\nregion = 'eu'\nnode_count = 2\n\
+             [[producer_faults]]\nkind = 'invalid_witness'\nblock_index = 1",
+        )
+        .unwrap();
+        let mut bytes = vec![0; 5000];
+        let content = generate_witness(&plan.blocks[0], &mut bytes);
+        assert_eq!(content.root, *blake3::hash(&bytes).as_bytes());
+        assert_eq!(execute_witness(&plan.blocks[0], &bytes), (content, true));
+        assert!(!execute_witness(&plan.blocks[2], &bytes).1);
+        assert!(!execute_witness(&plan.blocks[0], &bytes[..10]).1);
+        bytes[2500] ^= 1;
+        assert!(!execute_witness(&plan.blocks[0], &bytes).1);
+
+        let content = generate_witness(&plan.blocks[1], &mut bytes);
+        assert_eq!(execute_witness(&plan.blocks[1], &bytes), (content, false));
+    }
+}
