@@ -11,11 +11,15 @@ pub mod calibration;
 mod cpu;
 mod diagnostics;
 mod executor;
+mod generator;
 mod host;
 mod network;
 mod run;
 mod setup;
 mod symbolic;
 mod time;
+mod trial;
 
+pub use generator::generate_scenario;
 pub use run::{Options, Outcome, SimulationError, run_scenario, simulate};
+pub use trial::{Trial, run_trial};

@@ -3,6 +3,8 @@
 use witness_scenario::CongestionControl;
 
 use super::*;
+use crate::calibration::{MESSAGE_CPU, RECEIVE_CPU_PER_BYTE};
+use crate::cpu::compute_byte_cost;
 use crate::executor::{Context, Executor, Process};
 use crate::time::{MILLISECOND, Nanos, SECOND, from_milliseconds, to_seconds};
 
@@ -190,11 +192,18 @@ fn handshake_takes_three_round_trips() {
 
 #[test]
 fn warm_transfer_runs_at_link_rate_less_framing() {
-    for mbit in [10.0, 1000.0, 10_000.0] {
+    for mbit in [10.0, 1000.0, 5000.0] {
         let mut network = Network::connect(Conditions { mbit, ..SHORT_PATH });
         network.measure_transfer(960);
         assert_close(network.measure_transfer(960), compute_link_time(960, mbit) + 0.001, 0.01);
     }
+}
+
+#[test]
+fn receiving_thread_limits_a_very_fast_link() {
+    let mut network = Network::connect(Conditions { mbit: 100_000.0, rtt_ms: 0.0, ..SHORT_PATH });
+    let chunk_cost = MESSAGE_CPU + compute_byte_cost(CHUNK_LEN.into(), RECEIVE_CPU_PER_BYTE);
+    assert_close(network.measure_transfer(9600), to_seconds(9600 * chunk_cost), 0.02);
 }
 
 #[test]
