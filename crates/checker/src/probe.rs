@@ -114,6 +114,7 @@ pub struct Probe<S: ChunkScheme> {
     is_published: fn(&Block, &S::Raw) -> bool,
     transfers: BTreeMap<CommitmentId, Transfer>,
     is_synced: bool,
+    payload_bytes: u64,
 }
 
 impl<S: ChunkScheme> Probe<S> {
@@ -121,7 +122,14 @@ impl<S: ChunkScheme> Probe<S> {
     /// complements the Merkle check, which shares its code with the relay.
     pub fn new(task: ProbeTask, is_published: fn(&Block, &S::Raw) -> bool) -> Self {
         let rng = ChaCha8Rng::from_seed(task.seed);
-        Self { task, rng, is_published, transfers: BTreeMap::new(), is_synced: false }
+        Self {
+            task,
+            rng,
+            is_published,
+            transfers: BTreeMap::new(),
+            is_synced: false,
+            payload_bytes: 0,
+        }
     }
 
     /// Returns the first message, which asks for the node's commitments.
@@ -162,7 +170,8 @@ impl<S: ChunkScheme> Probe<S> {
         self.is_synced && self.transfers.values().all(|it| it.pending_indexes.is_empty())
     }
 
-    /// Returns one [`Event::ChunksServed`] for each commitment under which the node served.
+    /// Returns one [`Event::ChunksServed`] for each commitment under which the node served, then
+    /// [`Event::ProbeFinished`].
     pub fn into_events(self) -> Vec<Event> {
         let build_event = |transfer: &Transfer| {
             let block = self.task.blocks[transfer.block_position].sequence;
@@ -172,7 +181,8 @@ impl<S: ChunkScheme> Probe<S> {
         };
         let served =
             self.transfers.values().filter(|it| it.matching_count + it.mismatching_count > 0);
-        served.map(build_event).collect()
+        let payload_bytes = self.payload_bytes;
+        served.map(build_event).chain([Event::ProbeFinished { payload_bytes }]).collect()
     }
 
     /// Any signer and root is requested: whether it may be served is for the checker to say.
@@ -199,7 +209,9 @@ impl<S: ChunkScheme> Probe<S> {
 
     fn compare_chunk(&mut self, id: CommitmentId, chunk: S::Raw) {
         let Some(transfer) = self.transfers.get_mut(&id) else { return };
-        transfer.pending_indexes.remove(&S::get_index(&chunk));
+        let index = S::get_index(&chunk);
+        transfer.pending_indexes.remove(&index);
+        self.payload_bytes += transfer.commitment.get_chunk_len(index).unwrap_or(0) as u64;
         let is_matching = (self.is_published)(&self.task.blocks[transfer.block_position], &chunk)
             && S::verify_chunk(&transfer.commitment, chunk).is_ok();
         transfer.matching_count += u32::from(is_matching);

@@ -40,8 +40,8 @@ pub struct Report {
 pub struct Coverage {
     /// P1: complete witnesses that API clients received.
     pub read_count: u64,
-    /// P1: chunks that the probing peer received.
-    pub probed_chunk_count: u64,
+    /// P1: served chunks that were compared with the published bytes.
+    pub served_chunk_count: u64,
     /// P1: those of them that differed from the published bytes, adversaries' included.
     pub mismatching_chunk_count: u64,
     /// P2.
@@ -107,8 +107,8 @@ impl Coverage {
             match record.event {
                 Event::WitnessRead { .. } => coverage.read_count += 1,
                 Event::ChunksServed { matching_count, mismatching_count, .. } => {
-                    coverage.probed_chunk_count += u64::from(matching_count);
-                    coverage.probed_chunk_count += u64::from(mismatching_count);
+                    coverage.served_chunk_count += u64::from(matching_count);
+                    coverage.served_chunk_count += u64::from(mismatching_count);
                     coverage.mismatching_chunk_count += u64::from(mismatching_count);
                 }
                 Event::EvidenceListed { .. } => coverage.evidence_count += 1,

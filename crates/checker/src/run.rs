@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use witness_commitment::CHUNK_LEN;
 use witness_scenario::{Adversary, Block, Effect, Fault, Plan};
 
 use crate::{BlockSequence, CheckError, Client, Content, Event, NodeIndex, Record};
@@ -123,15 +122,6 @@ impl<'a> Run<'a> {
         format!("block {} (producer {})", block.index, block.producer)
     }
 
-    /// Returns the payload that the probing peer received in `event`, which is no relay traffic.
-    pub fn count_probed_bytes(event: &Event) -> u64 {
-        let &Event::ChunksServed { content, matching_count, mismatching_count, .. } = event else {
-            return 0;
-        };
-        let chunk_count = u64::from(matching_count) + u64::from(mismatching_count);
-        (chunk_count * CHUNK_LEN as u64).min(content.len)
-    }
-
     /// Returns the schedule version that makes the block's producer the scheduled one.
     pub fn find_schedule_version(&self, block: &Block) -> Option<u64> {
         let update = self.plan.schedule_updates.iter().find(|update| {
@@ -246,6 +236,7 @@ fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
         | Event::ProcessKilled
         | Event::ProcessExited { .. }
         | Event::RunFinished
+        | Event::ProbeFinished { .. }
         | Event::ClockMeasured { .. }
         | Event::ScheduleSubmitted { .. }
         | Event::TrafficSampled(_)

@@ -86,7 +86,7 @@ impl Usage {
                     }
                     resources.push((time_us, sample));
                 }
-                Event::ChunksServed { .. } => probed_bytes[node] += Run::count_probed_bytes(event),
+                Event::ProbeFinished { payload_bytes } => probed_bytes[node] += payload_bytes,
                 Event::FloodRead { byte_count, .. } => {
                     max_flood_read_bytes = max_flood_read_bytes.max(byte_count);
                 }

@@ -52,7 +52,10 @@ fn probe_server(byte: u8, alter_chunk: fn(&mut RawChunk)) -> (u32, u32) {
     }
     assert!(probe.is_complete());
     match probe.into_events()[..] {
-        [Event::ChunksServed { block: 0, content, matching_count, mismatching_count }] => {
+        [
+            Event::ChunksServed { block: 0, content, matching_count, mismatching_count },
+            Event::ProbeFinished { payload_bytes: 200_000 },
+        ] => {
             assert_eq!(content.root, *blake3::hash(&[byte; WITNESS_LEN]).as_bytes());
             (matching_count, mismatching_count)
         }
@@ -73,7 +76,7 @@ fn requests_both_sides_of_an_equivocation_once_and_records_nothing_unserved() {
     let mut probe = start_probe();
     assert_eq!(probe.handle_message(Message::Equivocation(proof.clone())).len(), 2);
     assert_eq!(probe.handle_message(Message::Equivocation(proof)), []);
-    assert_eq!(probe.into_events(), []);
+    assert_eq!(probe.into_events(), [Event::ProbeFinished { payload_bytes: 0 }]);
 }
 
 #[test]

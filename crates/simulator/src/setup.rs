@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use witness_checker::derive_probe_key;
 use witness_commitment::{ChainId, Hash, PublicKey, SecretKey};
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster, RosterNode};
@@ -18,6 +19,7 @@ pub struct Setup {
     pub chain_id: ChainId,
     pub identities: Vec<PublicKey>,
     pub producer_keys: Vec<PublicKey>,
+    pub probe_identity: PublicKey,
     pub collects_timelines: bool,
     /// The node of each identity and producer key.
     key_owners: HashMap<PublicKey, usize>,
@@ -42,6 +44,7 @@ impl Setup {
         let key_owners = [&identities, &producer_keys].map(|keys| keys.iter().copied().zip(0..));
         let mut setup = Self {
             chain_id: CHAIN_ID.parse().expect("CHAIN_ID has a valid length"),
+            probe_identity: derive_probe_key(&plan).get_public_key(),
             collects_timelines,
             key_owners: key_owners.into_iter().flatten().collect(),
             identities,
@@ -115,7 +118,9 @@ impl Setup {
             uplink_mbit: roster.is_none().then_some(node.roster_uplink_mbit),
             roster,
             peers: node.peers.iter().map(build_peer).collect(),
-            private_peers: node.private_peers.iter().map(|&peer| self.identities[peer]).collect(),
+            private_peers: (node.private_peers.iter().map(|&peer| self.identities[peer]))
+                .chain([self.probe_identity])
+                .collect(),
             memory_cache_bytes: self.get_memory_cache_bytes(),
             max_witness_bytes: relay
                 .max_witness_mib

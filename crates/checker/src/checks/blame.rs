@@ -129,7 +129,8 @@ fn count_adversary_payload_bytes(run: &Run) -> u64 {
                 sent_bytes +=
                     previous.map_or(0, |it| traffic.payload_sent_bytes.saturating_sub(it));
             }
-            ref event => probed_bytes += Run::count_probed_bytes(event),
+            Event::ProbeFinished { payload_bytes } => probed_bytes += payload_bytes,
+            _ => {}
         }
     }
     sent_bytes.saturating_sub(probed_bytes)

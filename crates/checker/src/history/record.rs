@@ -75,14 +75,16 @@ pub enum Event {
     CommitmentRead { block: BlockSequence, content: Content },
     /// The validator reported the result of executing the witness, and the relay accepted the call.
     VerdictSubmitted { block: BlockSequence, is_valid: bool },
-    /// The probing peer received chunks from this node under a commitment to `content`, and
-    /// compared each with the published bytes.
+    /// This node served chunks under a commitment to `content`, and each was compared with the
+    /// published bytes: by the probing peer, or by the simulator, which sees every chunk.
     ChunksServed {
         block: BlockSequence,
         content: Content,
         matching_count: u32,
         mismatching_count: u32,
     },
+    /// The probing peer received this much payload, which is no traffic between nodes.
+    ProbeFinished { payload_bytes: u64 },
 
     /// An item of the relay's evidence list; each is recorded once. `offender` is the node that
     /// owns the blamed identity or producer key, and `None` if no node of the scenario does.

@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod prober;
 mod publisher;
 mod reads;
 mod recorder;
@@ -13,8 +14,9 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use witness_adversary::FaultHandle;
+use witness_checker::ProbeTask;
 use witness_commitment::{Commitment, CommitmentId};
-use witness_protocol::Message;
+use witness_protocol::{ConnectionId, Message};
 
 pub use recorder::{BlockTimeline, Recorder};
 
@@ -32,6 +34,7 @@ pub enum HostEvent {
     StartProcess,
     /// The end of `crash_after_publish`'s delay.
     KillProducer,
+    StartProbe(Box<ProbeTask>),
     /// Dropped if that process has ended, and deferred while it is paused.
     Relay {
         start_count: usize,
@@ -44,6 +47,7 @@ pub enum HostEvent {
 pub enum RelayEvent {
     Timer(Nanos),
     ResumeReads(SocketId),
+    ProbeTimeout(ConnectionId),
     RecordsWritten,
     /// The write of a relayed body is due.
     BodyQueued(Box<Commitment>),
@@ -71,6 +75,7 @@ pub struct Host {
     relay: Option<relay::Relay>,
     /// How many relay processes have started.
     start_count: usize,
+    killed_at: Option<Nanos>,
     /// For each disruption that has started: this node alone if it was selected, and otherwise empty.
     selections: Vec<Vec<usize>>,
     /// Present if the node may become an adversary or a faulty producer.
@@ -88,6 +93,7 @@ impl Host {
             stack: Stack::new(setup.get_tcp_settings(), setup.plan.derive_seed("network", &[node])),
             relay: None,
             start_count: 0,
+            killed_at: None,
             selections: Vec::new(),
             fault_handle: can_misbehave.then(FaultHandle::default),
             is_adversary: false,
@@ -103,6 +109,9 @@ impl Host {
     pub fn start(&mut self, context: &mut Context) {
         context.schedule_event(self.rng.random_range(0..STARTUP_SPREAD), HostEvent::StartProcess);
         self.schedule_chain_inputs(context);
+        for task in ProbeTask::list_routine(&self.setup.plan, context.node) {
+            self.schedule_probe(task, context);
+        }
         let capacity_mib =
             self.setup.get_memory_cache_bytes().max(self.setup.get_disk_cache_bytes()) >> 20;
         self.recorder.record(context.now, witness_checker::Event::CacheConfigured { capacity_mib });
@@ -124,6 +133,7 @@ impl Process for Host {
         match event {
             HostEvent::Network(event) => self.stack.handle_event(event, context),
             HostEvent::StartProcess => self.restart_process(context),
+            HostEvent::StartProbe(task) => self.start_probe(*task, context),
             HostEvent::KillProducer => self.kill_producer(context),
             HostEvent::Relay { start_count, event } if start_count == self.start_count => {
                 self.handle_relay_event(event, context);

@@ -1,7 +1,7 @@
 //! Turns what happens at one host into history records.
 //!
-//! No probing peer is needed: the recorder compares every chunk that the relay sends with the
-//! commitment that it names.
+//! The recorder compares every chunk that the relay sends to another node with the commitment that
+//! it names.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -188,6 +188,7 @@ impl Host {
 
     /// Takes the last samples of the relay process, and drops it.
     pub(super) fn retire_process(&mut self, now: Nanos) {
+        self.finish_probe(None, now);
         self.record_peer_samples(now);
         self.record_traffic(now);
         self.recorder.record_served_chunks();

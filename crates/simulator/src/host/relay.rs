@@ -1,12 +1,13 @@
 //! The relay process: feeds events to the protocol core and executes its actions, as the daemon does.
 
 use witness_adversary::{FaultConfig, FaultyEngine};
-use witness_checker::Event as HistoryEvent;
+use witness_checker::{Event as HistoryEvent, ProbeTask};
 use witness_commitment::SecretKey;
 use witness_protocol::wire::get_frame_len;
 use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Timestamp};
 
 use super::disk::WriteQueue;
+use super::prober::Prober;
 use super::reads::Reads;
 use super::{Context, Host, RelayEvent};
 use crate::calibration::{BODY_WRITE_DELAY, FLOOD_MESSAGES_PER_S, TIMER_RESOLUTION};
@@ -28,6 +29,7 @@ pub struct Relay {
     read_pauses: Vec<(SocketId, Nanos)>,
     pub writes: WriteQueue,
     pub reads: Reads,
+    pub prober: Prober,
 }
 
 impl Relay {
@@ -90,12 +92,20 @@ impl Host {
             read_pauses: Vec::new(),
             writes: WriteQueue::default(),
             reads: Reads::default(),
+            prober: Prober::default(),
         });
         self.stack.is_listening = !self.setup.plan.nodes[index].is_private;
         self.reconnect_validator(context);
+        if let Some(killed_at) = self.killed_at {
+            let [killed_ms, now_ms] =
+                [killed_at, now].map(|it| self.setup.to_history_us(it) / 1000);
+            let task = ProbeTask::after_restart(&self.setup.plan, index, killed_ms, now_ms);
+            self.schedule_probe(task, context);
+        }
     }
 
     pub(super) fn kill_process(&mut self, context: &mut Context) {
+        self.killed_at = Some(context.now);
         self.abort_reads(context.now);
         self.abort_publishes(context.now);
         self.retire_process(context.now);
@@ -123,6 +133,7 @@ impl Host {
                     self.stack.set_reads_paused(socket, false);
                 }
             }
+            RelayEvent::ProbeTimeout(connection) => self.finish_probe(Some(connection), now),
             RelayEvent::RecordsWritten => self.finish_record_write(context),
             RelayEvent::BodyQueued(commitment) => self.write_body(*commitment, context),
             RelayEvent::BodyWritten(commitment) => self.finish_body_write(*commitment, context),
@@ -190,6 +201,14 @@ impl Host {
     fn execute_action(&mut self, action: Action<SymbolicChunks>, context: &mut Context) {
         let (now, Some(relay)) = (context.now, &mut self.relay) else { return };
         match action {
+            Action::Send { connection, message } if relay.prober.has_connection(connection) => {
+                self.send_to_probe(connection, message, now);
+            }
+            Action::Close { connection, .. } | Action::PauseReads { connection, .. }
+                if relay.prober.has_connection(connection) =>
+            {
+                self.finish_probe(Some(connection), now);
+            }
             Action::Send { connection, message } => {
                 if let (Message::Chunk { id, chunk, .. }, false) = (&message, self.is_adversary) {
                     self.recorder.count_served_chunk(now, id, chunk);
