@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 
 use crate::real::{ChildArguments, ConfigOverride};
+use crate::sweep::SweepArguments;
 
 /// Runs test networks of witness-relay, and checks their histories against its promises.
 #[derive(Parser)]
@@ -20,6 +21,8 @@ pub enum Command {
     Run(Box<RunArguments>),
     /// Merge recorded histories, from one host or many, and check them.
     Check(CheckArguments),
+    /// Simulate and check random scenarios. Exits with 1 if one fails.
+    Sweep(SweepArguments),
     /// Run one relay process of a test network.
     #[command(hide = true)]
     Relay(ChildArguments),

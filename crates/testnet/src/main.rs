@@ -12,6 +12,7 @@ mod cli;
 mod demo;
 mod output;
 mod real;
+mod sweep;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,7 @@ fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Run(arguments) => run_scenario(&arguments),
         Command::Check(arguments) => check_directories(&arguments),
+        Command::Sweep(arguments) => sweep::run_sweep(&arguments),
         Command::Relay(arguments) => real::run_child(&arguments).map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {
@@ -63,7 +65,7 @@ fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
             "the sim backend runs no processes: --data-directory, --keep-data, --relay-binary \
              and --relay-config do not apply"
         );
-        anyhow::bail!("this build has no sim backend");
+        witness_simulator::run_scenario(&plan)?
     } else {
         match real::run_processes(plan, backend, arguments)? {
             Outcome::Interrupted => return Ok(ExitCode::from(INTERRUPTED_EXIT_CODE)),

@@ -3,6 +3,7 @@
 use witness_checker::{Client, Content, Event as HistoryEvent};
 use witness_protocol::{BlockId, Event, ReadResult, WitnessState};
 
+use super::validator::is_deliverable;
 use super::{Context, Host, RelayEvent};
 use crate::calibration::{
     API_CALL_LATENCY, CORE_COUNT, DISK_READ_TIME_PER_BYTE, READ_TIME_PER_BYTE,
@@ -11,8 +12,8 @@ use crate::cpu::compute_byte_cost;
 use crate::symbolic::{ContentHasher, build_chunks};
 use crate::time::{Nanos, SECOND};
 
-/// The `timeout_ms` of a reader's request. The validator waits without a limit.
-const READER_TIMEOUT: Nanos = 5 * SECOND;
+/// Applies to readers, and to a validator whose block may never be delivered.
+const READ_TIMEOUT: Nanos = 4 * SECOND;
 
 struct Read {
     id: u64,
@@ -66,14 +67,14 @@ impl Host {
         }
     }
 
-    /// Repeats the demand of the waiting reads, and ends those of readers that have timed out.
+    /// Repeats the demand of the waiting reads, and ends those that have timed out.
     pub(super) fn renew_reads(&mut self, context: &mut Context) {
         let now = context.now;
         let Some(relay) = self.relay.as_mut().filter(|relay| !relay.is_paused()) else { return };
         let is_expired = |read: &mut Read| {
-            read.client == Client::Reader
-                && !read.is_complete
-                && now >= read.started_at + READER_TIMEOUT
+            let has_timeout = read.client == Client::Reader
+                || !is_deliverable(&self.setup.plan.blocks[read.sequence]);
+            has_timeout && !read.is_complete && now >= read.started_at + READ_TIMEOUT
         };
         let expired: Vec<_> = relay.reads.active.extract_if(.., is_expired).collect();
         let is_waiting = |read: &&Read| {

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use witness_checker::{Client, Event as HistoryEvent};
 use witness_commitment::Hash;
 use witness_protocol::{Header, ScheduleUpdate, Turn, Verdict};
-use witness_scenario::{ProducerFault, ReaderRequest};
+use witness_scenario::{Block, ProducerFault, ReaderRequest};
 
 use super::publisher::Publish;
 use super::{Context, Host, HostEvent};
@@ -60,6 +60,14 @@ impl From<ValidatorEvent> for HostEvent {
     }
 }
 
+/// Returns whether every honest node is expected to get the block's witness in the end.
+pub fn is_deliverable(block: &Block) -> bool {
+    matches!(
+        block.fault,
+        None | Some(ProducerFault::InvalidWitness | ProducerFault::CrashAfterPublish { .. })
+    )
+}
+
 impl Host {
     pub(super) fn schedule_chain_inputs(&mut self, context: &mut Context) {
         let (setup, node) = (&self.setup, context.node);
@@ -94,10 +102,12 @@ impl Host {
         }
     }
 
-    /// Returns whether the validator is waiting for a witness that an honest producer published.
+    /// Returns whether the validator is waiting for a witness that it is expected to get.
     pub fn is_awaiting_witness(&self) -> bool {
-        let is_honest = |&block: &usize| self.setup.plan.blocks[block].fault.is_none();
-        self.validator.unread_blocks.iter().any(is_honest)
+        self.validator
+            .unread_blocks
+            .iter()
+            .any(|&block| is_deliverable(&self.setup.plan.blocks[block]))
     }
 
     pub(super) fn handle_validator_event(&mut self, event: ValidatorEvent, context: &mut Context) {
@@ -231,8 +241,8 @@ impl Host {
         let Some(&candidate) = validator.executed_heights.iter().rev().nth(lag_count) else {
             return;
         };
-        let is_needed = |block: &&witness_scenario::Block| {
-            block.fault.is_none() && !validator.executed_heights.contains(&block.height)
+        let is_needed = |block: &&Block| {
+            is_deliverable(block) && !validator.executed_heights.contains(&block.height)
         };
         let first_index = plan.blocks.partition_point(|it| it.height <= validator.finalized_height);
         let needed = plan.blocks[first_index..].iter().find(is_needed);

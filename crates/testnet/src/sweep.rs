@@ -1,0 +1,77 @@
+//! The `sweep` command: simulates many random scenarios, and saves those that fail.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use witness_simulator::{Trial, run_trial};
+
+#[derive(Args)]
+pub struct SweepArguments {
+    /// How many scenarios to run.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    count: u32,
+    /// Scenario i is generated from SEED + i, so `--seed N --count 1` repeats one.
+    #[arg(long, default_value_t = 0)]
+    seed: u32,
+    /// Receives random-N.toml for each failing scenario.
+    #[arg(long, value_name = "DIR", default_value = "testnet-output")]
+    output: PathBuf,
+    /// Also fail a scenario in which a block was delivered after the deadline.
+    #[arg(long)]
+    deadline: bool,
+    /// How many scenarios run at a time. The default is the number of cores.
+    #[arg(long, value_name = "COUNT")]
+    jobs: Option<usize>,
+}
+
+pub fn run_sweep(arguments: &SweepArguments) -> Result<ExitCode> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.jobs.unwrap_or(0)).build()?;
+    let progress = ProgressBar::new(arguments.count.into());
+    let run_scenario = |index: u32| {
+        let mut trial = run_trial(u64::from(arguments.seed) + u64::from(index));
+        if arguments.deadline {
+            trial.failures.extend(trial.missed_deadlines.iter().cloned());
+        }
+        if let Some(failure) = trial.failures.first() {
+            let path = save_scenario(&trial, arguments)?;
+            progress.suspend(|| print_progress!("{}: {failure}", path.display()));
+        }
+        progress.inc(1);
+        Ok([
+            usize::from(!trial.failures.is_empty()),
+            trial.missed_deadlines.len(),
+            trial.due_block_count,
+        ])
+    };
+    let counts: Vec<[usize; 3]> = pool.install(|| {
+        (0..arguments.count)
+            .into_par_iter()
+            .with_max_len(1)
+            .map(run_scenario)
+            .collect::<Result<_>>()
+    })?;
+    progress.finish_and_clear();
+
+    let [failed_count, missed_count, due_count] =
+        [0, 1, 2].map(|column| counts.iter().map(|row| row[column]).sum::<usize>());
+    println!("{missed_count} of {due_count} blocks with a deadline were delivered after it");
+    println!("sweep: {} passed, {failed_count} failed", counts.len() - failed_count);
+    Ok(if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Writes the scenario with its failures as comments.
+fn save_scenario(trial: &Trial, arguments: &SweepArguments) -> Result<PathBuf> {
+    let lines = trial.failures.iter().flat_map(|failure| failure.lines());
+    let comments: String = lines.map(|line| format!("# {line}\n")).collect();
+    let path = arguments.output.join(format!("{}.toml", trial.scenario.name));
+    let text = comments + &trial.scenario.to_toml()?;
+    fs::create_dir_all(&arguments.output)
+        .and_then(|()| fs::write(&path, text))
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
+}
