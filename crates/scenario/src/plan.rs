@@ -103,6 +103,22 @@ impl Plan {
         self.blocks.last().map_or(0, |block| block.publish_ms)
     }
 
+    /// Returns the time until which the network must run, whatever has been delivered. It awaits late
+    /// headers and the ends of faults for at most `aftermath_ms_max` after the last publish.
+    pub fn get_end_ms(&self, aftermath_ms_max: i64) -> i64 {
+        let last_publish_ms = self.get_last_publish_ms();
+        let last_header_ms = last_publish_ms + self.scenario.chain.header_delay_ms.max;
+        let changes_ms = self.disruptions.iter().map(|disruption| match disruption.effect {
+            Effect::Fault(Fault::DelayHeaders { delay_ms } | Fault::DelaySchedule { delay_ms }) => {
+                disruption.end_ms.unwrap_or(last_header_ms).min(last_header_ms) + delay_ms
+            }
+            _ => disruption.end_ms.unwrap_or(disruption.start_ms),
+        });
+        let observed_changes_ms = (changes_ms.chain([last_header_ms]))
+            .filter(|&change_ms| change_ms <= last_publish_ms + aftermath_ms_max);
+        observed_changes_ms.fold(last_publish_ms, i64::max) + RECOVERY_MS
+    }
+
     /// Returns when the node's validator gets the block's header. `selections` has the nodes of
     /// the disruptions that have started, so the result is final only once it is in the past.
     pub fn get_header_ms(&self, node: usize, block: &Block, selections: &[Vec<usize>]) -> i64 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use witness_checker::{History, Manifest};
 use witness_protocol::RosterError;
-use witness_scenario::{Effect, Fault, Observations, Plan, RECOVERY_MS, ScenarioError};
+use witness_scenario::{Effect, Fault, Observations, Plan, ScenarioError};
 
 use crate::diagnostics::Diagnostics;
 use crate::executor::{Executor, NODE_COUNT_MAX};
@@ -15,8 +15,11 @@ use crate::setup::Setup;
 /// With fewer nodes per thread, synchronization costs more than the thread gains.
 const NODES_PER_THREAD_MIN: usize = 48;
 /// After its last planned event, a run continues while a healthy validator waits for a witness.
-const DRAIN_DURATION_MS_MAX: i64 = 20_000;
-const DRAIN_STEP_MS: i64 = 250;
+const DRAIN_MS_MAX: i64 = 15_000;
+const DRAIN_STEP_MS: usize = 250;
+/// How long a run awaits late headers and the ends of faults, times its node count: an hour for ten nodes.
+const AFTERMATH_NODE_MS_MAX: i64 = 36_000_000;
+const AFTERMATH_MS_MIN: i64 = 30_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -50,6 +53,7 @@ enum Step {
     StartDisruption(usize),
     StartReaders,
     SampleCounters,
+    CheckEnd,
 }
 
 /// Simulates `plan` with the default options.
@@ -69,8 +73,7 @@ pub fn simulate(plan: &Plan, options: &Options) -> Result<Outcome, SimulationErr
     };
     let setup = Arc::new(Setup::new(plan.clone(), options.has_diagnostics)?);
     let mut run = Run::start(setup, options);
-    run.apply_steps();
-    run.drain();
+    run.run_to_end();
     Ok(run.finish(manifest))
 }
 
@@ -103,60 +106,51 @@ impl Run {
         0..self.setup.plan.nodes.len()
     }
 
-    fn advance_to(&mut self, time_ms: i64) {
-        self.time_ms = time_ms;
-        self.executor.advance_to(self.setup.to_virtual_time(time_ms));
-    }
-
-    /// Runs until the last block has had its time, and the last fault that it could meet has ended.
-    fn apply_steps(&mut self) {
+    /// Runs until the plan's end, and then while a healthy validator waits for a witness.
+    fn run_to_end(&mut self) {
         let setup = self.setup.clone();
         let plan = &setup.plan;
+        let aftermath_ms_max =
+            (AFTERMATH_NODE_MS_MAX / plan.nodes.len() as i64).max(AFTERMATH_MS_MIN);
+        let end_ms = plan.get_end_ms(aftermath_ms_max);
+
         let mut steps = vec![(0, Step::StartReaders)];
         steps.extend(plan.blocks.iter().map(|block| (block.publish_ms, Step::SampleCounters)));
-        let mut end_ms = get_planned_end_ms(plan);
         for (index, disruption) in plan.disruptions.iter().enumerate() {
-            if disruption.start_ms < end_ms {
-                steps.push((disruption.start_ms, Step::StartDisruption(index)));
-                // An empty disruption must still start before it ends.
-                let end_times = disruption.end_ms.map(|end_ms| end_ms.max(disruption.start_ms + 1));
-                steps.extend(end_times.map(|end_ms| (end_ms, Step::EndDisruption(index))));
-            }
+            steps.push((disruption.start_ms, Step::StartDisruption(index)));
+            // A disruption of no duration must still start before it ends.
+            let fault_end_ms = disruption.end_ms.map(|it| it.max(disruption.start_ms + 1));
+            steps.extend(fault_end_ms.map(|time_ms| (time_ms, Step::EndDisruption(index))));
         }
+        let check_times_ms = (end_ms..=end_ms + DRAIN_MS_MAX).step_by(DRAIN_STEP_MS);
+        steps.extend(check_times_ms.map(|time_ms| (time_ms, Step::CheckEnd)));
         steps.sort_unstable();
-        let last_step_ms = end_ms + DRAIN_DURATION_MS_MAX;
-        for (time_ms, step) in steps.into_iter().take_while(|step| step.0 < last_step_ms) {
-            self.advance_to(time_ms);
+
+        for (time_ms, step) in steps {
+            self.time_ms = time_ms;
+            self.executor.advance_to(setup.to_virtual_time(time_ms));
             match step {
+                Step::EndDisruption(index) => self.end_disruption(index),
                 Step::StartDisruption(index) => self.start_disruption(index),
-                Step::EndDisruption(index) => {
-                    self.end_disruption(index);
-                    end_ms = end_ms.max(time_ms + DRAIN_STEP_MS);
-                }
                 Step::StartReaders => self.start_readers(),
                 Step::SampleCounters => self.sample_counters(),
+                Step::CheckEnd
+                    if time_ms < end_ms + DRAIN_MS_MAX && self.has_waiting_validator() => {}
+                Step::CheckEnd => return,
             }
         }
-        self.advance_to(end_ms.max(self.time_ms));
     }
 
-    fn drain(&mut self) {
-        let end_ms = self.time_ms + DRAIN_DURATION_MS_MAX;
-        while self.time_ms < end_ms
-            && self.list_nodes().any(|node| {
-                self.executor.update_process(node, |host, context| {
-                    let is_healthy = matches!(
-                        host.find_effect(context),
-                        None | Some(Effect::Fault(
-                            Fault::DelayHeaders { .. } | Fault::DelaySchedule { .. }
-                        ))
-                    );
-                    is_healthy && host.is_awaiting_witness()
-                })
+    fn has_waiting_validator(&mut self) -> bool {
+        self.list_nodes().any(|node| {
+            self.executor.update_process(node, |host, context| {
+                let is_healthy = matches!(
+                    host.find_effect(context),
+                    None | Some(Effect::Fault(Fault::DelayHeaders { .. }))
+                );
+                is_healthy && host.is_awaiting_witness()
             })
-        {
-            self.advance_to(self.time_ms + DRAIN_STEP_MS);
-        }
+        })
     }
 
     fn start_disruption(&mut self, index: usize) {
@@ -242,23 +236,6 @@ impl Run {
         });
         Outcome { history, diagnostics, event_count }
     }
-}
-
-/// Returns when the last header, with the longest delay, has had time to be answered.
-fn get_planned_end_ms(plan: &Plan) -> i64 {
-    let chain = &plan.scenario.chain;
-    let last_header_ms = plan.get_last_publish_ms() + chain.header_delay_ms.max.max(0);
-    let delayed_ends_ms =
-        plan.disruptions.iter().filter_map(|disruption| match disruption.effect {
-            Effect::Fault(Fault::DelayHeaders { delay_ms } | Fault::DelaySchedule { delay_ms }) => {
-                Some(
-                    disruption.end_ms.map_or(last_header_ms, |end_ms| end_ms.min(last_header_ms))
-                        + delay_ms,
-                )
-            }
-            _ => None,
-        });
-    delayed_ends_ms.fold(last_header_ms, i64::max) + RECOVERY_MS
 }
 
 /// Marks the nodes that need the adversaries' wrapper, which must be there from their start.

@@ -10,7 +10,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use witness_checker::{Client, Event, HistoryWriter, Manifest, Record};
-use witness_scenario::{Block, Effect, Fault, Plan, RECOVERY_MS};
+use witness_scenario::{Block, Effect, Fault, RECOVERY_MS};
 
 use super::clock::{Clock, get_unix_us};
 use super::clock_offset::measure_clock_offset;
@@ -125,7 +125,7 @@ pub async fn run_testnet(
         }
     };
     let clock = Clock::new(origin_unix_ms);
-    let end_ms = compute_end_ms(plan);
+    let end_ms = plan.get_end_ms(AFTERMATH_MS_MAX);
     ensure!(clock.get_time_ms() < end_ms, "--start-time is in the past, and the run is over");
     let manifest = Manifest {
         scenario_toml: plan.scenario.to_toml()?,
@@ -259,21 +259,6 @@ async fn print_block_progress(run: &Run, block: &Block) {
         run.nodes.iter().filter(has_finished).count(),
         run.nodes.len(),
     );
-}
-
-/// Returns the time until which every host keeps running, whatever has been delivered.
-fn compute_end_ms(plan: &Plan) -> i64 {
-    let last_publish_ms = plan.get_last_publish_ms();
-    let last_header_ms = last_publish_ms + plan.scenario.chain.header_delay_ms.max;
-    let changes_ms = plan.disruptions.iter().map(|disruption| match disruption.effect {
-        Effect::Fault(Fault::DelayHeaders { delay_ms } | Fault::DelaySchedule { delay_ms }) => {
-            disruption.end_ms.unwrap_or(last_header_ms).min(last_header_ms) + delay_ms
-        }
-        _ => disruption.end_ms.unwrap_or(disruption.start_ms),
-    });
-    let observed_changes_ms = (changes_ms.chain([last_header_ms]))
-        .filter(|&change_ms| change_ms <= last_publish_ms + AFTERMATH_MS_MAX);
-    observed_changes_ms.fold(last_publish_ms, i64::max) + RECOVERY_MS
 }
 
 async fn wait_for_end(run: &Run, backend: Backend, end_ms: i64) {
