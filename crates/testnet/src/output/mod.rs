@@ -1,5 +1,7 @@
 //! Checks a history and presents the result.
 
+mod chart;
+mod html;
 mod text;
 
 use std::fs;
@@ -9,14 +11,17 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use witness_checker::{History, check_history};
+use witness_scenario::Plan;
 
 /// Writes the report files, prints the summary, and returns 1 if a promise is broken.
 pub fn report_history(history: &History, output_directory: &Path) -> Result<ExitCode> {
     let report = check_history(history)?;
+    let page = html::render_page(&Plan::parse(&history.manifest.scenario_toml)?, history, &report);
     fs::create_dir_all(output_directory)
         .and_then(|()| report.write(output_directory))
+        .and_then(|()| fs::write(output_directory.join("report.html"), page))
         .with_context(|| format!("cannot write the report to {}", output_directory.display()))?;
-    print_progress!("wrote report.json to {}", output_directory.display());
+    print_progress!("wrote report.json and report.html to {}", output_directory.display());
     std::io::stdout().write_all(text::format_summary(&report).as_bytes())?;
     Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
