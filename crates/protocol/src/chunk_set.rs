@@ -96,3 +96,13 @@ pub(crate) fn iterate_word(word_index: usize, mut bits: u64) -> impl Iterator<It
         Some(word_index as u32 * 64 + offset)
     })
 }
+
+impl FromIterator<u32> for ChunkSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(indexes: I) -> Self {
+        let mut set = Self::default();
+        for index in indexes {
+            set.insert(index);
+        }
+        set
+    }
+}

@@ -3,18 +3,24 @@
 //! A driver feeds [`Event`]s to a [`Node`] through the [`Engine`] trait and executes the
 //! [`Action`]s that it returns. The daemon and the simulator are the two drivers.
 
-#![allow(dead_code)]
 mod chunk_set;
+mod delay;
 mod evidence;
 mod interface;
+mod ledger;
 pub mod limits;
 mod message;
 mod node;
+mod pacer;
+mod peer;
 mod plan;
+mod ranking;
 mod record;
 mod report;
 mod roster;
 mod schedule;
+mod token_bucket;
+mod transfer;
 pub mod wire;
 
 pub use chunk_set::ChunkSummary;

@@ -1,5 +1,78 @@
-//! Bounds.
+//! Every bound on memory and on a peer's traffic, with the behavior at the limit.
+
+use witness_commitment::{Announcement, CHUNK_LEN};
+
+use crate::wire::FRAME_LEN_MAX;
+
+pub(crate) const MILLISECOND_US: u64 = 1_000;
+pub(crate) const SECOND_US: u64 = 1_000_000;
+pub(crate) const KIB: u64 = 1 << 10;
+pub(crate) const MIB: u64 = 1 << 20;
+
+/// Four months of three-minute turns. A larger update is refused.
 pub const SCHEDULE_TURNS_MAX: usize = 65_536;
+/// Keeps cell indexes within 16 bits. A larger roster is refused.
 pub const ROSTER_NODES_MAX: usize = 20_000;
+/// The highest witness limit that can be configured: a request for all chunks fits 16 frames.
 pub const WITNESS_MIB_MAX: u64 = 4096;
-pub const DEFAULT_MAX_WITNESS_BYTES: u64 = 128 << 20;
+pub const DEFAULT_MAX_WITNESS_BYTES: u64 = 128 * MIB;
+
+/// Block hashes per (height, signer). Beyond it, only a hash that a header names is admitted.
+pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
+/// 18 hours of blocks without finality. Beyond it, finality is assumed for the oldest heights, and
+/// commitments far above the tip are refused.
+pub const COMMITMENTS_MAX: usize = 32_768;
+/// Beyond it, the lowest headers are forgotten.
+pub const HEADERS_MAX: usize = 2 * COMMITMENTS_MAX;
+/// Finalized commitments are kept for this many heights, and for as long as their bodies.
+pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
+/// Beyond it, the oldest item of the offender with the most items is removed.
+pub const EVIDENCE_ITEMS_MAX: usize = 1024;
+/// Beyond it, the oldest timeline is removed.
+pub const TIMELINES_MAX: usize = 512;
+/// Items in one `SyncReply`. A longer answer is split into pages.
+pub const SYNC_PAGE_ITEMS_MAX: usize = 180;
+
+/// Connections that this node neither planned nor configured. Further ones are closed.
+pub const UNPLANNED_CONNECTIONS_MAX: usize = 128;
+/// Witnesses with per-peer transfer state. A new one replaces one of lower priority.
+pub const TRANSFERS_MAX: usize = 64;
+/// Transfers that exist only to serve one peer. A further one replaces that peer's oldest.
+pub const TRANSFERS_PER_PEER_MAX: usize = 6;
+/// Chunks read from disk and not yet sent, per transfer. Further requests wait.
+pub const LOADED_CHUNKS_MAX: usize = 16;
+/// Chunks that a subscription covers until the subscriber shows one verified chunk. It bounds the
+/// bytes in flight to a node that cannot use them.
+pub const INITIAL_CREDIT_CHUNKS: u32 = 32;
+
+/// Invalid and useless bytes together: 8.4 MiB in the first minute, which leaves room for socket
+/// buffers below 16 MiB. At half the burst the subscription is withdrawn; at zero, reads pause.
+pub const USELESS_BURST_BYTES: u64 = 6 * MIB;
+pub const USELESS_BYTES_PER_S: u64 = 40 * KIB;
+/// Heartbeats and repeated announcements, about four times an honest peer's peak. The excess is
+/// useless.
+pub const CONTROL_BURST_BYTES: u64 = 256 * KIB;
+pub const CONTROL_BYTES_PER_S: u64 = 16 * KIB;
+/// An offense costs at least one chunk, so the 17th in a burst disconnects the peer.
+pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
+pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
+/// Replies to a peer's `SyncRequest`s: one full ledger. At zero, reads pause.
+pub const SYNC_BURST_BYTES: u64 = 6 * MIB;
+pub const SYNC_BYTES_PER_S: u64 = 32 * KIB;
+/// Chunks that a peer requests again, and padding. At zero, such requests are declined.
+pub const REPEAT_BURST_BYTES: u64 = 64 * MIB;
+pub const REPEAT_BYTES_PER_S: u64 = MIB;
+/// Padding per request: twice the bandwidth-delay product of one link of a cell at 250 ms.
+pub const PADDING_BYTES_MAX: u32 = 2 << 20;
+/// Bodies that have no header and are not next to the tip: three times the chain's peak rate. At
+/// zero, such a body waits for its header or for the refill.
+pub const HEADERLESS_BURST_BYTES: u64 = 384 * MIB;
+pub const HEADERLESS_BYTES_PER_S: u64 = 90 * MIB;
+
+const _: () = {
+    assert!(USELESS_BYTES_PER_S + CONTROL_BYTES_PER_S <= 64 * KIB);
+    assert!(USELESS_BURST_BYTES + 60 * (USELESS_BYTES_PER_S + CONTROL_BYTES_PER_S) < 10 * MIB);
+    assert!(INITIAL_CREDIT_CHUNKS as u64 * (FRAME_LEN_MAX as u64) < USELESS_BURST_BYTES / 2);
+    assert!(SYNC_PAGE_ITEMS_MAX * 2 * Announcement::ENCODED_LEN + 64 < FRAME_LEN_MAX);
+    assert!((COMMITMENTS_MAX * (Announcement::ENCODED_LEN + 1)) < SYNC_BURST_BYTES as usize);
+};

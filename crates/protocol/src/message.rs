@@ -73,6 +73,8 @@ pub struct SyncReply {
 pub struct Status {
     /// The sender's clock.
     pub sent_at: u64,
+    /// The sender promises its next heartbeat within this time.
+    pub interval_us: u32,
     /// The lowest recent `arrival time - sent_at` of the receiver's heartbeats. It includes the
     /// clock offset, which cancels in the sum of both directions.
     pub min_delay_us: Option<i64>,

@@ -74,7 +74,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
                 + reply.announcements.len() * (ANNOUNCEMENT_LEN + 1)
         }
         Message::Status(status) => {
-            33 + status.have.as_ref().map_or(0, |have| ID_LEN + 7 + 8 * have.chunks.words.len())
+            37 + status.have.as_ref().map_or(0, |have| ID_LEN + 7 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
         Message::Chunk { chunk, .. } => ID_LEN + 10 + S::get_encoded_len(chunk),
@@ -169,6 +169,7 @@ fn put_equivocation(output: &mut BytesMut, equivocation: &Equivocation) {
 
 fn put_status(output: &mut BytesMut, status: &Status) {
     output.put_u64(status.sent_at);
+    output.put_u32(status.interval_us);
     output.put_u8(status.min_delay_us.is_some().into());
     output.put_i64(status.min_delay_us.unwrap_or(0));
     output.put_u32(status.queue_delay_us);
@@ -270,6 +271,7 @@ impl Reader {
     fn read_status(&mut self) -> Result<Status, DecodeError> {
         Ok(Status {
             sent_at: self.0.try_get_u64()?,
+            interval_us: self.0.try_get_u32()?,
             min_delay_us: self.read_flag()?.then_some(self.0.try_get_i64()?),
             queue_delay_us: self.0.try_get_u32()?,
             queue_age_us: self.0.try_get_u32()?,

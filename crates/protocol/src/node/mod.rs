@@ -1,127 +1,271 @@
-//! Signatures of the node; the implementation follows.
-#![allow(unused_variables)]
-use crate::*;
-use std::sync::Arc;
-use witness_commitment::{Hash, PublicKey, VerifiedAnnouncement};
+//! One relay node. Each submodule adds the methods for one group of rules:
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `validator`, `query` | the validator's calls; states and delivery |
+//! | `announce`, `sync` | which commitments are accepted; reconciliation and catch-up |
+//! | `topology`, `connection` | whom to dial; which connections to keep |
+//! | `fetch`, `cache` | which witnesses to transfer; which bodies to keep in memory |
+//! | `status` | heartbeats, offers and padding |
+//! | `receive`, `pull` | verifying chunks; requesting what is missing |
+//! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
+//! | `blame` | offenses, budgets and bans |
 
-pub struct Node<S: ChunkScheme>(std::marker::PhantomData<S>);
+mod announce;
+mod blame;
+mod cache;
+mod connection;
+mod duty;
+mod fetch;
+mod pull;
+mod query;
+mod receive;
+mod status;
+mod sync;
+mod topology;
+mod uplink;
+mod validator;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use witness_commitment::{CommitmentId, PublicKey};
+
+use crate::ledger::Ledger;
+use crate::limits::{MILLISECOND_US, SECOND_US};
+use crate::pacer::Pacer;
+use crate::peer::{Account, Peers, Slot, Subscription};
+use crate::transfer::Transfer;
+use crate::wire::get_frame_len;
+use crate::*;
+
+/// The period of heartbeats and repair while a transfer is active, and of everything else.
+const ACTIVE_TICK_US: u64 = 10 * MILLISECOND_US;
+const MAINTENANCE_TICK_US: u64 = 50 * MILLISECOND_US;
+/// Peers outside the plan pull every chunk, so each hop pays the delay of an offer.
+const SWARM_TICK_US: u64 = 3 * MILLISECOND_US;
+/// A timeout this late means that this process was paused, not that its peers were silent.
+const OWN_PAUSE_US: u64 = SECOND_US / 2;
+const DEFAULT_UPLINK_MBIT: u32 = 1000;
+
+/// Indexes `Node::transfers`. Opening or closing a transfer invalidates it.
+type TransferIndex = usize;
+
+/// The protocol state of one relay. See [`Engine`] for the call order.
+pub struct Node<S: ChunkScheme> {
+    config: NodeConfig,
+    random: ChaCha8Rng,
+    actions: VecDeque<Action<S>>,
+    counters: Counters,
+
+    ledger: Ledger,
+    catch_up: sync::CatchUp,
+    /// The last state reported for each block.
+    reported_states: BTreeMap<BlockId, WitnessState>,
+    timelines: BTreeMap<CommitmentId, Timeline>,
+    evidence: BTreeMap<u64, Evidence>,
+    last_evidence_id: u64,
+
+    topology: topology::Topology,
+    peers: Peers,
+    /// The accounts of identities that are not connected.
+    accounts: BTreeMap<PublicKey, Account>,
+
+    cache: cache::Cache<S::Verified>,
+    fetcher: fetch::Fetcher,
+    /// Ordered by priority.
+    transfers: Vec<Transfer<S::Verified>>,
+    pacer: Pacer,
+    owes_padding: bool,
+
+    next_tick_at: Timestamp,
+    next_maintenance_at: Timestamp,
+    /// When the pacer lets the next chunk go, if one may be waiting.
+    next_send_at: Option<Timestamp>,
+}
 
 impl<S: ChunkScheme> Node<S> {
-    /// `config.roster` must have passed `Roster::validate`.
+    /// `config.roster` must have passed [`Roster::validate`].
     pub fn new(now: Timestamp, config: NodeConfig, stored: StoredState) -> Self {
-        todo!()
+        let mut node = Self {
+            random: ChaCha8Rng::from_seed(config.seed),
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            ledger: Ledger::default(),
+            catch_up: sync::CatchUp::default(),
+            reported_states: BTreeMap::new(),
+            timelines: BTreeMap::new(),
+            evidence: BTreeMap::new(),
+            last_evidence_id: stored.evidence.keys().next_back().copied().unwrap_or(0),
+            topology: topology::Topology::new(config.roster.clone(), stored.roster.clone()),
+            peers: Peers::default(),
+            accounts: BTreeMap::new(),
+            cache: cache::Cache::default(),
+            fetcher: fetch::Fetcher::default(),
+            transfers: Vec::new(),
+            pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
+            owes_padding: false,
+            next_tick_at: now,
+            next_maintenance_at: now,
+            next_send_at: None,
+            config,
+        };
+        node.restore_ledger(stored);
+        node.apply_rosters(now);
+        node
     }
-    /// Emits `Record::Schedule` if anything changed.
-    pub fn update_schedule(
-        &mut self,
-        now: Timestamp,
-        update: &ScheduleUpdate,
-    ) -> Result<(), ScheduleError> {
-        todo!()
+
+    fn send(&mut self, slot: Slot, message: Message<S::Raw>) {
+        self.counters.control_messages_sent += 1;
+        self.actions.push_back(Action::Send { connection: self.peers[slot].connection, message });
     }
-    /// A lower version is ignored. Emits `Record::Roster` if anything changed.
-    pub fn update_roster(
-        &mut self,
-        now: Timestamp,
-        roster: Arc<Roster>,
-    ) -> Result<(), RosterError> {
-        todo!()
+
+    /// Sends `message` to every peer other than `source`.
+    fn broadcast(&mut self, source: Option<Slot>, message: &Message<S::Raw>) {
+        for slot in self.peers.list_slots().into_iter().filter(|slot| Some(*slot) != source) {
+            self.send(slot, message.clone());
+        }
     }
-    pub fn add_header(&mut self, now: Timestamp, header: Header) {
-        todo!()
+
+    fn persist(&mut self, record: Record) {
+        self.actions.push_back(Action::Persist(record));
     }
-    /// A lower height is ignored. Emits `Record::Finalized` if anything changed.
-    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
-        todo!()
+
+    fn find_transfer(&self, id: &CommitmentId) -> Option<TransferIndex> {
+        self.transfers.iter().position(|transfer| transfer.id == *id)
     }
-    /// A client is reading `block`: fetches the body again if it was evicted. Call at the start of each read, and every few seconds while waiting.
-    pub fn demand_witness(&mut self, now: Timestamp, block: BlockId) {
-        todo!()
+
+    fn handle_message(&mut self, now: Timestamp, slot: Slot, message: Message<S::Raw>) {
+        let len = get_frame_len::<S>(&message) as u64;
+        let peer = &mut self.peers[slot];
+        peer.expected_by = peer.expected_by.max(now + status::HEARTBEAT_GRACE_US);
+        let outcome = match message {
+            Message::Subscribe => {
+                peer.is_subscriber = true;
+                Ok(blame::Usefulness::Routine)
+            }
+            Message::Unsubscribe => {
+                if std::mem::take(&mut peer.is_subscriber) {
+                    self.send(slot, Message::UnsubscribeAck);
+                }
+                Ok(blame::Usefulness::Routine)
+            }
+            Message::UnsubscribeAck => {
+                if peer.subscription == Subscription::Withdrawing {
+                    peer.subscription = Subscription::Withdrawn;
+                }
+                Ok(blame::Usefulness::Routine)
+            }
+            Message::Announce { announcement, is_live } => {
+                self.receive_announcement(now, slot, &announcement, is_live)
+            }
+            Message::Equivocation(proof) => self.receive_equivocation(slot, &proof),
+            Message::SyncRequest { first_height, last_height } => {
+                self.receive_sync_request(now, slot, first_height, last_height)
+            }
+            Message::SyncReply(reply) => self.receive_sync_reply(now, slot, &reply),
+            Message::Status(status) => self.receive_status(now, slot, status),
+            Message::Request { id, indexes } => self.receive_request(now, slot, id, &indexes),
+            Message::Chunk { id, duty, chunk } => self.receive_chunk(now, slot, id, duty, chunk),
+            Message::Decline { id } => Ok(self.receive_decline(slot, id)),
+            Message::PaddingRequest { len } => Ok(self.receive_padding_request(now, slot, len)),
+            Message::Padding { len } => self.receive_padding(slot, len),
+        };
+        self.account_for_frame(now, slot, len, outcome);
     }
-    pub fn pin_root(
-        &mut self,
-        now: Timestamp,
-        block: BlockId,
-        witness_root: Hash,
-    ) -> Result<(), PinError> {
-        todo!()
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        if now < self.next_tick_at {
+            return;
+        }
+        if now >= self.next_maintenance_at {
+            self.next_maintenance_at = now + MAINTENANCE_TICK_US;
+            self.maintain_connections(now);
+            self.maintain_topology(now);
+            self.maintain_sync(now);
+            self.maintain_transfers(now);
+        }
+        for transfer_index in 0..self.transfers.len() {
+            self.check_duties(now, transfer_index);
+            self.expire_requests(now, transfer_index);
+            self.request_chunks(now, transfer_index);
+        }
+        self.adjust_pacer(now);
+        self.send_due_statuses(now);
+        let is_active = self.transfers.iter().any(|transfer| {
+            transfer.is_downloading() || now < transfer.used_at + 2 * MAINTENANCE_TICK_US
+        });
+        self.next_tick_at = match is_active {
+            false => self.next_maintenance_at,
+            true if self.topology.has_swarm_peers => now + SWARM_TICK_US,
+            true => now + ACTIVE_TICK_US,
+        };
     }
-    pub fn submit_verdict(
-        &mut self,
-        now: Timestamp,
-        block: BlockId,
-        verdict: Verdict,
-    ) -> Result<(), VerdictError> {
-        todo!()
-    }
-    /// Call before the upload and again before signing.
-    pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
-        todo!()
-    }
-    pub fn get_state(&self, block: BlockId) -> WitnessState {
-        todo!()
-    }
-    /// The accepted (durable) commitment of the scheduled producer.
-    pub fn get_commitment(&self, block: BlockId) -> Option<VerifiedAnnouncement> {
-        todo!()
-    }
-    /// Applies every delivery rule (ready, accepted, header matches). Works while downloading.
-    pub fn read_chunks(
-        &self,
-        block: BlockId,
-        first_index: u32,
-        count_max: usize,
-    ) -> ReadResult<S::Verified> {
-        todo!()
-    }
-    pub fn get_schedule(&self) -> &Schedule {
-        todo!()
-    }
-    /// The roster with the highest version.
-    pub fn get_roster(&self) -> Option<&Arc<Roster>> {
-        todo!()
-    }
-    pub fn get_max_witness_len(&self) -> u64 {
-        todo!()
-    }
-    pub fn get_config(&self) -> &NodeConfig {
-        todo!()
-    }
-    pub fn get_status(&self) -> NodeStatus {
-        todo!()
-    }
-    pub fn get_counters(&self) -> Counters {
-        todo!()
-    }
-    /// In a known roster, `peers` or `private_peers`, and not banned.
-    pub fn is_admitted(&self, now: Timestamp, identity: &PublicKey) -> bool {
-        todo!()
-    }
-    /// Connected, dialed and penalized peers.
-    pub fn list_peers(&self, now: Timestamp) -> Vec<PeerInfo> {
-        todo!()
-    }
-    pub fn list_evidence(&self, after_id: u64, count_max: usize) -> Vec<Evidence> {
-        todo!()
-    }
-    pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {
-        todo!()
+
+    /// After a pause of this process, gives every peer time to be heard before any timer fires.
+    fn detect_own_pause(&mut self, now: Timestamp) {
+        if now > self.next_tick_at + OWN_PAUSE_US {
+            self.next_tick_at = now + ACTIVE_TICK_US;
+            self.peers.iter_mut().for_each(|peer| peer.expected_by = now + OWN_PAUSE_US / 2);
+            for transfer in &mut self.transfers {
+                transfer.duty_checks.clear();
+                transfer.exchanges.iter_mut().for_each(|exchange| exchange.replied_at = now);
+            }
+        }
     }
 }
 
 impl<S: ChunkScheme> Engine<S> for Node<S> {
     fn handle_event(&mut self, now: Timestamp, event: Event<S>) {
-        todo!()
+        self.detect_own_pause(now);
+        match event {
+            Event::Timeout => self.handle_timeout(now),
+            Event::Connected { connection, identity, is_outbound } => {
+                self.add_connection(now, connection, identity, is_outbound);
+            }
+            Event::DialFailed { identity } => self.topology.finish_dial(now, &identity, false),
+            Event::Disconnected { connection } => {
+                if let Some(slot) = self.peers.find_connection(connection) {
+                    self.remove_peer(slot);
+                }
+            }
+            Event::Message { connection, message } => {
+                if let Some(slot) = self.peers.find_connection(connection) {
+                    self.handle_message(now, slot, message);
+                }
+            }
+            Event::MalformedFrame { connection, len, reason } => {
+                if let Some(slot) = self.peers.find_connection(connection) {
+                    let offense = Box::new(Offense::MalformedFrame { reason });
+                    self.account_for_frame(now, slot, len as u64, Err(offense));
+                }
+            }
+            Event::SendBlocked { connection } => self.set_blocked(connection, true),
+            Event::SendUnblocked { connection } => self.set_blocked(connection, false),
+            Event::CommitmentPersisted(id) => self.accept_commitment(now, id),
+            Event::Publish { announcement, chunks } => self.publish(now, announcement, chunks),
+            Event::BodyStored(id) => self.set_body_stored(id, true),
+            Event::BodyLost(id) => self.set_body_stored(id, false),
+            Event::ChunkLoaded { id, index, chunk } => self.finish_load(id, index, chunk),
+        }
     }
+
     fn poll_action(&mut self, now: Timestamp) -> Option<Action<S>> {
-        todo!()
+        if self.actions.is_empty() {
+            self.send_next_chunk(now);
+        }
+        self.actions.pop_front()
     }
+
     fn poll_timeout(&self) -> Timestamp {
-        todo!()
+        self.next_send_at.map_or(self.next_tick_at, |send_at| send_at.min(self.next_tick_at))
     }
+
     fn get_node(&self) -> &Node<S> {
         self
     }
+
     fn get_node_mut(&mut self) -> &mut Node<S> {
         self
     }

@@ -1,0 +1,240 @@
+//! Which commitments a node accepts.
+//!
+//! The first commitment for a key is forwarded at once and accepted once it is on disk. Before the
+//! node has caught up it is only tentative, because the node may have lost an earlier choice.
+
+use witness_commitment::{Announcement, CommitmentId, Hash, VerifiedAnnouncement};
+
+use super::Node;
+use super::blame::{Outcome, Usefulness, build_malformed};
+use super::status::HEARTBEAT_GRACE_US;
+use super::sync::RECENT_HEIGHT_COUNT;
+use crate::ledger::{Acceptance, get_key_range};
+use crate::limits::{COMMITMENTS_MAX, FINALIZED_HEIGHTS_RETAINED, TIMELINES_MAX};
+use crate::peer::Slot;
+use crate::*;
+
+impl<S: ChunkScheme> Node<S> {
+    pub(super) fn restore_ledger(&mut self, stored: StoredState) {
+        self.ledger.schedule = stored.schedule;
+        self.ledger.finalized_height = stored.finalized_height;
+        self.evidence = stored.evidence;
+        for announcement in stored.commitments.values() {
+            if let Ok(announcement) = announcement.verify(&self.config.chain_id) {
+                let id = announcement.commitment.compute_id();
+                let key = CommitmentKey::from(&announcement.commitment);
+                self.ledger.keys.insert(id, key);
+                let entry = self.ledger.entries.entry(key).or_default();
+                entry.choice = Some((id, announcement));
+                entry.acceptance = Acceptance::Accepted;
+                entry.is_stored = stored.bodies.contains(&id);
+            }
+        }
+        for proof in stored.equivocations.into_values() {
+            if proof.verify(&self.config.chain_id).is_ok() {
+                let entry = self.ledger.entries.entry(proof.get_key()).or_default();
+                entry.equivocation = Some(Box::new(proof));
+            }
+        }
+        self.ledger.tip_height = stored.finalized_height.unwrap_or(0);
+        self.catch_up.unclaimed_bodies = stored.bodies;
+        self.catch_up.unclaimed_bodies.retain(|id| !self.ledger.keys.contains_key(id));
+    }
+
+    /// Returns true if an announcement for `key` could change this node's state. It is checked
+    /// before the signature, which costs far more.
+    fn is_admissible(&self, key: &CommitmentKey) -> bool {
+        self.ledger.entries.contains_key(key)
+            || (self.ledger.is_scheduled(key)
+                && !self.ledger.is_finalized(key.height)
+                && self.ledger.has_room(key))
+    }
+
+    pub(super) fn receive_announcement(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        announcement: &Announcement,
+        is_live: bool,
+    ) -> Outcome {
+        let commitment = announcement.commitment;
+        let key = CommitmentKey::from(&commitment);
+        let entry = self.ledger.entries.get(&key);
+        let chosen = entry.and_then(|entry| entry.choice).map(|(_, chosen)| chosen);
+        if chosen.is_some_and(|chosen| chosen.commitment == commitment) {
+            return Ok(Usefulness::Routine);
+        }
+        let is_pinned = entry.is_some_and(|e| e.pinned_root == Some(commitment.witness_root));
+        let is_settled = entry.is_some_and(|entry| entry.equivocation.is_some()) && !is_pinned;
+        let is_in_range = (1..=self.get_max_witness_len()).contains(&commitment.witness_len);
+        if is_settled || !is_in_range || !self.is_admissible(&key) {
+            return Ok(Usefulness::Useless);
+        }
+        let verified = announcement
+            .verify(&self.config.chain_id)
+            .map_err(|_| Offense::InvalidSignature { commitment: *announcement })?;
+        match chosen {
+            Some(chosen) => {
+                self.add_equivocation(None, Equivocation { first: *chosen, second: *verified });
+            }
+            None => {
+                self.reserve_commitment(now, Some(slot), verified, is_live);
+                self.start_fetch(now, key, is_live);
+            }
+        }
+        Ok(Usefulness::Useful)
+    }
+
+    /// Makes `announcement` this node's choice for its key, and forwards it.
+    pub(super) fn reserve_commitment(
+        &mut self,
+        now: Timestamp,
+        source: Option<Slot>,
+        announcement: VerifiedAnnouncement,
+        is_live: bool,
+    ) {
+        let commitment = announcement.commitment;
+        let (id, key) = (commitment.compute_id(), CommitmentKey::from(&commitment));
+        if key.height.saturating_add(RECENT_HEIGHT_COUNT) >= self.ledger.tip_height {
+            let announcement = Box::new(*announcement);
+            self.broadcast(source, &Message::Announce { announcement, is_live });
+        }
+        if is_live {
+            // Every live peer answers with a heartbeat, which exposes one that has just failed.
+            for peer in self.peers.iter_mut() {
+                let answer_at = now + peer.delay.get_rtt_us() + HEARTBEAT_GRACE_US;
+                peer.expected_by = peer.expected_by.min(answer_at);
+            }
+        }
+        self.ledger.keys.insert(id, key);
+        let entry = self.ledger.entries.entry(key).or_default();
+        entry.choice = Some((id, announcement));
+        entry.pinned_root = None;
+        entry.is_awaited_live = is_live;
+        entry.is_stored = self.catch_up.unclaimed_bodies.remove(&id);
+        if self.catch_up.is_ready {
+            entry.acceptance = Acceptance::Reserved;
+            self.persist(Record::Commitment(*announcement));
+        }
+        if self.timelines.len() >= TIMELINES_MAX {
+            self.timelines.pop_first();
+        }
+        let timeline = Timeline {
+            height: key.height,
+            block_hash: key.block_hash,
+            producer: key.producer,
+            witness_len: commitment.witness_len,
+            announced_at: now,
+            announced_by: source.map(|slot| self.peers[slot].identity),
+            header_at: None,
+            persisted_at: None,
+            first_chunk_at: None,
+            completed_at: None,
+            sources: Vec::new(),
+            stalls: Vec::new(),
+        };
+        self.timelines.insert(id, timeline);
+        self.report_state(key.get_block());
+    }
+
+    pub(super) fn accept_commitment(&mut self, now: Timestamp, id: CommitmentId) {
+        let Some((key, entry)) = self.ledger.find_entry_mut(&id) else { return };
+        let (Acceptance::Reserved, Some((_, announcement))) = (entry.acceptance, entry.choice)
+        else {
+            return;
+        };
+        entry.acceptance = Acceptance::Accepted;
+        self.actions.push_back(Action::CommitmentAccepted(announcement));
+        if let Some(timeline) = self.timelines.get_mut(&id) {
+            timeline.persisted_at = Some(now);
+        }
+        if let Some(transfer_index) = self.find_transfer(&id) {
+            self.transfers[transfer_index].is_accepted = true;
+        }
+        self.store_body(id);
+        self.report_state(key.get_block());
+        self.actions.push_back(Action::ChunksReadable(key.get_block()));
+    }
+
+    pub(super) fn receive_equivocation(&mut self, slot: Slot, proof: &Equivocation) -> Outcome {
+        let key = proof.get_key();
+        if self.ledger.entries.get(&key).is_some_and(|entry| entry.equivocation.is_some()) {
+            return Ok(Usefulness::Routine);
+        }
+        if !self.is_admissible(&key) {
+            return Ok(Usefulness::Useless);
+        }
+        proof.verify(&self.config.chain_id).map_err(|error| {
+            build_malformed(format!("the proof of equivocation is invalid: {error}"))
+        })?;
+        self.add_equivocation(Some(slot), *proof);
+        Ok(Usefulness::Useful)
+    }
+
+    /// Records a verified proof. The first one per (signer, height) is spread and becomes evidence.
+    fn add_equivocation(&mut self, source: Option<Slot>, proof: Equivocation) {
+        let key = proof.get_key();
+        let is_first = self.ledger.list_siblings(&key).all(|entry| entry.equivocation.is_none());
+        let entry = self.ledger.entries.entry(key).or_default();
+        entry.equivocation = Some(Box::new(proof));
+        if entry.acceptance == Acceptance::Tentative
+            && let Some((id, _)) = entry.choice.take()
+        {
+            self.discard_commitment(key, id);
+        }
+        self.persist(Record::Equivocation(proof));
+        if is_first {
+            self.broadcast(source, &Message::Equivocation(Box::new(proof)));
+            self.record_evidence(key.producer, Offense::Equivocation(proof));
+        }
+        self.report_state(key.get_block());
+    }
+
+    /// Removes everything that depends on a commitment that is no longer this node's choice.
+    fn discard_commitment(&mut self, key: CommitmentKey, id: CommitmentId) {
+        self.ledger.keys.remove(&id);
+        self.fetcher.cancel(&key);
+        self.remove_body(id);
+    }
+
+    /// Removes finalized entries whose bodies are gone. If finality has stalled until the ledger is
+    /// full, the oldest heights are finalized here, so that they can never be accepted again.
+    pub(super) fn prune_ledger(&mut self, now: Timestamp) {
+        let is_full = self.ledger.entries.len() >= COMMITMENTS_MAX;
+        if is_full
+            && let Some(height) = self.ledger.tip_height.checked_sub(COMMITMENTS_MAX as u64 / 2)
+        {
+            self.set_finalized_height(now, height);
+        }
+        let Some(finalized) = self.ledger.finalized_height else { return };
+        let Some(last_height) = finalized.checked_sub(FINALIZED_HEIGHTS_RETAINED) else { return };
+        // Headers and states without an entry have no other owner.
+        let (entries, last_block) = (
+            &self.ledger.entries,
+            BlockId { height: last_height, block_hash: Hash([u8::MAX; 32]) },
+        );
+        let is_orphan = |block: &BlockId| {
+            entries.range(get_key_range(block.height, block.height)).next().is_none()
+        };
+        self.ledger.headers.extract_if(..=last_block, |block, _| is_orphan(block)).for_each(drop);
+        self.reported_states.extract_if(..=last_block, |block, _| is_orphan(block)).for_each(drop);
+        let cache = &self.cache;
+        let pruned: Vec<_> = (self.ledger.entries)
+            .extract_if(get_key_range(0, last_height), |_, entry| {
+                let is_cached = entry.choice.is_some_and(|(id, _)| cache.get(&id).is_some());
+                is_full || !(entry.is_stored || is_cached)
+            })
+            .collect();
+        for (key, entry) in pruned {
+            if let Some((id, _)) = entry.choice {
+                self.discard_commitment(key, id);
+                if entry.is_stored {
+                    self.actions.push_back(Action::DeleteBody(id));
+                }
+            }
+            self.ledger.headers.remove(&key.get_block());
+            self.reported_states.remove(&key.get_block());
+            self.persist(Record::Prune(key));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Offenses, budgets and bans.
+//!
+//! Every frame ends in `account_for_frame`. Only an [`Offense`] can lead to a disconnection.
+//! Useless traffic, which an honest peer can cause, loses its credit and is then read more slowly.
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{CHUNK_LEN, PublicKey};
+
+use super::Node;
+use crate::limits::{EVIDENCE_ITEMS_MAX, SECOND_US};
+use crate::peer::{Slot, Subscription};
+use crate::{Action, ChunkScheme, CloseReason, Evidence, Message, Offense, Record, Timestamp};
+
+/// The first ban. Each further one doubles, up to `BAN_LEVEL_MAX` times.
+const BAN_US: u64 = 2 * SECOND_US;
+const BAN_LEVEL_MAX: u32 = 8;
+/// A ban this long after the end of the previous one starts again at `BAN_US`.
+const FORGIVENESS_US: u64 = 600 * SECOND_US;
+/// Shares of the useless budget at which the subscription is withdrawn and renewed.
+const WITHDRAWAL_PERCENT: u64 = 50;
+const RENEWAL_PERCENT: u64 = 40;
+/// Pauses last this much longer than the debt, so that they are not renewed for every frame.
+const PAUSE_MARGIN_US: u64 = SECOND_US / 4;
+
+/// The value of a frame that is no offense.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Usefulness {
+    /// New or requested. The amount is bounded by what this node asked for.
+    Useful,
+    /// Carries nothing new, but every peer sends some: heartbeats, repeated announcements.
+    Routine,
+    Useless,
+}
+
+pub(super) type Outcome = Result<Usefulness, Box<Offense>>;
+
+pub(super) fn build_malformed(reason: String) -> Box<Offense> {
+    Box::new(Offense::MalformedFrame { reason })
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Charges a frame of `len` bytes to its sender. The peer may be gone afterwards.
+    pub(super) fn account_for_frame(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        len: u64,
+        outcome: Outcome,
+    ) {
+        let account = &mut self.peers[slot].account;
+        match outcome {
+            Ok(Usefulness::Useful) => {}
+            Ok(Usefulness::Routine) if account.control.try_charge(now, len) => {}
+            Ok(Usefulness::Routine | Usefulness::Useless) => self.charge_useless(now, slot, len),
+            Err(offense) => self.record_offense(now, slot, len, *offense),
+        }
+    }
+
+    pub(super) fn charge_useless(&mut self, now: Timestamp, slot: Slot, len: u64) {
+        let account = &mut self.peers[slot].account;
+        account.useless.charge(now, len);
+        account.useless_bytes_received += len;
+        self.counters.useless_bytes_received += len;
+        self.enforce_budgets(now, slot);
+    }
+
+    /// Withdraws or renews the subscription, and pauses reads while a budget is in debt.
+    pub(super) fn enforce_budgets(&mut self, now: Timestamp, slot: Slot) {
+        let peer = &mut self.peers[slot];
+        let debt_end = peer.account.useless.get_debt_end().max(peer.account.sync.get_debt_end());
+        if debt_end > now.max(peer.reads_paused_until) {
+            let until = debt_end + PAUSE_MARGIN_US;
+            peer.reads_paused_until = until;
+            self.actions.push_back(Action::PauseReads { connection: peer.connection, until });
+        }
+        match (peer.subscription, peer.account.useless.get_used_percent(now)) {
+            (Subscription::Active, WITHDRAWAL_PERCENT..) => {
+                peer.subscription = Subscription::Withdrawing;
+                self.send(slot, Message::Unsubscribe);
+            }
+            (Subscription::Withdrawn, ..RENEWAL_PERCENT) => {
+                peer.subscription = Subscription::Active;
+                self.send(slot, Message::Subscribe);
+            }
+            _ => {}
+        }
+    }
+
+    /// The only function that penalizes a peer.
+    fn record_offense(&mut self, now: Timestamp, slot: Slot, len: u64, offense: Offense) {
+        let (identity, account) = (self.peers[slot].identity, &mut self.peers[slot].account);
+        account.penalty_count += 1;
+        account.invalid_bytes_received += len;
+        account.useless.charge(now, len);
+        account.invalid.charge(now, len.max(CHUNK_LEN as u64));
+        account.ranking.demote(now);
+        self.counters.penalties += 1;
+        self.counters.invalid_bytes_received += len;
+        let is_over_budget = account.invalid.get_debt_end() > now;
+        if is_over_budget {
+            if now > account.banned_until + FORGIVENESS_US {
+                account.ban_level = 0;
+            }
+            account.banned_until = now + (BAN_US << account.ban_level);
+            account.ban_level = (account.ban_level + 1).min(BAN_LEVEL_MAX);
+            account.ban_count += 1;
+            self.counters.bans += 1;
+            self.close_connection(slot, CloseReason::Banned);
+        } else {
+            self.enforce_budgets(now, slot);
+        }
+        self.record_evidence(identity, offense);
+    }
+
+    /// Stores evidence. Against a producer it has no other effect.
+    pub(super) fn record_evidence(&mut self, offender: PublicKey, offense: Offense) {
+        self.last_evidence_id += 1;
+        let evidence = Evidence {
+            id: self.last_evidence_id,
+            chain_id: self.config.chain_id.clone(),
+            offender,
+            is_proof: matches!(offense, Offense::Equivocation(_)),
+            offense,
+        };
+        if self.evidence.len() >= EVIDENCE_ITEMS_MAX {
+            self.remove_surplus_evidence();
+        }
+        self.persist(Record::Evidence(evidence.clone()));
+        self.actions.push_back(Action::EvidenceRecorded(evidence.clone()));
+        self.evidence.insert(evidence.id, evidence);
+    }
+
+    /// Removes the oldest item of the most frequent offender, so a flood erases only its own trace.
+    fn remove_surplus_evidence(&mut self) {
+        let mut offenders: BTreeMap<PublicKey, (usize, u64)> = BTreeMap::new();
+        for item in self.evidence.values() {
+            offenders.entry(item.offender).or_insert((0, item.id)).0 += 1;
+        }
+        let surplus = offenders.into_values().max_by_key(|&(count, id)| (count, u64::MAX - id));
+        if let Some((_, id)) = surplus {
+            self.remove_evidence(id);
+        }
+    }
+
+    pub(super) fn remove_evidence(&mut self, id: u64) {
+        self.evidence.remove(&id);
+        self.persist(Record::RemoveEvidence(id));
+    }
+
+    /// Ranks a peer last for a while. This is no penalty.
+    pub(super) fn demote_peer(&mut self, now: Timestamp, slot: Slot) {
+        self.counters.demotions += u64::from(self.peers[slot].account.ranking.demote(now));
+    }
+}

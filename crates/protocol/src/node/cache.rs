@@ -1,0 +1,186 @@
+//! The memory cache of bodies, and what the core knows of the disk cache below it.
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{Commitment, CommitmentId};
+
+use super::Node;
+use crate::chunk_set::ChunkSet;
+use crate::ledger::Acceptance;
+use crate::limits::SECOND_US;
+use crate::transfer::Priority;
+use crate::{Action, ChunkScheme, Timestamp};
+
+/// A body that a client asked for within this time is evicted only for a live block.
+const READER_PROTECTION_US: u64 = SECOND_US;
+/// What a body costs at least, which bounds the number of tiny ones.
+const BODY_COST_BYTES_MIN: u64 = 128 << 10;
+
+#[derive(Debug)]
+pub(super) struct Body<V> {
+    pub chunks: Vec<Option<V>>,
+    /// The chunks below this index are present.
+    pub prefix_count: u32,
+    /// The whole length is reserved from the start.
+    cost_bytes: u64,
+    used_at: Timestamp,
+    protected_until: Timestamp,
+    /// This node published the body and its write has not ended. It cannot be fetched again.
+    pub is_pinned: bool,
+}
+
+impl<V> Body<V> {
+    pub fn is_complete(&self) -> bool {
+        self.prefix_count as usize == self.chunks.len()
+    }
+
+    /// Returns true if `prefix_count` grew.
+    pub fn insert_chunk(&mut self, index: u32, chunk: V) -> bool {
+        self.chunks[index as usize] = Some(chunk);
+        let rest = &self.chunks[self.prefix_count as usize..];
+        let added_count = rest.iter().take_while(|chunk| chunk.is_some()).count();
+        self.prefix_count += added_count as u32;
+        added_count > 0
+    }
+
+    pub fn list_chunks(&self) -> ChunkSet {
+        (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_some()).map(|(i, _)| i).collect()
+    }
+
+    pub fn protect(&mut self, now: Timestamp) {
+        (self.used_at, self.protected_until) = (now, now + READER_PROTECTION_US);
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Cache<V> {
+    bodies: BTreeMap<CommitmentId, Body<V>>,
+    pub used_bytes: u64,
+}
+
+impl<V> Default for Cache<V> {
+    fn default() -> Self {
+        Self { bodies: BTreeMap::new(), used_bytes: 0 }
+    }
+}
+
+impl<V> Cache<V> {
+    pub fn get(&self, id: &CommitmentId) -> Option<&Body<V>> {
+        self.bodies.get(id)
+    }
+
+    pub fn get_mut(&mut self, id: &CommitmentId) -> Option<&mut Body<V>> {
+        self.bodies.get_mut(id)
+    }
+
+    pub fn insert_empty(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment) {
+        let chunk_count = commitment.get_chunk_count() as usize;
+        let body = Body {
+            chunks: std::iter::repeat_with(|| None).take(chunk_count).collect(),
+            prefix_count: 0,
+            cost_bytes: commitment.witness_len.max(BODY_COST_BYTES_MIN),
+            used_at: now,
+            protected_until: 0,
+            is_pinned: false,
+        };
+        self.remove(&id);
+        self.used_bytes += body.cost_bytes;
+        self.bodies.insert(id, body);
+    }
+
+    fn remove(&mut self, id: &CommitmentId) {
+        self.used_bytes -= self.bodies.remove(id).map_or(0, |body| body.cost_bytes);
+    }
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Evicts bodies until one of `witness_len` bytes fits. Evicts nothing and returns false if
+    /// that would displace something more important than `priority`.
+    pub(super) fn make_room(
+        &mut self,
+        now: Timestamp,
+        witness_len: u64,
+        priority: Priority,
+    ) -> bool {
+        // Two bodies always fit, so that the next block does not evict the one being read.
+        let capacity = self.config.memory_cache_bytes.max(2 * witness_len);
+        let needed = self.cache.used_bytes + witness_len.max(BODY_COST_BYTES_MIN);
+        let mut excess_bytes = needed.saturating_sub(capacity.max(2 * BODY_COST_BYTES_MIN));
+        if excess_bytes == 0 {
+            return true;
+        }
+        let mut candidates: Vec<_> = (self.cache.bodies.iter())
+            .filter(|(_, body)| !body.is_pinned)
+            .filter_map(|(id, body)| {
+                let transfer = self.find_transfer(id).map(|index| &self.transfers[index]);
+                let busy = transfer.filter(|transfer| {
+                    transfer.is_downloading() || (transfer.is_live() && transfer.is_complete())
+                });
+                let is_in_use = busy.is_some() || now < body.protected_until;
+                let outranks =
+                    !priority.is_background && busy.is_none_or(|t| priority < t.priority);
+                let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
+                let order = (is_in_use, busy.map(|t| std::cmp::Reverse(t.priority)), is_at_tip);
+                (!is_in_use || outranks).then_some((order, body.used_at, *id, body.cost_bytes))
+            })
+            .collect();
+        if candidates.iter().map(|candidate| candidate.3).sum::<u64>() < excess_bytes {
+            return false;
+        }
+        candidates.sort_unstable();
+        for (_, _, id, cost_bytes) in candidates {
+            self.counters.bodies_evicted += 1;
+            self.remove_body(id);
+            excess_bytes = excess_bytes.saturating_sub(cost_bytes);
+            if excess_bytes == 0 {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Removes a body from memory. Its transfer ends unless the disk cache can serve it.
+    pub(super) fn remove_body(&mut self, id: CommitmentId) {
+        self.cache.remove(&id);
+        let entry = self.ledger.find_entry_mut(&id).map(|(key, entry)| (key, entry.is_stored));
+        if let Some(transfer_index) = self.find_transfer(&id) {
+            let transfer = &mut self.transfers[transfer_index];
+            if transfer.is_complete() && entry.is_some_and(|(_, is_stored)| is_stored) {
+                transfer.origin = None;
+            } else {
+                self.close_transfer(transfer_index, true);
+            }
+        }
+        if let Some((key, _)) = entry {
+            self.report_state(key.get_block());
+        }
+    }
+
+    /// Offers a body to the disk cache once it is both complete and accepted.
+    pub(super) fn store_body(&mut self, id: CommitmentId) {
+        if let Some((_, entry)) = self.ledger.find_entry_mut(&id)
+            && let Some((_, announcement)) = entry.choice
+            && let Some(body) = self.cache.get(&id)
+            && body.is_complete()
+            && entry.acceptance == Acceptance::Accepted
+            && !(entry.is_stored || body.is_pinned)
+        {
+            let chunks = body.chunks.iter().flatten().cloned().collect();
+            let commitment = announcement.commitment;
+            self.actions.push_back(Action::StoreBody { commitment, chunks });
+        }
+    }
+
+    pub(super) fn set_body_stored(&mut self, id: CommitmentId, is_stored: bool) {
+        let Some((key, entry)) = self.ledger.find_entry_mut(&id) else {
+            self.catch_up.unclaimed_bodies.remove(&id);
+            return self.actions.extend(is_stored.then_some(Action::DeleteBody(id)));
+        };
+        entry.is_stored = is_stored;
+        match self.cache.get_mut(&id) {
+            Some(body) => body.is_pinned = false,
+            None => self.remove_body(id),
+        }
+        self.report_state(key.get_block());
+    }
+}

@@ -1,0 +1,317 @@
+//! Forwarding through cells.
+//!
+//! Each chunk enters each cell once, with a duty: to push it to every other member, and to one
+//! member of each child cell with the same duty. A member whose uplink is behind delegates the duty
+//! to the least loaded one. That costs no bytes, because the delegate needs the chunk anyway, and
+//! it balances the cell around failed members and uneven links without any agreement.
+//!
+//! Whoever gives a duty checks that other members come to hold the chunk, and demotes the recipient
+//! if they do not. The producer's relay then gives the chunk again; elsewhere `pull` repairs it.
+
+use rand::Rng;
+
+use super::{Node, TransferIndex};
+use crate::limits::MILLISECOND_US;
+use crate::peer::{Peer, Slot};
+use crate::transfer::{DutyCheck, Push};
+use crate::{ChunkScheme, Duty, Timestamp};
+
+const DELEGATION_COUNT_MAX: u8 = 2;
+/// A delegate must be expected to finish this much earlier. Reports of load are up to 30 ms old.
+const DELEGATION_MARGIN_US: u64 = 12 * MILLISECOND_US;
+/// Added at random to each candidate, so that members do not all choose the same delegate.
+const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
+/// The time for a duty to show in other members' offers, beyond the round trip and reported load.
+const CONFIRMATION_US: u64 = 110 * MILLISECOND_US;
+/// The producer's relay gives no duty to a peer whose uplink is further behind.
+const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
+const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
+const ATTEMPT_COUNT_MAX: u8 = 4;
+/// With fewer reliable members, the producer's relay also feeds peers outside its cell.
+const ENTRY_MEMBER_COUNT_MIN: usize = 4;
+/// With fewer reliable peers than this, it dials more.
+const ENTRY_PEER_COUNT_MIN: usize = 12;
+/// If it can send nothing for this long, it offers the body and serves requests instead.
+const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
+
+/// Returns when `peer` would finish one more duty.
+fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
+    now.max(peer.busy_until).max(peer.assigned_until) + peer.duty_cost_us.max(MILLISECOND_US)
+}
+
+/// Orders the recipients of a duty. Ties go to the one that was chosen least recently.
+fn rank_recipient(now: Timestamp, peer: &Peer) -> impl Ord + use<> {
+    let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
+    let finish_at = estimate_finish(now, peer) + delay_us;
+    (!peer.is_reliable(now), peer.is_blocked, finish_at, peer.assigned_until)
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns true if a peer in `cell` is in the parent or a child of this node's cell. A peer
+    /// outside the plan, or an unknown root, counts as true.
+    pub(super) fn is_tree_neighbor(&self, root_cell: Option<u16>, cell: Option<u16>) -> bool {
+        let (Some(own), Some(root), Some(cell)) = (&self.topology.membership, root_cell, cell)
+        else {
+            return true;
+        };
+        own.plan.get_tree(root).is_none_or(|parents| {
+            parents[usize::from(cell)] == own.cell || parents[usize::from(own.cell)] == cell
+        })
+    }
+
+    pub(super) fn get_duty_cost_us(&self) -> u64 {
+        self.pacer.get_send_time_us(self.topology.live_member_count + 1)
+    }
+
+    /// Iterates over the peers to which the chunk can be pushed.
+    fn list_recipients(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+    ) -> impl Iterator<Item = (Slot, &Peer)> + Clone {
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        self.peers.iter().filter(move |(slot, peer)| {
+            peer.is_subscriber && peer.is_live(now) && exchanges[*slot].needs_push(index)
+        })
+    }
+
+    /// Performs or delegates the duty of a chunk that has just arrived.
+    pub(super) fn forward_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+        duty: Option<Duty>,
+    ) {
+        let Some(own_cell) = self.topology.membership.as_ref().map(|own| own.cell) else { return };
+        let transfer = &mut self.transfers[transfer_index];
+        let was_imported = transfer.importing.remove(index);
+        let import = Duty { root_cell: transfer.root_cell, delegation_count: 0 };
+        let is_first_copy = || !self.is_offered_in_cell(now, transfer_index, index);
+        let Some(duty) = duty.or_else(|| (was_imported && is_first_copy()).then_some(import))
+        else {
+            return;
+        };
+        let root_cell = duty.root_cell.unwrap_or(own_cell);
+        self.transfers[transfer_index].root_cell = Some(root_cell);
+        if duty.delegation_count < DELEGATION_COUNT_MAX
+            && let Some(slot) = self.select_delegate(now, transfer_index, index)
+        {
+            self.counters.duties_delegated += 1;
+            let duty =
+                Duty { root_cell: Some(root_cell), delegation_count: duty.delegation_count + 1 };
+            let push = self.assign_duty(now, slot, index, duty);
+            self.transfers[transfer_index].queue_push(push);
+        } else {
+            self.perform_duty(now, transfer_index, index, root_cell);
+        }
+    }
+
+    pub(super) fn is_offered_in_cell(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+    ) -> bool {
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        self.peers.iter().any(|(slot, peer)| {
+            peer.is_cell_member() && peer.is_reliable(now) && exchanges[slot].has_offered(index)
+        })
+    }
+
+    fn select_delegate(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+    ) -> Option<Slot> {
+        let own_finish_at = now + self.get_backlog_us() + self.get_duty_cost_us();
+        let candidates: Vec<(Timestamp, Slot)> = (self.list_recipients(now, transfer_index, index))
+            .filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now) && !peer.is_blocked)
+            .map(|(slot, peer)| (estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2, slot))
+            .filter(|(finish_at, _)| finish_at + DELEGATION_MARGIN_US < own_finish_at)
+            .collect();
+        (candidates.into_iter())
+            .min_by_key(|(finish_at, _)| {
+                finish_at + self.random.random_range(0..DELEGATION_JITTER_US)
+            })
+            .map(|(_, slot)| slot)
+    }
+
+    fn perform_duty(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+        root_cell: u16,
+    ) {
+        let Some(own) = &self.topology.membership else { return };
+        self.counters.duties_performed += 1;
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let exports: Vec<Slot> = (own.plan.list_children(root_cell, own.cell))
+            .filter_map(|child| {
+                let is_in_child = |(_, peer): &(Slot, &Peer)| peer.cell == Some(child);
+                // The child cell may have imported the chunk from elsewhere.
+                let mut members = self.peers.iter().filter(is_in_child);
+                if members
+                    .any(|(slot, peer)| peer.is_reliable(now) && exchanges[slot].has_offered(index))
+                {
+                    return None;
+                }
+                let recipients =
+                    self.list_recipients(now, transfer_index, index).filter(is_in_child);
+                recipients.min_by_key(|(_, peer)| rank_recipient(now, peer)).map(|(slot, _)| slot)
+            })
+            .collect();
+        for slot in exports {
+            let duty = Duty { root_cell: Some(root_cell), delegation_count: 0 };
+            let push = self.assign_duty(now, slot, index, duty);
+            self.transfers[transfer_index].queue_push(push);
+        }
+        // Slots are in a different order at each member, which spreads the arrivals at a downlink.
+        let transfer = &mut self.transfers[transfer_index];
+        let slot_count = self.peers.get_slot_count();
+        let first_slot = self.random.random_range(0..slot_count);
+        for slot in (first_slot..slot_count).chain(0..first_slot) {
+            if self.peers.get(slot).is_some_and(Peer::is_cell_member) {
+                transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
+            }
+        }
+    }
+
+    fn assign_duty(&mut self, now: Timestamp, slot: Slot, index: u32, duty: Duty) -> Push {
+        let peer = &mut self.peers[slot];
+        let finish_at = peer.assigned_until.max(now) + peer.duty_cost_us.max(MILLISECOND_US);
+        peer.assigned_until = finish_at.min(now + ASSIGNED_US_MAX);
+        Push { slot, index, duty: Some(duty), queued_at: now }
+    }
+
+    /// Starts the check of a duty that is being sent.
+    pub(super) fn watch_duty(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        push: &Push,
+    ) {
+        let peer = &self.peers[push.slot];
+        let transfer = &mut self.transfers[transfer_index];
+        let load_us = (peer.busy_until.saturating_sub(now) + peer.delay.outbound_queue_us)
+            .min(CONFIRMATION_US);
+        // A duty that enters another cell is confirmed through the tree, by a less direct path.
+        let is_indirect = transfer.origin.is_some() && !peer.is_cell_member();
+        let timeout_us = (CONFIRMATION_US + peer.delay.get_rtt_us()) << u32::from(is_indirect);
+        let deadline = now + timeout_us + load_us;
+        transfer.duty_checks.push(DutyCheck { slot: push.slot, index: push.index, deadline });
+    }
+
+    /// Chooses the next chunk that the producer's relay sends, and its recipient.
+    pub(super) fn select_origin_push(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> Option<Push> {
+        let index = loop {
+            let transfer = &self.transfers[transfer_index];
+            let origin = transfer.origin.as_ref()?;
+            if origin.next_index < transfer.chunk_count {
+                break origin.next_index;
+            }
+            let index = *origin.retries.front()?;
+            if origin.attempt_counts[index as usize] < ATTEMPT_COUNT_MAX
+                && self.count_holders(now, transfer_index, index, |_, _| true) < 2
+                && self.list_recipients(now, transfer_index, index).next().is_some()
+            {
+                break index;
+            }
+            self.transfers[transfer_index].origin.as_mut()?.retries.pop_front();
+        };
+        let recipients = self.list_recipients(now, transfer_index, index);
+        let reliable = recipients.clone().filter(|(_, peer)| peer.is_reliable(now));
+        let has_reliable = reliable.clone().next().is_some();
+        let has_cell =
+            reliable.filter(|(_, peer)| peer.is_cell_member()).count() >= ENTRY_MEMBER_COUNT_MIN;
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let (slot, _) = recipients
+            .filter(|(slot, peer)| {
+                (peer.is_reliable(now) || !has_reliable)
+                    && (peer.is_cell_member() || !has_cell)
+                    && !peer.is_blocked
+                    && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX
+                    && exchanges[*slot].has_push_credit()
+            })
+            .min_by_key(|(_, peer)| rank_recipient(now, peer))?;
+        let origin = self.transfers[transfer_index].origin.as_mut()?;
+        if index == origin.next_index {
+            origin.next_index += 1;
+        } else {
+            origin.retries.pop_front();
+        }
+        origin.attempt_counts[index as usize] += 1;
+        origin.sent_at = now;
+        Some(self.assign_duty(now, slot, index, Duty { root_cell: None, delegation_count: 0 }))
+    }
+
+    /// Counts, up to 2, the reliable peers that pass `filter` and offer the chunk.
+    fn count_holders(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+        filter: impl Fn(Slot, &Peer) -> bool,
+    ) -> usize {
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let holders = self.peers.iter().filter(|(slot, peer)| {
+            filter(*slot, peer) && peer.is_reliable(now) && exchanges[*slot].has_offered(index)
+        });
+        holders.take(2).count()
+    }
+
+    pub(super) fn check_duties(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let peers = &self.peers;
+        let due: Vec<DutyCheck> = (self.transfers[transfer_index].duty_checks)
+            .extract_if(.., |check| now >= check.deadline || !peers[check.slot].is_live(now))
+            .collect();
+        let is_origin = self.transfers[transfer_index].origin.is_some();
+        for DutyCheck { slot, index, .. } in due {
+            let (cell, is_live) = (self.peers[slot].cell, self.peers[slot].is_live(now));
+            let is_observer = |other_slot, other: &Peer| {
+                other_slot != slot && other.cell.is_some() && (is_origin || other.cell == cell)
+            };
+            // Outside the plan, a node's peers are not expected to be connected to each other.
+            let is_observable = cell.is_some()
+                && self.peers.iter().any(|(other_slot, other)| {
+                    is_observer(other_slot, other) && (is_origin || other.is_reliable(now))
+                });
+            if (is_live && !is_observable)
+                || self.count_holders(now, transfer_index, index, is_observer) > 0
+            {
+                continue;
+            }
+            if is_live {
+                self.demote_peer(now, slot);
+            }
+            if let Some(origin) = &mut self.transfers[transfer_index].origin {
+                origin.retries.push_back(index);
+            }
+        }
+        if is_origin {
+            self.check_origin(now, transfer_index);
+        }
+    }
+
+    /// Dials more peers if too few forward, and ends the producer's role once all is handed over.
+    fn check_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let reliable_count = self.peers.iter().filter(|(_, peer)| peer.is_reliable(now)).count();
+        if reliable_count < ENTRY_PEER_COUNT_MIN {
+            self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
+        }
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.used_at = now;
+        let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
+        transfer.origin.take_if(|origin| {
+            let is_sent = origin.next_index == transfer.chunk_count && origin.retries.is_empty();
+            (is_sent && is_settled) || now > origin.sent_at + ORIGIN_TIMEOUT_US
+        });
+    }
+}

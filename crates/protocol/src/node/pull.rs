@@ -1,0 +1,298 @@
+//! Swarm pull: requesting offered chunks.
+//!
+//! Outside the plan, and in the background, a node requests a chunk as soon as a peer offers it. In
+//! a cell it waits until the offer is older than a push should take. If no member has the chunk by
+//! then, the members take turns, in an order that each computes alone, to import it for all.
+
+use rand::Rng;
+use witness_commitment::PublicKey;
+
+use super::{Node, TransferIndex};
+use crate::chunk_set::iterate_word;
+use crate::limits::MILLISECOND_US;
+use crate::peer::{Peer, Slot};
+use crate::transfer::{Exchange, OpenRequest};
+use crate::{ChunkScheme, Message, Stall, Timestamp};
+
+/// An offered chunk is overdue after this time, plus the current lag of the cell.
+const OVERDUE_US: u64 = 45 * MILLISECOND_US;
+const CELL_LAG_US_MAX: u64 = 400 * MILLISECOND_US;
+/// Each importer in turn gets this time, plus the round trip to the source.
+const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
+/// Members later in the order request the chunk only for themselves.
+const IMPORTER_COUNT: u64 = 3;
+/// A request expires if the server answers none for this time, or not this one for the longer time,
+/// each beyond the round trip and the queueing delay.
+const PROGRESS_TIMEOUT_US: u64 = 90 * MILLISECOND_US;
+const REQUEST_TIMEOUT_US: u64 = 250 * MILLISECOND_US;
+/// The request window grows while replies wait less than the first time, and shrinks beyond the
+/// second.
+const REPLY_WAIT_BAND_US: (u64, u64) = (30 * MILLISECOND_US, 60 * MILLISECOND_US);
+const WINDOW_CHUNKS_MIN: usize = 2;
+const WINDOW_CHUNKS_MAX: usize = 256;
+/// Requests to one peer in one pass within a cell, which spreads repair over the members.
+const REPAIR_BATCH_CHUNKS: usize = 4;
+const STALLS_PER_TIMELINE_MAX: usize = 16;
+
+fn get_window(peer: &Peer) -> usize {
+    match peer.request_window {
+        0 => 8 + (peer.delay.get_rtt_us() / (4 * MILLISECOND_US)) as usize,
+        window => window,
+    }
+}
+
+/// The position of a member in the order of importers of a chunk: rendezvous hashing.
+fn score_importer(identity: &PublicKey, index: u32) -> u64 {
+    let prefix = *identity.0.first_chunk().expect("a key has 32 bytes");
+    let mixed = (u64::from_le_bytes(prefix) ^ u64::from(index)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+/// What one pass over the offers needs to know about the other peers.
+struct Pass {
+    /// `None` if offers are requested at once.
+    overdue_us: Option<u64>,
+    /// Bitmaps of the chunks that reliable members offer, and that any reliable peer offers.
+    offered_in_cell: Vec<u64>,
+    offered_reliably: Vec<u64>,
+    reliable_members: Vec<PublicKey>,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns true if the chunks of this transfer normally arrive without a request.
+    pub(super) fn waits_for_pushes(&self, transfer_index: TransferIndex) -> bool {
+        self.topology.membership.is_some() && self.transfers[transfer_index].is_live()
+    }
+
+    /// Returns the lag that three quarters of the members stay within.
+    fn get_cell_lag_us(&self, now: Timestamp) -> u64 {
+        let mut lags: Vec<u64> = (self.peers.iter())
+            .filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now))
+            .map(|(_, peer)| peer.get_lag_us() + peer.delay.get_rtt_us())
+            .collect();
+        let rank = lags.len() * 3 / 4;
+        if lags.is_empty() { 0 } else { CELL_LAG_US_MAX.min(*lags.select_nth_unstable(rank).1) }
+    }
+
+    pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        if self.transfers[transfer_index].is_complete() || self.is_preempted(transfer_index) {
+            return;
+        }
+        let waits = self.waits_for_pushes(transfer_index);
+        let overdue_us = waits.then(|| OVERDUE_US + self.get_cell_lag_us(now));
+        let transfer = &mut self.transfers[transfer_index];
+        let mut servers = Vec::new();
+        for (slot, peer) in self.peers.iter() {
+            let Exchange { offers, open_requests, .. } = &mut transfer.exchanges[slot];
+            while offers
+                .pop_front_if(|o| o.bits & !transfer.held.get_word(o.word_index) == 0)
+                .is_some()
+            {}
+            let is_due =
+                offers.front().is_some_and(|o| now >= o.offered_at + overdue_us.unwrap_or(0));
+            if is_due && peer.is_live(now) && open_requests.len() < get_window(peer) {
+                let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
+                let delay_us = peer.delay.get_rtt_us() + peer.get_lag_us() + jitter_us;
+                servers.push((!peer.is_reliable(now), delay_us, slot));
+            }
+        }
+        if servers.is_empty() {
+            return;
+        }
+        servers.sort_unstable();
+        let needs_offers = waits || servers.last().is_some_and(|server| server.0);
+        let pass = self.prepare_pass(now, transfer_index, overdue_us, needs_offers);
+        for (_, _, slot) in servers {
+            self.request_from_peer(now, transfer_index, slot, &pass);
+        }
+    }
+
+    fn prepare_pass(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        overdue_us: Option<u64>,
+        needs_offers: bool,
+    ) -> Pass {
+        let transfer = &self.transfers[transfer_index];
+        let word_count = if needs_offers { transfer.chunk_count.div_ceil(64) as usize } else { 0 };
+        let mut pass = Pass {
+            overdue_us,
+            offered_in_cell: vec![0; word_count],
+            offered_reliably: vec![0; word_count],
+            reliable_members: Vec::new(),
+        };
+        for (slot, peer) in
+            self.peers.iter().filter(|(_, peer)| needs_offers && peer.is_reliable(now))
+        {
+            let exchange = &transfer.exchanges[slot];
+            for offer in &exchange.offers {
+                pass.offered_reliably[offer.word_index] |= offer.bits;
+                if peer.is_cell_member() {
+                    pass.offered_in_cell[offer.word_index] |= offer.bits;
+                }
+            }
+            if peer.is_cell_member() && exchange.summary_count > 0 {
+                pass.reliable_members.push(peer.identity);
+            }
+        }
+        pass
+    }
+
+    fn request_from_peer(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        pass: &Pass,
+    ) {
+        let is_tree_neighbor =
+            self.is_tree_neighbor(self.transfers[transfer_index].root_cell, self.peers[slot].cell);
+        let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
+        let exchange = &mut transfer.exchanges[slot];
+        let is_last_resort = !peer.is_reliable(now);
+        let is_import = pass.overdue_us.is_some() && !peer.is_cell_member();
+        let rtt_us = peer.delay.get_rtt_us();
+        // A peer off the tree is ahead of this cell by design, and a demoted one may offer falsely.
+        let extra_us =
+            if is_tree_neighbor && !is_last_resort { 0 } else { OVERDUE_US + rtt_us / 2 };
+        let wait_us = pass.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
+        let mut count_max = get_window(peer).saturating_sub(exchange.open_requests.len());
+        if pass.overdue_us.is_some() && peer.is_cell_member() {
+            count_max = count_max.min(REPAIR_BATCH_CHUNKS);
+        }
+        let mut indexes = Vec::new();
+        for offer in exchange.offers.iter().take_while(|offer| now >= offer.offered_at + wait_us) {
+            let word = offer.word_index;
+            let mut excluded = transfer.held.get_word(word)
+                | transfer.pending.get_word(word)
+                | exchange.requested.get_word(word);
+            if is_last_resort {
+                excluded |=
+                    transfer.pending_last_resort.get_word(word) | pass.offered_reliably[word];
+            }
+            if is_import {
+                excluded |= pass.offered_in_cell[word];
+            }
+            let turn = (now - offer.offered_at - wait_us) / (IMPORT_TURN_US + rtt_us);
+            for index in iterate_word(word, offer.bits & !excluded) {
+                if indexes.len() == count_max {
+                    break;
+                }
+                // Other members have no link to a peer outside the plan, so this node is first.
+                let mut rank = 0;
+                if is_import && peer.cell.is_some() {
+                    let own_score = score_importer(&self.config.identity, index);
+                    let earlier = pass
+                        .reliable_members
+                        .iter()
+                        .filter(|m| score_importer(m, index) < own_score);
+                    rank = earlier.take(IMPORTER_COUNT as usize).count() as u64;
+                }
+                if rank <= turn && exchange.requested.insert(index) {
+                    if is_import && rank < IMPORTER_COUNT && transfer.importing.insert(index) {
+                        self.counters.chunks_imported += 1;
+                    }
+                    indexes.push(index);
+                }
+            }
+            if indexes.len() == count_max {
+                break;
+            }
+        }
+        for &index in &indexes {
+            transfer.get_pending_set(is_last_resort).insert(index);
+            let request =
+                OpenRequest { index, requested_at: now, is_last_resort, is_expired: false };
+            transfer.exchanges[slot].open_requests.push_back(request);
+        }
+        if !indexes.is_empty() {
+            self.counters.chunks_requested += indexes.len() as u64;
+            let id = transfer.id;
+            self.send(slot, Message::Request { id, indexes });
+        }
+    }
+
+    /// Adapts the request window to a reply, and refills it.
+    pub(super) fn finish_request(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+    ) {
+        let (peer, exchange) =
+            (&mut self.peers[slot], &mut self.transfers[transfer_index].exchanges[slot]);
+        exchange.replied_at = now;
+        let open_count = exchange.open_requests.len();
+        let position = exchange.open_requests.iter().position(|request| request.index == index);
+        let Some(request) = position.and_then(|position| exchange.open_requests.remove(position))
+        else {
+            return;
+        };
+        let wait_us = (now - request.requested_at).saturating_sub(peer.delay.get_rtt_us());
+        let window = get_window(peer);
+        if wait_us > REPLY_WAIT_BAND_US.1 {
+            peer.request_window = (window - 1).max(WINDOW_CHUNKS_MIN);
+        } else if wait_us < REPLY_WAIT_BAND_US.0 && open_count * 2 > window {
+            peer.request_window = (window + 1).min(WINDOW_CHUNKS_MAX);
+        }
+        if open_count <= window * 3 / 4 + 1 && !self.waits_for_pushes(transfer_index) {
+            self.request_chunks(now, transfer_index);
+        }
+    }
+
+    /// Lets other peers be asked for chunks whose requests are late.
+    pub(super) fn expire_requests(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        if self.transfers[transfer_index].is_complete() {
+            return;
+        }
+        // Servers answer background requests only between live blocks.
+        let is_live = self.transfers[transfer_index].is_live();
+        let is_preempted = self.is_preempted(transfer_index);
+        for slot in 0..self.peers.get_slot_count() {
+            let transfer = &mut self.transfers[transfer_index];
+            let exchange = &mut transfer.exchanges[slot];
+            if exchange.open_requests.is_empty() {
+                continue;
+            }
+            exchange.open_requests.retain(|request| !transfer.held.contains(request.index));
+            if is_preempted {
+                exchange.replied_at = now;
+                continue;
+            }
+            let peer = &self.peers[slot];
+            let path_us = peer.delay.get_rtt_us()
+                + peer.delay.inbound_queue_us
+                + peer.delay.outbound_queue_us;
+            let mut unanswered_since = None;
+            for request in exchange.open_requests.iter_mut().filter(|request| !request.is_expired) {
+                let waiting_since = request.requested_at.max(exchange.replied_at);
+                let timeout_us = if is_live { PROGRESS_TIMEOUT_US } else { REQUEST_TIMEOUT_US };
+                let has_stopped = now > waiting_since + path_us + timeout_us;
+                let is_late = now
+                    > request.requested_at
+                        + path_us
+                        + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
+                if has_stopped || is_late || !peer.is_live(now) {
+                    request.is_expired = true;
+                    match request.is_last_resort {
+                        true => transfer.pending_last_resort.remove(request.index),
+                        false => transfer.pending.remove(request.index),
+                    };
+                    self.counters.requests_expired += 1;
+                    unanswered_since = unanswered_since.or(has_stopped.then_some(waiting_since));
+                }
+            }
+            if let Some(started_at) = unanswered_since.filter(|_| is_live) {
+                if let Some(timeline) = self.timelines.get_mut(&transfer.id)
+                    && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
+                {
+                    let duration_us = now - started_at;
+                    timeline.stalls.push(Stall { peer: peer.identity, started_at, duration_us });
+                }
+                self.demote_peer(now, slot);
+            }
+        }
+    }
+}

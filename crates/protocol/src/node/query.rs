@@ -1,0 +1,198 @@
+//! Reading a node's state, and the rule for delivering a witness to the validator.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use witness_commitment::VerifiedAnnouncement;
+
+use super::Node;
+use crate::ledger::{Acceptance, get_key_range};
+use crate::limits::MIB;
+use crate::peer::Account;
+use crate::*;
+
+impl<S: ChunkScheme> Node<S> {
+    pub fn get_state(&self, block: BlockId) -> WitnessState {
+        let ledger = &self.ledger;
+        let key = ledger.get_scheduled_key(block);
+        let has_header = key.is_some_and(|key| ledger.has_header(&key));
+        let is_deliverable = has_header && self.is_accepted(block);
+        if is_deliverable && key.is_some_and(|key| self.holds_body(&key)) {
+            return WitnessState::Available;
+        }
+        if ledger.is_finalized(block.height) {
+            return WitnessState::Pruned;
+        }
+        let Some(key) = key else { return WitnessState::AwaitingSchedule };
+        let is_header_other = !has_header && ledger.headers.contains_key(&block);
+        let Some(entry) = ledger.entries.get(&key) else {
+            let mut others = ledger.entries.range(get_key_range(block.height, block.height));
+            return if !has_header && others.any(|(other, _)| other.block_hash == block.block_hash) {
+                WitnessState::Descheduled
+            } else if is_header_other {
+                WitnessState::HeaderMismatch
+            } else {
+                WitnessState::AwaitingCommitment
+            };
+        };
+        let Some((id, _)) = entry.choice else { return WitnessState::Equivocated };
+        let is_stalled = match self.find_transfer(&id) {
+            Some(index) if self.transfers[index].held_count > 0 => self.transfers[index].is_stalled,
+            Some(index) => self.transfers[index].is_stalled || self.fetcher.has_failed(&key),
+            None => self.fetcher.has_failed(&key),
+        };
+        match () {
+            () if is_header_other => WitnessState::HeaderMismatch,
+            () if !has_header => WitnessState::AwaitingHeader,
+            () if is_stalled => WitnessState::Unavailable,
+            () => WitnessState::Downloading,
+        }
+    }
+
+    fn is_accepted(&self, block: BlockId) -> bool {
+        self.catch_up.is_ready && self.get_commitment(block).is_some()
+    }
+
+    /// Returns the commitment of the scheduled producer, once it is accepted.
+    pub fn get_commitment(&self, block: BlockId) -> Option<VerifiedAnnouncement> {
+        let entry = self.ledger.entries.get(&self.ledger.get_scheduled_key(block)?)?;
+        let (_, announcement) =
+            entry.choice.filter(|_| entry.acceptance == Acceptance::Accepted)?;
+        Some(announcement)
+    }
+
+    /// Returns up to `count_max` consecutive chunks, also during the download. It delivers only if
+    /// the node is ready, the commitment is accepted, and the header matches it and the schedule.
+    pub fn read_chunks(
+        &self,
+        block: BlockId,
+        first_index: u32,
+        count_max: usize,
+    ) -> ReadResult<S::Verified> {
+        let entry = (self.ledger.get_scheduled_key(block))
+            .filter(|key| self.ledger.has_header(key) && self.is_accepted(block))
+            .and_then(|key| self.ledger.entries.get(&key));
+        let body = entry.and_then(|entry| self.cache.get(&entry.choice?.0));
+        let rest =
+            body.and_then(|body| body.chunks.get(first_index as usize..)).unwrap_or_default();
+        let chunks: Vec<_> = rest.iter().take(count_max).map_while(Clone::clone).collect();
+        if !chunks.is_empty() {
+            ReadResult::Chunks(chunks)
+        } else if entry.is_some_and(|entry| entry.is_stored) {
+            ReadResult::Stored
+        } else {
+            ReadResult::Pending(self.get_state(block))
+        }
+    }
+
+    /// Emits `StateChanged` if the state of `block` differs from the last one reported.
+    pub(super) fn report_state(&mut self, block: BlockId) {
+        let state = self.get_state(block);
+        if self.reported_states.insert(block, state) != Some(state) {
+            self.actions.push_back(Action::StateChanged { block, state });
+        }
+        if state == WitnessState::Available
+            && let Some(key) = self.ledger.get_scheduled_key(block)
+            && let Some(entry) = self.ledger.entries.get_mut(&key)
+        {
+            entry.was_available = true;
+        }
+    }
+
+    pub(super) fn report_all_states(&mut self) {
+        for block in self.reported_states.keys().copied().collect::<Vec<_>>() {
+            self.report_state(block);
+        }
+    }
+
+    pub fn get_schedule(&self) -> &Schedule {
+        &self.ledger.schedule
+    }
+
+    /// Returns the roster with the highest version.
+    pub fn get_roster(&self) -> Option<&Arc<Roster>> {
+        self.topology.get_latest_roster()
+    }
+
+    pub fn get_max_witness_len(&self) -> u64 {
+        let roster_limit_mib = self.get_roster().and_then(|roster| roster.max_witness_mib);
+        roster_limit_mib.map_or(self.config.max_witness_bytes, |limit_mib| limit_mib * MIB)
+    }
+
+    pub fn get_config(&self) -> &NodeConfig {
+        &self.config
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let schedule_last_height = self.ledger.schedule.get_last_height();
+        let missing = schedule_last_height.map_or(WaitingFor::Schedule, |_| WaitingFor::Peers);
+        NodeStatus {
+            waiting_for: (!self.catch_up.is_ready).then_some(missing),
+            finalized_height: self.ledger.finalized_height,
+            header_height: self.ledger.header_height,
+            schedule_last_height,
+            roster_version: self.get_roster().map(|roster| roster.version),
+            connected_peer_count: self.peers.len(),
+            commitment_count: self.ledger.entries.len(),
+            memory_cache_bytes: self.cache.used_bytes,
+            uplink_estimate_mbit: self.pacer.get_rate_mbit(),
+        }
+    }
+
+    /// Lists every identity that is connected, is being dialed, or was connected before.
+    pub fn list_peers(&self, now: Timestamp) -> Vec<PeerInfo> {
+        let identities: BTreeSet<_> = (self.peers.iter().map(|(_, peer)| &peer.identity))
+            .chain(self.topology.list_targets())
+            .chain(self.accounts.keys())
+            .chain(&self.config.private_peers)
+            .collect();
+        let empty_account = Account::default();
+        let describe = |identity| {
+            let peer = self.peers.find_identity(identity).map(|slot| &self.peers[slot]);
+            let account = peer.map(|peer| &peer.account).or(self.accounts.get(identity));
+            let account = account.unwrap_or(&empty_account);
+            PeerInfo {
+                identity: *identity,
+                connected: peer.is_some(),
+                role: self.get_role(identity).0,
+                penalty_count: account.penalty_count,
+                ban_count: account.ban_count,
+                rtt_us: peer.and_then(|peer| peer.delay.measured_rtt_us),
+                demoted: account.ranking.is_demoted(now),
+                chunk_bytes_received: account.chunk_bytes_received,
+                chunk_bytes_sent: account.chunk_bytes_sent,
+                invalid_bytes_received: account.invalid_bytes_received,
+                useless_bytes_received: account.useless_bytes_received,
+            }
+        };
+        identities.into_iter().map(describe).collect()
+    }
+
+    pub fn list_evidence(&self, after_id: u64, count_max: usize) -> Vec<Evidence> {
+        let items = self.evidence.range(after_id..).map(|(_, item)| item);
+        items.filter(|item| item.id > after_id).take(count_max).cloned().collect()
+    }
+
+    pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {
+        let describe = |(id, timeline): (_, &Timeline)| {
+            let mut timeline = timeline.clone();
+            let block = BlockId { height, block_hash: timeline.block_hash };
+            timeline.header_at = self.ledger.headers.get(&block).map(|(_, added_at)| *added_at);
+            if let Some(transfer) = self.find_transfer(id).map(|index| &self.transfers[index])
+                && timeline.completed_at.is_none()
+            {
+                let sources = self.peers.iter().map(|(slot, peer)| ChunkSource {
+                    peer: peer.identity,
+                    byte_count: transfer.exchanges[slot].useful_bytes,
+                });
+                timeline.sources.extend(sources.filter(|source| source.byte_count > 0));
+            }
+            timeline
+        };
+        self.timelines.iter().filter(|(id, _)| id.height == height).map(describe).collect()
+    }
+}

@@ -1,0 +1,196 @@
+//! The path of a chunk into a node: credit, verification, cache, forwarding and delivery.
+
+use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+
+use super::blame::{Outcome, Usefulness};
+use super::{Node, TransferIndex};
+use crate::limits::MIB;
+use crate::peer::{Slot, Subscription};
+use crate::transfer::Origin;
+use crate::*;
+
+/// Two members sometimes import the same chunk, and both push it. A peer may send duplicates up to
+/// half of its useful bytes, and save up this many.
+const DUPLICATE_ALLOWANCE_BYTES_MAX: u64 = 8 * MIB;
+
+impl<S: ChunkScheme> Node<S> {
+    pub(super) fn receive_chunk(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        id: CommitmentId,
+        duty: Option<Duty>,
+        chunk: S::Raw,
+    ) -> Outcome {
+        let (index, encoded_len) = (S::get_index(&chunk), S::get_encoded_len(&chunk) as u64);
+        let Some(transfer_index) = self.find_transfer(&id) else {
+            // The sender may have a newer schedule, or the other side of an equivocation.
+            self.counters.chunk_bytes_received += encoded_len;
+            self.send(slot, Message::Decline { id });
+            return Ok(Usefulness::Useless);
+        };
+        let transfer = &mut self.transfers[transfer_index];
+        let commitment = transfer.announcement.commitment;
+        let len = commitment.get_chunk_len(index).map_or(encoded_len, |len| len as u64);
+        let peer = &mut self.peers[slot];
+        peer.account.chunk_bytes_received += len;
+        self.counters.chunk_bytes_received += len;
+        let exchange = &mut transfer.exchanges[slot];
+        let was_requested = exchange.requested.remove(index);
+        // A reply to a request that a `Decline` voided looks the same as an unrequested chunk, so a
+        // chunk without credit is discarded unverified and charged as useless.
+        if exchange.is_corrupt || (!was_requested && peer.subscription == Subscription::Withdrawn) {
+            return Ok(Usefulness::Useless);
+        }
+        let Ok(chunk) = S::verify_chunk(&commitment, chunk) else {
+            exchange.is_corrupt = true;
+            transfer.cancel_exchange(slot);
+            let commitment = *transfer.announcement;
+            self.send(slot, Message::Decline { id });
+            self.request_chunks(now, transfer_index);
+            return Err(Box::new(Offense::InvalidChunk { commitment, chunk_index: index }));
+        };
+        let is_repeated = !exchange.exchanged.insert(index);
+        let allowance = &mut peer.account.duplicate_allowance_bytes;
+        if transfer.held.contains(index) {
+            self.counters.duplicate_bytes_received += len;
+            if !was_requested {
+                match allowance.checked_sub(len).filter(|_| !is_repeated) {
+                    Some(rest) => *allowance = rest,
+                    None => return Ok(Usefulness::Useless),
+                }
+            }
+        } else {
+            *allowance = (*allowance + len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
+            exchange.useful_bytes += len;
+            self.add_chunk(now, transfer_index, index, chunk);
+            self.forward_chunk(now, transfer_index, index, duty);
+        }
+        if was_requested {
+            self.finish_request(now, transfer_index, slot, index);
+        }
+        Ok(Usefulness::Useful)
+    }
+
+    fn add_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+        chunk: S::Verified,
+    ) {
+        let transfer = &mut self.transfers[transfer_index];
+        let (id, block) = (transfer.id, transfer.get_key().get_block());
+        let body = self.cache.get_mut(&id).expect("an incomplete transfer has a body in memory");
+        if body.insert_chunk(index, chunk) {
+            self.actions.push_back(Action::ChunksReadable(block));
+        }
+        transfer.held.insert(index);
+        transfer.held_count += 1;
+        transfer.summary = None;
+        (transfer.progressed_at, transfer.used_at) = (now, now);
+        for &slot in &transfer.requesters {
+            let exchange = &mut transfer.exchanges[slot];
+            if exchange.parked.contains(index) {
+                exchange.servable.push_back(index);
+            }
+        }
+        if transfer.held_count == 1
+            && let Some(timeline) = self.timelines.get_mut(&id)
+        {
+            timeline.first_chunk_at.get_or_insert(now);
+        }
+        let was_stalled = std::mem::take(&mut transfer.is_stalled);
+        if transfer.is_complete() {
+            self.complete_body(now, transfer_index);
+        } else if was_stalled {
+            self.report_state(block);
+        }
+    }
+
+    fn complete_body(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        self.peers
+            .list_slots()
+            .into_iter()
+            .for_each(|slot| self.record_source(transfer_index, slot));
+        let transfer = &mut self.transfers[transfer_index];
+        for exchange in &mut transfer.exchanges {
+            (exchange.offers, exchange.open_requests) = Default::default();
+        }
+        let (id, key) = (transfer.id, transfer.get_key());
+        self.actions.push_back(Action::BodyCompleted(transfer.announcement.commitment));
+        self.counters.bodies_completed += 1;
+        if transfer.is_live() {
+            self.ledger.observe_completion(now, key.height);
+        } else {
+            self.next_maintenance_at = now;
+        }
+        if let Some(timeline) = self.timelines.get_mut(&id) {
+            timeline.completed_at.get_or_insert(now);
+        }
+        if let Some(entry) = self.ledger.entries.get_mut(&key) {
+            entry.is_awaited_live = false;
+        }
+        self.fetcher.cancel(&key);
+        self.report_state(key.get_block());
+        self.store_body(id);
+    }
+
+    /// Moves the count of useful bytes from the peer in `slot` into the timeline.
+    pub(super) fn record_source(&mut self, transfer_index: TransferIndex, slot: Slot) {
+        let transfer = &mut self.transfers[transfer_index];
+        let byte_count = std::mem::take(&mut transfer.exchanges[slot].useful_bytes);
+        if byte_count > 0
+            && let Some(timeline) = self.timelines.get_mut(&transfer.id)
+            && timeline.completed_at.is_none()
+        {
+            let peer = self.peers[slot].identity;
+            match timeline.sources.iter_mut().find(|source| source.peer == peer) {
+                Some(source) => source.byte_count += byte_count,
+                None => timeline.sources.push(ChunkSource { peer, byte_count }),
+            }
+        }
+    }
+
+    /// Takes the body that this node's producer signed, and starts to distribute it.
+    pub(super) fn publish(
+        &mut self,
+        now: Timestamp,
+        announcement: VerifiedAnnouncement,
+        chunks: Vec<S::Verified>,
+    ) {
+        let commitment = announcement.commitment;
+        let (id, key) = (commitment.compute_id(), CommitmentKey::from(&commitment));
+        assert_eq!(chunks.len(), commitment.get_chunk_count() as usize, "the body must be whole");
+        let is_new = match self.ledger.entries.get(&key).map(|entry| entry.choice) {
+            None => true,
+            Some(Some((chosen_id, _))) if chosen_id == id => false,
+            // Another commitment arrived since `check_publish`.
+            Some(_) => return,
+        };
+        if is_new {
+            self.reserve_commitment(now, None, announcement, true);
+        } else if self.cache.get(&id).is_some_and(|body| body.is_complete()) {
+            return;
+        }
+        if let Some(transfer_index) = self.find_transfer(&id) {
+            self.close_transfer(transfer_index, false);
+        }
+        // The body is in memory already and cannot be fetched, so it is kept even without room.
+        self.make_room(now, commitment.witness_len, self.get_priority(&key, true));
+        self.cache.insert_empty(now, id, &commitment);
+        let body = self.cache.get_mut(&id).expect("the body was just inserted");
+        body.is_pinned = true;
+        (0..).zip(chunks).for_each(|(index, chunk)| drop(body.insert_chunk(index, chunk)));
+        let Some(transfer_index) = self.open_transfer(now, key, true) else { return };
+        let transfer = &mut self.transfers[transfer_index];
+        if is_new {
+            let attempt_counts = vec![0; transfer.chunk_count as usize];
+            transfer.origin = Some(Origin { attempt_counts, sent_at: now, ..Origin::default() });
+            transfer.root_cell = self.topology.membership.as_ref().map(|own| own.cell);
+        }
+        self.complete_body(now, transfer_index);
+        self.actions.push_back(Action::ChunksReadable(key.get_block()));
+        self.send_due_statuses(now);
+    }
+}

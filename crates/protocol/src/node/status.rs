@@ -1,0 +1,266 @@
+//! Heartbeats, offers and padding.
+//!
+//! Each heartbeat promises the next one, so silence is detected within the promised interval plus
+//! a grace period. The interval is short only towards peers that a live transfer depends on.
+
+use super::blame::{Outcome, Usefulness, build_malformed};
+use super::{Node, TransferIndex};
+use crate::limits::{MILLISECOND_US, PADDING_BYTES_MAX};
+use crate::peer::Slot;
+use crate::transfer::{Offer, Transfer};
+use crate::*;
+
+pub(super) const HEARTBEAT_GRACE_US: u64 = 75 * MILLISECOND_US;
+/// During a live transfer: towards the cell and its tree neighbors, and towards other peers.
+const TREE_INTERVAL_US: u64 = 30 * MILLISECOND_US;
+const OTHER_INTERVAL_US: u64 = 100 * MILLISECOND_US;
+/// A heartbeat this close to being due shares a write with a chunk.
+const PIGGYBACK_LEAD_US: u64 = 15 * MILLISECOND_US;
+/// Linux restarts slow start after 200 ms of idleness, which matters only on a long path.
+const IDLE_LONG_PATH_INTERVAL_US: u64 = 140 * MILLISECOND_US;
+const IDLE_INTERVAL_US: u64 = 400 * MILLISECOND_US;
+const LONG_PATH_RTT_US: u64 = 8 * MILLISECOND_US;
+/// The rate for which padding opens the congestion window: twice a cell member's share of 1 Gbit/s.
+const PADDING_BYTES_PER_MS: u64 = 8_000;
+/// Caps the load that a peer can claim.
+const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns true if the peer in `slot` should get this node's current `Have`.
+    fn has_news(transfer: &Transfer<S::Verified>, slot: Slot) -> bool {
+        let exchange = &transfer.exchanges[slot];
+        if exchange.is_corrupt || exchange.sent_version == Some(transfer.get_have_version()) {
+            return false;
+        }
+        // A background download introduces itself once, and once more if it stalls.
+        let is_seeking =
+            !transfer.is_complete() && (exchange.sent_version.is_none() || transfer.is_stalled);
+        is_seeking || exchange.summary.is_some() || (transfer.is_live() && !exchange.has_declined)
+    }
+
+    fn get_status_interval_us(&self, slot: Slot) -> u64 {
+        let peer = &self.peers[slot];
+        let get_active_interval_us = |transfer: &Transfer<S::Verified>| {
+            let exchange = &transfer.exchanges[slot];
+            let is_peer_busy = exchange.summary_count < transfer.chunk_count
+                && (exchange.summary.is_some() || transfer.origin.is_some());
+            let is_active = !transfer.is_stalled && (!transfer.is_complete() || is_peer_busy);
+            let is_near =
+                peer.is_cell_member() || self.is_tree_neighbor(transfer.root_cell, peer.cell);
+            let is_near = transfer.is_live() && (is_near || transfer.origin.is_some());
+            is_active.then_some(if is_near { TREE_INTERVAL_US } else { OTHER_INTERVAL_US })
+        };
+        self.transfers.iter().find_map(get_active_interval_us).unwrap_or(
+            match peer.delay.measured_rtt_us {
+                Some(..LONG_PATH_RTT_US) => IDLE_INTERVAL_US,
+                _ => IDLE_LONG_PATH_INTERVAL_US,
+            },
+        )
+    }
+
+    pub(super) fn send_due_statuses(&mut self, now: Timestamp) {
+        let mut backlog_us = None;
+        for slot in 0..self.peers.get_slot_count() {
+            let Some(peer) = self.peers.get(slot) else { continue };
+            // An offer is urgent if it is the first or last one, or if the peer depends on offers.
+            let is_urgent = |transfer: &Transfer<S::Verified>| {
+                let is_first = transfer.exchanges[slot].sent_version.is_none();
+                (is_first || peer.cell.is_none() || transfer.is_complete())
+                    && Self::has_news(transfer, slot)
+            };
+            if now >= peer.status_due_at || self.transfers.iter().any(is_urgent) {
+                let backlog_us = *backlog_us.get_or_insert_with(|| self.get_backlog_us());
+                self.send_status_with_backlog(now, slot, backlog_us);
+            }
+        }
+    }
+
+    /// Sends a heartbeat that is nearly due, just before a chunk.
+    pub(super) fn piggyback_status(&mut self, now: Timestamp, slot: Slot) {
+        let peer = &self.peers[slot];
+        if now + PIGGYBACK_LEAD_US >= peer.status_due_at
+            || now >= peer.status_sent_at + TREE_INTERVAL_US
+        {
+            self.send_status(now, slot);
+        }
+    }
+
+    pub(super) fn send_status(&mut self, now: Timestamp, slot: Slot) {
+        self.send_status_with_backlog(now, slot, self.get_backlog_us());
+    }
+
+    /// Sends one `Status` per transfer that has news for the peer, or one without a `Have`.
+    fn send_status_with_backlog(&mut self, now: Timestamp, slot: Slot, backlog_us: u64) {
+        let mut interval_us = self.get_status_interval_us(slot);
+        let deferred = self.transfers.first().and_then(|t| t.exchanges[slot].deferred.front());
+        let queue_age_us = deferred.map_or(0, |push| now - push.queued_at).max(backlog_us);
+        let duty_cost_us = self.get_duty_cost_us();
+        let peer = &mut self.peers[slot];
+        if peer.get_silence_us(now) > IDLE_INTERVAL_US {
+            interval_us = IDLE_INTERVAL_US;
+        }
+        (peer.status_sent_at, peer.status_due_at) = (now, now + interval_us);
+        let is_idle = interval_us > OTHER_INTERVAL_US;
+        let tick_us = if is_idle { super::MAINTENANCE_TICK_US } else { 0 };
+        let status = Status {
+            sent_at: now,
+            interval_us: (interval_us + tick_us) as u32,
+            min_delay_us: peer.delay.get_min_delay_us(),
+            queue_delay_us: peer.delay.inbound_queue_us as u32,
+            queue_age_us: queue_age_us.min(LOAD_US_MAX) as u32,
+            backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
+            duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
+            have: None,
+        };
+        let action_count = self.actions.len();
+        for transfer_index in 0..self.transfers.len() {
+            let transfer = &mut self.transfers[transfer_index];
+            if Self::has_news(transfer, slot) {
+                transfer.exchanges[slot].sent_version = Some(transfer.get_have_version());
+                let have = Some(Have {
+                    id: transfer.id,
+                    chunks: transfer.get_offered_chunks(),
+                    root_cell: transfer.root_cell,
+                    is_stalled: transfer.is_stalled,
+                });
+                self.send(slot, Message::Status(Status { have, ..status.clone() }));
+            }
+        }
+        if self.actions.len() == action_count {
+            self.send(slot, Message::Status(status));
+        }
+    }
+
+    pub(super) fn receive_status(&mut self, now: Timestamp, slot: Slot, status: Status) -> Outcome {
+        let peer = &mut self.peers[slot];
+        let had_rtt = peer.delay.measured_rtt_us.is_some();
+        let is_first = peer.delay.get_min_delay_us().is_none();
+        peer.delay.observe_status(now, &status);
+        let limit_load = |load_us: u32| u64::from(load_us).min(LOAD_US_MAX);
+        peer.expected_by = now + limit_load(status.interval_us) + HEARTBEAT_GRACE_US;
+        peer.busy_until = now + limit_load(status.backlog_us);
+        peer.duty_cost_us = limit_load(status.duty_cost_us);
+        peer.queue_age_us = limit_load(status.queue_age_us);
+        if !had_rtt && peer.delay.measured_rtt_us.is_some() {
+            self.request_padding(now, slot);
+        }
+        if is_first {
+            // The answer completes the peer's measurement of the round trip.
+            self.send_status(now, slot);
+        }
+        self.transfers.iter_mut().for_each(|transfer| transfer.resume_pushes(slot));
+        match status.have {
+            Some(have) => self.receive_have(now, slot, have),
+            None => Ok(Usefulness::Routine),
+        }
+    }
+
+    fn receive_have(&mut self, now: Timestamp, slot: Slot, have: Have) -> Outcome {
+        let transfer_index = self.find_transfer(&have.id).or_else(|| {
+            let (_, announcement) = self.ledger.get_choice(self.ledger.keys.get(&have.id)?)?;
+            let chunk_count = announcement.commitment.get_chunk_count();
+            let is_needed = have.chunks.count_chunks() < u64::from(chunk_count);
+            is_needed.then(|| self.open_upload(now, slot, have.id))?
+        });
+        let Some(transfer_index) = transfer_index else {
+            self.reconsider_fetch(now, &have);
+            return Ok(Usefulness::Routine);
+        };
+        let transfer = &mut self.transfers[transfer_index];
+        let chunk_count = transfer.chunk_count;
+        if !have.chunks.is_within(chunk_count) {
+            return Err(build_malformed(format!("an offer exceeds chunk_count {chunk_count}")));
+        }
+        let is_first = transfer.exchanges[slot].summary.is_none();
+        let is_news = self.record_offers(now, transfer_index, slot, have);
+        let transfer = &mut self.transfers[transfer_index];
+        if is_first && transfer.held_count > 0 {
+            // The peer may have discarded what it was sent before it opened its own transfer.
+            transfer.exchanges[slot].sent_version = None;
+            self.next_tick_at = self.next_tick_at.min(now + super::SWARM_TICK_US);
+        }
+        if is_news && !self.waits_for_pushes(transfer_index) {
+            self.request_chunks(now, transfer_index);
+        }
+        Ok(if is_news && !is_first { Usefulness::Useful } else { Usefulness::Routine })
+    }
+
+    /// Returns true if the peer holds more chunks than before.
+    fn record_offers(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        have: Have,
+    ) -> bool {
+        let transfer = &mut self.transfers[transfer_index];
+        let summary_count = have.chunks.count_chunks() as u32;
+        if summary_count < transfer.chunk_count && !have.is_stalled {
+            transfer.used_at = now;
+        }
+        if self.peers[slot].is_cell_member() || transfer.root_cell.is_none() {
+            transfer.root_cell = transfer.root_cell.or(have.root_cell);
+        }
+        let (is_complete, exchange) = (transfer.is_complete(), &mut transfer.exchanges[slot]);
+        exchange.has_declined = false;
+        // Offers only grow until a `Decline`, which bounds the queue of offers by the chunk count.
+        if exchange.is_corrupt
+            || (exchange.summary.is_some() && summary_count <= exchange.summary_count)
+        {
+            return false;
+        }
+        let previous = exchange.summary.as_deref();
+        if !is_complete {
+            let first_word = previous.map_or(0, |previous| previous.full_word_count as usize);
+            for word_index in first_word..have.chunks.get_word_count() {
+                let known = previous.map_or(0, |previous| previous.get_word(word_index));
+                let bits =
+                    have.chunks.get_word(word_index) & !known & !transfer.held.get_word(word_index);
+                if bits != 0 && exchange.offers.len() < transfer.chunk_count as usize {
+                    exchange.offers.push_back(Offer { offered_at: now, word_index, bits });
+                }
+            }
+        }
+        let claims_unsent =
+            (transfer.origin.as_ref()).is_some_and(|o| summary_count > o.next_index);
+        (exchange.summary, exchange.summary_count) = (Some(have.chunks), summary_count);
+        if claims_unsent {
+            self.demote_peer(now, slot);
+        }
+        true
+    }
+
+    /// Asks for enough padding to take a new long path out of slow start before a block needs it.
+    fn request_padding(&mut self, now: Timestamp, slot: Slot) {
+        let peer = &mut self.peers[slot];
+        let rtt_us = peer.delay.get_rtt_us();
+        let len = (rtt_us / MILLISECOND_US * PADDING_BYTES_PER_MS).min(PADDING_BYTES_MAX.into());
+        if rtt_us >= LONG_PATH_RTT_US && peer.account.padding.try_charge(now, len) {
+            peer.padding_credit_bytes = len as u32;
+            self.send(slot, Message::PaddingRequest { len: len as u32 });
+        }
+    }
+
+    pub(super) fn receive_padding_request(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        len: u32,
+    ) -> Usefulness {
+        let (peer, len) = (&mut self.peers[slot], len.min(PADDING_BYTES_MAX));
+        if !peer.account.repeats.try_charge(now, len.into()) {
+            return Usefulness::Useless;
+        }
+        peer.padding_owed_bytes = len;
+        self.owes_padding = true;
+        Usefulness::Routine
+    }
+
+    pub(super) fn receive_padding(&mut self, slot: Slot, len: u32) -> Outcome {
+        let credit = &mut self.peers[slot].padding_credit_bytes;
+        *credit = (credit.checked_sub(len))
+            .ok_or(Offense::UnrequestedBytes { byte_count: len.into() })?;
+        self.counters.padding_bytes_received += u64::from(len);
+        Ok(if len == 0 { Usefulness::Useless } else { Usefulness::Useful })
+    }
+}

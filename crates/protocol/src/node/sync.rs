@@ -1,0 +1,226 @@
+//! Reconciliation of commitments, and catch-up after a start.
+//!
+//! A node asks its peers on connect, on a schedule update, and for a header that has no commitment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use witness_commitment::{Announcement, CommitmentId};
+
+use super::Node;
+use super::blame::{Outcome, Usefulness};
+use crate::ledger::{Acceptance, get_key_range};
+use crate::limits::{MILLISECOND_US, SECOND_US, SYNC_PAGE_ITEMS_MAX};
+use crate::peer::Slot;
+use crate::wire::get_frame_len;
+use crate::*;
+
+/// Heights below the tip that a ready node still reconciles on connect, and still forwards.
+pub(super) const RECENT_HEIGHT_COUNT: u64 = 256;
+const CATCH_UP_REPLY_COUNT: usize = 3;
+/// After the first reply, a peer that has not answered within this time counts as unreachable.
+const CATCH_UP_TIMEOUT_US: u64 = SECOND_US;
+/// An announcement normally follows its header within this time. Later queries back off.
+const HEADER_QUERY_US: u64 = 200 * MILLISECOND_US;
+const HEADER_QUERY_US_MAX: u64 = 16 * SECOND_US;
+
+#[derive(Debug, Default)]
+pub(super) struct CatchUp {
+    pub is_ready: bool,
+    /// Stored bodies whose commitments are not on record, until catch-up ends.
+    pub unclaimed_bodies: BTreeSet<CommitmentId>,
+    replied_peers: BTreeSet<witness_commitment::PublicKey>,
+    first_reply_at: Option<Timestamp>,
+    /// Headers without a commitment, each with the time of its next query and the last interval.
+    header_queries: BTreeMap<BlockId, (Timestamp, u64)>,
+    next_query_at: Timestamp,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Asks a new peer for everything that this node may have missed.
+    pub(super) fn start_sync(&mut self, slot: Slot) {
+        let mut first_height = self.ledger.get_first_open_height();
+        if self.catch_up.is_ready {
+            first_height =
+                first_height.max(self.ledger.tip_height.saturating_sub(RECENT_HEIGHT_COUNT));
+        }
+        if !self.ledger.schedule.get_turns().is_empty() {
+            self.request_sync(slot, (first_height, u64::MAX));
+        }
+    }
+
+    pub(super) fn request_sync_from_all(&mut self, heights: (u64, u64)) {
+        for slot in self.peers.list_slots() {
+            self.request_sync(slot, heights);
+        }
+    }
+
+    fn request_sync(&mut self, slot: Slot, (first_height, last_height): (u64, u64)) {
+        let first_height = first_height.max(self.ledger.get_first_open_height());
+        let last_height = last_height.max(first_height);
+        let sync = &mut self.peers[slot].sync;
+        if sync.outstanding.is_some() {
+            let (first, last) = sync.queued.unwrap_or((first_height, last_height));
+            sync.queued = Some((first.min(first_height), last.max(last_height)));
+            return;
+        }
+        sync.outstanding = Some((first_height, last_height));
+        let known = self.ledger.entries.range(get_key_range(first_height, last_height));
+        sync.repeat_allowance = known.count();
+        self.send(slot, Message::SyncRequest { first_height, last_height });
+    }
+
+    /// Schedules queries for a header that has no commitment.
+    pub(super) fn query_header(&mut self, now: Timestamp, key: CommitmentKey) {
+        // With other hashes at this height, the announcement may have been refused at the cap.
+        if self.ledger.list_siblings(&key).next().is_some() {
+            self.request_sync_from_all((key.height, key.height));
+        }
+        let query_at = now + HEADER_QUERY_US;
+        self.catch_up.header_queries.insert(key.get_block(), (query_at, HEADER_QUERY_US));
+        self.catch_up.next_query_at = self.catch_up.next_query_at.min(query_at);
+    }
+
+    pub(super) fn receive_sync_request(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        first_height: u64,
+        last_height: u64,
+    ) -> Outcome {
+        let mut reply = SyncReply::default();
+        let keys = get_key_range(first_height, last_height.max(first_height));
+        let mut previous_height = None;
+        for (key, entry) in self.ledger.entries.range(keys).rev() {
+            let item_count = reply.equivocations.len() + reply.announcements.len();
+            // A page ends between two heights, unless one height alone would overflow it.
+            if previous_height != Some(key.height) && item_count >= SYNC_PAGE_ITEMS_MAX / 2 {
+                reply.next_last_height = Some(key.height);
+                break;
+            }
+            previous_height = Some(key.height);
+            if item_count + 2 > SYNC_PAGE_ITEMS_MAX || !self.ledger.is_scheduled(key) {
+                continue;
+            }
+            reply.equivocations.extend(entry.equivocation.as_deref());
+            if let Some((id, announcement)) = entry.choice {
+                let is_live = self.find_transfer(&id).is_some_and(|t| self.transfers[t].is_live());
+                reply.announcements.push((*announcement, is_live));
+            }
+        }
+        let message = Message::SyncReply(Box::new(reply));
+        self.peers[slot].account.sync.charge(now, get_frame_len::<S>(&message) as u64);
+        self.send(slot, message);
+        self.enforce_budgets(now, slot);
+        Ok(Usefulness::Routine)
+    }
+
+    pub(super) fn receive_sync_reply(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        reply: &SyncReply,
+    ) -> Outcome {
+        let Some((first_height, last_height)) = self.peers[slot].sync.outstanding.take() else {
+            return Ok(Usefulness::Useless);
+        };
+        // Proofs come first: a node without a choice must not take a side that it knows is contested.
+        for proof in &reply.equivocations {
+            let usefulness = self.receive_equivocation(slot, proof)?;
+            self.charge_sync_item(now, slot, usefulness, 2 * Announcement::ENCODED_LEN);
+        }
+        for (announcement, is_live) in &reply.announcements {
+            let usefulness = self.receive_announcement(now, slot, announcement, *is_live)?;
+            self.charge_sync_item(now, slot, usefulness, Announcement::ENCODED_LEN + 1);
+        }
+        let next = reply.next_last_height.filter(|next| (first_height..last_height).contains(next));
+        let peer = &mut self.peers[slot];
+        if let Some(last_height) = next {
+            peer.sync.outstanding = Some((first_height, last_height));
+            self.send(slot, Message::SyncRequest { first_height, last_height });
+        } else if let Some(heights) = peer.sync.queued.take() {
+            self.request_sync(slot, heights);
+        } else if !self.catch_up.is_ready {
+            peer.sync.has_replied = true;
+            self.catch_up.replied_peers.insert(peer.identity);
+            self.catch_up.first_reply_at.get_or_insert(now);
+            self.check_readiness(now);
+        }
+        // The items are charged above. This bounds the number of empty pages.
+        self.account_for_frame(now, slot, 16, Ok(Usefulness::Routine));
+        Ok(Usefulness::Useful)
+    }
+
+    fn charge_sync_item(&mut self, now: Timestamp, slot: Slot, usefulness: Usefulness, len: usize) {
+        let allowance = &mut self.peers[slot].sync.repeat_allowance;
+        if usefulness == Usefulness::Routine && *allowance > 0 {
+            *allowance -= 1;
+        } else {
+            self.account_for_frame(now, slot, len as u64, Ok(usefulness));
+        }
+    }
+
+    pub(super) fn maintain_sync(&mut self, now: Timestamp) {
+        self.check_readiness(now);
+        if now < self.catch_up.next_query_at {
+            return;
+        }
+        let (ledger, mut due, mut next_query_at) = (&self.ledger, None, Timestamp::MAX);
+        let mut is_tip_overdue = false;
+        self.catch_up.header_queries.retain(|block, (query_at, interval_us)| {
+            let key = ledger.get_scheduled_key(*block);
+            let is_answered = key.is_some_and(|key| ledger.entries.contains_key(&key));
+            if is_answered
+                || !ledger.headers.contains_key(block)
+                || ledger.is_finalized(block.height)
+            {
+                return false;
+            }
+            if now >= *query_at {
+                is_tip_overdue |=
+                    block.height == ledger.tip_height && *interval_us > HEADER_QUERY_US;
+                *interval_us = (*interval_us * 2).min(HEADER_QUERY_US_MAX);
+                *query_at = now + *interval_us;
+                if key.is_some() {
+                    due = Some((due.map_or(block.height, |(first, _)| first), block.height));
+                }
+            }
+            next_query_at = next_query_at.min(*query_at);
+            true
+        });
+        self.catch_up.next_query_at = next_query_at;
+        if let Some(heights) = due {
+            self.request_sync_from_all(heights);
+            if is_tip_overdue {
+                self.add_extra_peers(now, 1);
+            }
+        }
+    }
+
+    /// Ends catch-up once `min(3, reachable)` peers have replied, and one if any peer is known.
+    pub(super) fn check_readiness(&mut self, now: Timestamp) {
+        if self.catch_up.is_ready || self.ledger.schedule.get_turns().is_empty() {
+            return;
+        }
+        let expected_count = self.count_known_peers(CATCH_UP_REPLY_COUNT);
+        let is_reply_expected = self.topology.is_first_dial_pending()
+            || self.peers.iter().any(|(_, peer)| peer.is_live(now) && !peer.sync.has_replied);
+        let timeout_us = if is_reply_expected { CATCH_UP_TIMEOUT_US } else { HEADER_QUERY_US };
+        let has_timed_out = self.catch_up.first_reply_at.is_some_and(|at| now >= at + timeout_us);
+        if self.catch_up.replied_peers.len() < expected_count && !has_timed_out {
+            return;
+        }
+        self.catch_up.is_ready = true;
+        self.actions.push_back(Action::Ready);
+        for entry in self.ledger.entries.values_mut() {
+            if let (Acceptance::Tentative, Some((_, announcement))) =
+                (entry.acceptance, entry.choice)
+            {
+                entry.acceptance = Acceptance::Reserved;
+                self.actions.push_back(Action::Persist(Record::Commitment(*announcement)));
+            }
+        }
+        let unclaimed = std::mem::take(&mut self.catch_up.unclaimed_bodies);
+        self.actions.extend(unclaimed.into_iter().map(Action::DeleteBody));
+        self.report_all_states();
+    }
+}

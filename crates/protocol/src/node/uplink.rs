@@ -1,0 +1,301 @@
+//! The one scheduler of everything large that a node sends.
+//!
+//! Transfers are served in priority order. Within one, chunks with a duty go first, because a whole
+//! cell waits for each; then the other pushes. Requests get a guaranteed share beside them, and the
+//! peer that was served least goes first, so a greedy one delays the others little.
+
+use witness_commitment::{CHUNK_LEN, CommitmentId};
+
+use super::blame::{Outcome, Usefulness, build_malformed};
+use super::{Node, TransferIndex};
+use crate::limits::{LOADED_CHUNKS_MAX, MILLISECOND_US};
+use crate::peer::Slot;
+use crate::transfer::{Load, Push};
+use crate::*;
+
+/// Pushes per reply while both wait: for a private peer, for one that has requested at most
+/// `1 / MODEST_SHARE` of the witness, and for any other.
+const PUSHES_PER_REPLY: [u32; 3] = [0, 2, 9];
+const MODEST_SHARE: u32 = 12;
+/// A peer that got a chunk within this time, plus the round trip, measures the uplink's queue.
+const DELAY_SAMPLE_AGE_US: u64 = 60 * MILLISECOND_US;
+/// Waking this much after the pacer allows it halves the number of timeouts.
+const SEND_BATCH_US: u64 = MILLISECOND_US / 2;
+
+impl<S: ChunkScheme> Node<S> {
+    pub(super) fn receive_request(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        id: CommitmentId,
+        indexes: &[u32],
+    ) -> Outcome {
+        let Some(transfer_index) = self.open_upload(now, slot, id) else {
+            self.send(slot, Message::Decline { id });
+            return Ok(Usefulness::Useless);
+        };
+        let transfer = &mut self.transfers[transfer_index];
+        let chunk_count = transfer.chunk_count;
+        if let Some(index) = indexes.iter().find(|index| **index >= chunk_count) {
+            let reason =
+                format!("chunk_index {index} is out of range: chunk_count is {chunk_count}");
+            return Err(build_malformed(reason));
+        }
+        if !transfer.requesters.contains(&slot) {
+            transfer.requesters.push(slot);
+        }
+        transfer.used_at = now;
+        let exchange = &mut transfer.exchanges[slot];
+        exchange.has_declined = false;
+        let mut is_all_new = !indexes.is_empty();
+        for &index in indexes {
+            let is_new = exchange.ever_requested.insert(index);
+            is_all_new &= is_new;
+            // A request that crosses a push of the same chunk is already answered.
+            if exchange.parked.contains(index) || (is_new && exchange.exchanged.contains(index)) {
+                continue;
+            }
+            if !is_new && !self.peers[slot].account.repeats.try_charge(now, CHUNK_LEN as u64) {
+                transfer.cancel_exchange(slot);
+                self.send(slot, Message::Decline { id });
+                break;
+            }
+            exchange.request_count = exchange.request_count.saturating_add(1);
+            exchange.parked.insert(index);
+            if transfer.held.contains(index) {
+                exchange.servable.push_back(index);
+            }
+        }
+        Ok(if is_all_new { Usefulness::Useful } else { Usefulness::Useless })
+    }
+
+    /// Returns how long the uplink needs for what a new duty would wait behind.
+    pub(super) fn get_backlog_us(&self) -> u64 {
+        let Some(first) = self.transfers.first() else { return 0 };
+        let transfers = self.transfers.iter().take_while(|transfer| {
+            transfer.is_live() && transfer.priority.tip_distance <= first.priority.tip_distance
+        });
+        let counts = transfers.map(|transfer| {
+            let private = transfer.requesters.iter().filter(|slot| {
+                self.peers[**slot].role == PeerRole::Private && !self.peers[**slot].is_blocked
+            });
+            let private_count: usize =
+                private.map(|slot| transfer.exchanges[*slot].servable.len()).sum();
+            transfer.duty_pushes.len() + transfer.member_pushes.len() + private_count
+        });
+        self.pacer.get_send_time_us(counts.sum()) + self.pacer.queue_delay_us
+    }
+
+    /// Feeds the pacer the delay that most receivers share, which is the uplink's own.
+    pub(super) fn adjust_pacer(&mut self, now: Timestamp) {
+        if !self.pacer.is_adjustment_due(now) {
+            return;
+        }
+        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
+        self.topology.live_member_count = live.clone().filter(|peer| peer.is_cell_member()).count();
+        let mut delays: Vec<u64> = live
+            .filter(|peer| {
+                peer.chunk_sent_at > 0
+                    && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US + peer.delay.get_rtt_us()
+            })
+            .map(|peer| peer.delay.outbound_queue_us)
+            .collect();
+        let rank = delays.len() / 3;
+        let delay_us = (!delays.is_empty()).then(|| *delays.select_nth_unstable(rank).1);
+        self.pacer.adjust_rate(now, delay_us);
+    }
+
+    /// Queues the actions for at most one chunk, if the pacer allows it.
+    pub(super) fn send_next_chunk(&mut self, now: Timestamp) {
+        let send_at = self.pacer.get_next_send_at();
+        self.next_send_at = (send_at > now).then_some(send_at + SEND_BATCH_US);
+        if send_at > now {
+            return;
+        }
+        for transfer_index in 0..self.transfers.len() {
+            if self.transfers[transfer_index].is_accepted
+                && self.serve_transfer(now, transfer_index)
+            {
+                return;
+            }
+        }
+        if self.owes_padding {
+            self.send_padding(now);
+        }
+    }
+
+    /// Returns true if it queued an action.
+    fn serve_transfer(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        let requester = self.select_requester(now, transfer_index);
+        let push_count = self.transfers[transfer_index].pushes_since_reply;
+        let is_reply_due =
+            requester.is_some_and(|(class, _)| push_count >= PUSHES_PER_REPLY[class]);
+        if (!is_reply_due || !self.transfers[transfer_index].duty_pushes.is_empty())
+            && let Some((push, chunk)) = self.select_push(now, transfer_index)
+        {
+            let transfer = &mut self.transfers[transfer_index];
+            transfer.pushes_since_reply = push_count.saturating_add(1);
+            transfer.exchanges[push.slot].push_count += 1;
+            if push.duty.is_some() {
+                self.watch_duty(now, transfer_index, &push);
+            }
+            self.send_chunk(now, transfer_index, push.slot, push.duty, chunk);
+            return true;
+        }
+        let Some((_, slot)) = requester else { return false };
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.pushes_since_reply = 0;
+        let loaded =
+            transfer.loads.iter().position(|load| load.slot == slot && load.chunk.is_some());
+        let chunk = match loaded.and_then(|position| transfer.loads.remove(position).chunk) {
+            Some(chunk) => S::to_raw(&chunk),
+            None => {
+                let Some(index) = transfer.exchanges[slot].servable.pop_front() else {
+                    return false;
+                };
+                let Some(chunk) = self.read_cached_chunk(transfer_index, index) else {
+                    let transfer = &mut self.transfers[transfer_index];
+                    transfer.loads.push(Load { slot, index, chunk: None });
+                    self.actions.push_back(Action::LoadChunk { id: transfer.id, index });
+                    return true;
+                };
+                chunk
+            }
+        };
+        let exchange = &mut self.transfers[transfer_index].exchanges[slot];
+        exchange.served_count = exchange.served_count.saturating_add(1);
+        self.send_chunk(now, transfer_index, slot, None, chunk);
+        true
+    }
+
+    fn read_cached_chunk(&self, transfer_index: TransferIndex, index: u32) -> Option<S::Raw> {
+        let body = self.cache.get(&self.transfers[transfer_index].id)?;
+        body.chunks[index as usize].as_ref().map(S::to_raw)
+    }
+
+    fn select_push(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> Option<(Push, S::Raw)> {
+        loop {
+            let transfer = &mut self.transfers[transfer_index];
+            let queued =
+                transfer.duty_pushes.pop_front().or_else(|| transfer.member_pushes.pop_front());
+            let push = queued.or_else(|| self.select_origin_push(now, transfer_index))?;
+            let peer = &self.peers[push.slot];
+            let exchange = &mut self.transfers[transfer_index].exchanges[push.slot];
+            if !peer.is_subscriber || !exchange.needs_push(push.index) {
+                continue;
+            }
+            if peer.is_blocked || !peer.is_live(now) || !exchange.has_push_credit() {
+                exchange.deferred.push_back(push);
+            } else if let Some(chunk) = self.read_cached_chunk(transfer_index, push.index) {
+                return Some((push, chunk));
+            }
+        }
+    }
+
+    /// Returns the index into `PUSHES_PER_REPLY`, and the slot, of the next peer to answer.
+    fn select_requester(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> Option<(usize, Slot)> {
+        let transfer = &mut self.transfers[transfer_index];
+        if transfer.requesters.is_empty() || !transfer.is_offering() {
+            return None;
+        }
+        let mut best = None;
+        for &slot in &transfer.requesters {
+            let (peer, exchange) = (&self.peers[slot], &mut transfer.exchanges[slot]);
+            while let Some(&index) = exchange.servable.front()
+                && (!exchange.parked.contains(index) || exchange.has_offered(index))
+            {
+                exchange.servable.pop_front();
+                exchange.parked.remove(index);
+            }
+            let loads = transfer.loads.iter().filter(|load| load.slot == slot);
+            let can_start = !exchange.servable.is_empty()
+                && transfer.loads.len() < LOADED_CHUNKS_MAX
+                && loads.clone().count() < LOADED_CHUNKS_MAX / 4;
+            let can_send = can_start || loads.clone().any(|load| load.chunk.is_some());
+            if peer.is_blocked || !peer.is_live(now) {
+                // A peer that does not read must not hold loaded chunks that others could use.
+                if transfer.loads.len() >= LOADED_CHUNKS_MAX {
+                    for load in
+                        transfer.loads.extract_if(.., |l| l.slot == slot && l.chunk.is_some())
+                    {
+                        exchange.servable.push_front(load.index);
+                    }
+                }
+            } else if can_send {
+                let is_greedy = exchange.request_count > transfer.chunk_count / MODEST_SHARE + 4;
+                let class =
+                    if peer.role == PeerRole::Private { 0 } else { 1 + usize::from(is_greedy) };
+                let candidate = (class, exchange.served_count, slot);
+                best = Some(best.map_or(candidate, |best| candidate.min(best)));
+            }
+        }
+        best.map(|(class, _, slot)| (class, slot))
+    }
+
+    fn send_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        duty: Option<Duty>,
+        chunk: S::Raw,
+    ) {
+        self.piggyback_status(now, slot);
+        let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
+        let index = S::get_index(&chunk);
+        transfer.used_at = now;
+        transfer.exchanges[slot].exchanged.insert(index);
+        transfer.exchanges[slot].parked.remove(index);
+        let len = transfer.announcement.commitment.get_chunk_len(index).unwrap_or(0) as u64;
+        peer.chunk_sent_at = now;
+        peer.account.chunk_bytes_sent += len;
+        self.counters.chunk_bytes_sent += len;
+        let message = Message::Chunk { id: transfer.id, duty, chunk };
+        self.pacer.record_send(now, wire::get_frame_len::<S>(&message));
+        self.actions.push_back(Action::Send { connection: peer.connection, message });
+    }
+
+    fn send_padding(&mut self, now: Timestamp) {
+        let owed =
+            self.peers.iter_mut().filter(|peer| peer.padding_owed_bytes > 0 && !peer.is_blocked);
+        let Some(peer) = owed.max_by_key(|peer| peer.padding_owed_bytes) else {
+            self.owes_padding = false;
+            return;
+        };
+        let len = peer.padding_owed_bytes.min(CHUNK_LEN as u32);
+        peer.padding_owed_bytes -= len;
+        self.counters.padding_bytes_sent += u64::from(len);
+        self.pacer.record_send(now, len as usize);
+        let message = Message::Padding { len };
+        self.actions.push_back(Action::Send { connection: peer.connection, message });
+    }
+
+    /// Verifies a chunk from the disk cache. A body with a damaged chunk is deleted.
+    pub(super) fn finish_load(&mut self, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
+        let Some(transfer_index) = self.find_transfer(&id) else { return };
+        let transfer = &mut self.transfers[transfer_index];
+        let chunk = chunk.filter(|chunk| S::get_index(chunk) == index);
+        match chunk.and_then(|chunk| S::verify_chunk(&transfer.announcement.commitment, chunk).ok())
+        {
+            Some(chunk) => {
+                let mut loads = transfer.loads.iter_mut();
+                if let Some(load) = loads.find(|load| load.index == index && load.chunk.is_none()) {
+                    load.chunk = Some(chunk);
+                }
+            }
+            None => {
+                self.close_transfer(transfer_index, true);
+                self.actions.push_back(Action::DeleteBody(id));
+                self.set_body_stored(id, false);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Paces all chunks at the uplink's rate.
+//!
+//! The queue then stays in the core, where it has priorities, a known length, and can drop what a
+//! peer no longer needs. The configured rate is only a starting point: queueing delay corrects it.
+
+use witness_commitment::CHUNK_LEN;
+
+use crate::Timestamp;
+use crate::limits::{MILLISECOND_US, SECOND_US};
+
+/// The share of the link rate that remains after Ethernet, IP, TCP and TLS framing.
+const PAYLOAD_PERCENT: u64 = 94;
+/// Covers the lateness of the driver's timer.
+const BURST_US: u64 = 4 * MILLISECOND_US;
+const ADJUSTMENT_INTERVAL_US: u64 = 25 * MILLISECOND_US;
+const RATE_MIN_BYTES_PER_S: u64 = 1_000_000;
+const RATE_MAX_BYTES_PER_S: u64 = 12_000_000_000;
+/// The queueing delays below which the rate rises and above which it falls. Scheduling noise on a
+/// busy host must not push the rate below the configured one, so that range is wider.
+const BAND_ABOVE_CONFIGURED_US: (u64, u64) = (2 * MILLISECOND_US, 5 * MILLISECOND_US);
+const BAND_BELOW_CONFIGURED_US: (u64, u64) = (15 * MILLISECOND_US, 30 * MILLISECOND_US);
+
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    configured_bytes_per_s: u64,
+    bytes_per_s: u64,
+    next_send_at: Timestamp,
+    next_adjustment_at: Timestamp,
+    /// A chunk waited for the pacer since the last adjustment.
+    was_limiting: bool,
+    increase_count: u64,
+    /// The delay that the uplink adds beyond the core's own queue.
+    pub queue_delay_us: u64,
+}
+
+impl Pacer {
+    pub fn new(uplink_mbit: u32) -> Self {
+        let bytes_per_s = Self::convert_rate(uplink_mbit);
+        Self {
+            configured_bytes_per_s: bytes_per_s,
+            bytes_per_s,
+            next_send_at: 0,
+            next_adjustment_at: 0,
+            was_limiting: false,
+            increase_count: 0,
+            queue_delay_us: 0,
+        }
+    }
+
+    fn convert_rate(mbit: u32) -> u64 {
+        (u64::from(mbit) * 1250 * PAYLOAD_PERCENT).clamp(RATE_MIN_BYTES_PER_S, RATE_MAX_BYTES_PER_S)
+    }
+
+    pub fn set_configured_rate(&mut self, uplink_mbit: u32) {
+        if Self::convert_rate(uplink_mbit) != self.configured_bytes_per_s {
+            *self = Self::new(uplink_mbit);
+        }
+    }
+
+    pub fn get_rate_mbit(&self) -> u64 {
+        self.bytes_per_s / (1250 * PAYLOAD_PERCENT)
+    }
+
+    pub fn get_next_send_at(&self) -> Timestamp {
+        self.next_send_at
+    }
+
+    /// Returns the time that `chunk_count` chunks occupy the uplink.
+    pub fn get_send_time_us(&self, chunk_count: usize) -> u64 {
+        (chunk_count * CHUNK_LEN) as u64 * SECOND_US / self.bytes_per_s
+    }
+
+    pub fn record_send(&mut self, now: Timestamp, len: usize) {
+        let start = self.next_send_at.max(now.saturating_sub(BURST_US));
+        self.next_send_at = start + (len as u64 * SECOND_US).div_ceil(self.bytes_per_s);
+        self.was_limiting |= self.next_send_at > now;
+    }
+
+    pub fn is_adjustment_due(&self, now: Timestamp) -> bool {
+        now >= self.next_adjustment_at
+    }
+
+    /// `queue_delay_us` is `None` if no peer has received a chunk recently.
+    pub fn adjust_rate(&mut self, now: Timestamp, queue_delay_us: Option<u64>) {
+        self.next_adjustment_at = now + ADJUSTMENT_INTERVAL_US;
+        self.queue_delay_us = queue_delay_us.unwrap_or(0);
+        let was_limiting = std::mem::take(&mut self.was_limiting);
+        let (rate, configured) = (self.bytes_per_s, self.configured_bytes_per_s);
+        let Some(delay_us) = queue_delay_us else {
+            // A node that delegates all its duties measures nothing, so it must recover while idle.
+            self.bytes_per_s = rate.max((rate + rate / 256).min(configured));
+            return;
+        };
+        self.bytes_per_s = if rate > configured && delay_us > BAND_ABOVE_CONFIGURED_US.1 {
+            self.increase_count = 0;
+            (rate - rate / 16).max(configured)
+        } else if delay_us > BAND_BELOW_CONFIGURED_US.1 {
+            self.increase_count = 0;
+            (rate - rate / 16).max(RATE_MIN_BYTES_PER_S)
+        } else if was_limiting && delay_us < BAND_ABOVE_CONFIGURED_US.0 {
+            self.increase_count = (self.increase_count + 1).min(16);
+            (rate + rate * self.increase_count / 128).min(RATE_MAX_BYTES_PER_S)
+        } else if was_limiting && rate < configured && delay_us < BAND_BELOW_CONFIGURED_US.0 {
+            (rate + rate / 32).min(configured)
+        } else {
+            self.increase_count = 0;
+            rate
+        };
+    }
+}

@@ -1,0 +1,227 @@
+//! What a node knows about a connected peer, and what it remembers about an identity.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+use witness_commitment::PublicKey;
+
+use crate::delay::DelayEstimator;
+use crate::limits::*;
+use crate::ranking::Ranking;
+use crate::token_bucket::TokenBucket;
+use crate::{ConnectionId, PeerRole, Timestamp};
+
+/// Indexes the connected peers. A slot is reused after its connection closes.
+pub(crate) type Slot = usize;
+
+/// Budgets and totals of one identity. They survive reconnects.
+#[derive(Debug, Default)]
+pub(crate) struct Account {
+    pub useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
+    pub control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
+    pub invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
+    pub sync: TokenBucket<SYNC_BURST_BYTES, SYNC_BYTES_PER_S>,
+    pub repeats: TokenBucket<REPEAT_BURST_BYTES, REPEAT_BYTES_PER_S>,
+    /// Padding that this node requests from the peer.
+    pub padding: TokenBucket<{ PADDING_BYTES_MAX as u64 }, { 4 * KIB }>,
+    /// Pushed duplicates that are not counted as useless. Useful chunks earn it.
+    pub duplicate_allowance_bytes: u64,
+    pub ranking: Ranking,
+    pub banned_until: Timestamp,
+    pub ban_level: u32,
+    pub ban_count: u64,
+    pub penalty_count: u64,
+    pub chunk_bytes_received: u64,
+    pub chunk_bytes_sent: u64,
+    pub invalid_bytes_received: u64,
+    pub useless_bytes_received: u64,
+}
+
+/// This node's subscription at the peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Subscription {
+    #[default]
+    Active,
+    Withdrawing,
+    Withdrawn,
+}
+
+/// This node's reconciliation with the peer. One request is outstanding at a time.
+#[derive(Debug, Default)]
+pub(crate) struct SyncState {
+    /// Inclusive ranges of heights.
+    pub outstanding: Option<(u64, u64)>,
+    pub queued: Option<(u64, u64)>,
+    /// Known items that the outstanding reply may repeat without charge.
+    pub repeat_allowance: usize,
+    pub has_replied: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub connection: ConnectionId,
+    pub identity: PublicKey,
+    pub is_outbound: bool,
+    pub connected_at: Timestamp,
+    pub role: PeerRole,
+    /// `None` if the peer or this node is outside the plan.
+    pub cell: Option<u16>,
+    pub account: Account,
+
+    /// The peer is silent once this time has passed.
+    pub expected_by: Timestamp,
+    pub reads_paused_until: Timestamp,
+    pub delay: DelayEstimator,
+    pub status_sent_at: Timestamp,
+    /// When this node promised its next heartbeat.
+    pub status_due_at: Timestamp,
+    pub chunk_sent_at: Timestamp,
+
+    /// The load that the peer last reported.
+    pub busy_until: Timestamp,
+    pub duty_cost_us: u64,
+    pub queue_age_us: u64,
+    /// When the duties that this node assigned to the peer would end if it had no others.
+    pub assigned_until: Timestamp,
+
+    pub is_blocked: bool,
+    pub is_subscriber: bool,
+    pub subscription: Subscription,
+    pub request_window: usize,
+    pub sync: SyncState,
+    pub padding_credit_bytes: u32,
+    pub padding_owed_bytes: u32,
+}
+
+impl Peer {
+    pub fn new(
+        now: Timestamp,
+        connection: ConnectionId,
+        identity: PublicKey,
+        is_outbound: bool,
+        account: Account,
+    ) -> Self {
+        Self {
+            connection,
+            identity,
+            is_outbound,
+            connected_at: now,
+            role: PeerRole::Random,
+            cell: None,
+            account,
+            expected_by: now + SECOND_US / 2,
+            reads_paused_until: 0,
+            delay: DelayEstimator::default(),
+            status_sent_at: 0,
+            status_due_at: now,
+            chunk_sent_at: 0,
+            busy_until: 0,
+            duty_cost_us: 0,
+            queue_age_us: 0,
+            assigned_until: 0,
+            is_blocked: false,
+            is_subscriber: false,
+            subscription: Subscription::Active,
+            request_window: 0,
+            sync: SyncState::default(),
+            padding_credit_bytes: 0,
+            padding_owed_bytes: 0,
+        }
+    }
+
+    pub fn is_live(&self, now: Timestamp) -> bool {
+        now <= self.expected_by
+    }
+
+    /// Returns true if the peer is live and not demoted.
+    pub fn is_reliable(&self, now: Timestamp) -> bool {
+        self.is_live(now) && !self.account.ranking.is_demoted(now)
+    }
+
+    pub fn is_cell_member(&self) -> bool {
+        self.role == PeerRole::Cell
+    }
+
+    /// Returns how long a heartbeat is overdue, not counting time for which reads were paused.
+    pub fn get_silence_us(&self, now: Timestamp) -> u64 {
+        now.saturating_sub(self.expected_by.max(self.reads_paused_until))
+    }
+
+    /// Returns how long the peer's chunks currently take to arrive, beyond the path delay.
+    pub fn get_lag_us(&self) -> u64 {
+        self.delay.inbound_queue_us + self.queue_age_us
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    slots: Vec<Option<Peer>>,
+    by_connection: BTreeMap<ConnectionId, Slot>,
+    by_identity: BTreeMap<PublicKey, Slot>,
+}
+
+impl Peers {
+    pub fn insert(&mut self, peer: Peer) -> Slot {
+        let slot = self.slots.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.by_connection.insert(peer.connection, slot);
+        self.by_identity.insert(peer.identity, slot);
+        self.slots[slot] = Some(peer);
+        slot
+    }
+
+    pub fn remove(&mut self, slot: Slot) -> Option<Peer> {
+        let peer = self.slots[slot].take()?;
+        self.by_connection.remove(&peer.connection);
+        self.by_identity.remove(&peer.identity);
+        Some(peer)
+    }
+
+    pub fn find_connection(&self, connection: ConnectionId) -> Option<Slot> {
+        self.by_connection.get(&connection).copied()
+    }
+
+    pub fn find_identity(&self, identity: &PublicKey) -> Option<Slot> {
+        self.by_identity.get(identity).copied()
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<&Peer> {
+        self.slots[slot].as_ref()
+    }
+
+    pub fn get_slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_connection.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Peer)> + Clone {
+        self.slots.iter().enumerate().filter_map(|(slot, peer)| Some((slot, peer.as_ref()?)))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.slots.iter_mut().flatten()
+    }
+
+    pub fn list_slots(&self) -> Vec<Slot> {
+        self.iter().map(|(slot, _)| slot).collect()
+    }
+}
+
+impl Index<Slot> for Peers {
+    type Output = Peer;
+
+    fn index(&self, slot: Slot) -> &Peer {
+        self.slots[slot].as_ref().expect("the slot belongs to a connected peer")
+    }
+}
+
+impl IndexMut<Slot> for Peers {
+    fn index_mut(&mut self, slot: Slot) -> &mut Peer {
+        self.slots[slot].as_mut().expect("the slot belongs to a connected peer")
+    }
+}

@@ -1,0 +1,293 @@
+//! The state of moving one witness between this node and its peers.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+
+use crate::chunk_set::ChunkSet;
+use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
+use crate::peer::Slot;
+use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp};
+
+/// A download without a new chunk for this long is stalled.
+const STALL_US: u64 = 600 * MILLISECOND_US;
+
+/// The order in which transfers get the uplink and memory. Lower is earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Priority {
+    pub is_background: bool,
+    pub tip_distance: u64,
+    pub lacks_header: bool,
+    pub height: Reverse<u64>,
+}
+
+/// Chunks in one word of a peer's `Have` that this node lacked when they were offered.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Offer {
+    pub offered_at: Timestamp,
+    pub word_index: usize,
+    pub bits: u64,
+}
+
+/// A request of this node that is unanswered and still needed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OpenRequest {
+    pub index: u32,
+    pub requested_at: Timestamp,
+    /// The server was demoted, so a reliable peer may be asked at the same time.
+    pub is_last_resort: bool,
+    /// Another peer may be asked. The request stays parked at the server.
+    pub is_expired: bool,
+}
+
+/// A chunk that waits to be sent under a subscription.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Push {
+    pub slot: Slot,
+    pub index: u32,
+    pub duty: Option<Duty>,
+    pub queued_at: Timestamp,
+}
+
+/// A duty that this node gave away and has not yet seen fulfilled.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DutyCheck {
+    pub slot: Slot,
+    pub index: u32,
+    pub deadline: Timestamp,
+}
+
+/// A requested chunk on its way from the disk cache.
+#[derive(Debug)]
+pub(crate) struct Load<V> {
+    pub slot: Slot,
+    pub index: u32,
+    pub chunk: Option<V>,
+}
+
+/// The state of the producer's relay, which gives each chunk to one peer as a duty.
+#[derive(Debug, Default)]
+pub(crate) struct Origin {
+    /// The chunks below this index were sent at least once.
+    pub next_index: u32,
+    pub retries: VecDeque<u32>,
+    pub attempt_counts: Vec<u8>,
+    pub sent_at: Timestamp,
+}
+
+/// The state of one transfer with one peer.
+#[derive(Debug, Default)]
+pub(crate) struct Exchange {
+    /// The peer's latest `Have`.
+    pub summary: Option<Arc<ChunkSummary>>,
+    pub summary_count: u32,
+    /// Chunks that were sent to the peer or received from it.
+    pub exchanged: ChunkSet,
+    /// The `Transfer::get_have_version` that the peer last received.
+    pub sent_version: Option<u32>,
+    pub has_declined: bool,
+    /// The peer served an invalid chunk. Nothing more is exchanged with it.
+    pub is_corrupt: bool,
+
+    pub offers: VecDeque<Offer>,
+    /// Every chunk requested from the peer and not yet received from it.
+    pub requested: ChunkSet,
+    pub open_requests: VecDeque<OpenRequest>,
+    pub replied_at: Timestamp,
+    pub useful_bytes: u64,
+
+    /// Pushes that wait for the peer's socket, credit or heartbeat.
+    pub deferred: VecDeque<Push>,
+    pub push_count: u32,
+    /// The peer's unanswered requests, and those of them that can be served.
+    pub parked: ChunkSet,
+    pub servable: VecDeque<u32>,
+    /// Every chunk that the peer has requested.
+    pub ever_requested: ChunkSet,
+    pub request_count: u32,
+    pub served_count: u32,
+}
+
+impl Exchange {
+    /// Returns true if the peer claims to hold the chunk.
+    pub fn has_offered(&self, index: u32) -> bool {
+        self.summary.as_ref().is_some_and(|summary| summary.contains(index))
+    }
+
+    pub fn needs_push(&self, index: u32) -> bool {
+        !(self.has_declined || self.is_corrupt)
+            && !self.exchanged.contains(index)
+            && !self.has_offered(index)
+    }
+
+    pub fn has_push_credit(&self) -> bool {
+        self.summary_count > 0 || self.push_count < INITIAL_CREDIT_CHUNKS
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Transfer<V> {
+    pub id: CommitmentId,
+    pub announcement: VerifiedAnnouncement,
+    pub chunk_count: u32,
+    pub priority: Priority,
+    /// Until then the transfer has the priority of a live block.
+    pub live_until: Timestamp,
+    /// The commitment is on disk, so chunks may be offered and served.
+    pub is_accepted: bool,
+    /// The peer for whose sake alone this transfer exists.
+    pub opened_for: Option<Slot>,
+    pub root_cell: Option<u16>,
+    /// When a chunk last arrived, or the download was last held back on purpose.
+    pub progressed_at: Timestamp,
+    /// When a peer last needed something.
+    pub used_at: Timestamp,
+    pub is_stalled: bool,
+
+    pub held: ChunkSet,
+    pub held_count: u32,
+    /// A summary of `held`, if it is current.
+    pub summary: Option<Arc<ChunkSummary>>,
+    /// Chunks with an unexpired request at a reliable peer, and at a demoted one.
+    pub pending: ChunkSet,
+    pub pending_last_resort: ChunkSet,
+    /// Chunks that this node requested on behalf of its cell.
+    pub importing: ChunkSet,
+
+    /// Indexed by slot.
+    pub exchanges: Vec<Exchange>,
+    /// Pushes with a duty, for which a whole cell waits, and the other pushes.
+    pub duty_pushes: VecDeque<Push>,
+    pub member_pushes: VecDeque<Push>,
+    /// The slots whose peers have sent a request.
+    pub requesters: Vec<Slot>,
+    pub pushes_since_reply: u32,
+    pub loads: Vec<Load<V>>,
+    pub duty_checks: Vec<DutyCheck>,
+    /// While it is set, nothing is offered or served on request.
+    pub origin: Option<Origin>,
+}
+
+impl<V> Transfer<V> {
+    pub fn new(
+        now: Timestamp,
+        (id, announcement): (CommitmentId, VerifiedAnnouncement),
+        priority: Priority,
+        held: ChunkSet,
+        slot_count: usize,
+    ) -> Self {
+        let summary = Arc::new(held.summarize());
+        Self {
+            id,
+            announcement,
+            chunk_count: announcement.commitment.get_chunk_count(),
+            priority,
+            live_until: 0,
+            is_accepted: false,
+            opened_for: None,
+            root_cell: None,
+            progressed_at: now,
+            used_at: now,
+            is_stalled: false,
+            held,
+            held_count: summary.count_chunks() as u32,
+            summary: Some(summary),
+            pending: ChunkSet::default(),
+            pending_last_resort: ChunkSet::default(),
+            importing: ChunkSet::default(),
+            exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
+            duty_pushes: VecDeque::new(),
+            member_pushes: VecDeque::new(),
+            requesters: Vec::new(),
+            pushes_since_reply: 0,
+            loads: Vec::new(),
+            duty_checks: Vec::new(),
+            origin: None,
+        }
+    }
+
+    pub fn get_key(&self) -> CommitmentKey {
+        (&self.announcement.commitment).into()
+    }
+
+    pub fn is_live(&self) -> bool {
+        !self.priority.is_background
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.held_count == self.chunk_count
+    }
+
+    /// Returns true if chunks are missing and have been arriving.
+    pub fn is_downloading(&self) -> bool {
+        !self.is_complete() && !self.is_stalled
+    }
+
+    pub fn has_timed_out(&self, now: Timestamp) -> bool {
+        !self.is_complete() && now > self.progressed_at + STALL_US
+    }
+
+    pub fn is_offering(&self) -> bool {
+        self.is_accepted && self.origin.is_none()
+    }
+
+    /// Returns a value that changes whenever this node's `Have` does.
+    pub fn get_have_version(&self) -> u32 {
+        let offered_count = if self.is_offering() { self.held_count } else { 0 };
+        offered_count * 2 + u32::from(self.is_stalled)
+    }
+
+    pub fn get_offered_chunks(&mut self) -> Arc<ChunkSummary> {
+        if !self.is_offering() {
+            return Arc::default();
+        }
+        self.summary.get_or_insert_with(|| Arc::new(self.held.summarize())).clone()
+    }
+
+    pub fn queue_push(&mut self, push: Push) {
+        self.get_push_queue(&push).push_back(push);
+    }
+
+    /// Returns the deferred pushes of `slot` to the heads of their queues.
+    pub fn resume_pushes(&mut self, slot: Slot) {
+        while let Some(push) = self.exchanges[slot].deferred.pop_back() {
+            self.get_push_queue(&push).push_front(push);
+        }
+    }
+
+    fn get_push_queue(&mut self, push: &Push) -> &mut VecDeque<Push> {
+        if push.duty.is_some() { &mut self.duty_pushes } else { &mut self.member_pushes }
+    }
+
+    pub fn get_pending_set(&mut self, is_last_resort: bool) -> &mut ChunkSet {
+        if is_last_resort { &mut self.pending_last_resort } else { &mut self.pending }
+    }
+
+    /// Voids all offers, requests and duties between this node and the peer in `slot`.
+    pub fn cancel_exchange(&mut self, slot: Slot) {
+        let old = std::mem::take(&mut self.exchanges[slot]);
+        for request in old.open_requests.iter().filter(|request| !request.is_expired) {
+            self.get_pending_set(request.is_last_resort).remove(request.index);
+        }
+        self.duty_pushes.retain(|push| push.slot != slot);
+        self.member_pushes.retain(|push| push.slot != slot);
+        self.requesters.retain(|requester| *requester != slot);
+        self.loads.retain(|load| load.slot != slot);
+        let failed_checks = self.duty_checks.extract_if(.., |check| check.slot == slot);
+        match &mut self.origin {
+            Some(origin) => origin.retries.extend(failed_checks.map(|check| check.index)),
+            None => failed_checks.for_each(drop),
+        }
+        // What a peer has cost so far must not be reset by a message of its own.
+        self.exchanges[slot] = Exchange {
+            is_corrupt: old.is_corrupt,
+            useful_bytes: old.useful_bytes,
+            ever_requested: old.ever_requested,
+            request_count: old.request_count,
+            served_count: old.served_count,
+            ..Exchange::default()
+        };
+    }
+}
