@@ -117,9 +117,10 @@ impl Exchange {
     }
 
     pub fn needs_push(&self, index: u32) -> bool {
-        !(self.has_declined || self.is_corrupt)
-            && !self.exchanged.contains(index)
-            && !self.has_offered(index)
+        !(self.has_declined
+            || self.is_corrupt
+            || self.exchanged.contains(index)
+            || self.has_offered(index))
     }
 
     pub fn has_push_credit(&self) -> bool {

@@ -181,7 +181,9 @@ impl<S: ChunkScheme> Node<S> {
         self.cache.insert_empty(now, id, &commitment);
         let body = self.cache.get_mut(&id).expect("the body was just inserted");
         body.is_pinned = true;
-        (0..).zip(chunks).for_each(|(index, chunk)| drop(body.insert_chunk(index, chunk)));
+        for (index, chunk) in (0..).zip(chunks) {
+            body.insert_chunk(index, chunk);
+        }
         let Some(transfer_index) = self.open_transfer(now, key, true) else { return };
         let transfer = &mut self.transfers[transfer_index];
         if is_new {
