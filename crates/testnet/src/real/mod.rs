@@ -12,6 +12,7 @@ mod disruptions;
 mod layout;
 mod netns;
 mod node_files;
+mod prober;
 mod recorder;
 mod relay;
 mod run;

@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
 use procfs::{Current, Meminfo};
+use witness_checker::derive_probe_key;
 use witness_commitment::{PublicKey, SecretKey};
 use witness_protocol::{Roster, RosterNode};
 use witness_relay::Config;
@@ -61,6 +62,7 @@ impl ConfigOverride {
 pub struct PublicKeys {
     pub identities: Vec<PublicKey>,
     pub producers: Vec<PublicKey>,
+    pub probe_identity: PublicKey,
     owners: HashMap<PublicKey, usize>,
 }
 
@@ -73,7 +75,13 @@ impl PublicKeys {
         let identities = derive_keys(|node| node.identity_secret);
         let producers = derive_keys(|node| node.producer_secret);
         let owners = [&identities, &producers].map(|keys| keys.iter().copied().zip(0..));
-        Self { owners: owners.into_iter().flatten().collect(), identities, producers }
+        let probe_identity = derive_probe_key(plan).get_public_key();
+        Self {
+            probe_identity,
+            owners: owners.into_iter().flatten().collect(),
+            identities,
+            producers,
+        }
     }
 
     /// Returns the node that has `key` as its identity or its producer key.
@@ -195,6 +203,7 @@ impl ConfigInputs<'_> {
         };
         network.peers = node.peers.iter().map(get_peer).collect();
         network.private_peers = node.private_peers.iter().map(|&i| keys.identities[i]).collect();
+        network.private_peers.push(keys.probe_identity);
         network.congestion_control = match plan.scenario.transport.congestion_control {
             CongestionControl::Auto => None,
             CongestionControl::Cubic => Some("cubic".to_owned()),

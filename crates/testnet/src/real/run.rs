@@ -15,6 +15,7 @@ use witness_scenario::{Block, Effect, Fault, RECOVERY_MS};
 use super::clock::{Clock, get_unix_us};
 use super::clock_offset::measure_clock_offset;
 use super::disruptions::{apply_disruptions, observe_network};
+use super::prober::{create_probe_endpoint, run_probes};
 use super::relay::Relay;
 use super::sampler::Sampler;
 use super::testnet::Testnet;
@@ -199,6 +200,12 @@ fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, shared_run: &Arc<Run>, backend: 
             }
         });
     }
+    let run = shared_run.clone();
+    tasks.spawn(async move {
+        let endpoint = create_probe_endpoint(&run.testnet.plan)?;
+        join_all(run.testnet.relays.iter().map(|relay| run_probes(&run, relay, &endpoint))).await;
+        Ok(())
+    });
     let run = shared_run.clone();
     tasks.spawn(async move { apply_disruptions(&run).await });
     let run = shared_run.clone();

@@ -5,6 +5,7 @@
 //! fails too.
 
 use witness_checker::Content;
+use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_scenario::{Block, ProducerFault};
 
 const SEAL_LEN: usize = blake3::OUT_LEN;
@@ -29,6 +30,20 @@ pub fn execute_witness(block: &Block, bytes: &[u8]) -> (Content, bool) {
     (Content { root: hasher.update(seal).finalize().into(), len: bytes.len() as u64 }, is_valid)
 }
 
+/// Whether the chunk's bytes are those of [`generate_witness`]. The seal is not compared, nor is
+/// the first byte, in which the two sides of an equivocation differ.
+pub fn is_published_chunk(block: &Block, chunk: &RawChunk) -> bool {
+    let offset = u64::from(chunk.index) * CHUNK_LEN as u64;
+    let payload_len =
+        block.witness_len.saturating_sub(offset + SEAL_LEN as u64).min(CHUNK_LEN as u64);
+    let mut expected = vec![0; payload_len as usize];
+    let mut generator = blake3::Hasher::new_keyed(&block.witness_seed).finalize_xof();
+    generator.set_position(offset);
+    generator.fill(&mut expected);
+    let start = usize::from(offset == 0 && block.fault == Some(ProducerFault::Equivocate));
+    chunk.bytes.get(start..expected.len()) == expected.get(start..)
+}
+
 fn compute_seal(block: &Block, payload_hasher: &blake3::Hasher) -> [u8; SEAL_LEN] {
     blake3::keyed_hash(&block.block_hash, payload_hasher.finalize().as_bytes()).into()
 }
@@ -38,6 +53,18 @@ mod tests {
     use witness_scenario::Plan;
 
     use super::*;
+
+    #[test]
+    fn recognizes_the_chunks_of_a_generated_witness() {
+        let scenario = "chain.witness_kib = [100]\n[[groups]]\nregion = 'eu'\nnode_count = 2";
+        let blocks = Plan::parse(scenario).unwrap().blocks;
+        let mut bytes = vec![0; 100 << 10];
+        generate_witness(&blocks[0], &mut bytes);
+        for chunk in witness_commitment::split_witness(bytes.into()).1 {
+            assert!(is_published_chunk(&blocks[0], &chunk.to_raw()));
+            assert!(!is_published_chunk(&blocks[1], &chunk.to_raw()));
+        }
+    }
 
     #[test]
     fn only_the_unaltered_witness_of_an_honest_block_is_valid() {
