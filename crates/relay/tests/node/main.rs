@@ -1,0 +1,8 @@
+//! Tests of `witness-relay run` with real processes, sockets and files.
+
+mod api;
+mod connections;
+mod promises;
+mod storage;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,92 @@
+//! A scripted peer that speaks the real wire protocol.
+
+use witness_commitment::{Announcement, PublicKey, RawChunk, SecretKey};
+use witness_protocol::Message;
+use witness_protocol::wire::PROTOCOL_VERSION;
+use witness_relay::transport::{Endpoint, Session};
+
+use super::{TIMEOUT, TestNode, get_chain_id};
+
+pub struct TestPeer {
+    pub identity: PublicKey,
+    endpoint: Endpoint,
+}
+
+pub struct PeerConnection(pub Session);
+
+impl TestPeer {
+    pub fn generate() -> Self {
+        let key = SecretKey::from_bytes(rand::random());
+        let endpoint = Endpoint::new(&key, PROTOCOL_VERSION, &get_chain_id(), None).unwrap();
+        Self { identity: key.get_public_key(), endpoint }
+    }
+
+    /// Creates a peer that `node` admits from its next start on.
+    pub fn admitted_by(node: &mut TestNode) -> Self {
+        let peer = Self::generate();
+        node.config.network.private_peers.push(peer.identity);
+        peer
+    }
+
+    /// Completes the handshake, and sends nothing.
+    pub async fn dial_node(&self, node: &TestNode) -> PeerConnection {
+        let address = node.get_peer_address().address;
+        PeerConnection(self.endpoint.dial(address.as_str(), node.identity).await.unwrap())
+    }
+
+    /// Connects, and waits until the node accepts pushed chunks.
+    pub async fn join_node(&self, node: &TestNode) -> PeerConnection {
+        let mut connection = self.dial_node(node).await;
+        connection
+            .receive_until(|message| matches!(message, Message::Subscribe).then_some(()))
+            .await
+            .unwrap();
+        connection
+    }
+}
+
+impl PeerConnection {
+    pub async fn send_message(&mut self, message: Message<RawChunk>) {
+        self.0.send_message(&message).await.unwrap();
+    }
+
+    pub async fn send_announcement(&mut self, announcement: &Announcement) {
+        self.send_message(Message::Announce {
+            announcement: Box::new(*announcement),
+            is_live: true,
+        })
+        .await;
+    }
+
+    pub async fn send_chunk(&mut self, announcement: &Announcement, chunk: RawChunk) {
+        let id = announcement.commitment.compute_id();
+        self.send_message(Message::Chunk { id, duty: None, chunk }).await;
+    }
+
+    /// Reads until `select` returns a value, or returns `None` when the node closes the connection.
+    /// Catch-up requests get an empty reply.
+    pub async fn receive_until<T>(
+        &mut self,
+        mut select: impl FnMut(Message<RawChunk>) -> Option<T>,
+    ) -> Option<T> {
+        let receive = async {
+            loop {
+                match self.0.receive_message().await.ok()? {
+                    Message::SyncRequest { .. } => {
+                        self.0.send_message(&Message::SyncReply(Box::default())).await.ok()?;
+                    }
+                    message => {
+                        if let Some(value) = select(message) {
+                            return Some(value);
+                        }
+                    }
+                }
+            }
+        };
+        tokio::time::timeout(TIMEOUT, receive).await.expect("the expected message did not come")
+    }
+
+    pub async fn wait_until_closed(&mut self) {
+        self.receive_until(|_| None::<()>).await;
+    }
+}
