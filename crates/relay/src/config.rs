@@ -148,11 +148,18 @@ impl Config {
     ) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         let directory = std::path::absolute(get_parent_directory(path))?;
-        [&mut config.data_directory, &mut config.identity_key_file, &mut config.api.token_file]
-            .into_iter()
-            .chain(&mut config.producer_key_files)
-            .chain(&mut config.network.roster_file)
-            .for_each(|path| *path = directory.join(&*path));
+        let named_paths = [
+            ("data_directory", &mut config.data_directory),
+            ("identity_key_file", &mut config.identity_key_file),
+            ("api.token_file", &mut config.api.token_file),
+        ];
+        for (key, value) in (named_paths.into_iter())
+            .chain(config.producer_key_files.iter_mut().map(|path| ("producer_key_files", path)))
+            .chain(config.network.roster_file.as_mut().map(|path| ("network.roster_file", path)))
+        {
+            ensure!(!value.as_os_str().is_empty(), "{}: {key} is an empty path", path.display());
+            *value = directory.join(&*value);
+        }
         apply_overrides(&mut config);
         config.validate().with_context(|| path.display().to_string())?;
         Ok(config)

@@ -115,6 +115,7 @@ fn config_check_names_the_cause_of_each_error() {
         ("producer_key_files = ['identity.key', './identity.key']", "twice"),
         ("producer_key_files = ['config.toml']", "config.toml is not a key file"),
         ("[api]\ntoken_file = 'config.toml'", "config.toml is not a token file"),
+        ("[api]\ntoken_file = ''", "api.token_file is an empty path"),
         ("[log]\nfilter = 'verbose'", "log filter \"verbose\" is invalid"),
     ] {
         let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
