@@ -1,0 +1,49 @@
+//! A minimal validator. Standard input stands in for the chain: one JSON header per line.
+//!
+//! Usage: `validator API_ADDRESS TOKEN_FILE SCHEDULE_FILE < HEADERS`
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tokio::io::{AsyncBufReadExt, BufReader, stdin};
+use witness_client::types::{Header, Verdict};
+use witness_client::{Client, Session};
+
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Stands in for execution. A real validator returns `Verdict::Error` for its own failures.
+fn execute_block(witness: &[u8]) -> Verdict {
+    if witness.starts_with(b"invalid") { Verdict::Invalid } else { Verdict::Valid }
+}
+
+/// The session delivers an update that failed with a retryable error at its next call.
+fn ignore_retryable(result: witness_client::Result<()>) -> witness_client::Result<()> {
+    result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [api_address, token_file, schedule_file] = &arguments[..] else {
+        bail!("usage: validator API_ADDRESS TOKEN_FILE SCHEDULE_FILE < HEADERS");
+    };
+    let session = Session::new(Client::new(api_address, &std::fs::read_to_string(token_file)?)?);
+    let schedule = serde_json::from_slice(&std::fs::read(schedule_file)?)?;
+    ignore_retryable(session.put_schedule(&schedule).await)?;
+
+    let mut lines = BufReader::new(stdin()).lines();
+    while let Some(line) = lines.next_line().await? {
+        let header @ Header { height, block_hash, .. } = serde_json::from_str(&line)?;
+        ignore_retryable(session.post_headers(&[header]).await)?;
+        let witness = session.wait_for_witness(height, block_hash, WITNESS_TIMEOUT).await?;
+        let verdict = execute_block(&witness.bytes);
+        if let Err(error) = session.post_verdict(height, block_hash, verdict).await {
+            eprintln!("the verdict of block {height} is not recorded: {error}");
+        }
+        ignore_retryable(session.put_finalized(height).await)?;
+        let (witness_len, witness_root) = (witness.bytes.len(), witness.witness_root);
+        let result = serde_json::to_string(&verdict)?;
+        println!("block {height}: {witness_len} bytes, root {witness_root}, verdict {result}");
+    }
+    Ok(())
+}
