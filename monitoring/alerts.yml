@@ -1,0 +1,72 @@
+groups:
+  - name: witness-relay
+    rules:
+      - alert: WitnessRelayDown
+        expr: up{job="witness-relay"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not respond."
+
+      - alert: WitnessRelayNotReady
+        expr: witness_relay_ready == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up. Run `witness-relay status`."
+
+      # One late download adds at least 1. The margin absorbs differences in extrapolation.
+      - alert: WitnessLate
+        expr: >-
+          increase(witness_relay_witness_download_seconds_count[5m])
+          - ignoring (le) increase(witness_relay_witness_download_seconds_bucket{le="1.5"}[5m])
+          > 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "A download took over 1.5 s at {{ $labels.instance }}. Run `witness-relay timeline HEIGHT`."
+
+      - alert: WitnessMissing
+        expr: increase(witness_relay_witness_timeouts_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A wait for a witness timed out at {{ $labels.instance }}."
+
+      - alert: WitnessEquivocation
+        expr: increase(witness_relay_evidence_total{kind="equivocation"}[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has proof of an equivocation. Run `witness-relay evidence list`."
+
+      - alert: WitnessInvalid
+        expr: increase(witness_relay_evidence_total{kind="invalid_witness"}[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A signed witness failed execution at {{ $labels.instance }}."
+
+      - alert: WitnessScheduleRunningOut
+        expr: witness_relay_schedule_last_height - witness_relay_header_height < 30
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The schedule of {{ $labels.instance }} covers {{ $value }} more heights."
+
+      - alert: WitnessRelayFewPeers
+        # Two is the number of sentries that a private node should have.
+        expr: witness_relay_connected_peers < 2
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} peers. Run `witness-relay peers`."
+
+      - alert: WitnessRelayDiskLow
+        expr: witness_relay_disk_available_bytes < 2 * 2^30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ humanize1024 $value }}B of disk space left."
+
+      - alert: WitnessRelayStorageErrors
+        expr: increase(witness_relay_storage_errors_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk."

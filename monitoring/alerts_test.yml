@@ -1,0 +1,46 @@
+# promtool test rules monitoring/alerts_test.yml
+#
+# Each rule gets a healthy instance, which must not fire, and a faulty one, which must.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="witness-relay", instance="healthy"}', values: "1x5" }
+      - { series: 'up{job="witness-relay", instance="faulty"}', values: "0x5" }
+      - { series: 'witness_relay_ready{instance="healthy"}', values: "0 1x4" }
+      - { series: 'witness_relay_ready{instance="faulty"}', values: "0x5" }
+      - { series: 'witness_relay_witness_download_seconds_count{instance="healthy"}', values: "0+30x5" }
+      - { series: 'witness_relay_witness_download_seconds_bucket{instance="healthy", le="1.5"}', values: "0+30x5" }
+      - { series: 'witness_relay_witness_download_seconds_count{instance="faulty"}', values: "0+30x5" }
+      - { series: 'witness_relay_witness_download_seconds_bucket{instance="faulty", le="1.5"}', values: "0 30 59+30x3" }
+      - { series: 'witness_relay_witness_timeouts_total{instance="healthy"}', values: "3x5" }
+      - { series: 'witness_relay_witness_timeouts_total{instance="faulty"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_evidence_total{instance="healthy", kind="invalid_chunk"}', values: "0+1x5" }
+      - { series: 'witness_relay_evidence_total{instance="faulty", kind="equivocation"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_evidence_total{instance="faulty", kind="invalid_witness"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_schedule_last_height{instance="healthy"}', values: "40+30x5" }
+      - { series: 'witness_relay_header_height{instance="healthy"}', values: "0+30x5" }
+      - { series: 'witness_relay_schedule_last_height{instance="faulty"}', values: "120x5" }
+      - { series: 'witness_relay_header_height{instance="faulty"}', values: "0+30x5" }
+      - { series: 'witness_relay_connected_peers{instance="healthy"}', values: "2x5" }
+      - { series: 'witness_relay_connected_peers{instance="faulty"}', values: "1x5" }
+      - { series: 'witness_relay_disk_available_bytes{instance="healthy"}', values: "3000000000x5" }
+      - { series: 'witness_relay_disk_available_bytes{instance="faulty"}', values: "2000000000x5" }
+      - { series: 'witness_relay_storage_errors_total{instance="healthy"}', values: "0x5" }
+      - { series: 'witness_relay_storage_errors_total{instance="faulty"}', values: "0 0 1x3" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="WitnessRelayDown", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayNotReady", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessLate", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessMissing", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessEquivocation", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessInvalid", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessScheduleRunningOut", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayFewPeers", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayDiskLow", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayStorageErrors", instance="faulty"}', value: 1 }
