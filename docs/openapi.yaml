@@ -1,0 +1,578 @@
+openapi: 3.1.0
+info:
+  title: witness-relay validator API
+  version: 0.1.0
+  description: >-
+    The API between a validator and its own relay. Every response has a Relay-Instance header,
+    which is new at each start of the relay. Responses may gain fields; requests with unknown
+    fields are rejected.
+  license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7401
+security:
+  - token: []
+
+paths:
+  /v1/schedule:
+    get:
+      operationId: getSchedule
+      summary: Return the merge of all schedule updates
+      responses:
+        "200": { $ref: "#/components/responses/Schedule" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putSchedule
+      summary: Durably merge turns into the schedule
+      description: Each height keeps the highest version that covers it.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ScheduleUpdate" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Schedule" }
+        "409":
+          $ref: "#/components/responses/Error"
+          description: The same version names another producer for a height.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/roster:
+    get:
+      operationId: getRoster
+      summary: Return the roster with the highest version
+      responses:
+        "200":
+          description: The roster.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Roster" } } }
+        "404": { $ref: "#/components/responses/Error", description: The relay has no roster. }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putRoster
+      summary: Durably replace the roster; a lower version is ignored
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Roster" } } }
+      responses:
+        "200":
+          description: The highest version that the relay now has.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties: { version: { $ref: "#/components/schemas/Unsigned" } }
+        "409":
+          $ref: "#/components/responses/Error"
+          description: This version is in use with other content.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/headers:
+    post:
+      operationId: postHeaders
+      summary: Supply headers that the validator has authenticated
+      description: Headers are not durable. Send them again when Relay-Instance changes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Header"
+                - { type: array, items: { $ref: "#/components/schemas/Header" } }
+      responses:
+        "200":
+          description: The number of headers in the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [header_count]
+                properties: { header_count: { $ref: "#/components/schemas/Unsigned" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/finalized:
+    put:
+      operationId: putFinalized
+      summary: Declare a height final and no longer needed; a lower height is ignored
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Finalized" } } }
+      responses:
+        "200":
+          description: The finalized height that the relay now has.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Finalized" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/witnesses/{height}/{block_hash}:
+    parameters: &block-parameters
+      - $ref: "#/components/parameters/Height"
+      - $ref: "#/components/parameters/BlockHash"
+      - $ref: "#/components/parameters/TimeoutMs"
+    get:
+      operationId: getWitness
+      summary: Read a block's verified witness
+      parameters:
+        - name: stream
+          in: query
+          description: >-
+            Send verified bytes in order as they arrive. The response is aborted if the rest does
+            not come, so execute only a complete body.
+          schema: { type: boolean, default: false }
+      responses:
+        "200":
+          description: The witness, with a Content-Length.
+          headers:
+            Witness-Root:
+              description: The BLAKE3 hash of the body.
+              required: true
+              schema: { $ref: "#/components/schemas/Hex32" }
+          content: { application/octet-stream: {} }
+        "404":
+          $ref: "#/components/responses/Error"
+          description: The witness is not available. The error has a state.
+        "503":
+          $ref: "#/components/responses/Error"
+          description: The relay is not ready, or has too many readers.
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: publishWitness
+      summary: Sign, announce and durably store a witness
+      description: >-
+        Needs no header. The same bytes can be published again. Every error says whether the block
+        is signed.
+      requestBody:
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200": { $ref: "#/components/responses/Commitment" }
+        "400": { $ref: "#/components/responses/Error", description: The witness is empty or incomplete. }
+        "403":
+          $ref: "#/components/responses/Error"
+          description: None of the relay's producer keys is scheduled at this height.
+        "409":
+          $ref: "#/components/responses/Error"
+          description: Other bytes are signed for this block, or the height is final.
+        "413": { $ref: "#/components/responses/Error", description: The witness exceeds the limit. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/witnesses/{height}/{block_hash}/verdict:
+    parameters: *block-parameters
+    post:
+      operationId: postVerdict
+      summary: Report the result of execution; a later verdict replaces an earlier one
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Verdict" } } }
+      responses:
+        "200":
+          description: The verdict.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Verdict" } } }
+        "409": { $ref: "#/components/responses/Error", description: The witness was not available. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/commitments/{height}/{block_hash}:
+    parameters: *block-parameters
+    get:
+      operationId: getCommitment
+      summary: Return the accepted commitment of the scheduled producer
+      responses:
+        "200": { $ref: "#/components/responses/Commitment" }
+        "404":
+          $ref: "#/components/responses/Error"
+          description: No commitment is accepted. The error has a state.
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: pinCommitment
+      summary: Choose one side of a block in the state equivocated
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Pin" } } }
+      responses:
+        "200":
+          description: The pinned root.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Pin" } } }
+        "409":
+          $ref: "#/components/responses/Error"
+          description: Another commitment is accepted, or the block is not equivocated.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/evidence:
+    get:
+      operationId: listEvidence
+      summary: List recorded faults in the order of their IDs
+      parameters:
+        - name: after
+          in: query
+          description: Return only items with a higher ID. IDs start at 1.
+          schema: { $ref: "#/components/schemas/Unsigned" }
+        - name: limit
+          in: query
+          description: Return at most this many items, and never more than 1000.
+          schema: { $ref: "#/components/schemas/Unsigned" }
+      responses:
+        "200":
+          description: The items.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Evidence" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/peers:
+    get:
+      operationId: listPeers
+      summary: List connected, dialed and penalized peers
+      responses:
+        "200":
+          description: The peers.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Peer" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Return the relay's state and its warnings
+      responses:
+        "200":
+          description: The status.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/timeline/{height}:
+    get:
+      operationId: listTimelines
+      summary: Return when each step of the recent blocks at one height happened at this relay
+      parameters:
+        - $ref: "#/components/parameters/Height"
+      responses:
+        "200":
+          description: One timeline for each block.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Timeline" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/events:
+    get:
+      operationId: followEvents
+      summary: Follow server-sent events
+      parameters:
+        - name: Last-Event-ID
+          in: header
+          description: Resume after this event. If that is impossible, the first event is gap.
+          schema: { type: string }
+      responses:
+        "200":
+          description: An endless stream. x-events gives the JSON data of each event type.
+          content:
+            text/event-stream:
+              x-events:
+                commitment: { $ref: "#/components/schemas/Commitment" }
+                state: { $ref: "#/components/schemas/StateChange" }
+                evidence: { $ref: "#/components/schemas/Evidence" }
+                gap: { type: object, properties: {} }
+        default: { $ref: "#/components/responses/Error" }
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Succeed while the process runs
+      security: []
+      responses:
+        "200":
+          description: The relay runs.
+          content:
+            application/json:
+              schema: { type: object, required: [healthy], properties: { healthy: { const: true } } }
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Succeed once the relay has caught up
+      security: []
+      responses:
+        "200":
+          description: The relay is ready.
+          content:
+            application/json:
+              schema: { type: object, required: [ready], properties: { ready: { const: true } } }
+        "503": { $ref: "#/components/responses/Error", description: The error has waiting_for. }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Return the metrics
+      security: []
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: { text/plain: {} }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: The content of api.token_file. }
+
+  parameters:
+    Height: { name: height, in: path, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }
+    BlockHash: { name: block_hash, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+    TimeoutMs:
+      name: timeout_ms
+      in: query
+      description: How long to wait for the relay to be ready and, in a GET, for the result.
+      schema: { type: integer, minimum: 0, maximum: 18446744073709551615, default: 0 }
+
+  responses:
+    Error:
+      description: An error, such as 400 (invalid request), 401 (no valid token) or 507 (disk failure).
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Schedule:
+      description: The merged schedule.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Schedule" } } }
+    Commitment:
+      description: The signed commitment.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Commitment" } } }
+
+  schemas:
+    Unsigned: { type: integer, minimum: 0, maximum: 18446744073709551615 }
+    OptionalUnsigned: { type: [integer, "null"], minimum: 0 }
+    Hex32:
+      description: A hash or a public key. Responses use lower case without a prefix.
+      type: string
+      pattern: "^(0[xX])?[0-9a-fA-F]{64}$"
+    Signature: { type: string, pattern: "^[0-9a-f]{128}$" }
+    State:
+      enum:
+        - awaiting_commitment
+        - awaiting_schedule
+        - awaiting_header
+        - downloading
+        - available
+        - unavailable
+        - header_mismatch
+        - descheduled
+        - equivocated
+        - pruned
+
+    Error:
+      type: object
+      required: [code, message, retryable]
+      properties:
+        code: { type: string, description: A stable identifier. }
+        message: { type: string }
+        retryable: { type: boolean, description: Whether the same request can succeed later. }
+        state: { $ref: "#/components/schemas/State" }
+        signed: { type: boolean, description: Whether only the signed bytes can now be published. }
+        waiting_for: { enum: [schedule, peers] }
+
+    ScheduleUpdate:
+      type: object
+      additionalProperties: false
+      required: [version, turns]
+      properties:
+        version: { $ref: "#/components/schemas/Unsigned" }
+        turns:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [first_height, last_height, producer]
+            properties:
+              first_height: { $ref: "#/components/schemas/Unsigned" }
+              last_height: { $ref: "#/components/schemas/Unsigned" }
+              producer: { $ref: "#/components/schemas/Hex32" }
+
+    Schedule:
+      type: object
+      required: [version, turns]
+      properties:
+        version: { type: integer, description: "The highest version of any turn, or 0." }
+        turns:
+          type: array
+          items:
+            type: object
+            required: [first_height, last_height, producer, version]
+            properties:
+              first_height: { $ref: "#/components/schemas/Unsigned" }
+              last_height: { $ref: "#/components/schemas/Unsigned" }
+              producer: { $ref: "#/components/schemas/Hex32" }
+              version: { $ref: "#/components/schemas/Unsigned" }
+
+    Roster:
+      type: object
+      additionalProperties: false
+      required: [version, nodes]
+      properties:
+        version: { $ref: "#/components/schemas/Unsigned" }
+        effective_height: { $ref: "#/components/schemas/Unsigned" }
+        max_witness_mib: { type: [integer, "null"], minimum: 1, maximum: 4096 }
+        nodes:
+          type: array
+          minItems: 1
+          items:
+            type: object
+            additionalProperties: false
+            required: [identity, address, region, uplink_mbit]
+            properties:
+              identity: { $ref: "#/components/schemas/Hex32" }
+              address: { type: string, examples: ["relay.example.org:7400", "[2001:db8::1]:7400"] }
+              region: { type: string }
+              uplink_mbit: { type: integer, minimum: 1, maximum: 4294967295 }
+              producers: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+              private_peer_count: { type: integer, minimum: 0, maximum: 4294967295 }
+
+    Header:
+      type: object
+      additionalProperties: false
+      required: [height, block_hash, producer]
+      properties:
+        height: { $ref: "#/components/schemas/Unsigned" }
+        block_hash: { $ref: "#/components/schemas/Hex32" }
+        producer:
+          $ref: "#/components/schemas/Hex32"
+          description: The key that the chain registers for the header's author.
+
+    Finalized:
+      type: object
+      additionalProperties: false
+      required: [height]
+      properties: { height: { $ref: "#/components/schemas/Unsigned" } }
+
+    Pin:
+      type: object
+      additionalProperties: false
+      required: [witness_root]
+      properties: { witness_root: { $ref: "#/components/schemas/Hex32" } }
+
+    Verdict:
+      type: object
+      additionalProperties: false
+      required: [result]
+      properties:
+        result:
+          description: invalid blames the producer; error is a local failure and blames nobody.
+          enum: [valid, invalid, error]
+
+    Announcement:
+      type: object
+      required: [height, block_hash, witness_len, witness_root, producer, signature]
+      properties:
+        height: { $ref: "#/components/schemas/Unsigned" }
+        block_hash: { $ref: "#/components/schemas/Hex32" }
+        witness_len: { $ref: "#/components/schemas/Unsigned" }
+        witness_root: { $ref: "#/components/schemas/Hex32" }
+        producer: { $ref: "#/components/schemas/Hex32" }
+        signature: { $ref: "#/components/schemas/Signature" }
+
+    Commitment:
+      type: object
+      required: [version, chain_id, height, block_hash, witness_len, witness_root, producer, signature, state]
+      properties:
+        version: { const: 1, description: The version of the signed layout. }
+        chain_id: { type: string }
+        height: { $ref: "#/components/schemas/Unsigned" }
+        block_hash: { $ref: "#/components/schemas/Hex32" }
+        witness_len: { $ref: "#/components/schemas/Unsigned" }
+        witness_root: { $ref: "#/components/schemas/Hex32" }
+        producer: { $ref: "#/components/schemas/Hex32" }
+        signature: { $ref: "#/components/schemas/Signature" }
+        state: { $ref: "#/components/schemas/State" }
+
+    StateChange:
+      type: object
+      required: [height, block_hash, state]
+      properties:
+        height: { $ref: "#/components/schemas/Unsigned" }
+        block_hash: { $ref: "#/components/schemas/Hex32" }
+        state: { $ref: "#/components/schemas/State" }
+
+    Evidence:
+      description: The optional fields depend on kind.
+      type: object
+      required: [id, chain_id, offender, is_proof, kind]
+      properties:
+        id: { $ref: "#/components/schemas/Unsigned" }
+        chain_id: { type: string }
+        offender:
+          $ref: "#/components/schemas/Hex32"
+          description: A producer key for invalid_witness and equivocation; otherwise a peer's identity.
+        is_proof: { type: boolean, description: Whether a third party can verify the item. }
+        kind:
+          enum: [invalid_chunk, invalid_signature, malformed_frame, unrequested_bytes, invalid_witness, equivocation]
+        commitment: { $ref: "#/components/schemas/Announcement" }
+        chunk_index: { $ref: "#/components/schemas/Unsigned" }
+        reason: { type: string }
+        byte_count: { $ref: "#/components/schemas/Unsigned" }
+        first: { $ref: "#/components/schemas/Announcement" }
+        second: { $ref: "#/components/schemas/Announcement" }
+
+    Peer:
+      type: object
+      required: [identity, connected, role, penalty_count, ban_count, demoted]
+      properties:
+        identity: { $ref: "#/components/schemas/Hex32" }
+        connected: { type: boolean }
+        role: { enum: [cell, link, configured, private, random] }
+        penalty_count: { type: integer, description: Offenses since the relay started. }
+        ban_count: { type: integer, description: Disconnections as a penalty. }
+        rtt_us: { $ref: "#/components/schemas/OptionalUnsigned" }
+        demoted: { type: boolean, description: "Ranked last for slowness, which is no penalty." }
+        chunk_bytes_received: { $ref: "#/components/schemas/Unsigned" }
+        chunk_bytes_sent: { $ref: "#/components/schemas/Unsigned" }
+        invalid_bytes_received: { $ref: "#/components/schemas/Unsigned" }
+        useless_bytes_received: { $ref: "#/components/schemas/Unsigned" }
+
+    Status:
+      type: object
+      required: [version, chain_id, identity, ready, finalized_height, schedule_last_height, roster_version, warnings]
+      properties:
+        version: { type: string }
+        chain_id: { type: string }
+        identity: { $ref: "#/components/schemas/Hex32" }
+        producers: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+        ready: { type: boolean }
+        waiting_for: { enum: [schedule, peers, null] }
+        finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
+        header_height: { $ref: "#/components/schemas/OptionalUnsigned" }
+        schedule_last_height: { $ref: "#/components/schemas/OptionalUnsigned" }
+        roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
+        connected_peer_count: { $ref: "#/components/schemas/Unsigned" }
+        uptime_s: { $ref: "#/components/schemas/Unsigned" }
+        warnings: { type: array, items: { type: string } }
+        counters:
+          description: Totals since the start, for diagnosis. Their names are not stable.
+          type: object
+          additionalProperties: { $ref: "#/components/schemas/Unsigned" }
+
+    Timeline:
+      description: A field that ends in _at is in microseconds since the Unix epoch, or null if the step has not happened.
+      type: object
+      required: [height, block_hash, producer, witness_len, announced_at, sources, stalls]
+      properties:
+        height: { $ref: "#/components/schemas/Unsigned" }
+        block_hash: { $ref: "#/components/schemas/Hex32" }
+        producer: { $ref: "#/components/schemas/Hex32" }
+        witness_len: { $ref: "#/components/schemas/Unsigned" }
+        announced_at: { $ref: "#/components/schemas/Unsigned" }
+        announced_by: { type: [string, "null"], description: "A peer's identity, or null if published here." }
+        header_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        persisted_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        first_chunk_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        read_started_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        read_completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        sources:
+          type: array
+          items:
+            type: object
+            required: [peer, byte_count]
+            properties:
+              peer: { $ref: "#/components/schemas/Hex32" }
+              byte_count: { $ref: "#/components/schemas/Unsigned" }
+        stalls:
+          type: array
+          items:
+            type: object
+            required: [peer, started_at, duration_us]
+            properties:
+              peer: { $ref: "#/components/schemas/Hex32" }
+              started_at: { $ref: "#/components/schemas/Unsigned" }
+              duration_us: { $ref: "#/components/schemas/Unsigned" }
