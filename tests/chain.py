@@ -1,0 +1,124 @@
+"""Load: a producer that publishes at a fixed interval, and validators that check every byte."""
+
+import random
+import threading
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+from relay import TIMEOUT_S, Relay, build_header, format_block, wait_until
+
+KIB = 1 << 10
+MIB = 1 << 20
+DEADLINE_S = 1.5
+
+
+@dataclass(frozen=True)
+class Scale:
+    """The size of the operations tests. Only the full size asserts anything about time."""
+
+    is_full_size: bool
+    node_count: int
+    block_interval_s: float
+    witness_lens: tuple[int, ...]
+    outage_block_count: int
+    disk_cache_mib: int
+
+
+SMALL_SCALE = Scale(False, 4, 0.25, (300 * KIB, MIB + 1, 2 * MIB), 20, 8)
+FULL_SCALE = Scale(True, 12, 2.0, (20 * MIB, 40 * MIB, 60 * MIB), 300, 256)
+
+
+class Chain:
+    """Publishes one block per interval until `stop`, and has each of `validators` read it."""
+
+    def __init__(self, scale: Scale, producer: Relay, validators: list[Relay]) -> None:
+        self.scale = scale
+        # The relay and the public key of the producer, by the first height of its turn.
+        self.turns = {1: (producer, producer.producer)}
+        self.validators = list(validators)
+        self.height = 0
+        # Seconds from the start of a publish call to the last byte at one validator.
+        self.reads: list[tuple[Relay, Future[float]]] = []
+        # Each witness is a window into these bytes, at an offset that depends on its height.
+        self._bytes = random.randbytes(max(scale.witness_lens) + MIB)
+        self._lock = threading.Lock()
+        self._stop_event = threading.Event()
+        self._executor = ThreadPoolExecutor(max_workers=256)
+        self._publishes: list[Future[object]] = []
+        self._production = self._executor.submit(self._produce_blocks)
+
+    def get_witness(self, height: int) -> memoryview:
+        witness_len = self.scale.witness_lens[height % len(self.scale.witness_lens)]
+        return memoryview(self._bytes)[height : height + witness_len]
+
+    def get_turn(self, height: int) -> tuple[Relay, str]:
+        return self.turns[max(first for first in self.turns if first <= height)]
+
+    def read_witness(self, relay: Relay, height: int) -> None:
+        relay.call("POST", "/v1/headers", build_header(height, self.get_turn(height)[1]))
+        query = f"?timeout_ms={TIMEOUT_S * 1000}&stream=true"
+        body = relay.call("GET", f"/v1/witnesses/{format_block(height)}{query}").body
+        is_equal = len(body) == len(self.get_witness(height)) and self._bytes.startswith(
+            body, height
+        )
+        assert is_equal, f"{relay.directory.name} delivered other bytes at height {height}"
+
+    def add_validator(self, relay: Relay) -> None:
+        with self._lock:
+            self.validators.append(relay)
+
+    def remove_validator(self, relay: Relay) -> None:
+        """Return when the validator of `relay` has finished the reads that it has begun."""
+        with self._lock:
+            self.validators.remove(relay)
+            pending_reads = [read for reader, read in self.reads if reader is relay]
+        for read in pending_reads:
+            read.result()
+
+    def wait_for_height(self, height: int) -> None:
+        while (current_height := self.height) < height:
+            wait_until(lambda: self.height > current_height, "the next block")
+
+    def wait_for_blocks(self, block_count: int) -> None:
+        self.wait_for_height(self.height + block_count)
+
+    def stop(self) -> None:
+        self._stop_event.set()
+        self._production.result()
+        self._executor.shutdown()
+
+    def stop_and_check(self) -> None:
+        """Assert that every read succeeded, at full size in time, and that nobody was blamed."""
+        self.stop()
+        for publish in self._publishes:
+            publish.result()
+        latencies_s = sorted(read.result() for _, read in self.reads)
+        print(
+            f"\n{self.height} blocks, {len(latencies_s)} reads: median "
+            f"{latencies_s[len(latencies_s) // 2] * 1000:.0f} ms, worst {latencies_s[-1] * 1000:.0f} ms"
+        )
+        for relay in self.validators:
+            assert relay.call("GET", "/v1/evidence").parse_json() == []
+        if self.scale.is_full_size:
+            assert latencies_s[-1] <= DEADLINE_S
+
+    def _produce_blocks(self) -> None:
+        due_time = time.monotonic()
+        while not self._stop_event.wait(max(0.0, due_time - time.monotonic())):
+            with self._lock:
+                height, start_time = self.height + 1, time.monotonic()
+                path = f"/v1/witnesses/{format_block(height)}"
+                publish = self.get_turn(height)[0].call
+                self._publishes.append(
+                    self._executor.submit(publish, "PUT", path, self.get_witness(height))
+                )
+                for relay in self.validators:
+                    read = self._executor.submit(self._time_read, relay, height, start_time)
+                    self.reads.append((relay, read))
+                self.height = height
+            due_time += self.scale.block_interval_s
+
+    def _time_read(self, relay: Relay, height: int, start_time: float) -> float:
+        self.read_witness(relay, height)
+        return time.monotonic() - start_time

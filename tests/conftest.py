@@ -1,0 +1,41 @@
+"""System tests. They run the binaries of `cargo build --release --bins --examples`."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from chain import FULL_SCALE, SMALL_SCALE, Chain, Scale
+from relay import Network, Relay
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    description = "run the operations tests with 20 to 60 MiB every 2 s, and check the deadline"
+    parser.addoption("--full-size", action="store_true", help=description)
+
+
+@pytest.fixture
+def scale(request: pytest.FixtureRequest) -> Scale:
+    return FULL_SCALE if request.config.getoption("--full-size") else SMALL_SCALE
+
+
+@pytest.fixture
+def network(tmp_path: Path) -> Iterator[Network]:
+    network = Network(tmp_path)
+    yield network
+    for relay in network.relays:
+        relay.kill()
+
+
+@pytest.fixture
+def start_chain(network: Network, scale: Scale) -> Iterator[Callable[[list[Relay]], Chain]]:
+    """Return a function that starts the network, and load on it with the given validators."""
+    chains: list[Chain] = []
+
+    def start(validators: list[Relay]) -> Chain:
+        network.start()
+        chains.append(Chain(scale, network.relays[0], validators))
+        return chains[-1]
+
+    yield start
+    for chain in chains:
+        chain.stop()

@@ -1,0 +1,99 @@
+"""The example validators and the command line, against real relays."""
+
+import json
+import random
+import subprocess
+import sys
+
+import pytest
+from relay import (
+    RELEASE_DIRECTORY,
+    REPOSITORY,
+    TIMEOUT_S,
+    Network,
+    build_header,
+    build_schedule,
+    format_block,
+    run_command,
+    wait_until,
+)
+
+EXAMPLES = {
+    "rust": [str(RELEASE_DIRECTORY / "examples/validator")],
+    "python": [sys.executable, str(REPOSITORY / "examples/validator.py")],
+}
+
+
+@pytest.mark.parametrize("language", EXAMPLES)
+def test_example_validator_survives_a_relay_that_loses_its_disk(
+    network: Network, language: str
+) -> None:
+    producer, relay = network.add_relays(2)
+    network.start()
+    (relay.directory / "schedule.json").write_text(json.dumps(build_schedule(producer.producer)))
+    command = [*EXAMPLES[language], relay.api_address, "api.token", "schedule.json"]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(
+        command, cwd=relay.directory, stdin=pipe, stdout=pipe, text=True
+    ) as example:
+        assert example.stdin is not None and example.stdout is not None
+        for height, verdict in enumerate(["valid", "valid", "invalid"], start=1):
+            print(
+                json.dumps(build_header(height, producer.producer)), file=example.stdin, flush=True
+            )
+            if height == 2:
+                wait_until(
+                    lambda: relay.call("GET", "/v1/status").parse_json()["header_height"] == 2,
+                    "the validator waits for block 2",
+                )
+                relay.kill()
+                relay.settings["data_directory"] = "empty-data"
+                relay.start()
+            witness = verdict.encode() + random.randbytes(200_000)
+            response = producer.call("PUT", f"/v1/witnesses/{format_block(height)}", witness)
+            root = response.parse_json()["witness_root"]
+            expected = f'block {height}: {len(witness)} bytes, root {root}, verdict "{verdict}"\n'
+            assert example.stdout.readline() == expected
+    assert example.returncode == 0
+    assert f"invalid_witness  {producer.producer}" in relay.run_cli("evidence", "list")
+
+
+def test_commands_publish_read_and_diagnose_a_witness(network: Network) -> None:
+    producer, relay = network.add_relays(2)
+    network.start()
+    witness_file, output_file = network.directory / "witness", network.directory / "output"
+    witness_file.write_bytes(random.randbytes(20 << 20))
+    block = format_block(1).split("/")
+    commitment = json.loads(producer.run_cli("publish", *block, witness_file, "--json"))
+    assert commitment["witness_root"] == run_command("b3sum", "--no-names", witness_file)
+
+    wait_until(
+        lambda: any(t["completed_at"] for t in relay.call("GET", "/v1/timeline/1").parse_json()),
+        "the relay holds the witness",
+    )
+    for arguments, exit_code in [
+        (["get", *block, "--output", output_file, "--timeout-ms", 0], 4),
+        (["publish", *block, witness_file], 5),
+        (["status", "--token-file", producer.directory / "api.token"], 5),
+        (["timeline", 2], 1),
+    ]:
+        with pytest.raises(subprocess.CalledProcessError) as failure:
+            relay.run_cli(*arguments)
+        assert failure.value.returncode == exit_code, arguments
+    assert not output_file.exists()
+    assert "the validator's header." in relay.run_cli("timeline", 1).partition("Not readable")[2]
+
+    relay.call("GET", f"/v1/commitments/{format_block(1)}?timeout_ms={TIMEOUT_S * 1000}")
+    relay.call("POST", "/v1/headers", build_header(1, producer.producer))
+    assert commitment["witness_root"] in relay.run_cli("get", *block, "--output", output_file)
+    assert output_file.read_bytes() == witness_file.read_bytes()
+    timeline = relay.run_cli("timeline", 1)
+    assert f"{producer.identity[:16]}  20.00 MiB" in timeline
+    assert timeline.endswith("The last step was the validator's header.")
+    assert producer.identity[:16] in relay.run_cli("peers")
+    assert producer.address in relay.run_cli("roster", "show")
+
+    block = format_block(2).split("/")
+    producer.run_cli("publish", *block, "-", input="from a pipe")
+    relay.call("POST", "/v1/headers", build_header(2, producer.producer))
+    assert relay.run_cli("get", *block, "--timeout-ms", TIMEOUT_S * 1000) == "from a pipe"

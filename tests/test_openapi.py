@@ -1,0 +1,188 @@
+"""Checks docs/openapi.yaml against real relays: every operation and every listed status."""
+
+import json
+import re
+import shutil
+from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPConnection
+from typing import Any
+
+import jsonschema
+import openapi_spec_validator
+import yaml
+from relay import (
+    REPOSITORY,
+    TIMEOUT_S,
+    Network,
+    Relay,
+    build_header,
+    build_schedule,
+    wait_until,
+    write_roster,
+)
+
+DOCUMENT = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
+OPERATIONS = {
+    operation["operationId"]: (method.upper(), path, operation)
+    for path, item in DOCUMENT["paths"].items()
+    for method, operation in item.items()
+    if method != "parameters"
+}
+
+
+def resolve_strictly(node: Any) -> Any:
+    """Inline every reference, and forbid fields that the document does not list."""
+    if isinstance(node, list):
+        return [resolve_strictly(item) for item in node]
+    if not isinstance(node, dict):
+        return node
+    if "$ref" in node:
+        _, _, section, name = node["$ref"].split("/")
+        return resolve_strictly(DOCUMENT["components"][section][name])
+    strictness = {"additionalProperties": False} if "properties" in node else {}
+    return {key: resolve_strictly(value) for key, value in node.items()} | strictness
+
+
+class CheckedApi:
+    """Validates each request and response, and records which statuses it has seen."""
+
+    def __init__(self) -> None:
+        self.seen_statuses: set[tuple[str, str]] = set()
+
+    def call(
+        self, relay: Relay, operation_id: str, status: int, body: object = None, **parameters: Any
+    ) -> Any:
+        method, path, operation = resolve_strictly(list(OPERATIONS[operation_id]))
+        if isinstance(body, dict | list):
+            schema = operation["requestBody"]["content"]["application/json"]["schema"]
+            jsonschema.validate(body, schema)
+        height = parameters.pop("height", 1)
+        query = "&".join(f"{name}={value}" for name, value in parameters.items())
+        path = path.format(height=height, block_hash=f"{height:064x}")
+        response = relay.send_request(method, f"{path}?{query}", body)
+        assert response.status == status, f"{operation_id}: {response.body!r}"
+        assert response.headers["Relay-Instance"]
+
+        key = str(status) if str(status) in operation["responses"] else "default"
+        self.seen_statuses.add((operation_id, key))
+        expected = operation["responses"][key]
+        for name, header in expected.get("headers", {}).items():
+            jsonschema.validate(response.headers[name], header["schema"])
+        content = expected["content"][response.headers.get_content_type()]
+        if "schema" not in content:
+            return response.body
+        jsonschema.validate(response.parse_json(), content["schema"])
+        return response.parse_json()
+
+    def read_events(self, relay: Relay, last_event_id: str) -> Iterator[str]:
+        """Yield the type of each event after validating its data."""
+        response = resolve_strictly(OPERATIONS["followEvents"][2]["responses"]["200"])
+        headers = {"Authorization": f"Bearer {relay.token}", "Last-Event-ID": last_event_id}
+        with closing(HTTPConnection(relay.api_address, timeout=TIMEOUT_S)) as connection:
+            connection.request("GET", "/v1/events", headers=headers)
+            stream = connection.getresponse()
+            schemas = response["content"][stream.headers.get_content_type()]["x-events"]
+            self.seen_statuses.add(("followEvents", str(stream.status)))
+            fields = {}
+            for line in stream:
+                name, _, value = line.decode().strip().partition(": ")
+                fields[name] = value
+                if not line.strip() and "event" in fields:
+                    jsonschema.validate(json.loads(fields["data"]), schemas[fields["event"]])
+                    yield fields.pop("event")
+
+
+def test_document_is_valid_and_has_the_routes_of_the_server() -> None:
+    openapi_spec_validator.validate(DOCUMENT)
+    router_source = (REPOSITORY / "crates/relay/src/api/mod.rs").read_text()
+    assert set(re.findall(r'\.route\(\s*"([^"]+)"', router_source)) == set(DOCUMENT["paths"])
+
+
+def test_server_follows_the_document(network: Network) -> None:
+    api = CheckedApi()
+    # Two unconnected relays share a producer key, and so can sign two witnesses for one block.
+    first, second, observer = network.add_relays(3)
+    shutil.copy(first.directory / "producer.key", second.directory / "producer.key")
+    schedule = build_schedule(first.producer)
+    for relay in (first, second):
+        del relay.settings["network.roster_file"]
+        relay.settings["network.max_witness_mib"] = 1
+        relay.start()
+
+    api.call(first, "getHealth", 200)
+    assert api.call(first, "getReadiness", 503)["waiting_for"] == "schedule"
+    api.call(first, "getWitness", 503)
+    api.call(first, "getStatus", 200)
+    api.call(first, "getRoster", 404)
+    for relay in (first, second):
+        api.call(relay, "putSchedule", 200, schedule)
+        relay.wait_until_ready()
+    api.call(first, "putSchedule", 409, build_schedule(observer.producer))
+    api.call(first, "getSchedule", 200)
+    api.call(first, "getReadiness", 200)
+    api.call(first, "getCommitment", 404)
+    api.call(first, "postVerdict", 409, {"result": "valid"})
+
+    api.call(first, "publishWitness", 400, b"")
+    api.call(first, "publishWitness", 403, b"first", height=0)
+    api.call(first, "publishWitness", 413, bytes((1 << 20) + 1))
+    first_root = api.call(first, "publishWitness", 200, b"first")["witness_root"]
+    assert api.call(first, "publishWitness", 409, b"second")["signed"]
+    second_root = api.call(second, "publishWitness", 200, b"second")["witness_root"]
+    assert api.call(first, "getWitness", 404)["state"] == "awaiting_header"
+    api.call(first, "postHeaders", 200, build_header(1, first.producer))
+    assert api.call(first, "getWitness", 200, timeout_ms=TIMEOUT_S * 1000) == b"first"
+    api.call(first, "getCommitment", 200)
+    api.call(first, "postVerdict", 200, {"result": "invalid"})
+
+    write_roster(network.roster_file, network.relays, version=1, effective_height=0)
+    first.run_cli("roster", "apply", network.roster_file)
+    roster = api.call(first, "getRoster", 200)
+    api.call(second, "putRoster", 200, roster)
+    api.call(second, "putRoster", 409, {**roster, "effective_height": 9})
+    for relay in (first, second):
+        wait_until(
+            lambda: b"equivocation" in relay.call("GET", "/v1/evidence").body,  # noqa: B023
+            "the equivocation is recorded",
+        )
+    evidence = api.call(first, "listEvidence", 200, after=0, limit=10)
+    assert [item["kind"] for item in evidence] == ["invalid_witness", "equivocation"]
+    assert json.loads(first.run_cli("evidence", "list", "--json", "--after", 1)) == evidence[1:]
+    assert "Proven" in first.run_cli(
+        "evidence", "verify", "/dev/stdin", input=json.dumps(evidence[1])
+    )
+    api.call(first, "pinCommitment", 409, {"witness_root": second_root})
+
+    observer.start()
+    api.call(observer, "putSchedule", 200, schedule)
+    api.call(observer, "postHeaders", 200, [build_header(1, first.producer)])
+    assert (
+        api.call(observer, "getWitness", 404, timeout_ms=TIMEOUT_S * 1000)["state"] == "equivocated"
+    )
+    api.call(observer, "pinCommitment", 200, {"witness_root": first_root})
+    assert (
+        api.call(observer, "getWitness", 200, timeout_ms=TIMEOUT_S * 1000, stream="true")
+        == b"first"
+    )
+    assert api.call(observer, "listTimelines", 200)[0]["sources"]
+    assert api.call(observer, "listPeers", 200)
+    api.call(observer, "putFinalized", 200, {"height": 1})
+    api.call(observer, "getStatus", 200)
+    api.call(observer, "getMetrics", 200)
+
+    assert next(api.read_events(first, "unknown")) == "gap"
+    missing_events = {"commitment", "state", "evidence"}
+    instance = first.call("GET", "/healthz").headers["Relay-Instance"]
+    events = api.read_events(first, f"{instance}-0")
+    while missing_events:
+        missing_events.discard(next(events))
+
+    first.token = "incorrect"
+    for operation_id, (_, _, operation) in OPERATIONS.items():
+        api.call(first, operation_id, 200 if operation.get("security") == [] else 401)
+    assert api.seen_statuses == {
+        (operation_id, status)
+        for operation_id, (_, _, operation) in OPERATIONS.items()
+        for status in operation["responses"]
+    }
