@@ -19,7 +19,9 @@ const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
 /// The samples of one node's process about one peer.
 struct Series {
     start_us: i64,
-    /// The first sample after the first minute: its time and byte count.
+    /// The first sample since the peer became an adversary.
+    flood_start_us: Option<i64>,
+    /// The first sample a minute after that: its time and byte count.
     sustained_start: Option<(i64, u64)>,
 }
 
@@ -39,12 +41,15 @@ fn check_bytes_read(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex), St
             series_by_node[node].clear();
         }
         let Event::FloodRead { peer, byte_count: byte_count @ 1.. } = *event else { continue };
-        let new_series = Series { start_us: time_us, sustained_start: None };
+        let new_series = Series { start_us: time_us, flood_start_us: None, sustained_start: None };
         let series = series_by_node[node].entry(peer).or_insert(new_series);
         let elapsed_us = time_us - series.start_us;
         let mut cap_bytes = compute_cap_bytes(elapsed_us);
-        if elapsed_us >= FIRST_MINUTE_US {
-            // What the first minute left unused is not available later.
+        // What a flooder's first minute left unused is not available later. An honest peer has
+        // no such minute: its few useless bytes may come in a burst at any time.
+        if run.nodes[peer].is_adversary_at(time_us)
+            && time_us - *series.flood_start_us.get_or_insert(time_us) >= FIRST_MINUTE_US
+        {
             let (from_us, from_bytes) =
                 *series.sustained_start.get_or_insert((time_us, byte_count));
             let window_bytes = compute_sustained_bytes(time_us - from_us) + WINDOW_SLACK_BYTES;

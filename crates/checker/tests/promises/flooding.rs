@@ -30,6 +30,17 @@ fn later_rate_is_64_kib_per_second_however_little_the_first_minute_took() {
 }
 
 #[test]
+fn honest_peer_has_only_the_total_cap() {
+    let mut fixture = Fixture::new("");
+    for (time_ms, byte_count) in [(0, 1), (60_000, 2), (61_000, 3 * MIB)] {
+        fixture.add(time_ms, 5, Event::FloodRead { peer: 3, byte_count });
+    }
+    fixture.assert_rules(&[]);
+    fixture.add(62_000, 5, Event::FloodRead { peer: 3, byte_count: 17 * MIB });
+    fixture.assert_rules(&[Rule::FloodCapExceeded]);
+}
+
+#[test]
 fn only_a_restart_of_the_reader_starts_a_new_first_minute() {
     let samples = [(0, 1), (60, MIB), (80, 10 * MIB)];
     build_flood("", &samples).assert_rules(&[Rule::FloodCapExceeded]);
