@@ -59,7 +59,10 @@ fn is_blame_justified(
         .filter_map(|it| it.fault);
     faults.any(|fault| match fault {
         ProducerFault::InvalidWitness => matches!(evidence_kind, None | Some("invalid_witness")),
-        ProducerFault::Equivocate => matches!(evidence_kind, None | Some("equivocation")),
+        // At most one side is the block's real witness, so the other may fail execution.
+        ProducerFault::Equivocate => {
+            matches!(evidence_kind, None | Some("equivocation" | "invalid_witness"))
+        }
         ProducerFault::BogusCommitment => matches!(evidence_kind, None | Some("invalid_chunk")),
         // Surplus announcements, silence and crashes are nothing that only a culprit could cause.
         ProducerFault::WithholdWitness { .. }

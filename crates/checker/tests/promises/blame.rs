@@ -44,19 +44,22 @@ fn adversary_is_blamed_only_after_it_starts_and_never_for_the_producer() {
 
 #[test]
 fn producer_is_blamed_only_for_the_kind_and_block_of_its_fault() {
-    for (fault_kind, justified_kind) in [
-        ("invalid_witness", "invalid_witness"),
-        ("equivocate", "equivocation"),
-        ("bogus_commitment", "invalid_chunk"),
+    for (fault_kind, justified_kinds) in [
+        ("invalid_witness", &["invalid_witness"][..]),
+        ("equivocate", &["equivocation", "invalid_witness"]),
+        ("bogus_commitment", &["invalid_chunk"]),
     ] {
         for kind in ["invalid_witness", "equivocation", "invalid_chunk"] {
             let mut fixture = Fixture::new(&build_producer_fault(fault_kind, ""));
             fixture.add(9000, 5, build_evidence(kind, 0, 1));
-            assert_eq!(fixture.check().honest_penalty_count, usize::from(kind != justified_kind));
+            assert_eq!(
+                fixture.check().honest_penalty_count,
+                usize::from(!justified_kinds.contains(&kind))
+            );
         }
         let mut fixture = Fixture::new(&build_producer_fault(fault_kind, ""));
-        fixture.add(9000, 5, build_evidence(justified_kind, 0, 2));
-        fixture.add(9000, 5, build_evidence(justified_kind, 4, 1));
+        fixture.add(9000, 5, build_evidence(justified_kinds[0], 0, 2));
+        fixture.add(9000, 5, build_evidence(justified_kinds[0], 4, 1));
         assert_eq!(fixture.check().honest_penalty_count, 2);
     }
     let failover = build_producer_fault("failover", "after_ms = 600");
