@@ -53,6 +53,11 @@ pub const USELESS_BYTES_PER_S: u64 = 40 * KIB;
 /// useless.
 pub const CONTROL_BURST_BYTES: u64 = 256 * KIB;
 pub const CONTROL_BYTES_PER_S: u64 = 16 * KIB;
+/// Offers and requests that are news. A peer can make the same ones news again, by a `Decline` or
+/// a reconnect, so the total is bounded too: at twice what a 10 Gbit/s transfer needs. The excess
+/// is useless.
+pub const PROGRESS_BURST_BYTES: u64 = 2 * MIB;
+pub const PROGRESS_BYTES_PER_S: u64 = 512 * KIB;
 /// An offense costs at least one chunk, so the 17th in a burst disconnects the peer.
 pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
 pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;

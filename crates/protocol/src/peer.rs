@@ -19,6 +19,7 @@ pub(crate) type Slot = usize;
 pub(crate) struct Account {
     pub useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     pub control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
+    pub progress: TokenBucket<PROGRESS_BURST_BYTES, PROGRESS_BYTES_PER_S>,
     pub invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
     pub sync: TokenBucket<SYNC_BURST_BYTES, SYNC_BYTES_PER_S>,
     pub repeats: TokenBucket<REPEAT_BURST_BYTES, REPEAT_BYTES_PER_S>,

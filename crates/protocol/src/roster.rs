@@ -32,7 +32,7 @@ pub struct RosterNode {
     /// Compared without regard to ASCII letter case.
     pub region: String,
     pub uplink_mbit: u32,
-    /// Informational: a witness can enter at any node.
+    /// A witness can enter at any node. Nodes dial this one if a witness of these signers stalls.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub producers: Vec<PublicKey>,
     /// Informational: a sentry's load is measured, not planned.

@@ -149,6 +149,8 @@ pub(crate) struct Transfer<V> {
 
     pub held: ChunkSet,
     pub held_count: u32,
+    /// What earlier attempts had fetched.
+    pub initial_held_count: u32,
     /// A summary of `held`, if it is current.
     pub summary: Option<Arc<ChunkSummary>>,
     /// Chunks with an unexpired request at a reliable peer, and at a demoted one.
@@ -194,6 +196,7 @@ impl<V> Transfer<V> {
             is_stalled: false,
             held,
             held_count: summary.count_chunks() as u32,
+            initial_held_count: summary.count_chunks() as u32,
             summary: Some(summary),
             pending: ChunkSet::default(),
             pending_last_resort: ChunkSet::default(),

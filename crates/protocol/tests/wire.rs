@@ -48,22 +48,20 @@ fn generate_status() -> impl Strategy<Value = Status> {
         .prop_map(|(full_word_count, words)| ChunkSummary { full_word_count, words: words.into() });
     let have = (generate_id(), summary.prop_map(Arc::new), generate_cell(), any::<bool>())
         .prop_map(|(id, chunks, root_cell, is_stalled)| Have { id, chunks, root_cell, is_stalled });
-    (any::<(u64, Option<i64>, [u32; 4])>(), option::of(have)).prop_map(
-        |(
-            (sent_at, min_delay_us, [queue_delay_us, queue_age_us, backlog_us, duty_cost_us]),
+    (any::<(u64, Option<i64>, [u32; 5])>(), option::of(have)).prop_map(|(numbers, have)| {
+        let (sent_at, min_delay_us, durations) = numbers;
+        let [interval_us, queue_delay_us, queue_age_us, backlog_us, duty_cost_us] = durations;
+        Status {
+            sent_at,
+            interval_us,
+            min_delay_us,
+            queue_delay_us,
+            queue_age_us,
+            backlog_us,
+            duty_cost_us,
             have,
-        )| {
-            Status {
-                sent_at,
-                min_delay_us,
-                queue_delay_us,
-                queue_age_us,
-                backlog_us,
-                duty_cost_us,
-                have,
-            }
-        },
-    )
+        }
+    })
 }
 
 fn generate_chunk() -> impl Strategy<Value = RawMessage> {

@@ -61,7 +61,10 @@ impl<S: ChunkScheme> Node<S> {
         let key = CommitmentKey::from(&commitment);
         let entry = self.ledger.entries.get(&key);
         let chosen = entry.and_then(|entry| entry.choice).map(|(_, chosen)| chosen);
-        if chosen.is_some_and(|chosen| chosen.commitment == commitment) {
+        if let Some(chosen) = chosen.filter(|chosen| chosen.commitment == commitment) {
+            if is_live && entry.is_some_and(|entry| !entry.is_awaited_live) {
+                self.promote_to_live(now, slot, chosen);
+            }
             return Ok(Usefulness::Routine);
         }
         let is_pinned = entry.is_some_and(|e| e.pinned_root == Some(commitment.witness_root));
@@ -83,6 +86,21 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         Ok(Usefulness::Useful)
+    }
+
+    /// `is_live` is not signed, so the first sender's false must not keep the current block in the
+    /// background, here and at the nodes behind this one.
+    fn promote_to_live(&mut self, now: Timestamp, source: Slot, chosen: VerifiedAnnouncement) {
+        let key = CommitmentKey::from(&chosen.commitment);
+        if self.ledger.get_tip_distance(key.height) == 0
+            && self.ledger.is_scheduled(&key)
+            && !self.holds_body(&key)
+        {
+            self.ledger.entries.entry(key).or_default().is_awaited_live = true;
+            let announcement = Box::new(*chosen);
+            self.broadcast(Some(source), &Message::Announce { announcement, is_live: true });
+            self.start_fetch(now, key, true);
+        }
     }
 
     /// Makes `announcement` this node's choice for its key, and forwards it.

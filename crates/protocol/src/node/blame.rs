@@ -28,6 +28,8 @@ const PAUSE_MARGIN_US: u64 = SECOND_US / 4;
 pub(super) enum Usefulness {
     /// New or requested. The amount is bounded by what this node asked for.
     Useful,
+    /// A new offer or request. The peer decides the amount.
+    Progress,
     /// Carries nothing new, but every peer sends some: heartbeats, repeated announcements.
     Routine,
     Useless,
@@ -52,7 +54,10 @@ impl<S: ChunkScheme> Node<S> {
         match outcome {
             Ok(Usefulness::Useful) => {}
             Ok(Usefulness::Routine) if account.control.try_charge(now, len) => {}
-            Ok(Usefulness::Routine | Usefulness::Useless) => self.charge_useless(now, slot, len),
+            Ok(Usefulness::Progress) if account.progress.try_charge(now, len) => {}
+            Ok(Usefulness::Progress | Usefulness::Routine | Usefulness::Useless) => {
+                self.charge_useless(now, slot, len)
+            }
             Err(offense) => self.record_offense(now, slot, len, *offense),
         }
     }

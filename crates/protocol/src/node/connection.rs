@@ -45,6 +45,8 @@ impl<S: ChunkScheme> Node<S> {
         self.start_sync(slot);
         for transfer in &mut self.transfers {
             transfer.exchanges.resize_with(self.peers.get_slot_count(), Exchange::default);
+            transfer.exchanges[slot].is_corrupt =
+                self.fetcher.is_corrupt_server(&transfer.get_key(), &identity);
             // A chunk must follow its announcement on the same connection.
             if transfer.is_live() || !transfer.is_complete() {
                 let announcement = Box::new(*transfer.announcement);

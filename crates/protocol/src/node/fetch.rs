@@ -5,9 +5,9 @@
 //! tried again with backoff.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use witness_commitment::CommitmentId;
+use witness_commitment::{CommitmentId, PublicKey};
 
 use super::blame::Usefulness;
 use super::{ACTIVE_TICK_US, Node, TransferIndex};
@@ -42,6 +42,9 @@ struct Fetch {
     demanded_until: Timestamp,
     /// Only a peer needs the body, so one attempt is made.
     is_proxy: bool,
+    /// The peers that served an invalid chunk. Later attempts skip them: otherwise the retries for
+    /// one bogus block would exhaust its producer's budgets.
+    corrupt_servers: BTreeSet<PublicKey>,
 }
 
 #[derive(Debug, Default)]
@@ -58,6 +61,16 @@ impl Fetcher {
 
     pub fn has_failed(&self, key: &CommitmentKey) -> bool {
         self.queue.get(key).is_some_and(|fetch| fetch.failure_count > 0)
+    }
+
+    pub fn add_corrupt_server(&mut self, key: &CommitmentKey, identity: PublicKey) {
+        if let Some(fetch) = self.queue.get_mut(key) {
+            fetch.corrupt_servers.insert(identity);
+        }
+    }
+
+    pub fn is_corrupt_server(&self, key: &CommitmentKey, identity: &PublicKey) -> bool {
+        self.queue.get(key).is_some_and(|fetch| fetch.corrupt_servers.contains(identity))
     }
 }
 
@@ -156,6 +169,10 @@ impl<S: ChunkScheme> Node<S> {
         let priority = self.get_priority(&key, is_live);
         let mut transfer = Transfer::new(now, choice, priority, held, self.peers.get_slot_count());
         transfer.is_accepted = entry.acceptance == Acceptance::Accepted;
+        for (slot, peer) in self.peers.iter() {
+            transfer.exchanges[slot].is_corrupt =
+                self.fetcher.is_corrupt_server(&key, &peer.identity);
+        }
         let transfer_index = self.transfers.partition_point(|other| other.priority <= priority);
         self.transfers.insert(transfer_index, transfer);
         if is_live {
@@ -294,6 +311,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.close_transfer(transfer_index, false);
             } else if is_changed {
                 if has_timed_out && transfer.is_live() && transfer.priority.tip_distance == 0 {
+                    self.add_entry_peer(now, &key.producer);
                     self.add_extra_peers(now, 1);
                 }
                 self.report_state(key.get_block());

@@ -36,10 +36,10 @@ impl<S: ChunkScheme> Node<S> {
             };
         };
         let Some((id, _)) = entry.choice else { return WitnessState::Equivocated };
-        let is_stalled = match self.find_transfer(&id) {
-            Some(index) if self.transfers[index].held_count > 0 => self.transfers[index].is_stalled,
-            Some(index) => self.transfers[index].is_stalled || self.fetcher.has_failed(&key),
-            None => self.fetcher.has_failed(&key),
+        let is_stalled = match self.find_transfer(&id).map(|index| &self.transfers[index]) {
+            Some(transfer) if transfer.is_stalled => true,
+            Some(transfer) if transfer.held_count > transfer.initial_held_count => false,
+            _ => self.fetcher.has_failed(&key),
         };
         match () {
             () if is_header_other => WitnessState::HeaderMismatch,

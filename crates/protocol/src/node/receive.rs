@@ -45,6 +45,7 @@ impl<S: ChunkScheme> Node<S> {
         let Ok(chunk) = S::verify_chunk(&commitment, chunk) else {
             exchange.is_corrupt = true;
             transfer.cancel_exchange(slot);
+            self.fetcher.add_corrupt_server(&transfer.get_key(), peer.identity);
             let commitment = *transfer.announcement;
             self.send(slot, Message::Decline { id });
             self.request_chunks(now, transfer_index);
@@ -100,7 +101,8 @@ impl<S: ChunkScheme> Node<S> {
         {
             timeline.first_chunk_at.get_or_insert(now);
         }
-        let was_stalled = std::mem::take(&mut transfer.is_stalled);
+        let was_stalled = std::mem::take(&mut transfer.is_stalled)
+            || transfer.held_count == transfer.initial_held_count + 1;
         if transfer.is_complete() {
             self.complete_body(now, transfer_index);
         } else if was_stalled {

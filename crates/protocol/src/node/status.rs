@@ -182,7 +182,7 @@ impl<S: ChunkScheme> Node<S> {
         if is_news && !self.waits_for_pushes(transfer_index) {
             self.request_chunks(now, transfer_index);
         }
-        Ok(if is_news && !is_first { Usefulness::Useful } else { Usefulness::Routine })
+        Ok(if is_news && !is_first { Usefulness::Progress } else { Usefulness::Routine })
     }
 
     /// Returns true if the peer holds more chunks than before.
@@ -221,8 +221,11 @@ impl<S: ChunkScheme> Node<S> {
                 }
             }
         }
-        let claims_unsent =
-            (transfer.origin.as_ref()).is_some_and(|o| summary_count > o.next_index);
+        // An honest peer answers the announcement with an empty offer, before it gets any chunk.
+        let is_answer =
+            previous.is_none() && self.peers[slot].connected_at < transfer.progressed_at;
+        let claims_unsent = (transfer.origin.as_ref())
+            .is_some_and(|origin| summary_count > if is_answer { 0 } else { origin.next_index });
         (exchange.summary, exchange.summary_count) = (Some(have.chunks), summary_count);
         if claims_unsent {
             self.demote_peer(now, slot);

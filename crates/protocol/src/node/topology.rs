@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use witness_commitment::PublicKey;
 
 use super::Node;
@@ -20,6 +21,8 @@ const RANDOM_PEER_COUNT: usize = 2;
 const RELIABLE_PEER_COUNT_MIN: usize = 6;
 const EXTRA_PEERS_MAX: usize = 48;
 const EXTRA_PEER_LIFETIME_US: u64 = 60 * SECOND_US;
+/// How many nodes dial the producer's relay if the current block stalls everywhere.
+const ENTRY_DIALER_COUNT: usize = 32;
 const EXTRA_DIAL_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The delay before a dial doubles with each failure. The cap keeps a peer that returns from
 /// waiting long, if it cannot dial itself.
@@ -237,6 +240,22 @@ impl<S: ChunkScheme> Node<S> {
             self.topology.next_extra_dial_at = now + EXTRA_DIAL_INTERVAL_US;
             let purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US };
             (0..count).for_each(|index| self.add_random_target(purpose, index % 2 == 1));
+            self.dial_targets(now);
+        }
+    }
+
+    /// Sometimes dials a roster node that lists `producer`. That node cannot tell if all of its
+    /// peers confirm each other's duties and then withhold.
+    pub(super) fn add_entry_peer(&mut self, now: Timestamp, producer: &PublicKey) {
+        let Some(roster) = self.topology.active.clone() else { return };
+        let entries = roster.nodes.iter().filter(|node| node.producers.contains(producer));
+        if self.random.random_range(0..roster.nodes.len()) < ENTRY_DIALER_COUNT
+            && let Some(node) = entries.choose(&mut self.random)
+            && node.identity != self.config.identity
+            && !self.topology.is_target(&node.identity)
+        {
+            let purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US };
+            self.topology.add_target(node.identity, &node.address, purpose);
             self.dial_targets(now);
         }
     }

@@ -66,7 +66,7 @@ impl<S: ChunkScheme> Node<S> {
                 exchange.servable.push_back(index);
             }
         }
-        Ok(if is_all_new { Usefulness::Useful } else { Usefulness::Useless })
+        Ok(if is_all_new { Usefulness::Progress } else { Usefulness::Useless })
     }
 
     /// Returns how long the uplink needs for what a new duty would wait behind.

@@ -1,0 +1,170 @@
+//! P5: a peer's invalid and useless traffic is capped, and memory stays bounded.
+
+use witness_commitment::{CHUNK_LEN, CommitmentId};
+
+use crate::harness::*;
+
+const FIRST_MINUTE_BYTES_MAX: u64 = 16 * MIB as u64;
+const SUSTAINED_BYTES_PER_S_MAX: u64 = 64 * KIB as u64;
+
+/// Node 2 floods node 1 for 11 minutes. Every byte that node 1 reads from it counts.
+fn assert_flood_capped(adversary: Adversary) -> Network {
+    let mut network = Network::start_line(3);
+    network.assert_on_time(&Block::new(PRODUCER, 1, 100 * KIB));
+    let measure_read_bytes = |network: &mut Network, duration_s: u64| {
+        network.hosts[1].read_byte_counts.clear();
+        network.advance_time(duration_s * 1000);
+        network.hosts[1].read_byte_counts.get(&2).copied().unwrap_or(0)
+    };
+    network.start_adversary(2, adversary);
+    let first_minute_bytes = measure_read_bytes(&mut network, 60);
+    assert!(
+        (MIB as u64..=FIRST_MINUTE_BYTES_MAX).contains(&first_minute_bytes),
+        "{first_minute_bytes}"
+    );
+    for minute_count in [1, 1, 8] {
+        let bytes_per_s = measure_read_bytes(&mut network, 60 * minute_count) / (60 * minute_count);
+        assert!(bytes_per_s <= SUSTAINED_BYTES_PER_S_MAX, "{bytes_per_s} bytes/s");
+    }
+    network.assert_on_time(&Block::new(PRODUCER, 2, MIB));
+    network
+}
+
+#[test]
+fn invalid_flood_is_capped_across_reconnects() {
+    let network = assert_flood_capped(Adversary::FloodInvalid);
+    assert!(network.get_peer(1, 2).ban_count > 0);
+    assert!(
+        network.hosts[2].fault_handle.list_flood_counts()[&get_identity(1)].connection_count > 1
+    );
+}
+
+#[test]
+fn replay_flood_is_capped_without_a_penalty() {
+    let network = assert_flood_capped(Adversary::ReplayAnnouncements);
+    assert_eq!(network.get_peer(1, 2).penalty_count, 0);
+    assert!(network.hosts[1].closes.iter().all(|(_, reason)| *reason != CloseReason::Banned));
+}
+
+#[test]
+fn request_flood_is_capped_without_a_penalty() {
+    let network = assert_flood_capped(Adversary::FloodRequests);
+    assert_eq!(network.get_peer(1, 2).penalty_count, 0);
+}
+
+/// No message type is a way around the cap.
+#[test]
+fn flood_of_any_well_formed_message_is_capped() {
+    let block = Block::new(PRODUCER, 1, 100 * KIB);
+    let (id, unknown_id) = (block.get_commitment_id(), CommitmentId { height: 7, digest: [7; 24] });
+    let build_status = |id, word_count| {
+        let chunks = ChunkSummary { full_word_count: 0, words: vec![0; word_count].into() }.into();
+        let have = Have { id, chunks, root_cell: None, is_stalled: false };
+        Message::Status(Status { have: Some(have), ..Status::default() })
+    };
+    let equivocation =
+        Equivocation { first: *block.announcement, second: *block.build_conflict().announcement };
+    let messages = [
+        Message::Subscribe,
+        Message::Unsubscribe,
+        Message::UnsubscribeAck,
+        block.build_announce(),
+        Message::Equivocation(Box::new(equivocation)),
+        Message::SyncRequest { first_height: 0, last_height: u64::MAX },
+        Message::SyncReply(Box::default()),
+        Message::Status(Status::default()),
+        build_status(id, 1),
+        build_status(unknown_id, 8000),
+        Message::Request { id, indexes: vec![0; 16_000] },
+        Message::Request { id: unknown_id, indexes: vec![] },
+        block.build_chunk_message(0),
+        Message::Decline { id },
+        Message::PaddingRequest { len: u32::MAX },
+        Message::Padding { len: CHUNK_LEN as u32 },
+    ];
+    for (index, message) in messages.chunks(1).enumerate() {
+        let mut network = Network::start_line(3);
+        network.assert_on_time(&block);
+        network.hosts[2].is_faulty = true;
+        network.hosts[1].read_byte_counts.clear();
+        network.repeat_messages(2, 1, message, FIRST_MINUTE_BYTES_MAX, 60_000);
+        let read_bytes = network.hosts[1].read_byte_counts[&2];
+        assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "message {index}: read {read_bytes} bytes");
+        let padding_bytes = network.get_node(1).get_counters().padding_bytes_sent;
+        assert!(padding_bytes <= 128 * MIB as u64, "message {index}: sent {padding_bytes} bytes");
+    }
+}
+
+#[test]
+fn banned_peer_is_forgiven_in_time() {
+    let mut network = Network::start_line(2);
+    network.hosts[1].is_faulty = true;
+    (0..400).for_each(|_| network.inject_frame(1, 0, vec![255; CHUNK_LEN].into()));
+    network.advance_time(1000);
+    assert_eq!(network.get_peer(0, 1).ban_count, 1);
+    assert!(!network.get_peer(0, 1).connected);
+
+    network.advance_time(600_000);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    assert!(network.is_delivered(1, &block));
+}
+
+#[test]
+fn memory_cache_stays_within_its_limit_under_many_requesters() {
+    let cache_len = 16 * MIB as u64;
+    let mut network = Network::configure_managed(12);
+    network.hosts[1].config.memory_cache_bytes = cache_len;
+    let mut network = network.start();
+    let blocks: Vec<Block> = (1..=12).map(|height| Block::new(PRODUCER, height, 4 * MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+
+    // Each peer asks for another body, most of which are only on disk.
+    for (peer, block) in (2..12).zip(&blocks) {
+        network.hosts[peer].is_faulty = true;
+        network.set_filter(peer, |_, message| !matches!(message, Message::Decline { .. }));
+        network.inject_message(peer, 1, &Message::Decline { id: block.get_commitment_id() });
+        network.inject_message(peer, 1, &block.build_request());
+    }
+    for _ in 0..200 {
+        network.advance_time(10);
+        assert!(network.get_node(1).get_status().memory_cache_bytes <= cache_len);
+    }
+}
+
+#[test]
+fn memory_cache_stays_within_its_limit_under_incomplete_witnesses() {
+    let cache_len = 16 * MIB as u64;
+    let blocks: Vec<Block> = (1..=12).map(|height| Block::new(PRODUCER, height, 4 * MIB)).collect();
+    let mut network = Network::configure_line(3);
+    network.hosts[1].config.memory_cache_bytes = cache_len;
+    for block in &blocks {
+        network.set_producer_fault(block, ProducerFault::WithholdWitness { served_fraction: 0.9 });
+    }
+    let mut network = network.start();
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(2000);
+        assert!(network.get_node(1).get_status().memory_cache_bytes <= cache_len);
+    }
+    network.assert_on_time(&Block::new(PRODUCER, 13, 4 * MIB));
+}
+
+#[test]
+fn offers_that_restart_after_each_decline_are_bounded() {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, 4 * MIB);
+    network.assert_on_time(&block);
+    let id = block.get_commitment_id();
+    let offers = (1..64).map(|chunk_count| {
+        let chunks = ChunkSummary::build_full(chunk_count).into();
+        let have = Some(Have { id, chunks, root_cell: None, is_stalled: false });
+        Message::Status(Status { have, ..Status::default() })
+    });
+    let messages: Vec<_> = offers.chain([Message::Decline { id }]).collect();
+    network.set_filter(2, |_, _| false);
+    network.hosts[1].read_byte_counts.clear();
+    network.repeat_messages(2, 1, &messages, FIRST_MINUTE_BYTES_MAX, 10_000);
+    let read_bytes = network.hosts[1].read_byte_counts[&2];
+    assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "read {read_bytes} bytes");
+}

@@ -1,0 +1,95 @@
+//! Admission, duplicate connections and roster changes.
+
+use crate::harness::*;
+
+/// Requires that `first` and `second` share one connection, which then lasts a minute.
+fn assert_one_stable_connection(network: &mut Network, first: usize, second: usize) {
+    network.advance_time(2000);
+    let connections = network.list_connections(first, second);
+    assert_eq!(connections.len(), 1);
+    network.advance_time(60_000);
+    assert_eq!(network.list_connections(first, second), connections);
+}
+
+#[test]
+fn simultaneous_dials_leave_one_stable_connection() {
+    let mut network = Network::configure_line(2);
+    (0..2).for_each(|node| network.start_node(node));
+    network.open_connection(0, 1);
+    network.open_connection(1, 0);
+    assert_one_stable_connection(&mut network, 0, 1);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+}
+
+#[test]
+fn connection_to_itself_is_closed_with_its_reason() {
+    let mut network = Network::start_line(2);
+    network.open_connection(0, 0);
+    network.advance_time(1000);
+    assert!(network.hosts[0].closes.contains(&(0, CloseReason::OwnIdentity)));
+    assert_eq!(network.list_connections(0, 0), []);
+}
+
+#[test]
+fn second_process_with_the_same_identity_does_not_displace_the_first() {
+    // The identities of nodes 0 and 2 lie on either side of node 1's, as tie-breaks compare them.
+    for original in [0, 2] {
+        let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2)]);
+        network.hosts[3].config.identity = get_identity(original);
+        network.hosts[3].add_peer(1);
+        (0..3).for_each(|node| network.start_node(node));
+        network.advance_time(10_000);
+        network.start_node(3);
+        network.advance_time(10_000);
+        let survivor = if network.list_connections(1, 3).is_empty() { original } else { 3 };
+        assert_one_stable_connection(&mut network, 1, survivor);
+        assert!(
+            network.hosts[1].closes.iter().any(|(_, reason)| *reason == CloseReason::Duplicate)
+        );
+    }
+}
+
+#[test]
+fn unknown_identity_is_not_admitted() {
+    let mut network = Network::configure_mesh(3, &[(0, 1)]).start();
+    network.open_connection(2, 1);
+    network.advance_time(1000);
+    assert_eq!(network.hosts[1].closes.last(), Some(&(2, CloseReason::NotAdmitted)));
+    assert_eq!(network.list_connections(1, 2), []);
+}
+
+#[test]
+fn node_is_due_two_seconds_after_a_long_partition() {
+    for duration_ms in [5000, 20_000, 300_000] {
+        let mut network = Network::start_managed(5);
+        network.hosts[3].is_cut_off = true;
+        network.advance_time(duration_ms);
+        network.hosts[3].is_cut_off = false;
+        network.advance_time(2000);
+        network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    }
+}
+
+#[test]
+fn roster_update_adds_and_removes_nodes_without_a_restart() {
+    let mut network = Network::configure_managed(6);
+    let first_roster = Network::build_roster(1, 0..5);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(first_roster.clone()));
+    (0..6).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    assert_eq!(network.get_node(5).get_status().connected_peer_count, 0);
+
+    // The previous roster stays admitted, so node 4 leaves with the second update.
+    for version in [2, 3] {
+        let roster = Network::build_roster(version, [0, 1, 2, 3, 5].into_iter());
+        for node in 0..6 {
+            network.call_node(node, |node, now| node.update_roster(now, roster.clone())).unwrap();
+        }
+        network.advance_time(5000);
+    }
+    assert_eq!(network.list_connections(0, 4), []);
+    network.crash_node(4);
+    network.restart_node(5);
+    assert_eq!(network.get_node(5).get_status().roster_version, Some(3));
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+}

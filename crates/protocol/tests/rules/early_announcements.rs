@@ -1,0 +1,200 @@
+//! P3: an announcement that precedes its header or its schedule is never lost.
+
+use witness_commitment::{Announcement, Signature};
+
+use crate::harness::*;
+
+#[test]
+fn late_header_delays_only_its_own_node() {
+    for delay_ms in [100, 5000, 600_000] {
+        let mut network = Network::start_line(6);
+        let block = Block::new(PRODUCER, 1, 2 * MIB);
+        network.publish_witness(&block);
+        [0, 1, 3, 4, 5].into_iter().for_each(|node| network.submit_header(node, &block));
+        network.advance_time(delay_ms.min(DEADLINE_MS));
+        if delay_ms > DEADLINE_MS {
+            assert!(network.is_held(2, &block) && network.is_delivered(5, &block));
+            network.advance_time(delay_ms - DEADLINE_MS);
+        }
+        assert_eq!(network.get_state(2, &block), WitnessState::AwaitingHeader);
+        assert!(!network.is_delivered(2, &block));
+
+        network.submit_header(2, &block);
+        network.advance_time(DEADLINE_MS.saturating_sub(delay_ms).max(HEADER_DEADLINE_MS));
+        network.assert_delivered(&block);
+    }
+}
+
+#[test]
+fn holds_announcement_while_later_blocks_pass() {
+    let mut network = Network::start_line(3);
+    let first = Block::new(PRODUCER, 1, 100 * KIB);
+    network.publish_witness(&first);
+    for height in 2..100 {
+        network.assert_on_time(&Block::new(PRODUCER, height, 100 * KIB));
+    }
+    assert_eq!(network.get_state(2, &first), WitnessState::AwaitingHeader);
+    network.broadcast_header(&first);
+    network.advance_time(HEADER_DEADLINE_MS);
+    network.assert_delivered(&first);
+}
+
+#[test]
+fn lagging_schedule_blames_nobody_and_delivers_after_the_update() {
+    let mut network = Network::start_line(4);
+    network.schedule_producer([0, 1, 3], 2, 1..=10, 3);
+    let block = Block::new(3, 1, MIB);
+    network.publish_block(&block);
+    // The lagging node still takes the replaced producer's word, and passes it on.
+    let stale = Block::new(PRODUCER, 1, MIB);
+    network.inject_message(1, 2, &stale.build_announce());
+    network.advance_time(5000);
+    assert!(!network.is_delivered(2, &block));
+
+    network.schedule_producer([2], 2, 1..=10, 3);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+    network.assert_no_evidence();
+}
+
+#[test]
+fn height_beyond_the_schedule_is_delivered_after_the_update() {
+    let mut network = Network::start_line(3);
+    network.schedule_producer([0], 2, 20_000..=20_010, PRODUCER);
+    let block = Block::new(PRODUCER, 20_000, MIB);
+    network.publish_block(&block);
+    network.advance_time(5000);
+    assert_eq!(network.get_state(1, &block), WitnessState::AwaitingSchedule);
+
+    // The far node's update comes first, while its only peer still knows nothing.
+    network.schedule_producer([2], 2, 20_000..=20_010, PRODUCER);
+    network.advance_time(5000);
+    network.schedule_producer([1], 2, 20_000..=20_010, PRODUCER);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+    network.assert_no_evidence();
+}
+
+#[test]
+fn real_announcement_survives_ten_thousand_forgeries() {
+    let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (3, 1)]).start();
+    network.hosts[3].is_faulty = true;
+    let block = Block::new(PRODUCER, 1, MIB);
+    for index in 0..10_000 {
+        if index == 5000 {
+            network.publish_block(&block);
+        }
+        let unscheduled = *block.build_sibling(index).sign_edited(3, |_| {}).announcement;
+        let forged = Announcement {
+            signature: Signature([1; 64]),
+            ..*block.build_sibling(index).announcement
+        };
+        network.inject_message(
+            3,
+            1,
+            &build_announce(if index % 2 == 0 { unscheduled } else { forged }),
+        );
+    }
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+    assert_eq!(network.get_node(1).get_status().commitment_count, 1);
+    assert!(network.list_offenses(1).len() < 1000);
+}
+
+#[test]
+fn header_admits_its_announcement_among_ten_thousand_surplus_ones() {
+    let block = Block::new(PRODUCER, 1, MIB);
+    let mut network = Network::configure_line(4);
+    network.set_producer_fault(&block, ProducerFault::FloodCommitments { count: 10_000 });
+    let mut network = network.start();
+    network.publish_witness(&block);
+    network.advance_time(1000);
+    assert!(
+        network.hosts[PRODUCER].fault_handle.list_flood_counts()[&get_identity(1)].byte_count > 0
+    );
+    // Each node asks before its only source has the commitment.
+    for node in (0..4).rev() {
+        network.submit_header(node, &block);
+        network.advance_time(100);
+    }
+    network.advance_time(5000);
+    network.assert_delivered(&block);
+    for node in 1..4 {
+        assert!(network.get_node(node).get_status().commitment_count <= 16);
+        assert!(network.hosts[node].stored.commitments.len() <= 16);
+    }
+    network.assert_on_time(&Block::new(PRODUCER, 2, MIB));
+}
+
+#[test]
+fn delivers_headers_that_are_batched_reordered_or_repeated() {
+    let mut network = Network::start_line(3);
+    let blocks: Vec<Block> = (1..=5).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    for block in &blocks {
+        network.publish_witness(block);
+        network.advance_time(2000);
+    }
+    [4, 0, 2, 2, 1, 4, 3, 0].into_iter().for_each(|index| network.broadcast_header(&blocks[index]));
+    network.advance_time(HEADER_DEADLINE_MS);
+    blocks.iter().for_each(|block| network.assert_delivered(block));
+}
+
+#[test]
+fn relays_without_a_validator() {
+    let mut network = Network::configure_line(4);
+    network.hosts.iter_mut().for_each(|host| host.config.memory_cache_bytes = 16 * MIB as u64);
+    let mut network = network.start();
+    for height in 1..=40 {
+        let block = Block::new(PRODUCER, height, 2 * MIB);
+        network.publish_witness(&block);
+        network.submit_header(PRODUCER, &block);
+        network.submit_header(3, &block);
+        network.advance_time(DEADLINE_MS);
+        assert!(network.is_delivered(3, &block), "height {height}");
+        assert!(network.get_node(1).get_status().memory_cache_bytes <= 16 * MIB as u64);
+    }
+}
+
+#[test]
+fn header_recovers_a_lost_announcement() {
+    let mut network = Network::start_line(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.set_filter(PRODUCER, |_, message| {
+        !matches!(message, Message::Announce { .. } | Message::Chunk { .. })
+    });
+    network.publish_witness(&block);
+    network.advance_time(1);
+    network.set_filter(PRODUCER, |_, _| true);
+    network.advance_time(1000);
+    network.broadcast_header(&block);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn header_may_precede_the_publication() {
+    let mut network = Network::start_line(4);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.broadcast_header(&block);
+    network.advance_time(30_000);
+    assert_eq!(network.get_state(3, &block), WitnessState::AwaitingCommitment);
+    network.publish_witness(&block);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn finality_does_not_evict_a_body_that_a_slower_validator_needs() {
+    let mut network = Network::start_line(3);
+    network.crash_node(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    for node in 0..2 {
+        network.call_node(node, |node, now| node.set_finalized_height(now, 10));
+    }
+    network.restart_node(2);
+    network.submit_header(2, &block);
+    network.demand_witness(2, &block);
+    network.advance_time(DEADLINE_MS);
+    assert!(network.is_delivered(2, &block));
+}

@@ -1,0 +1,27 @@
+//! An in-memory network of nodes in virtual time.
+//!
+//! Every message passes through the wire codec. Links have one fixed delay and 1 Gbit/s uplinks;
+//! the simulator has the realistic model. Two checks run in every test: no honest node sends a
+//! chunk that fails verification, and no honest node penalizes another.
+
+mod block;
+mod driver;
+mod host;
+mod network;
+
+pub use block::{Block, build_announce, get_chain_id, get_identity, get_producer_key};
+pub use host::Host;
+pub use network::Network;
+pub use witness_protocol::*;
+pub use witness_scenario::{Adversary, ProducerFault};
+
+pub type RawMessage = Message<witness_commitment::RawChunk>;
+
+pub const KIB: usize = 1 << 10;
+pub const MIB: usize = 1 << 20;
+/// Every honest, connected node holds a witness this long after its publication.
+pub const DEADLINE_MS: u64 = 1500;
+/// A held witness is readable this long after a late header.
+pub const HEADER_DEADLINE_MS: u64 = 250;
+/// The node that the initial schedule names for every height.
+pub const PRODUCER: usize = 0;

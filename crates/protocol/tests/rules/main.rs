@@ -1,0 +1,11 @@
+//! The protocol's rules, on real nodes with real bytes in virtual time. A test's name is the rule.
+
+mod adversaries;
+mod blame;
+mod budgets;
+mod commitments;
+mod connections;
+mod early_announcements;
+mod harness;
+mod restart;
+mod transfer;

@@ -1,0 +1,186 @@
+//! P4: a restarted node catches up first, and serves nothing that it has not verified again. The
+//! harness verifies every chunk that an honest node sends.
+
+use witness_adversary::TamperScheme;
+use witness_commitment::RawChunk;
+
+use crate::harness::*;
+
+/// Node 1 stores a body, which `damage_body` then alters. Node 2 needs it, and has no other peer.
+fn assert_damage_repaired(damage_body: impl FnOnce(&mut Vec<RawChunk>)) {
+    let mut network = Network::start_line(3);
+    network.crash_node(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(1);
+    damage_body(network.hosts[1].stored_bodies.get_mut(&block.get_commitment_id()).unwrap());
+    network.restart_node(1);
+    network.restart_node(2);
+    network.broadcast_header(&block);
+    network.demand_witness(2, &block);
+    network.advance_time(5000);
+    network.assert_delivered(&block);
+    network.assert_no_evidence();
+}
+
+#[test]
+fn stored_body_with_a_flipped_bit_is_fetched_again() {
+    assert_damage_repaired(|chunks| chunks[5] = Blake3Chunks::corrupt_chunk(chunks[5].clone()));
+}
+
+#[test]
+fn truncated_stored_body_is_fetched_again() {
+    assert_damage_repaired(|chunks| chunks.truncate(9));
+}
+
+#[test]
+fn stored_body_of_another_block_is_fetched_again() {
+    let other = Block::new(PRODUCER, 2, MIB);
+    assert_damage_repaired(|chunks| {
+        *chunks = other.chunks.iter().map(|chunk| chunk.to_raw()).collect()
+    });
+}
+
+#[test]
+fn stored_body_with_swapped_chunks_is_fetched_again() {
+    assert_damage_repaired(|chunks| chunks.swap(3, 4));
+}
+
+#[test]
+fn intact_stored_body_is_served_without_its_producer() {
+    let mut network = Network::start_line(3);
+    network.crash_node(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(PRODUCER);
+    network.restart_node(1);
+    network.restart_node(2);
+    network.broadcast_header(&block);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn stored_commitment_with_a_bad_signature_is_not_trusted() {
+    let mut network = Network::start_line(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(1);
+    let stored = network.hosts[1].stored.commitments.values_mut().next().unwrap();
+    stored.commitment.witness_root.0[0] ^= 1;
+    network.restart_node(1);
+    network.submit_header(1, &block);
+    network.advance_time(DEADLINE_MS);
+    assert_eq!(network.get_accepted(1, &block), Some(block.get_commitment()));
+    network.assert_delivered(&block);
+    network.assert_no_evidence();
+}
+
+#[test]
+fn wiped_producer_learns_what_it_signed_before_it_may_sign() {
+    let mut network = Network::start_line(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(PRODUCER);
+    network.hosts[PRODUCER].wipe_disk();
+    network.hosts[1].is_cut_off = true;
+    network.restart_node(PRODUCER);
+    network.advance_time(30_000);
+    let check_publish = |network: &Network| {
+        network.get_node(PRODUCER).check_publish(block.get_block_id()).map(|target| target.existing)
+    };
+    assert_eq!(check_publish(&network), Err(PublishError::NotReady));
+
+    network.hosts[1].is_cut_off = false;
+    network.advance_time(15_000);
+    assert_eq!(check_publish(&network), Ok(Some(block.announcement)));
+}
+
+#[test]
+fn node_delivers_nothing_before_it_has_caught_up() {
+    let mut network = Network::start_line(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(PRODUCER);
+    network.restart_node(1);
+    network.submit_header(1, &block);
+    assert_eq!(network.get_node(1).get_status().waiting_for, Some(WaitingFor::Peers));
+    assert!(!network.is_delivered(1, &block));
+
+    network.restart_node(PRODUCER);
+    assert!(network.is_delivered(1, &block));
+}
+
+#[test]
+fn catch_up_covers_more_commitments_than_one_frame_holds() {
+    let mut network = Network::start_line(2);
+    network.crash_node(1);
+    let blocks: Vec<Block> = (1..=1000).map(|height| Block::new(PRODUCER, height, 10)).collect();
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(100);
+    }
+    network.restart_node(1);
+    assert_eq!(network.get_node(1).get_status().waiting_for, None);
+    for block in &blocks {
+        assert_eq!(network.get_accepted(1, block), Some(block.get_commitment()));
+    }
+}
+
+#[test]
+fn one_lying_peer_does_not_end_catch_up() {
+    // Node 3 hides every commitment, and answers before the paused honest peers.
+    let mut network = Network::configure_mesh(4, &[(0, 1), (0, 2), (1, 2), (2, 3)]).start();
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.hosts[3].is_faulty = true;
+    network.set_filter(3, |_, message| {
+        if let Message::SyncReply(reply) = message {
+            **reply = SyncReply::default();
+        }
+        !matches!(message, Message::Announce { .. })
+    });
+    network.crash_node(2);
+    network.hosts[2].wipe_disk();
+    network.start_node(2);
+    network.advance_time(45);
+    [0, 1].into_iter().for_each(|node| network.pause_node(node, 300));
+    while network.get_node(2).get_status().waiting_for.is_some() {
+        network.advance_time(10);
+    }
+    network.advance_time(10);
+    assert_eq!(network.get_accepted(2, &block), Some(block.get_commitment()));
+}
+
+#[test]
+fn full_disk_forwards_the_announcement_but_serves_and_delivers_nothing() {
+    let mut network = Network::start_line(3);
+    network.hosts[1].is_disk_full = true;
+    network.record_messages(1);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.publish_block(&block);
+    network.advance_time(5000);
+    assert_eq!(network.get_accepted(1, &block), None);
+    assert!(!network.is_delivered(1, &block));
+    assert_eq!(network.hosts[1].count_sent(|sent| matches!(sent, Message::Chunk { .. })), 0);
+    assert_eq!(network.get_accepted(2, &block), Some(block.get_commitment()));
+
+    network.hosts[1].is_disk_full = false;
+    network.advance_time(2000);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn schedule_finality_and_evidence_survive_a_restart() {
+    let mut network = Network::start_line(2);
+    network.hosts[0].is_faulty = true;
+    network.schedule_producer([1], 2, 50..=60, 1);
+    network.call_node(1, |node, now| node.set_finalized_height(now, 7));
+    network.inject_frame(0, 1, vec![255].into());
+    network.advance_time(100);
+    network.restart_node(1);
+    let node = network.get_node(1);
+    assert_eq!(node.get_schedule().get_producer(50), Some(get_producer_key(1).get_public_key()));
+    assert_eq!(node.get_status().finalized_height, Some(7));
+    assert_eq!(network.list_offenses(1), [("malformed_frame", 0)]);
+}
