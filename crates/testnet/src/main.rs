@@ -65,7 +65,9 @@ fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
             "the sim backend runs no processes: --data-directory, --keep-data, --relay-binary \
              and --relay-config do not apply"
         );
-        witness_simulator::run_scenario(&plan)?
+        let history = witness_simulator::run_scenario(&plan)?;
+        history.write(&arguments.output)?;
+        history
     } else {
         match real::run_processes(plan, backend, arguments)? {
             Outcome::Interrupted => return Ok(ExitCode::from(INTERRUPTED_EXIT_CODE)),

@@ -4,6 +4,7 @@
 //! hash. "Executing" it verifies the seal, so every byte counts, and a witness of another block
 //! fails too.
 
+use witness_adversary::alter_witness;
 use witness_checker::Content;
 use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_scenario::{Block, ProducerFault};
@@ -22,8 +23,20 @@ pub fn generate_witness(block: &Block, bytes: &mut [u8]) -> Content {
     Content { root: hasher.update(seal).finalize().into(), len: bytes.len() as u64 }
 }
 
-/// Returns the length and BLAKE3 hash of `bytes` and whether they are valid, in one pass.
+/// Returns the length and BLAKE3 hash of `bytes`, and whether they are valid. Both sides of an
+/// equivocation are: its only offense is the second signature.
 pub fn execute_witness(block: &Block, bytes: &[u8]) -> (Content, bool) {
+    let (content, is_sealed) = hash_and_check_seal(block, bytes);
+    if is_sealed || block.fault != Some(ProducerFault::Equivocate) {
+        return (content, is_sealed);
+    }
+    let mut other_side = bytes.to_vec();
+    alter_witness(&mut other_side);
+    (content, hash_and_check_seal(block, &other_side).1)
+}
+
+/// Reads `bytes` once for both results.
+fn hash_and_check_seal(block: &Block, bytes: &[u8]) -> (Content, bool) {
     let (payload, seal) = bytes.split_at(bytes.len().saturating_sub(SEAL_LEN));
     let mut hasher = blake3::Hasher::new();
     let is_valid = compute_seal(block, hasher.update(payload)) == seal;
@@ -67,10 +80,11 @@ mod tests {
     }
 
     #[test]
-    fn only_the_unaltered_witness_of_an_honest_block_is_valid() {
+    fn rejects_altered_truncated_and_foreign_bytes() {
         let plan = Plan::parse(
             "[chain]\n[[groups]]\nregion = 'eu'\nnode_count = 2\n\
-             [[producer_faults]]\nkind = 'invalid_witness'\nblock_index = 1",
+             [[producer_faults]]\nkind = 'invalid_witness'\nblock_index = 1\n\
+             [[producer_faults]]\nkind = 'equivocate'\nblock_index = 3",
         )
         .unwrap();
         let mut bytes = vec![0; 5000];
@@ -84,5 +98,11 @@ mod tests {
 
         let content = generate_witness(&plan.blocks[1], &mut bytes);
         assert_eq!(execute_witness(&plan.blocks[1], &bytes), (content, false));
+
+        generate_witness(&plan.blocks[3], &mut bytes);
+        alter_witness(&mut bytes);
+        assert!(execute_witness(&plan.blocks[3], &bytes).1);
+        bytes[2500] ^= 1;
+        assert!(!execute_witness(&plan.blocks[3], &bytes).1);
     }
 }
