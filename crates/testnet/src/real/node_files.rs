@@ -203,7 +203,7 @@ impl ConfigInputs<'_> {
         };
         network.peers = node.peers.iter().map(get_peer).collect();
         network.private_peers = node.private_peers.iter().map(|&i| keys.identities[i]).collect();
-        network.private_peers.push(keys.probe_identity);
+        network.private_peers.extend((!node.is_private).then_some(keys.probe_identity));
         network.congestion_control = match plan.scenario.transport.congestion_control {
             CongestionControl::Auto => None,
             CongestionControl::Cubic => Some("cubic".to_owned()),

@@ -5,7 +5,8 @@ use crate::fixture::{Fixture, assert_correct, wait_until};
 
 #[test]
 fn delivers_every_witness_and_check_repeats_the_verdict() {
-    let fixture = Fixture::new(4, "block_count = 3\nrotation_block_count = 2", "");
+    let sentries = "[topology]\nsentry_fraction = 0.25";
+    let fixture = Fixture::new(4, "block_count = 3\nrotation_block_count = 2", sentries);
     let output = fixture.run_command("run scenario.toml --output out");
     let report = fixture.read_report("out");
     assert_correct(&report);
