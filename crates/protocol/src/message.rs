@@ -102,10 +102,12 @@ pub struct Have {
 
 /// Asks the receiver of a chunk to forward it to its cell and to the child cells. It is a hint:
 /// ignoring it is no offense.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Duty {
     /// The root of the cell tree. `None` makes the receiver's cell the root.
     pub root_cell: Option<u16>,
     /// How often the duty was handed on within the receiver's cell.
     pub delegation_count: u8,
+    /// The child cells already have the chunk, so only the receiver's own cell remains.
+    pub is_exported: bool,
 }

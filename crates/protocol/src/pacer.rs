@@ -13,6 +13,8 @@ const PAYLOAD_PERCENT: u64 = 94;
 /// Covers the lateness of the driver's timer.
 const BURST_US: u64 = 4 * MILLISECOND_US;
 const ADJUSTMENT_INTERVAL_US: u64 = 25 * MILLISECOND_US;
+/// A shorter burst fits into buffers at any rate, so its low delay proves nothing.
+const SATURATION_US: u64 = 60 * MILLISECOND_US;
 const RATE_MIN_BYTES_PER_S: u64 = 1_000_000;
 const RATE_MAX_BYTES_PER_S: u64 = 12_000_000_000;
 /// The queueing delays below which the rate rises and above which it falls. Scheduling noise on a
@@ -26,8 +28,8 @@ pub(crate) struct Pacer {
     bytes_per_s: u64,
     next_send_at: Timestamp,
     next_adjustment_at: Timestamp,
-    /// A chunk waited for the pacer since the last adjustment.
-    was_limiting: bool,
+    /// Since when chunks have been sent back to back.
+    busy_since: Timestamp,
     increase_count: u64,
     /// The delay that the uplink adds beyond the core's own queue.
     pub queue_delay_us: u64,
@@ -41,7 +43,7 @@ impl Pacer {
             bytes_per_s,
             next_send_at: 0,
             next_adjustment_at: 0,
-            was_limiting: false,
+            busy_since: 0,
             increase_count: 0,
             queue_delay_us: 0,
         }
@@ -72,8 +74,10 @@ impl Pacer {
 
     pub fn record_send(&mut self, now: Timestamp, len: usize) {
         let start = self.next_send_at.max(now.saturating_sub(BURST_US));
+        if start > self.next_send_at {
+            self.busy_since = now;
+        }
         self.next_send_at = start + (len as u64 * SECOND_US).div_ceil(self.bytes_per_s);
-        self.was_limiting |= self.next_send_at > now;
     }
 
     pub fn is_adjustment_due(&self, now: Timestamp) -> bool {
@@ -84,7 +88,8 @@ impl Pacer {
     pub fn adjust_rate(&mut self, now: Timestamp, queue_delay_us: Option<u64>) {
         self.next_adjustment_at = now + ADJUSTMENT_INTERVAL_US;
         self.queue_delay_us = queue_delay_us.unwrap_or(0);
-        let was_limiting = std::mem::take(&mut self.was_limiting);
+        let was_limiting = now < self.next_send_at + BURST_US;
+        let is_saturated = was_limiting && now > self.busy_since + SATURATION_US;
         let (rate, configured) = (self.bytes_per_s, self.configured_bytes_per_s);
         let Some(delay_us) = queue_delay_us else {
             // A node that delegates all its duties measures nothing, so it must recover while idle.
@@ -97,7 +102,7 @@ impl Pacer {
         } else if delay_us > BAND_BELOW_CONFIGURED_US.1 {
             self.increase_count = 0;
             (rate - rate / 16).max(RATE_MIN_BYTES_PER_S)
-        } else if was_limiting && delay_us < BAND_ABOVE_CONFIGURED_US.0 {
+        } else if is_saturated && delay_us < BAND_ABOVE_CONFIGURED_US.0 {
             self.increase_count = (self.increase_count + 1).min(16);
             (rate + rate * self.increase_count / 128).min(RATE_MAX_BYTES_PER_S)
         } else if was_limiting && rate < configured && delay_us < BAND_BELOW_CONFIGURED_US.0 {

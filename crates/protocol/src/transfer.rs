@@ -167,6 +167,8 @@ pub(crate) struct Transfer<V> {
     /// The slots whose peers have sent a request.
     pub requesters: Vec<Slot>,
     pub pushes_since_reply: u32,
+    /// Chunks that this node gave to the child cells.
+    pub export_count: u32,
     pub loads: Vec<Load<V>>,
     pub duty_checks: Vec<DutyCheck>,
     /// While it is set, nothing is offered or served on request.
@@ -206,6 +208,7 @@ impl<V> Transfer<V> {
             member_pushes: VecDeque::new(),
             requesters: Vec::new(),
             pushes_since_reply: 0,
+            export_count: 0,
             loads: Vec::new(),
             duty_checks: Vec::new(),
             origin: None,

@@ -77,7 +77,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
             37 + status.have.as_ref().map_or(0, |have| ID_LEN + 7 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
-        Message::Chunk { chunk, .. } => ID_LEN + 10 + S::get_encoded_len(chunk),
+        Message::Chunk { chunk, .. } => ID_LEN + 11 + S::get_encoded_len(chunk),
         Message::Decline { .. } => ID_LEN,
         Message::PaddingRequest { .. } => 4,
         Message::Padding { len } => (*len as usize).min(CHUNK_LEN),
@@ -131,6 +131,7 @@ pub fn encode_message(message: &Message<RawChunk>, output: &mut BytesMut) -> Byt
             output.put_u8(duty.is_some().into());
             output.put_u16(duty.and_then(|duty| duty.root_cell).unwrap_or(NO_CELL));
             output.put_u8(duty.map_or(0, |duty| duty.delegation_count));
+            output.put_u8(duty.is_some_and(|duty| duty.is_exported).into());
             output.put_u32(chunk.index);
             output.put_u16(chunk.path.len() as u16);
             output.put_slice(&chunk.path);
@@ -298,6 +299,7 @@ impl Reader {
         let duty = self.read_flag()?.then_some(Duty {
             root_cell: self.read_cell()?,
             delegation_count: self.0.try_get_u8()?,
+            is_exported: self.read_flag()?,
         });
         let index = self.0.try_get_u32()?;
         let path_len = usize::from(self.0.try_get_u16()?);

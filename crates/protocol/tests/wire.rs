@@ -65,8 +65,11 @@ fn generate_status() -> impl Strategy<Value = Status> {
 }
 
 fn generate_chunk() -> impl Strategy<Value = RawMessage> {
-    let duty = (generate_cell(), any::<u8>())
-        .prop_map(|(root_cell, delegation_count)| Duty { root_cell, delegation_count });
+    let duty = (generate_cell(), any::<u8>()).prop_map(|(root_cell, delegation_count)| Duty {
+        root_cell,
+        delegation_count,
+        is_exported: delegation_count % 2 == 1,
+    });
     let bytes = || vec(any::<u8>(), 0..100).prop_map(Bytes::from);
     (generate_id(), option::of(duty), any::<u32>(), bytes(), bytes()).prop_map(
         |(id, duty, index, path, bytes)| Message::Chunk {

@@ -16,9 +16,11 @@ use crate::peer::{Peer, Slot};
 use crate::transfer::{DutyCheck, Push};
 use crate::{ChunkScheme, Duty, Timestamp};
 
+/// A member whose uplink is further behind leaves the export to its delegate as well.
+const EXPORT_BACKLOG_US_MAX: u64 = 60 * MILLISECOND_US;
 const DELEGATION_COUNT_MAX: u8 = 2;
 /// A delegate must be expected to finish this much earlier. Reports of load are up to 30 ms old.
-const DELEGATION_MARGIN_US: u64 = 12 * MILLISECOND_US;
+const DELEGATION_MARGIN_US: u64 = 40 * MILLISECOND_US;
 /// Added at random to each candidate, so that members do not all choose the same delegate.
 const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
 /// The time for a duty to show in other members' offers, beyond the round trip and reported load.
@@ -42,8 +44,8 @@ fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
 /// Orders the recipients of a duty. Ties go to the one that was chosen least recently.
 fn rank_recipient(now: Timestamp, peer: &Peer) -> impl Ord + use<> {
     let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
-    let finish_at = estimate_finish(now, peer) + delay_us;
-    (!peer.is_reliable(now), peer.is_blocked, finish_at, peer.assigned_until)
+    let load_us = peer.busy_until.saturating_sub(now) + delay_us;
+    (!peer.is_reliable(now), peer.is_blocked, peer.assigned_until + load_us)
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -87,7 +89,7 @@ impl<S: ChunkScheme> Node<S> {
         let Some(own_cell) = self.topology.membership.as_ref().map(|own| own.cell) else { return };
         let transfer = &mut self.transfers[transfer_index];
         let was_imported = transfer.importing.remove(index);
-        let import = Duty { root_cell: transfer.root_cell, delegation_count: 0 };
+        let import = Duty { root_cell: transfer.root_cell, ..Duty::default() };
         let is_first_copy = || !self.is_offered_in_cell(now, transfer_index, index);
         let Some(duty) = duty.or_else(|| (was_imported && is_first_copy()).then_some(import))
         else {
@@ -95,16 +97,26 @@ impl<S: ChunkScheme> Node<S> {
         };
         let root_cell = duty.root_cell.unwrap_or(own_cell);
         self.transfers[transfer_index].root_cell = Some(root_cell);
-        if duty.delegation_count < DELEGATION_COUNT_MAX
-            && let Some(slot) = self.select_delegate(now, transfer_index, index)
-        {
+        let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX;
+        let mut duty = Duty { root_cell: Some(root_cell), ..duty };
+        // A sentry gets half of all chunks with a duty, and cannot even export that many.
+        let transfer = &self.transfers[transfer_index];
+        let is_entry_busy = transfer.export_count * 12 > transfer.held_count + 36
+            || self.get_backlog_us() > EXPORT_BACKLOG_US_MAX;
+        let delegate =
+            can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
+        if !duty.is_exported && (delegate.is_none() || !is_entry_busy) {
+            self.export_chunk(now, transfer_index, index, root_cell);
+            duty.is_exported = true;
+            self.transfers[transfer_index].export_count += 1;
+        }
+        if let Some(slot) = delegate {
             self.counters.duties_delegated += 1;
-            let duty =
-                Duty { root_cell: Some(root_cell), delegation_count: duty.delegation_count + 1 };
+            duty.delegation_count += 1;
             let push = self.assign_duty(now, slot, index, duty);
             self.transfers[transfer_index].queue_push(push);
         } else {
-            self.perform_duty(now, transfer_index, index, root_cell);
+            self.distribute_chunk(now, transfer_index, index);
         }
     }
 
@@ -120,26 +132,48 @@ impl<S: ChunkScheme> Node<S> {
         })
     }
 
+    /// Returns the member that should distribute a chunk, or `None` if this node should.
+    ///
+    /// Members take turns by chunk index, so that duties reach each at regular intervals and no
+    /// uplink idles. The turn passes to the least loaded member if its holder is far behind.
     fn select_delegate(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
         index: u32,
+        duty: Duty,
     ) -> Option<Slot> {
         let own_finish_at = now + self.get_backlog_us() + self.get_duty_cost_us();
-        let candidates: Vec<(Timestamp, Slot)> = (self.list_recipients(now, transfer_index, index))
-            .filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now) && !peer.is_blocked)
-            .map(|(slot, peer)| (estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2, slot))
-            .filter(|(finish_at, _)| finish_at + DELEGATION_MARGIN_US < own_finish_at)
-            .collect();
-        (candidates.into_iter())
-            .min_by_key(|(finish_at, _)| {
-                finish_at + self.random.random_range(0..DELEGATION_JITTER_US)
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let mut members: Vec<_> = (self.peers.iter())
+            .filter(|(slot, peer)| {
+                peer.is_cell_member() && peer.is_reliable(now) && !exchanges[*slot].has_declined
             })
-            .map(|(_, slot)| slot)
+            .map(|(slot, peer)| {
+                let is_available =
+                    peer.is_subscriber && !peer.is_blocked && exchanges[slot].needs_push(index);
+                let finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
+                (&peer.identity, Some(slot), is_available.then_some(finish_at))
+            })
+            .chain([(&self.config.identity, None, Some(own_finish_at))])
+            .collect();
+        let turn = index as usize % members.len();
+        let (_, holder, holder_finish_at) = match duty.delegation_count {
+            0 => *members.select_nth_unstable(turn).1,
+            _ => *members.last()?,
+        };
+        let (finish_at, least_loaded) = (members.iter())
+            .filter_map(|&(_, slot, finish_at)| {
+                Some((finish_at? + self.random.random_range(0..DELEGATION_JITTER_US), slot))
+            })
+            .min()?;
+        let is_holder_ready =
+            holder_finish_at.is_some_and(|at| at <= finish_at + DELEGATION_MARGIN_US);
+        if is_holder_ready { holder } else { least_loaded }
     }
 
-    fn perform_duty(
+    /// Gives the duty to one member of each child cell.
+    fn export_chunk(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -147,7 +181,6 @@ impl<S: ChunkScheme> Node<S> {
         root_cell: u16,
     ) {
         let Some(own) = &self.topology.membership else { return };
-        self.counters.duties_performed += 1;
         let exchanges = &self.transfers[transfer_index].exchanges;
         let exports: Vec<Slot> = (own.plan.list_children(root_cell, own.cell))
             .filter_map(|child| {
@@ -165,11 +198,15 @@ impl<S: ChunkScheme> Node<S> {
             })
             .collect();
         for slot in exports {
-            let duty = Duty { root_cell: Some(root_cell), delegation_count: 0 };
+            let duty = Duty { root_cell: Some(root_cell), ..Duty::default() };
             let push = self.assign_duty(now, slot, index, duty);
             self.transfers[transfer_index].queue_push(push);
         }
-        // Slots are in a different order at each member, which spreads the arrivals at a downlink.
+    }
+
+    /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.
+    fn distribute_chunk(&mut self, now: Timestamp, transfer_index: TransferIndex, index: u32) {
+        self.counters.duties_performed += 1;
         let transfer = &mut self.transfers[transfer_index];
         let slot_count = self.peers.get_slot_count();
         let first_slot = self.random.random_range(0..slot_count);
@@ -249,7 +286,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         origin.attempt_counts[index as usize] += 1;
         origin.sent_at = now;
-        Some(self.assign_duty(now, slot, index, Duty { root_cell: None, delegation_count: 0 }))
+        Some(self.assign_duty(now, slot, index, Duty::default()))
     }
 
     /// Counts, up to 2, the reliable peers that pass `filter` and offer the chunk.

@@ -35,7 +35,7 @@ impl<S: ChunkScheme> Node<S> {
         // A background download introduces itself once, and once more if it stalls.
         let is_seeking =
             !transfer.is_complete() && (exchange.sent_version.is_none() || transfer.is_stalled);
-        is_seeking || exchange.summary.is_some() || (transfer.is_live() && !exchange.has_declined)
+        is_seeking || exchange.summary.is_some() || transfer.is_live()
     }
 
     fn get_status_interval_us(&self, slot: Slot) -> u64 {
@@ -112,11 +112,18 @@ impl<S: ChunkScheme> Node<S> {
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
             have: None,
         };
-        let action_count = self.actions.len();
+        let mut is_sent = false;
         for transfer_index in 0..self.transfers.len() {
             let transfer = &mut self.transfers[transfer_index];
             if Self::has_news(transfer, slot) {
                 transfer.exchanges[slot].sent_version = Some(transfer.get_have_version());
+                if transfer.origin.is_some() && self.peers[slot].cell.is_some() {
+                    // An empty offer would attract pushes and duties.
+                    let id = transfer.id;
+                    self.send(slot, Message::Decline { id });
+                    continue;
+                }
+                is_sent = true;
                 let have = Some(Have {
                     id: transfer.id,
                     chunks: transfer.get_offered_chunks(),
@@ -126,7 +133,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.send(slot, Message::Status(Status { have, ..status.clone() }));
             }
         }
-        if self.actions.len() == action_count {
+        if !is_sent {
             self.send(slot, Message::Status(status));
         }
     }
