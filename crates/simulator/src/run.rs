@@ -7,7 +7,7 @@ use witness_protocol::RosterError;
 use witness_scenario::{Effect, Fault, Observations, Plan, ScenarioError};
 
 use crate::diagnostics::Diagnostics;
-use crate::executor::{Executor, NODE_COUNT_MAX};
+use crate::executor::Executor;
 use crate::host::Host;
 use crate::network::Partition;
 use crate::setup::Setup;
@@ -38,8 +38,6 @@ pub struct Outcome {
 
 #[derive(Debug, thiserror::Error)]
 pub enum SimulationError {
-    #[error("the scenario has {0} nodes; the simulator's limit is {NODE_COUNT_MAX}")]
-    TooManyNodes(usize),
     #[error("the scenario's roster is invalid: {0}")]
     Roster(#[from] RosterError),
     #[error(transparent)]
@@ -63,9 +61,6 @@ pub fn run_scenario(plan: &Plan) -> Result<History, SimulationError> {
 
 /// Simulates `plan`. The history depends on nothing but the scenario.
 pub fn simulate(plan: &Plan, options: &Options) -> Result<Outcome, SimulationError> {
-    if plan.nodes.len() > NODE_COUNT_MAX {
-        return Err(SimulationError::TooManyNodes(plan.nodes.len()));
-    }
     let manifest = Manifest {
         scenario_toml: plan.scenario.to_toml()?,
         backend: "sim".to_owned(),

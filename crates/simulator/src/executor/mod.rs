@@ -1,29 +1,40 @@
 //! A conservative parallel discrete-event executor.
 //!
-//! No node can affect another sooner than the network's minimum one-way delay (the lookahead). So
-//! all events in a window of that length are independent across nodes, and threads run them shard by
-//! shard. Each node orders its events by [`EventKey`], which does not depend on the sharding: the
-//! result is the same for any thread count.
+//! No node can affect another sooner than the network's minimum one-way delay. So within a window of
+//! that length, each node runs its events independently of all others. It runs them in an order that
+//! does not depend on the sharding, which makes the result the same for any thread count.
 
-mod queue;
-mod window;
+mod scheduler;
+mod wheel;
 
-use std::sync::Mutex;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use queue::NODE_COUNT_MAX;
-use queue::{EventKey, EventQueue};
+use scheduler::Lookaheads;
+use wheel::{Envelope, Wheel};
 
 use crate::network::Paths;
-use crate::time::{NEVER, Nanos};
+use crate::time::Nanos;
 
-/// Shards per thread. More than one lets a thread that finishes early take over work.
-const SHARDS_PER_THREAD: usize = 3;
+/// More than one lets a thread that finishes early take over work.
+const SHARDS_PER_THREAD: usize = 2;
+/// Up to this many nodes fit a core's cache, so one thread runs them as one shard.
+const CACHED_NODE_COUNT: usize = 128;
+/// Shards end at region boundaries only if the nodes have at most this many of those.
+const REGION_BOUNDARY_COUNT_MAX: usize = 32;
+/// The state of this many events is loaded in one pass before they run.
+const PREFETCH_EVENT_COUNT: usize = 32;
 
 /// The state machine of one node.
 pub trait Process: Send {
     type Event: Send;
 
     fn handle_event(&mut self, event: Self::Event, context: &mut Context<'_, Self::Event>);
+
+    /// Reads the memory that `event` will need, without any effect. A large simulation is bound by
+    /// cache misses, and those of consecutive calls overlap.
+    fn prefetch_state(&self, _event: &Self::Event) {}
 }
 
 /// What a node can see and do while it handles an event.
@@ -31,156 +42,184 @@ pub struct Context<'a, E> {
     pub now: Nanos,
     pub node: usize,
     pub paths: &'a Paths,
-    queue: &'a mut EventQueue<E>,
-    sequence: &'a mut u32,
-    outbox: &'a mut Outbox<E>,
+    sequence: &'a mut u64,
+    queues: &'a mut Queues<E>,
+    shard_indexes: &'a [u16],
 }
 
 impl<E> Context<'_, E> {
     /// Schedules `event` at this node, at `time` or now if `time` has passed.
     pub fn schedule_event(&mut self, time: Nanos, event: impl Into<E>) {
-        let key = self.create_key(time.max(self.now));
-        self.queue.push(key, event.into());
+        let envelope = self.create_envelope(self.node, time.max(self.now), event.into());
+        if envelope.time < self.queues.window_end {
+            self.queues.current.push(envelope);
+        } else {
+            self.queues.wheel.push(envelope);
+        }
     }
 
-    /// Schedules `event` at another node. `time` must be at least one lookahead in the future.
+    /// Schedules `event` at another node. `time` must be at least the path's delay in the future.
     pub fn send_event(&mut self, destination: usize, time: Nanos, event: impl Into<E>) {
-        debug_assert!(time >= self.now + self.paths.get_minimum_delay());
-        let envelope = Envelope { destination, key: self.create_key(time), event: event.into() };
-        self.outbox.earliest_time = self.outbox.earliest_time.min(time);
-        self.outbox.by_shard[destination / self.outbox.shard_len].push(envelope);
+        debug_assert!(time >= self.now + self.paths.get_path(self.node, destination).delay);
+        let envelope = self.create_envelope(destination, time, event.into());
+        let (queues, shard_index) = (&mut *self.queues, self.shard_indexes[destination]);
+        if shard_index == self.shard_indexes[self.node] {
+            queues.wheel.push(envelope);
+        } else {
+            queues.outboxes[usize::from(shard_index)].push(envelope);
+        }
     }
 
-    fn create_key(&mut self, time: Nanos) -> EventKey {
-        *self.sequence = self.sequence.wrapping_add(1);
-        EventKey::new(time, self.node, *self.sequence)
+    fn create_envelope(&mut self, destination: usize, time: Nanos, event: E) -> Envelope<E> {
+        *self.sequence += 1;
+        let (destination, source) = (destination as u32, self.node as u32);
+        Envelope { destination, time, source, sequence: *self.sequence, event }
     }
 }
 
-struct Envelope<E> {
-    destination: usize,
-    key: EventKey,
-    event: E,
-}
-
-/// Events that a shard has created for other nodes during the current window.
-struct Outbox<E> {
-    by_shard: Vec<Vec<Envelope<E>>>,
-    shard_len: usize,
-    earliest_time: Nanos,
+struct Queues<E> {
+    wheel: Wheel<E>,
+    /// The events that the running node has scheduled for itself before `window_end`.
+    current: BinaryHeap<Envelope<E>>,
+    window_end: Nanos,
+    /// For each other shard, the events that were sent to it during the current window.
+    outboxes: Vec<Vec<Envelope<E>>>,
 }
 
 /// Aligned so that two inboxes never share a cache line.
 #[repr(align(128))]
 struct Inbox<E>(Mutex<Vec<Envelope<E>>>);
 
-struct NodeSlot<P: Process> {
-    process: P,
-    queue: EventQueue<P::Event>,
-    sequence: u32,
+impl<E> Inbox<E> {
+    /// A panic on one thread ends the run, so poisoning carries no information.
+    fn lock(&self) -> MutexGuard<'_, Vec<Envelope<E>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// A contiguous range of nodes, which one thread runs at a time.
 #[repr(align(128))]
 struct Shard<P: Process> {
     index: usize,
-    nodes: Vec<NodeSlot<P>>,
-    /// The time of each node's next event, apart from `nodes` so that a scan reads little memory.
-    next_times: Vec<Nanos>,
-    outbox: Outbox<P::Event>,
-    /// An empty vector that is swapped with the inbox.
-    spare_inbox: Vec<Envelope<P::Event>>,
+    first_node: usize,
+    processes: Vec<P>,
+    /// For each node, the number of events that it has created.
+    sequences: Vec<u64>,
+    queues: Queues<P::Event>,
     event_count: u64,
 }
 
 impl<P: Process> Shard<P> {
-    /// Runs all events before `end`. Returns the earliest time of the events that the shard still
-    /// holds or has just sent.
-    fn run_window(&mut self, end: Nanos, paths: &Paths, inboxes: &[Inbox<P::Event>]) -> Nanos {
-        let first_node = self.index * self.outbox.shard_len;
-        std::mem::swap(&mut *lock(&inboxes[self.index].0), &mut self.spare_inbox);
-        for Envelope { destination, key, event } in self.spare_inbox.drain(..) {
-            let offset = destination - first_node;
-            self.next_times[offset] = self.next_times[offset].min(key.time());
-            self.nodes[offset].queue.push(key, event);
+    fn run_window(
+        &mut self,
+        window: Range<Nanos>,
+        paths: &Paths,
+        shard_indexes: &[u16],
+        inboxes: &[Inbox<P::Event>],
+    ) {
+        if inboxes.len() > 1 {
+            let received = std::mem::take(&mut *inboxes[self.index].lock());
+            received.into_iter().for_each(|envelope| self.queues.wheel.push(envelope));
         }
-
-        let mut earliest_time = NEVER;
-        for (offset, next_time) in self.next_times.iter_mut().enumerate() {
-            if *next_time < end {
-                let NodeSlot { process, queue, sequence } = &mut self.nodes[offset];
-                let (node, outbox) = (first_node + offset, &mut self.outbox);
-                let mut context = Context { now: 0, node, paths, queue, sequence, outbox };
-                while let Some((time, event)) = context.queue.pop_before(end) {
-                    context.now = time;
-                    process.handle_event(event, &mut context);
-                    self.event_count += 1;
-                }
-                *next_time = context.queue.peek_time();
-            }
-            earliest_time = earliest_time.min(*next_time);
+        let mut due = self.queues.wheel.take_window(window.start, window.end);
+        if due.is_empty() {
+            return;
         }
-
-        if self.outbox.earliest_time != NEVER {
-            for (envelopes, inbox) in self.outbox.by_shard.iter_mut().zip(inboxes) {
-                if !envelopes.is_empty() {
-                    lock(&inbox.0).append(envelopes);
+        self.queues.window_end = window.end;
+        let mut prefetched_index = due.len();
+        while let Some(Envelope { destination, time, event, .. }) = self.take_next_event(&mut due) {
+            if due.len() <= prefetched_index {
+                let batch_end = due.len();
+                prefetched_index = batch_end.saturating_sub(PREFETCH_EVENT_COUNT);
+                for Envelope { destination, event, .. } in &due[prefetched_index..batch_end] {
+                    self.processes[*destination as usize - self.first_node].prefetch_state(event);
                 }
             }
+            let (process, mut context) =
+                self.get_node(destination as usize, time, paths, shard_indexes);
+            process.handle_event(event, &mut context);
+            self.event_count += 1;
         }
-        earliest_time.min(std::mem::replace(&mut self.outbox.earliest_time, NEVER))
+        self.flush_outboxes(inboxes);
     }
-}
 
-/// Locks `mutex`. A panic on one thread ends the run, so poisoning carries no information.
-fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    fn take_next_event(&mut self, due: &mut Vec<Envelope<P::Event>>) -> Option<Envelope<P::Event>> {
+        if self.queues.current.peek() > due.last() { self.queues.current.pop() } else { due.pop() }
+    }
+
+    fn get_node<'a>(
+        &'a mut self,
+        node: usize,
+        now: Nanos,
+        paths: &'a Paths,
+        shard_indexes: &'a [u16],
+    ) -> (&'a mut P, Context<'a, P::Event>) {
+        let offset = node - self.first_node;
+        let (sequence, queues) = (&mut self.sequences[offset], &mut self.queues);
+        (&mut self.processes[offset], Context { now, node, paths, sequence, queues, shard_indexes })
+    }
+
+    fn flush_outboxes(&mut self, inboxes: &[Inbox<P::Event>]) {
+        for (outbox, inbox) in self.queues.outboxes.iter_mut().zip(inboxes) {
+            if !outbox.is_empty() {
+                inbox.lock().append(outbox);
+            }
+        }
+    }
 }
 
 pub struct Executor<P: Process> {
     shards: Vec<Shard<P>>,
     inboxes: Vec<Inbox<P::Event>>,
-    shard_len: usize,
+    /// Indexed by node.
+    shard_indexes: Vec<u16>,
+    lookaheads: Lookaheads,
     thread_count: usize,
     now: Nanos,
-    /// Read-only while nodes run; faults change it between calls of [`Self::advance_to`].
+    /// Read-only while nodes run. Faults change rates and partitions between calls of
+    /// [`Self::advance_to`], but never delays.
     pub paths: Paths,
 }
 
 impl<P: Process> Executor<P> {
     /// Creates an executor in which `processes[i]` is node `i`.
     pub fn new(processes: Vec<P>, paths: Paths, thread_count: usize) -> Self {
-        let shard_count = if thread_count > 1 { thread_count * SHARDS_PER_THREAD } else { 1 };
-        let shard_len = processes.len().div_ceil(shard_count).max(1);
-        let shard_count = processes.len().div_ceil(shard_len);
+        let ranges = split_nodes(&paths, thread_count.max(1));
+        let lookaheads = compute_lookaheads(&paths, &ranges);
         let mut processes = processes.into_iter();
-        let shards = (0..shard_count)
-            .map(|index| {
-                let nodes: Vec<_> = (processes.by_ref().take(shard_len))
-                    .map(|process| NodeSlot { process, queue: EventQueue::new(), sequence: 0 })
-                    .collect();
-                let by_shard = (0..shard_count).map(|_| Vec::new()).collect();
-                Shard {
-                    index,
-                    next_times: vec![NEVER; nodes.len()],
-                    nodes,
-                    outbox: Outbox { by_shard, shard_len, earliest_time: NEVER },
-                    spare_inbox: Vec::new(),
-                    event_count: 0,
-                }
-            })
-            .collect();
-        let inboxes = (0..shard_count).map(|_| Inbox(Mutex::default())).collect();
-        let thread_count = thread_count.min(shard_count).max(1);
-        Self { shards, inboxes, shard_len, thread_count, now: 0, paths }
+        let build_shard = |(index, range): (usize, &Range<usize>)| Shard {
+            index,
+            first_node: range.start,
+            processes: processes.by_ref().take(range.len()).collect(),
+            sequences: vec![0; range.len()],
+            queues: Queues {
+                wheel: Wheel::new(lookaheads.window_len),
+                current: BinaryHeap::new(),
+                window_end: 0,
+                outboxes: ranges.iter().map(|_| Vec::new()).collect(),
+            },
+            event_count: 0,
+        };
+        Self {
+            shards: ranges.iter().enumerate().map(build_shard).collect(),
+            inboxes: ranges.iter().map(|_| Inbox(Mutex::default())).collect(),
+            shard_indexes: (ranges.iter().zip(0..))
+                .flat_map(|(range, index)| range.clone().map(move |_| index))
+                .collect(),
+            lookaheads,
+            thread_count: thread_count.clamp(1, ranges.len()),
+            now: 0,
+            paths,
+        }
     }
 
     pub fn get_process(&self, node: usize) -> &P {
-        &self.shards[node / self.shard_len].nodes[node % self.shard_len].process
+        let shard = &self.shards[usize::from(self.shard_indexes[node])];
+        &shard.processes[node - shard.first_node]
     }
 
     pub fn into_processes(self) -> impl Iterator<Item = P> {
-        self.shards.into_iter().flat_map(|shard| shard.nodes).map(|slot| slot.process)
+        self.shards.into_iter().flat_map(|shard| shard.processes)
     }
 
     pub fn count_events(&self) -> u64 {
@@ -193,29 +232,78 @@ impl<P: Process> Executor<P> {
         node: usize,
         action: impl FnOnce(&mut P, &mut Context<'_, P::Event>) -> R,
     ) -> R {
-        let shard = &mut self.shards[node / self.shard_len];
-        let offset = node % self.shard_len;
-        let NodeSlot { process, queue, sequence } = &mut shard.nodes[offset];
-        let (paths, outbox) = (&self.paths, &mut shard.outbox);
-        let result =
-            action(process, &mut Context { now: self.now, node, paths, queue, sequence, outbox });
-        shard.next_times[offset] = queue.peek_time();
+        let shard = &mut self.shards[usize::from(self.shard_indexes[node])];
+        let (process, mut context) =
+            shard.get_node(node, self.now, &self.paths, &self.shard_indexes);
+        let result = action(process, &mut context);
+        shard.flush_outboxes(&self.inboxes);
         result
     }
 
     /// Runs every event before `end`, and sets the current time to `end`.
     pub fn advance_to(&mut self, end: Nanos) {
-        if end <= self.now {
-            return;
+        if end > self.now {
+            scheduler::run_shards(
+                &mut self.shards,
+                &self.lookaheads,
+                self.thread_count,
+                self.now..end,
+                |shard, window| {
+                    shard.run_window(window, &self.paths, &self.shard_indexes, &self.inboxes)
+                },
+            );
+            self.now = end;
         }
-        let (paths, inboxes) = (&self.paths, &self.inboxes);
-        window::run_windows(
-            &mut self.shards,
-            self.thread_count,
-            self.now..end,
-            paths.get_minimum_delay(),
-            |shard, window_end| shard.run_window(window_end, paths, inboxes),
+    }
+}
+
+/// Returns the nodes of each shard. A shard within one region is far from most other shards, so it
+/// runs many windows in a row.
+fn split_nodes(paths: &Paths, thread_count: usize) -> Vec<Range<usize>> {
+    let node_count = paths.attachments.len();
+    let regions = paths.attachments.chunk_by(|first, second| first.region == second.region);
+    let mut region_lens: Vec<usize> = regions.map(<[_]>::len).collect();
+    if region_lens.len() > REGION_BOUNDARY_COUNT_MAX
+        || (thread_count == 1 && node_count <= CACHED_NODE_COUNT)
+    {
+        region_lens = vec![node_count];
+    }
+    let shard_count =
+        if thread_count == 1 { 1 } else { thread_count.min(node_count) * SHARDS_PER_THREAD };
+    let (mut ranges, mut start) = (Vec::new(), 0);
+    for len in region_lens {
+        let count = ((len * shard_count + node_count / 2) / node_count).clamp(1, len);
+        ranges.extend(
+            (0..count).map(|index| start + len * index / count..start + len * (index + 1) / count),
         );
-        self.now = end;
+        start += len;
+    }
+    ranges
+}
+
+fn compute_lookaheads(paths: &Paths, ranges: &[Range<usize>]) -> Lookaheads {
+    let list_regions = |range: &Range<usize>| -> BTreeSet<usize> {
+        paths.attachments[range.clone()].iter().map(|node| node.region).collect()
+    };
+    let regions: Vec<_> = ranges.iter().map(list_regions).collect();
+    let get_delay = |source: usize, destination: usize| {
+        let pairs = regions[source]
+            .iter()
+            .flat_map(|&from| regions[destination].iter().map(move |&to| (from, to)));
+        pairs
+            .map(|(from, to)| paths.get_region_path(from, to).delay)
+            .min()
+            .expect("no shard is empty")
+    };
+    let list_sources = |destination: usize| {
+        let others = (0..ranges.len()).filter(|&source| source != destination);
+        let mut sources: Vec<_> =
+            others.map(|source| (source, get_delay(source, destination))).collect();
+        sources.sort_by_key(|source| source.1);
+        sources
+    };
+    Lookaheads {
+        sources: (0..ranges.len()).map(list_sources).collect(),
+        window_len: paths.get_minimum_delay(),
     }
 }

@@ -143,4 +143,10 @@ impl Process for Host {
         }
         self.run_relay(context);
     }
+
+    fn prefetch_state(&self, event: &HostEvent) {
+        if let HostEvent::Network(event) = event {
+            self.stack.prefetch_state(event);
+        }
+    }
 }

@@ -135,6 +135,17 @@ impl<M> ConnectionTable<M> {
         self.slots.get_mut(get_slot(socket))?.as_mut().filter(|connection| connection.id == socket)
     }
 
+    pub fn prefetch_state(&self, socket: SocketId) {
+        if let Some(Some(connection)) = self.slots.get(get_slot(socket)) {
+            std::hint::black_box((
+                connection.id,
+                connection.receiver.get_next_ready_time(),
+                connection.receiver.needs_window_update(),
+                connection.sender.has_outstanding_data(),
+            ));
+        }
+    }
+
     pub fn remove(&mut self, socket: SocketId) -> Option<Connection<M>> {
         self.get_mut(socket)?;
         self.free_slots.push(get_slot(socket));

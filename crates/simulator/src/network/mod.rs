@@ -16,6 +16,7 @@ mod link;
 mod outbound;
 mod packet;
 mod paths;
+mod queue;
 mod receiver;
 mod sender;
 mod stack;

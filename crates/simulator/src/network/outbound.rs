@@ -22,7 +22,7 @@ impl<M> Stack<M> {
         message: M,
         context: &mut Context<E>,
     ) {
-        self.send_payload(socket, len, is_bulk, Payload::Message(message), context);
+        self.send_payload(socket, len, is_bulk, Payload::Message(Box::new(message)), context);
     }
 
     /// Starts the retransmission timers of the connections that a new partition has cut.

@@ -16,10 +16,9 @@ pub struct Endpoint {
 
 pub enum Payload<M> {
     /// Step 1 is the ClientHello; the steps alternate between the dialer and the acceptor.
-    Handshake {
-        step: u8,
-    },
-    Message(M),
+    Handshake { step: u8 },
+    /// Boxed, so that events and queues stay small.
+    Message(Box<M>),
 }
 
 /// A burst on its way. Its event fires when the first bit reaches the destination's downlink.

@@ -76,7 +76,11 @@ impl Paths {
 
     pub fn get_path(&self, source: usize, destination: usize) -> &Path {
         let (source, destination) = (&self.attachments[source], &self.attachments[destination]);
-        &self.paths[source.region * self.region_count + destination.region]
+        self.get_region_path(source.region, destination.region)
+    }
+
+    pub fn get_region_path(&self, source_region: usize, destination_region: usize) -> &Path {
+        &self.paths[source_region * self.region_count + destination_region]
     }
 
     /// Returns the round-trip time without queueing or jitter.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::packet::{NetworkEvent, Payload, Segment, SocketId};
+use super::queue::InlineQueue;
 use crate::calibration::SOCKET_BUFFER_BYTES;
 use crate::executor::Context;
 use crate::time::{NEVER, Nanos};
@@ -17,7 +18,7 @@ struct ReceivedBurst<M> {
 }
 
 pub struct Receiver<M> {
-    queue: VecDeque<ReceivedBurst<M>>,
+    queue: InlineQueue<ReceivedBurst<M>>,
     /// Bursts that found the downlink's buffer full. They stand for the peer's retransmissions.
     pub dropped_segments: VecDeque<Segment<M>>,
     consumed_offset: u64,
@@ -34,7 +35,7 @@ pub struct Receiver<M> {
 impl<M> Receiver<M> {
     pub fn new() -> Self {
         Self {
-            queue: VecDeque::new(),
+            queue: InlineQueue::new(),
             dropped_segments: VecDeque::new(),
             consumed_offset: 0,
             advertised_window_end: SOCKET_BUFFER_BYTES,

@@ -3,11 +3,10 @@
 //! Offsets count stream bytes. In increasing order: acknowledged, sent, accepted by the kernel, queued
 //! by the application.
 
-use std::collections::VecDeque;
-
 use super::bbr::Bbr;
 use super::congestion::{Acknowledgment, Controller, TcpSettings};
 use super::packet::{Ack, Payload};
+use super::queue::InlineQueue;
 use crate::calibration::{
     MSS_BYTES, RETRANSMISSION_MARGIN, RETRANSMISSION_TIMEOUT_MAX, SOCKET_BUFFER_BYTES,
     UNSENT_LIMIT_BYTES,
@@ -36,7 +35,7 @@ pub struct Burst<M> {
 
 pub struct Sender<M> {
     /// Each message with its end offset.
-    queue: VecDeque<(u64, Payload<M>)>,
+    queue: InlineQueue<(u64, Payload<M>)>,
     acknowledged_offset: u64,
     ack_requested_offset: u64,
     sent_offset: u64,
@@ -55,7 +54,7 @@ pub struct Sender<M> {
 impl<M> Sender<M> {
     pub fn new(settings: TcpSettings, now: Nanos, base_rtt: Nanos) -> Self {
         Self {
-            queue: VecDeque::new(),
+            queue: InlineQueue::new(),
             acknowledged_offset: 0,
             ack_requested_offset: 0,
             sent_offset: 0,

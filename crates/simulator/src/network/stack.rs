@@ -103,6 +103,17 @@ impl<M> Stack<M> {
         }
     }
 
+    /// Reads the state that `event` will need; see [`crate::executor::Process::prefetch_state`].
+    pub fn prefetch_state(&self, event: &NetworkEvent<M>) {
+        let socket = match event {
+            NetworkEvent::Segment(segment) => segment.socket,
+            NetworkEvent::Ack(ack) => ack.socket,
+            NetworkEvent::DeliveryTimer(socket) | NetworkEvent::PacingTimer(socket) => *socket,
+            _ => return,
+        };
+        self.connections.prefetch_state(socket);
+    }
+
     /// Returns the next thing that the application must handle. Messages are read one call at a
     /// time, so pausing or closing a connection takes effect at once.
     pub fn poll_notification<E: From<NetworkEvent<M>>>(
@@ -116,7 +127,7 @@ impl<M> Stack<M> {
             let socket = *self.readable.front()?;
             match self.read_payload(socket, context) {
                 Some(Payload::Message(message)) => {
-                    return Some(Notification::Message(socket, message));
+                    return Some(Notification::Message(socket, *message));
                 }
                 Some(Payload::Handshake { step }) => self.handle_handshake(socket, step, context),
                 None => drop(self.readable.pop_front()),
