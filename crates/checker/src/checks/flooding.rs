@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use witness_scenario::{Block, ProducerFault};
+
 use crate::run::Run;
 use crate::violation::Violations;
 use crate::{Event, NodeIndex, Record, Rule};
@@ -75,7 +77,7 @@ fn check_bytes_written(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex),
         let cap_bytes = compute_cap_bytes(time_us - start_us) * process_count as u64;
         let buffered_bytes = connection_count.saturating_mul(SOCKET_BUFFER_BYTES);
         let is_exceeded = byte_count.saturating_sub(buffered_bytes) > cap_bytes;
-        if is_exceeded && !run.nodes[target].is_adversary_at(time_us) {
+        if is_exceeded && !is_altered(run, target, time_us) {
             let elapsed_s = (time_us - start_us) as f64 / 1e6;
             let detail = format!(
                 "node {node} wrote {byte_count} invalid or useless bytes to node {target} in \
@@ -85,6 +87,13 @@ fn check_bytes_written(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex),
             details.insert((target, node), detail);
         }
     }
+}
+
+/// An equivocating producer discards some frames before its relay can charge them.
+fn is_altered(run: &Run, node: NodeIndex, time_us: i64) -> bool {
+    let is_equivocation =
+        |block: &Block| block.producer == node && block.fault == Some(ProducerFault::Equivocate);
+    run.nodes[node].is_adversary_at(time_us) || run.plan.blocks.iter().any(is_equivocation)
 }
 
 fn compute_cap_bytes(elapsed_us: i64) -> u64 {

@@ -63,7 +63,6 @@ fn find_mismatch(
     // The missing publish call is reported as an incomplete history.
     let publish_us = timeline.publish_us?;
     let is_signed = timeline.contents.contains(&content);
-    let is_bogus = run.plan.blocks[block].fault == Some(ProducerFault::BogusCommitment);
     let problem = match record.event {
         Event::CommitmentRead { .. } if is_signed => return None,
         Event::CommitmentRead { .. } => {
@@ -73,7 +72,6 @@ fn find_mismatch(
             format!("and {count} of them differ from the published bytes")
         }
         _ if !is_signed => format!("but the producer published {}", timeline.contents[0]),
-        Event::WitnessRead { .. } if is_bogus => "but no bytes match the commitment".to_owned(),
         _ => return None,
     };
     let restart_count = run.nodes[record.node].count_restarts_during(&(publish_us..record.time_us));

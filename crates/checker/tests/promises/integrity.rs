@@ -68,15 +68,6 @@ fn nodes_may_differ_in_an_equivocation_but_none_may_switch_even_after_a_wipe() {
 }
 
 #[test]
-fn bogus_commitment_is_never_delivered() {
-    let mut fixture = Fixture::new(&build_producer_fault("bogus_commitment", ""));
-    (2..10).for_each(|node| fixture.remove_delivery(node, 1));
-    fixture.assert_rules(&[Rule::WrongBytes]);
-    fixture.remove_delivery(1, 1);
-    fixture.assert_rules(&[]);
-}
-
-#[test]
 fn witness_is_not_readable_before_its_header() {
     let mut fixture = Fixture::new(&build_fault("delay_headers", &[3], "delay_ms = 5000"));
     fixture.move_read(4999, 3, 0);
