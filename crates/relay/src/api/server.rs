@@ -38,7 +38,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit both options.
+    // Accepted sockets inherit these options. Every kernel allows Reno, and unlike a system default
+    // of BBR it does not pace a local transfer with timers (`journal/daemon-cpu.md`).
+    SockRef::from(&socket).set_tcp_congestion(b"reno")?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_STALL_TIMEOUT))?;
     socket.bind(address)?;

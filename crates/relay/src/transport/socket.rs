@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -88,6 +89,8 @@ impl SocketOptions {
         if self.has_explicit_send_buffer {
             options.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         }
+        // A socket that starts with a system default of BBR keeps its pacing timer after a switch.
+        self.set_congestion_control(&socket, Duration::ZERO);
         options.set_tcp_nodelay(true)?;
         options.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         // Also on a dialing socket: its ephemeral port must not keep a restarting node from binding.
@@ -103,19 +106,17 @@ impl SocketOptions {
     }
 
     /// Selects the configured congestion control, or else the better one for a path with `rtt`.
-    pub(super) fn set_congestion_control(&self, stream: &TcpStream, rtt: Duration) {
+    pub(super) fn set_congestion_control(&self, socket: &impl AsFd, rtt: Duration) {
         let default = if rtt >= BBR_RTT_MIN { "bbr" } else { "cubic" };
         let name = self.congestion_control.as_deref().unwrap_or(default);
         // `probe` has already reported a refusal.
-        let _ = SockRef::from(stream).set_tcp_congestion(name.as_bytes());
+        let _ = SockRef::from(socket).set_tcp_congestion(name.as_bytes());
     }
 }
 
 /// Returns the kernel's smoothed round-trip time. Unlike a timer around the handshake, it excludes
 /// the time that either process waits for a core.
 pub(super) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
-    use std::os::fd::AsRawFd;
-
     let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
     let mut info_len = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the kernel writes at most `info_len` bytes to `info`, which has that size, and
