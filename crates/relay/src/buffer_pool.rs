@@ -3,12 +3,16 @@
 //! A general allocator returns evicted witnesses to the kernel and then takes 15,000 page faults
 //! for the next one. The pool keeps its memory instead, so its size is the peak of chunk bytes in
 //! use, which the memory cache, the upload budget and the disk queue bound.
+//!
+//! The first touch of a page is slow, above all in a virtual machine: up to 4 ms a MiB
+//! (`journal/daemon-cpu.md`). So the pool also grows ahead of need, while no chunk is arriving.
 
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use witness_commitment::CHUNK_LEN;
 use witness_protocol::wire::FRAME_LEN_MAX;
 
@@ -19,7 +23,62 @@ const SLAB_BYTES: usize = 2 << 20;
 /// sector boundary and goes to disk without a copy.
 const SLOT_BYTES: usize = FRAME_LEN_MAX.next_multiple_of(512);
 
-static FREE_SLOTS: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
+const PAGE_BYTES: usize = 4096;
+
+/// Free memory kept ready for the next witness, or a quarter of a smaller memory cache.
+const RESERVE_BYTES_MAX: usize = 64 << 20;
+
+/// The pool grows ahead of need only after this long without an allocation.
+const QUIET_INTERVAL: Duration = Duration::from_millis(150);
+
+static POOL: Mutex<Pool> =
+    Mutex::new(Pool { free_slots: Vec::new(), size_bytes: 0, take_count: 0 });
+static SLOT_TAKEN: Condvar = Condvar::new();
+
+struct Pool {
+    free_slots: Vec<&'static mut [u8]>,
+    size_bytes: usize,
+    take_count: u64,
+}
+
+impl Pool {
+    fn add_slab(&mut self, slab: &'static mut [u8]) {
+        self.size_bytes += slab.len();
+        self.free_slots.extend(slab.chunks_exact_mut(SLOT_BYTES).rev());
+    }
+}
+
+fn map_slab() -> &'static mut [u8] {
+    // A huge page needs an aligned range. The other half is never touched, so it costs no memory.
+    let mapping = MmapMut::map_anon(2 * SLAB_BYTES).expect("out of memory for chunk buffers");
+    let offset = mapping.as_ptr().align_offset(SLAB_BYTES);
+    // The advice fails only on kernels without huge pages, where small pages work too.
+    let _ = mapping.advise_range(Advice::HugePage, offset, SLAB_BYTES);
+    let mapping: &'static mut MmapMut = Box::leak(Box::new(mapping));
+    &mut mapping[offset..][..SLAB_BYTES]
+}
+
+/// Keeps touched memory free for the next witness, and returns when the pool holds a full memory
+/// cache besides that reserve.
+pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize) {
+    let reserve_bytes = RESERVE_BYTES_MAX.min(memory_cache_bytes / 4);
+    let mut pool = POOL.lock();
+    let mut seen_take_count = pool.take_count;
+    while pool.size_bytes < memory_cache_bytes + reserve_bytes {
+        if pool.free_slots.len() * SLOT_BYTES + SLAB_BYTES > reserve_bytes {
+            SLOT_TAKEN.wait(&mut pool);
+        } else if std::mem::replace(&mut seen_take_count, pool.take_count) != pool.take_count {
+            MutexGuard::unlocked(&mut pool, || std::thread::sleep(QUIET_INTERVAL));
+        } else {
+            let slab = MutexGuard::unlocked(&mut pool, || {
+                let slab = map_slab();
+                slab.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+                slab
+            });
+            pool.add_slab(slab);
+        }
+    }
+}
 
 /// A writable buffer whose initial content is unspecified. Overwrite all of it before freezing it.
 pub(crate) enum Buffer {
@@ -55,19 +114,18 @@ impl Buffer {
 }
 
 fn take_slot_memory() -> &'static mut [u8] {
-    let mut free_slots = FREE_SLOTS.lock();
-    if free_slots.is_empty() {
-        let slab = MmapMut::map_anon(SLAB_BYTES).expect("out of memory for chunk buffers");
-        // The advice fails only on kernels without huge pages, where small pages work too.
-        let _ = slab.advise(Advice::HugePage);
-        free_slots.extend(Box::leak(Box::new(slab)).chunks_exact_mut(SLOT_BYTES).rev());
+    let mut pool = POOL.lock();
+    if pool.free_slots.is_empty() {
+        pool.add_slab(map_slab());
     }
-    free_slots.pop().expect("a slab was just added")
+    pool.take_count += 1;
+    SLOT_TAKEN.notify_one();
+    pool.free_slots.pop().expect("a slab was just added")
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        FREE_SLOTS.lock().push(std::mem::take(&mut self.memory));
+        POOL.lock().free_slots.push(std::mem::take(&mut self.memory));
     }
 }
 

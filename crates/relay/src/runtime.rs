@@ -6,6 +6,7 @@
 //! | `driver` | peer sockets and the core's actions |
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
+//! | `buffer-pool`, until the memory cache is full | touches memory for the next witness |
 //! | `blocking`, on demand | hashing uploads, signing, API reads from disk, name resolution |
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_protocol::{Blake3Chunks, Engine, Node, NodeConfig, PeerAddress};
 
 use crate::api::{self, EventLog, Waiters};
+use crate::buffer_pool::grow_pool_ahead;
 use crate::config::{Config, ConfigFiles};
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
@@ -87,6 +89,9 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
     }
     api::start_servers(&config, relay.clone())?;
 
+    let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
+    let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
+    pool_thread.spawn(move || grow_pool_ahead(memory_cache_bytes))?;
     let mut workers = Workers::new(relay.clone());
     workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
     workers.spawn_thread("records", |relay| {

@@ -94,6 +94,14 @@ async fn publish_upload(
         ApiError::storage_failed(format!("the witness is signed, but cannot be stored: {error}"))
     })?;
     record_result?;
+    // Another relay with this key may have announced other bytes since `find_signer`.
+    let accepted = api.relay.engine.query_node(|node| node.get_commitment(block));
+    if let Some(other) = accepted.map(|accepted| accepted.commitment)
+        && other.producer == commitment.producer
+        && other != commitment
+    {
+        return Err(describe_conflict(other.witness_root));
+    }
     tracing::info!(block.height, %block.block_hash, commitment.witness_len, "witness published");
     Ok(announcement)
 }

@@ -1,6 +1,6 @@
 //! Waiting for a change of one block, without waking the calls that wait for other blocks.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use crate::engine_handle::RelayNode;
 /// A wait looks at the core at least this often, and a read then renews its demand.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Interest {
     State,
     /// More chunks became readable, or the state changed.
@@ -23,7 +23,7 @@ pub(crate) enum Interest {
 
 /// One channel for each block and interest that a call is waiting for.
 #[derive(Default)]
-pub(crate) struct Waiters(Mutex<HashMap<(BlockId, Interest), watch::Sender<()>>>);
+pub(crate) struct Waiters(Mutex<BTreeMap<(BlockId, Interest), watch::Sender<()>>>);
 
 struct Subscription<'a> {
     waiters: &'a Waiters,
@@ -32,8 +32,11 @@ struct Subscription<'a> {
 }
 
 impl Waiters {
-    pub(crate) fn wake_block(&self, block: BlockId, interest: Interest) {
-        self.0.lock().get(&(block, interest)).inspect(|sender| sender.send_replace(()));
+    /// A change of state also wakes the calls that wait for chunks.
+    pub(crate) fn wake_block(&self, block: BlockId, change: Interest) {
+        let senders = self.0.lock();
+        let woken = senders.range((block, change)..=(block, Interest::Chunks));
+        woken.for_each(|(_, sender)| sender.send_replace(()));
     }
 
     /// For changes that can affect any block: readiness, schedule and finality.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tracing::{debug, info};
 use witness_client::types::{RelayEvent, StateChange};
 use witness_commitment::{Commitment, RawChunk};
-use witness_protocol::{Action, Blake3Chunks, CloseReason, ConnectionId, Message};
+use witness_protocol::{Action, Blake3Chunks, CloseReason, CommitmentKey, ConnectionId, Message};
 
 use super::{Driver, READ_BYTES_AFTER_PAUSE};
 use crate::api::{Interest, describe_commitment};
@@ -18,6 +18,9 @@ const ACTIONS_PER_ROUND_MAX: usize = 256;
 /// The core stops sending chunks long before this. Only control frames for a peer that has stopped
 /// reading get here, and the connection is then dropped.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
+
+/// A duplicate this soon after the first connection is routine: both sides dialed.
+const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(3);
 
 impl Driver {
     pub(super) fn execute_actions(&mut self) {
@@ -57,13 +60,13 @@ impl Driver {
             Action::CommitmentAccepted(announcement) => {
                 let commitment =
                     relay.engine.query_node(|node| describe_commitment(node, &announcement));
-                relay.waiters.wake_block(get_block(&announcement.commitment), Interest::State);
+                let block = CommitmentKey::from(&announcement.commitment).get_block();
+                relay.waiters.wake_block(block, Interest::State);
                 relay.events.push_event(RelayEvent::Commitment(commitment.into()));
             }
             Action::StateChanged { block, state } => {
                 debug!(height = block.height, block_hash = %block.block_hash, %state, "state changed");
                 relay.waiters.wake_block(block, Interest::State);
-                relay.waiters.wake_block(block, Interest::Chunks);
                 let change =
                     StateChange { height: block.height, block_hash: block.block_hash, state };
                 relay.events.push_event(RelayEvent::State(change));
@@ -96,7 +99,13 @@ impl Driver {
         // The connection ends either way; queued frames go out only if the socket has room.
         let _ = peer.connection.write_queued_frames();
         let identity = peer.identity;
+        let has_recent_connection = (self.peers.values()).any(|other| {
+            other.identity == identity && other.connected_at.elapsed() < SIMULTANEOUS_DIAL_WINDOW
+        });
         match reason {
+            CloseReason::Duplicate if has_recent_connection => {
+                debug!(%identity, "closed one of two simultaneous connections");
+            }
             CloseReason::NotAdmitted
             | CloseReason::OwnIdentity
             | CloseReason::Duplicate
@@ -123,8 +132,4 @@ impl Driver {
             self.relay.metrics.record_download(duration);
         }
     }
-}
-
-fn get_block(commitment: &Commitment) -> witness_protocol::BlockId {
-    witness_protocol::CommitmentKey::from(commitment).get_block()
 }

@@ -10,7 +10,7 @@ mod actions;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tracing::debug;
@@ -73,6 +73,7 @@ impl DriverHandle {
 struct Peer {
     identity: PublicKey,
     connection: Box<Connection>,
+    connected_at: Instant,
     paused_until: Timestamp,
     read_len_max: usize,
     /// The core was sent `SendBlocked` and not yet `SendUnblocked`.
@@ -172,6 +173,7 @@ impl Driver {
         let peer = Peer {
             identity,
             connection,
+            connected_at: Instant::now(),
             paused_until: 0,
             read_len_max: READ_BYTES_AFTER_PAUSE,
             is_send_blocked: false,
