@@ -22,11 +22,31 @@ class Scale:
     block_interval_s: float
     witness_lens: tuple[int, ...]
     outage_block_count: int
+    stalled_block_count: int
+    memory_cache_mib: int
     disk_cache_mib: int
 
 
-SMALL_SCALE = Scale(False, 4, 0.25, (300 * KIB, MIB + 1, 2 * MIB), 20, 8)
-FULL_SCALE = Scale(True, 12, 2.0, (20 * MIB, 40 * MIB, 60 * MIB), 300, 256)
+SMALL_SCALE = Scale(
+    is_full_size=False,
+    node_count=4,
+    block_interval_s=0.25,
+    witness_lens=(300 * KIB, MIB + 1, 2 * MIB),
+    outage_block_count=40,
+    stalled_block_count=40,
+    memory_cache_mib=16,
+    disk_cache_mib=8,
+)
+FULL_SCALE = Scale(
+    is_full_size=True,
+    node_count=12,
+    block_interval_s=2.0,
+    witness_lens=(20 * MIB, 40 * MIB, 60 * MIB),
+    outage_block_count=300,
+    stalled_block_count=130,
+    memory_cache_mib=256,
+    disk_cache_mib=256,
+)
 
 
 class Chain:

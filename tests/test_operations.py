@@ -130,7 +130,7 @@ def test_stalled_finality_and_dead_validator_do_not_fill_the_disk(
     # A producer's own witnesses that are not final are kept beyond the cache's limit.
     limits = [OWN_WITNESS_BYTES_MAX] + [cache_bytes] * 3
     peaks = [0] * len(relays)
-    while chain.height * sum(scale.witness_lens) / len(scale.witness_lens) < 20 * cache_bytes:
+    while chain.height < scale.stalled_block_count:
         chain.wait_for_blocks(1)
         peaks = [max(peak, measure_data_bytes(r)) for peak, r in zip(peaks, relays, strict=True)]
     chain.stop_and_check()
@@ -191,8 +191,8 @@ def test_returning_validator_fetches_missed_blocks_beside_live_ones(
 ) -> None:
     returning_relay.settings["storage.disk_cache_mib"] = 0
     for relay in network.relays:
-        # Holds a few witnesses, so that the others come from the peers' disks.
-        relay.settings["storage.memory_cache_mib"] = scale.disk_cache_mib
+        # Most missed witnesses have left memory, and come from the peers' disks.
+        relay.settings["storage.memory_cache_mib"] = scale.memory_cache_mib
     chain = start_chain(network.relays)
     chain.wait_for_blocks(2)
     chain.remove_validator(returning_relay)
