@@ -82,7 +82,7 @@ fn format_timeline(body: &TimelineBody) -> String {
 fn describe_last_step(timeline: &Timeline) -> String {
     let steps = [
         ("the commitment's fsync", timeline.persisted_at),
-        ("the last chunk", timeline.completed_at),
+        ("the download", timeline.completed_at),
         ("the validator's header", timeline.header_at),
     ];
     let missing_steps: Vec<_> =

@@ -15,7 +15,7 @@ use crate::support::peer::TestPeer;
 use crate::support::*;
 
 #[tokio::test]
-async fn relays_a_witness_with_curl_and_b3sum_reproduces_its_root() {
+async fn relays_a_witness_with_curl_and_its_root_is_the_blake3_hash() {
     let mut network = Network::create_line(2);
     for node in &mut network.nodes {
         node.start().await;
@@ -27,8 +27,7 @@ async fn relays_a_witness_with_curl_and_b3sum_reproduces_its_root() {
         for api in $PRODUCER $VALIDATOR; do call -X PUT -d "$SCHEDULE" $api/v1/schedule > /dev/null; done
         call -T sent.bin "$PRODUCER$WITNESS?timeout_ms=60000" > commitment.json
         call -d "$HEADER" $VALIDATOR/v1/headers > /dev/null
-        call -D headers.txt -o received.bin "$VALIDATOR$WITNESS?timeout_ms=60000"
-        b3sum --no-names received.bin"#;
+        call -D headers.txt -o received.bin "$VALIDATOR$WITNESS?timeout_ms=60000""#;
     let output = Command::new("sh")
         .args(["-ec", script])
         .current_dir(directory)
@@ -41,7 +40,7 @@ async fn relays_a_witness_with_curl_and_b3sum_reproduces_its_root() {
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let root = String::from_utf8(output.stdout).unwrap().trim().to_owned();
+    let root = blake3::hash(&block.witness);
     let read_text = |name| fs::read_to_string(directory.join(name)).unwrap();
     assert!(read_text("commitment.json").contains(&format!(r#""witness_root":"{root}""#)));
     assert!(read_text("headers.txt").to_lowercase().contains(&format!("witness-root: {root}")));

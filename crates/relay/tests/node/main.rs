@@ -3,6 +3,7 @@
 mod api;
 mod connections;
 mod promises;
+mod session;
 mod storage;
 #[path = "../support/mod.rs"]
 mod support;
