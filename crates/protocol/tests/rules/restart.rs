@@ -184,3 +184,23 @@ fn schedule_finality_and_evidence_survive_a_restart() {
     assert_eq!(node.get_status().finalized_height, Some(7));
     assert_eq!(network.list_offenses(1), [("malformed_frame", 0)]);
 }
+
+#[test]
+fn returning_node_fetches_what_it_missed_while_live_blocks_stay_on_time() {
+    let mut network = Network::configure_managed(4);
+    // Most of the missed bodies then come from the peers' disks.
+    network.hosts.iter_mut().for_each(|host| host.config.memory_cache_bytes = 8 * MIB as u64);
+    let mut network = network.start();
+    network.crash_node(3);
+    let missed: Vec<Block> = (1..=60).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    missed.iter().for_each(|block| network.assert_on_time(block));
+
+    network.restart_node(3);
+    missed.iter().for_each(|block| network.submit_header(3, block));
+    (61..=65).for_each(|height| network.assert_on_time(&Block::new(PRODUCER, height, MIB)));
+    missed.iter().for_each(|block| network.assert_delivered(block));
+    for peer in 0..3 {
+        assert_eq!(network.get_peer(peer, 3).useless_bytes_received, 0);
+        assert_eq!(network.get_peer(3, peer).useless_bytes_received, 0);
+    }
+}
