@@ -10,6 +10,7 @@
 
 use rand::Rng;
 
+use super::pull::is_credible;
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
@@ -128,7 +129,9 @@ impl<S: ChunkScheme> Node<S> {
     ) -> bool {
         let exchanges = &self.transfers[transfer_index].exchanges;
         self.peers.iter().any(|(slot, peer)| {
-            peer.is_cell_member() && peer.is_reliable(now) && exchanges[slot].has_offered(index)
+            peer.is_cell_member()
+                && exchanges[slot].has_offered(index)
+                && is_credible(now, peer, &exchanges[slot])
         })
     }
 
@@ -185,11 +188,12 @@ impl<S: ChunkScheme> Node<S> {
         let exports: Vec<Slot> = (own.plan.list_children(root_cell, own.cell))
             .filter_map(|child| {
                 let is_in_child = |(_, peer): &(Slot, &Peer)| peer.cell == Some(child);
-                // The child cell may have imported the chunk from elsewhere.
-                let mut members = self.peers.iter().filter(is_in_child);
-                if members
-                    .any(|(slot, peer)| peer.is_reliable(now) && exchanges[slot].has_offered(index))
-                {
+                // The child cell may have imported the chunk from elsewhere. One offer proves nothing.
+                let members =
+                    self.peers.iter().filter(is_in_child).filter(|(_, peer)| peer.is_reliable(now));
+                let holders =
+                    members.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
+                if holders.count() * 4 > members.count() * 3 {
                     return None;
                 }
                 let recipients =

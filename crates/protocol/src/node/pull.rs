@@ -11,11 +11,13 @@ use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
-use crate::transfer::{Exchange, OpenRequest};
+use crate::transfer::{Exchange, Offer, OpenRequest};
 use crate::{ChunkScheme, Message, Stall, Timestamp};
 
 /// An offered chunk is overdue after this time, plus the current lag of the cell.
 const OVERDUE_US: u64 = 45 * MILLISECOND_US;
+/// How long an overdue offer is believed if its member has sent no chunk of this witness.
+const UNPROVEN_OFFER_US: u64 = 30 * MILLISECOND_US;
 const CELL_LAG_US_MAX: u64 = 400 * MILLISECOND_US;
 /// Each importer in turn gets this time, plus the round trip to the source.
 const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
@@ -39,6 +41,16 @@ fn get_window(peer: &Peer) -> usize {
         0 => 8 + (peer.delay.get_rtt_us() / (4 * MILLISECOND_US)) as usize,
         window => window,
     }
+}
+
+/// Returns false if the peer's offers must not keep this node from asking others. A member is
+/// expected to push, so one that has long offered missing chunks and never sent any may withhold.
+pub(super) fn is_credible(now: Timestamp, peer: &Peer, exchange: &Exchange) -> bool {
+    let is_stale = |offer: &Offer| {
+        now > offer.offered_at + OVERDUE_US + peer.delay.get_rtt_us() + UNPROVEN_OFFER_US
+    };
+    let is_unproven = peer.is_cell_member() && exchange.useful_bytes == 0;
+    peer.is_reliable(now) && !(is_unproven && exchange.offers.front().is_some_and(is_stale))
 }
 
 /// The position of a member in the order of importers of a chunk: rendezvous hashing.
@@ -93,7 +105,7 @@ impl<S: ChunkScheme> Node<S> {
             if is_due && peer.is_live(now) && open_requests.len() < get_window(peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
                 let delay_us = peer.delay.get_rtt_us() + peer.get_lag_us() + jitter_us;
-                servers.push((!peer.is_reliable(now), delay_us, slot));
+                servers.push((!is_credible(now, peer, &transfer.exchanges[slot]), delay_us, slot));
             }
         }
         if servers.is_empty() {
@@ -122,17 +134,20 @@ impl<S: ChunkScheme> Node<S> {
             offered_reliably: vec![0; word_count],
             reliable_members: Vec::new(),
         };
-        for (slot, peer) in
-            self.peers.iter().filter(|(_, peer)| needs_offers && peer.is_reliable(now))
-        {
+        for (slot, peer) in self.peers.iter().filter(|_| needs_offers) {
             let exchange = &transfer.exchanges[slot];
+            if !is_credible(now, peer, exchange) {
+                continue;
+            }
             for offer in &exchange.offers {
                 pass.offered_reliably[offer.word_index] |= offer.bits;
                 if peer.is_cell_member() {
                     pass.offered_in_cell[offer.word_index] |= offer.bits;
                 }
             }
-            if peer.is_cell_member() && exchange.summary_count > 0 {
+            let is_receiving = exchange.summary_count > 0
+                || (transfer.held_count == 0 && exchange.summary.is_some());
+            if peer.is_cell_member() && is_receiving {
                 pass.reliable_members.push(peer.identity);
             }
         }
@@ -150,7 +165,7 @@ impl<S: ChunkScheme> Node<S> {
             self.is_tree_neighbor(self.transfers[transfer_index].root_cell, self.peers[slot].cell);
         let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
         let exchange = &mut transfer.exchanges[slot];
-        let is_last_resort = !peer.is_reliable(now);
+        let is_last_resort = !is_credible(now, peer, exchange);
         let is_import = pass.overdue_us.is_some() && !peer.is_cell_member();
         let rtt_us = peer.delay.get_rtt_us();
         // A peer off the tree is ahead of this cell by design, and a demoted one may offer falsely.
