@@ -19,8 +19,12 @@ const WINDOW_SLACK_BYTES: u64 = 2 * (66 << 10);
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
 
 /// The samples of one node's process about one peer.
+#[derive(Default)]
 struct Series {
     start_us: i64,
+    last_sample_bytes: u64,
+    /// The bytes that were counted before the relay last reset its count.
+    reset_bytes: u64,
     /// The first sample since the peer became an adversary.
     flood_start_us: Option<i64>,
     /// The first sample a minute after that: its time and byte count.
@@ -42,9 +46,15 @@ fn check_bytes_read(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex), St
         if *event == Event::ProcessStarted {
             series_by_node[node].clear();
         }
-        let Event::FloodRead { peer, byte_count: byte_count @ 1.. } = *event else { continue };
-        let new_series = Series { start_us: time_us, flood_start_us: None, sustained_start: None };
+        let Event::FloodRead { peer, byte_count: sample_bytes @ 1.. } = *event else { continue };
+        let new_series = Series { start_us: time_us, ..Series::default() };
         let series = series_by_node[node].entry(peer).or_insert(new_series);
+        // A count that falls was reset, by a reconnect for instance, and the cap is not.
+        if sample_bytes < series.last_sample_bytes {
+            series.reset_bytes = series.reset_bytes.saturating_add(series.last_sample_bytes);
+        }
+        series.last_sample_bytes = sample_bytes;
+        let byte_count = series.reset_bytes.saturating_add(sample_bytes);
         let elapsed_us = time_us - series.start_us;
         let mut cap_bytes = compute_cap_bytes(elapsed_us);
         // What a flooder's first minute left unused is not available later. An honest peer has

@@ -30,6 +30,12 @@ fn later_rate_is_64_kib_per_second_however_little_the_first_minute_took() {
 }
 
 #[test]
+fn count_that_the_relay_resets_still_adds_up() {
+    build_flood("", &[(0, 9 * MIB), (10, 7 * MIB)]).assert_rules(&[]);
+    build_flood("", &[(0, 9 * MIB), (10, 8 * MIB)]).assert_rules(&[Rule::FloodCapExceeded]);
+}
+
+#[test]
 fn honest_peer_has_only_the_total_cap() {
     let mut fixture = Fixture::new("");
     for (time_ms, byte_count) in [(0, 1), (60_000, 2), (61_000, 3 * MIB)] {

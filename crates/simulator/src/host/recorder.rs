@@ -227,7 +227,7 @@ impl Host {
             if penalty_count > previous_penalty_count {
                 recorder.record(now, Event::PeerPenalized { peer: Some(peer), penalty_count });
             }
-            if byte_count > previous_byte_count {
+            if byte_count != previous_byte_count {
                 recorder.record(now, Event::FloodRead { peer, byte_count });
             }
         }

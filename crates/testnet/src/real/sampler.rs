@@ -120,7 +120,8 @@ impl RecordedForProcess {
         }
         let byte_count = info.invalid_bytes_received + info.useless_bytes_received;
         let recorded_bytes = self.flood_bytes.entry(info.identity).or_default();
-        if let Some(peer) = peer.filter(|_| byte_count >= *recorded_bytes + FLOOD_GROWTH_BYTES_MIN)
+        if let Some(peer) =
+            peer.filter(|_| byte_count.abs_diff(*recorded_bytes) >= FLOOD_GROWTH_BYTES_MIN)
         {
             *recorded_bytes = byte_count;
             relay.record(Event::FloodRead { peer, byte_count });
