@@ -26,6 +26,9 @@ struct Arguments {
     /// Also print the history records of these nodes.
     #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     records: Vec<usize>,
+    /// Also print every message and action of this node.
+    #[arg(long, value_name = "INDEX")]
+    trace: Option<usize>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -33,12 +36,17 @@ fn main() -> anyhow::Result<()> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     scenario.chain.block_count = arguments.blocks.unwrap_or(scenario.chain.block_count);
-    let options = Options { thread_count: arguments.threads, has_diagnostics: !arguments.quiet };
+    let options = Options {
+        thread_count: arguments.threads,
+        has_diagnostics: !arguments.quiet,
+        traced_node: arguments.trace,
+    };
 
     let start = Instant::now();
     let outcome = simulate(&Plan::resolve(scenario)?, &options)?;
     let elapsed = start.elapsed();
     print!("{}", outcome.diagnostics.unwrap_or_default());
+    outcome.trace.iter().for_each(|line| println!("{line}"));
     for record in outcome.history.records.iter().filter(|it| arguments.records.contains(&it.node)) {
         let time_ms = record.time_us as f64 / 1e3;
         println!("{time_ms:.1} node {} {}", record.node, serde_json::to_string(&record.event)?);

@@ -27,12 +27,16 @@ pub struct Options {
     pub thread_count: Option<usize>,
     /// Whether to fill [`Outcome::diagnostics`].
     pub has_diagnostics: bool,
+    /// Fills [`Outcome::trace`] for this node.
+    pub traced_node: Option<usize>,
 }
 
 pub struct Outcome {
     pub history: History,
     /// Text for each block: arrival times by region, the slowest nodes, and the core's counters.
     pub diagnostics: Option<String>,
+    /// One line for each network event and each action of the traced node's core.
+    pub trace: Vec<String>,
     pub event_count: u64,
 }
 
@@ -66,7 +70,7 @@ pub fn simulate(plan: &Plan, options: &Options) -> Result<Outcome, SimulationErr
         backend: "sim".to_owned(),
         origin_unix_ms: 0,
     };
-    let setup = Arc::new(Setup::new(plan.clone(), options.has_diagnostics)?);
+    let setup = Arc::new(Setup::new(plan.clone(), *options)?);
     let mut run = Run::start(setup, options);
     run.run_to_end();
     Ok(run.finish(manifest))
@@ -220,16 +224,17 @@ impl Run {
             self.executor.update_process(node, |host, context| host.finish_run(context));
         }
         let event_count = self.executor.count_events();
-        let (mut records, mut timelines) = (Vec::new(), Vec::new());
+        let (mut records, mut timelines, mut trace) = (Vec::new(), Vec::new(), Vec::new());
         for mut host in self.executor.into_processes() {
             records.append(&mut host.recorder.records);
             timelines.push(host.recorder.timelines);
+            trace.extend(host.recorder.trace.into_iter().flatten());
         }
         let history = History::new(manifest, records);
         let diagnostics = (self.diagnostics).map(|diagnostics| {
             diagnostics.format(&self.setup, &self.selections, &history, &timelines)
         });
-        Outcome { history, diagnostics, event_count }
+        Outcome { history, diagnostics, trace, event_count }
     }
 }
 

@@ -9,10 +9,10 @@ use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster, RosterNode};
 use witness_scenario::{CHAIN_ID, Node, Plan};
 
-use crate::SimulationError;
 use crate::calibration::{DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, STARTUP_DURATION};
 use crate::network::{Attachment, Path, Paths, TcpSettings};
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, from_milliseconds};
+use crate::{Options, SimulationError};
 
 pub struct Setup {
     pub plan: Plan,
@@ -20,7 +20,7 @@ pub struct Setup {
     pub identities: Vec<PublicKey>,
     pub producer_keys: Vec<PublicKey>,
     pub probe_identity: PublicKey,
-    pub collects_timelines: bool,
+    pub options: Options,
     /// The node of each identity and producer key.
     key_owners: HashMap<PublicKey, usize>,
     block_sequences: HashMap<Hash, usize>,
@@ -34,7 +34,7 @@ fn format_address(node: usize) -> String {
 }
 
 impl Setup {
-    pub fn new(plan: Plan, collects_timelines: bool) -> Result<Self, SimulationError> {
+    pub fn new(plan: Plan, options: Options) -> Result<Self, SimulationError> {
         let derive_keys = |get_secret: fn(&Node) -> [u8; 32]| -> Vec<PublicKey> {
             let secrets = plan.nodes.iter().map(get_secret);
             secrets.map(|secret| SecretKey::from_bytes(secret).get_public_key()).collect()
@@ -45,7 +45,7 @@ impl Setup {
         let mut setup = Self {
             chain_id: CHAIN_ID.parse().expect("CHAIN_ID has a valid length"),
             probe_identity: derive_probe_key(&plan).get_public_key(),
-            collects_timelines,
+            options,
             key_owners: key_owners.into_iter().flatten().collect(),
             identities,
             producer_keys,

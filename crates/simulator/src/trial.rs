@@ -46,7 +46,7 @@ pub fn run_trial(seed: u64) -> Trial {
 }
 
 fn check_scenario(scenario: &Scenario) -> Result<Report, Box<dyn std::error::Error>> {
-    let options = Options { thread_count: Some(1), has_diagnostics: false };
+    let options = Options { thread_count: Some(1), ..Options::default() };
     let outcome = simulate(&Plan::resolve(scenario.clone())?, &options)?;
     Ok(check_history(&outcome.history)?)
 }

@@ -4,6 +4,7 @@
 //! it names.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use witness_checker::{Content, Event, Record, Traffic};
@@ -15,6 +16,8 @@ use super::{Context, Host};
 use crate::setup::Setup;
 use crate::symbolic::Chunk;
 use crate::time::Nanos;
+
+const TRACE_LINE_LEN_MAX: usize = 600;
 
 /// The core's timeline of one block, for diagnostics.
 pub struct BlockTimeline {
@@ -38,6 +41,8 @@ pub struct Recorder {
     node: usize,
     pub records: Vec<Record>,
     pub timelines: Vec<BlockTimeline>,
+    /// `None` unless this node is traced.
+    pub trace: Option<Vec<String>>,
     /// The counters of the processes that have ended.
     retired_counters: Vec<Counters>,
     served: BTreeMap<CommitmentId, ServedChunks>,
@@ -54,6 +59,7 @@ fn get_content(commitment: &Commitment) -> Content {
 impl Recorder {
     pub fn new(setup: Arc<Setup>, node: usize) -> Self {
         Self {
+            trace: (setup.options.traced_node == Some(node)).then(Vec::new),
             setup,
             node,
             records: Vec::new(),
@@ -71,6 +77,20 @@ impl Recorder {
             node: self.node,
             event,
         });
+    }
+
+    /// `get_peer` returns the other end of the connection that `item` concerns.
+    pub(super) fn trace(
+        &mut self,
+        now: Nanos,
+        item: &dyn Debug,
+        get_peer: impl FnOnce() -> Option<usize>,
+    ) {
+        if let Some(trace) = &mut self.trace {
+            let time_ms = self.setup.to_history_us(now) as f64 / 1e3;
+            let peer = get_peer().map_or(String::new(), |peer| format!("peer {peer} "));
+            trace.push(format!("{time_ms:.3} {peer}{:.TRACE_LINE_LEN_MAX$}", format!("{item:?}")));
+        }
     }
 
     pub(super) fn record_start(&mut self, now: Nanos, stored: &StoredState) {
@@ -102,7 +122,7 @@ impl Recorder {
     pub(super) fn record_completion(&mut self, now: Nanos, commitment: &Commitment, relay: &Relay) {
         let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) else { return };
         self.record(now, Event::WitnessHeld { block });
-        if self.setup.collects_timelines {
+        if self.setup.options.has_diagnostics {
             let clock_origin_us = self.setup.to_history_us(relay.started_at);
             let timelines = relay.engine.get_node().list_timelines(commitment.height).into_iter();
             let timelines = timelines.filter(|it| it.block_hash == commitment.block_hash);

@@ -195,11 +195,26 @@ impl Host {
                 Event::SendUnblocked { connection: to_id(socket) }
             }
         };
+        self.recorder.trace(now, &event, || match &event {
+            Event::Message { connection, .. }
+            | Event::Connected { connection, .. }
+            | Event::SendBlocked { connection }
+            | Event::SendUnblocked { connection } => self.stack.find_peer(SocketId(connection.0)),
+            Event::DialFailed { identity } => self.setup.find_key_owner(identity),
+            _ => None,
+        });
         relay.handle_event(now, event);
     }
 
     fn execute_action(&mut self, action: Action<SymbolicChunks>, context: &mut Context) {
         let (now, Some(relay)) = (context.now, &mut self.relay) else { return };
+        self.recorder.trace(now, &action, || match &action {
+            Action::Send { connection, .. }
+            | Action::Close { connection, .. }
+            | Action::PauseReads { connection, .. } => self.stack.find_peer(SocketId(connection.0)),
+            Action::Dial { identity, .. } => self.setup.find_key_owner(identity),
+            _ => None,
+        });
         match action {
             Action::Send { connection, message } if relay.prober.has_connection(connection) => {
                 self.send_to_probe(connection, message, now);

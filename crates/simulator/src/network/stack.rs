@@ -189,6 +189,10 @@ impl<M> Stack<M> {
         }
     }
 
+    pub fn find_peer(&mut self, socket: SocketId) -> Option<usize> {
+        self.connections.get_mut(socket).map(|connection| connection.peer)
+    }
+
     pub fn set_reads_paused(&mut self, socket: SocketId, is_paused: bool) {
         if let Some(connection) = self.connections.get_mut(socket) {
             connection.receiver.is_paused = is_paused;
