@@ -9,6 +9,7 @@ mod extract;
 mod monitoring;
 mod publish;
 mod read;
+mod response_slots;
 mod server;
 mod upload;
 mod waiters;
@@ -31,6 +32,7 @@ use witness_protocol::CommitmentKey;
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
 use self::monitoring::ReadTimes;
+use self::response_slots::ResponseSlots;
 use self::upload::UploadBudget;
 pub(crate) use self::waiters::{Interest, Waiters};
 use crate::Config;
@@ -50,7 +52,7 @@ struct Api {
     /// The value of `Relay-Instance`.
     instance: String,
     upload_budget: UploadBudget,
-    response_slots: Arc<Semaphore>,
+    response_slots: ResponseSlots,
     disk_read_slots: Semaphore,
     read_times: ReadTimes,
 }
@@ -64,7 +66,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         token_hash: blake3::hash(read_or_create_token_file(&config.api.token_file)?.as_bytes()),
         instance: format!("{:016x}", rand::random::<u64>()),
         upload_budget: UploadBudget::default(),
-        response_slots: Arc::new(Semaphore::new(witness_body::RESPONSES_MAX)),
+        response_slots: ResponseSlots::default(),
         disk_read_slots: Semaphore::new(witness_body::DISK_READS_MAX),
         read_times: ReadTimes::default(),
     });

@@ -1,22 +1,23 @@
 //! The calls about one block that a validator executes: witness, commitment, pin and verdict.
 
-use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use tokio::time::Instant;
 use witness_client::types::{CommitmentBody, PinBody, VerdictBody, WITNESS_ROOT_HEADER};
 use witness_commitment::Commitment;
 use witness_protocol::{BlockId, PinError, ReadResult, WitnessState};
 
 use super::extract::{JsonBody, Path, Query, WaitQuery};
+use super::server::ConnectionCloser;
 use super::witness_body::{create_witness_body, is_stored_body_intact};
 use super::{Api, ApiError, ApiState, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
 
 pub(super) async fn get_witness(
     State(api): ApiState,
+    Extension(closer): Extension<ConnectionCloser>,
     Path(block): Path<BlockId>,
     Query(query): Query<WaitQuery>,
 ) -> Result<Response, ApiError> {
@@ -30,10 +31,7 @@ pub(super) async fn get_witness(
             }
             ApiError::not_available("witness", state)
         })?;
-    let slot = api.response_slots.clone().try_acquire_owned().map_err(|_| {
-        let message = "too many witness responses are in progress";
-        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_readers", message)
-    })?;
+    let slot = api.response_slots.acquire_slot(closer).await;
     let headers = [
         (CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
         (CONTENT_LENGTH.as_str(), commitment.witness_len.to_string()),

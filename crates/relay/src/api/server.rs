@@ -17,7 +17,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::sockets::accept_stream;
 
@@ -34,6 +34,20 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Ends the connection of a request, even if the socket is full. Every request has one as an extension.
+#[derive(Clone, Default)]
+pub(super) struct ConnectionCloser(Arc<Notify>);
+
+impl ConnectionCloser {
+    pub(super) fn close_connection(&self) {
+        self.0.notify_one();
+    }
+
+    pub(super) async fn wait_for_close(&self) {
+        self.0.notified().await;
+    }
+}
 
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -54,7 +68,10 @@ pub(super) async fn serve_http(listener: TcpListener, router: Router) {
         let slot = connection_slots.clone().acquire_owned().await;
         let (stream, _) = accept_stream(&listener).await;
         let router = TowerToHyperService::new(router.clone());
-        let service = service_fn(move |request: hyper::Request<Incoming>| {
+        let closer = ConnectionCloser::default();
+        let request_closer = closer.clone();
+        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(request_closer.clone());
             router.call(request.map(|body| DrainingBody(Some(body))))
         });
         let connection = http1::Builder::new()
@@ -63,8 +80,9 @@ pub(super) async fn serve_http(listener: TcpListener, router: Router) {
             .max_buf_size(BUFFER_BYTES_MAX)
             .serve_connection(TokioIo::new(stream), service);
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%error, "API connection ended");
+            tokio::select! {
+                result = connection => tracing::trace!(?result, "API connection ended"),
+                () = closer.wait_for_close() => tracing::debug!("closed a stalled API connection"),
             }
             drop(slot);
         });

@@ -12,18 +12,15 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use tracing::warn;
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
-use witness_protocol::{BlockId, CommitmentKey, ReadResult};
+use witness_protocol::{BlockId, CommitmentKey, ReadResult, WitnessState};
 
+use super::response_slots::ResponseSlot;
 use super::{Api, ApiError, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::storage::BodyCache;
-
-/// Responses in progress. Each pins at most one batch and the connection's buffer, 0.5 MiB.
-pub(super) const RESPONSES_MAX: usize = 256;
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;
@@ -43,7 +40,7 @@ struct WitnessReader {
     deadline: Instant,
     next_index: u32,
     batch: VecDeque<VerifiedChunk>,
-    _slot: OwnedSemaphorePermit,
+    slot: Arc<ResponseSlot>,
 }
 
 /// Returns the bytes of `commitment`. An error in the stream aborts the response.
@@ -51,12 +48,11 @@ pub(super) fn create_witness_body(
     api: Arc<Api>,
     commitment: Commitment,
     deadline: Instant,
-    slot: OwnedSemaphorePermit,
+    slot: Arc<ResponseSlot>,
 ) -> Body {
     let block = CommitmentKey::from(&commitment).get_block();
     let batch = VecDeque::new();
-    let reader =
-        WitnessReader { api, block, commitment, deadline, next_index: 0, batch, _slot: slot };
+    let reader = WitnessReader { api, block, commitment, deadline, next_index: 0, batch, slot };
     Body::from_stream(futures_util::stream::try_unfold(reader, async |mut reader| {
         reader.read_bytes().await.map(|bytes| bytes.map(|bytes| (bytes, reader)))
     }))
@@ -67,6 +63,7 @@ impl WitnessReader {
         let chunk_count = self.commitment.get_chunk_count();
         while self.batch.is_empty() && self.next_index < chunk_count {
             self.batch = self.fetch_batch().await?.into();
+            self.slot.record_progress();
         }
         let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
         self.next_index += 1;
@@ -88,7 +85,7 @@ impl WitnessReader {
                 _ if node.get_commitment(block).map(|known| known.commitment)
                     != Some(commitment) =>
                 {
-                    Err(witness_protocol::WitnessState::Descheduled)
+                    Err(WitnessState::Descheduled)
                 }
                 ReadResult::Chunks(chunks) => Ok(Some(chunks)),
                 ReadResult::Stored => Ok(None),
@@ -97,7 +94,7 @@ impl WitnessReader {
         let chunks = match api.relay.engine.query_node(query) {
             Err(state) => {
                 let demand = || api.demand_witness(block);
-                if state != witness_protocol::WitnessState::Downloading {
+                if state != WitnessState::Downloading {
                     demand();
                 }
                 let deadline = self.deadline.max(Instant::now() + CHUNK_WAIT_MIN);
