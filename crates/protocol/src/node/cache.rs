@@ -177,9 +177,14 @@ impl<S: ChunkScheme> Node<S> {
             return self.actions.extend(is_stored.then_some(Action::DeleteBody(id)));
         };
         entry.is_stored = is_stored;
-        match self.cache.get_mut(&id) {
-            Some(body) => body.is_pinned = false,
-            None => self.remove_body(id),
+        // A published body that found no room stays in memory only until its write ends.
+        let used_bytes = self.cache.used_bytes;
+        let must_leave = self.cache.get_mut(&id).is_none_or(|body| {
+            let capacity = self.config.memory_cache_bytes.max(2 * body.cost_bytes);
+            std::mem::take(&mut body.is_pinned) && used_bytes > capacity
+        });
+        if must_leave {
+            self.remove_body(id);
         }
         self.report_state(key.get_block());
     }

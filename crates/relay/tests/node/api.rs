@@ -256,6 +256,27 @@ async fn serves_others_while_clients_stall_and_completes_their_evicted_witness()
 }
 
 #[tokio::test]
+async fn keeps_the_memory_cap_when_future_heights_are_published_in_a_burst() {
+    let mut network = Network::create_line(2);
+    network[0].config.storage.memory_cache_mib = 4;
+    network.start_all().await;
+    let blocks: Vec<_> = (100..112).map(|height| Block::generate(height, 1 << 20)).collect();
+    network[0].post_header(&Block::generate(1, 1)).await;
+    for block in &blocks {
+        network[0].publish(block).await.unwrap();
+        let metrics = network[0].client.get_metrics().await.unwrap();
+        let used =
+            metrics.lines().find_map(|line| line.strip_prefix("witness_relay_memory_cache_bytes "));
+        assert!(
+            used.unwrap().parse::<u64>().unwrap() <= 4 << 20,
+            "{used:?} at height {}",
+            block.height
+        );
+    }
+    network[1].assert_delivers(&blocks[11]).await;
+}
+
+#[tokio::test]
 async fn resumes_events_and_reports_a_gap_after_a_restart() {
     let mut network = Network::start_line(1).await;
     let block = Block::generate(1, 1000);
