@@ -66,6 +66,8 @@ pub struct SyncReply {
     pub announcements: Vec<(Announcement, bool)>,
     /// The `last_height` with which to request the next page.
     pub next_last_height: Option<u64>,
+    /// The sender has not caught up itself, so it may have lost what it once knew.
+    pub is_catching_up: bool,
 }
 
 /// The heartbeat: delay measurements, the sender's load, and optionally its progress.

@@ -70,7 +70,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
         Message::Equivocation(_) => 2 * ANNOUNCEMENT_LEN,
         Message::SyncRequest { .. } => 16,
         Message::SyncReply(reply) => {
-            11 + reply.equivocations.len() * 2 * ANNOUNCEMENT_LEN
+            12 + reply.equivocations.len() * 2 * ANNOUNCEMENT_LEN
                 + reply.announcements.len() * (ANNOUNCEMENT_LEN + 1)
         }
         Message::Status(status) => {
@@ -108,6 +108,7 @@ pub fn encode_message(message: &Message<RawChunk>, output: &mut BytesMut) -> Byt
         }
         Message::SyncReply(reply) => {
             output.put_u8(SYNC_REPLY);
+            output.put_u8(reply.is_catching_up.into());
             output.put_u8(reply.next_last_height.is_some().into());
             output.put_u64(reply.next_last_height.unwrap_or(0));
             output.put_u16(reply.equivocations.len() as u16);
@@ -260,13 +261,14 @@ impl Reader {
     }
 
     fn read_sync_reply(&mut self) -> Result<SyncReply, DecodeError> {
+        let is_catching_up = self.read_flag()?;
         let next_last_height = self.read_flag()?.then_some(self.0.try_get_u64()?);
         let equivocation_count = self.0.try_get_u16()?;
         let equivocations =
             (0..equivocation_count).map(|_| self.read_equivocation()).collect::<Result<_, _>>()?;
         let announcements =
             self.read_to_end(|reader| Ok((reader.read_announcement()?, reader.read_flag()?)))?;
-        Ok(SyncReply { equivocations, announcements, next_last_height })
+        Ok(SyncReply { equivocations, announcements, next_last_height, is_catching_up })
     }
 
     fn read_status(&mut self) -> Result<Status, DecodeError> {

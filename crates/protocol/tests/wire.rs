@@ -82,13 +82,13 @@ fn generate_chunk() -> impl Strategy<Value = RawMessage> {
 
 fn generate_message() -> impl Strategy<Value = RawMessage> {
     let announcements = vec((generate_announcement(), any::<bool>()), 0..4);
-    let reply = (vec(generate_equivocation(), 0..3), announcements, any::<Option<u64>>()).prop_map(
-        |(equivocations, announcements, next_last_height)| SyncReply {
+    let reply = (vec(generate_equivocation(), 0..3), announcements, any::<(Option<u64>, bool)>())
+        .prop_map(|(equivocations, announcements, (next_last_height, is_catching_up))| SyncReply {
             equivocations,
             announcements,
             next_last_height,
-        },
-    );
+            is_catching_up,
+        });
     prop_oneof![
         Just(Message::Subscribe),
         Just(Message::Unsubscribe),

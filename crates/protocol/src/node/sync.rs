@@ -28,6 +28,8 @@ pub(super) struct CatchUp {
     pub is_ready: bool,
     /// Stored bodies whose commitments are not on record, until catch-up ends.
     pub unclaimed_bodies: BTreeSet<CommitmentId>,
+    /// The ready peers that have replied. Nodes that lost their disks together would otherwise
+    /// confirm each other's ignorance; their replies only start the timeout.
     replied_peers: BTreeSet<witness_commitment::PublicKey>,
     first_reply_at: Option<Timestamp>,
     /// Headers without a commitment, each with the time of its next query and the last interval.
@@ -87,7 +89,8 @@ impl<S: ChunkScheme> Node<S> {
         first_height: u64,
         last_height: u64,
     ) -> Outcome {
-        let mut reply = SyncReply::default();
+        let mut reply =
+            SyncReply { is_catching_up: !self.catch_up.is_ready, ..SyncReply::default() };
         let keys = get_key_range(first_height, last_height.max(first_height));
         let mut previous_height = None;
         for (key, entry) in self.ledger.entries.range(keys).rev() {
@@ -141,7 +144,7 @@ impl<S: ChunkScheme> Node<S> {
             self.request_sync(slot, heights);
         } else if !self.catch_up.is_ready {
             peer.sync.has_replied = true;
-            self.catch_up.replied_peers.insert(peer.identity);
+            self.catch_up.replied_peers.extend((!reply.is_catching_up).then_some(peer.identity));
             self.catch_up.first_reply_at.get_or_insert(now);
             self.check_readiness(now);
         }
@@ -196,7 +199,8 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// Ends catch-up once `min(3, reachable)` peers have replied, and one if any peer is known.
+    /// Ends catch-up once 3 ready peers have replied, or all reachable peers have, and at least one
+    /// if any peer is known.
     pub(super) fn check_readiness(&mut self, now: Timestamp) {
         if self.catch_up.is_ready || self.ledger.schedule.get_turns().is_empty() {
             return;

@@ -153,6 +153,25 @@ fn one_lying_peer_does_not_end_catch_up() {
 }
 
 #[test]
+fn nodes_that_were_wiped_together_do_not_end_each_others_catch_up() {
+    let links: Vec<_> = (0..5).flat_map(|node| (0..node).map(move |peer| (peer, node))).collect();
+    let mut network = Network::configure_mesh(5, &links).start();
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    for node in 1..5 {
+        network.crash_node(node);
+        network.hosts[node].wipe_disk();
+    }
+    network.pause_node(PRODUCER, 600);
+    (1..5).for_each(|node| network.start_node(node));
+    while network.get_node(1).get_status().waiting_for.is_some() {
+        network.advance_time(10);
+    }
+    network.advance_time(10);
+    assert_eq!(network.get_accepted(1, &block), Some(block.get_commitment()));
+}
+
+#[test]
 fn full_disk_forwards_the_announcement_but_serves_and_delivers_nothing() {
     let mut network = Network::start_line(3);
     network.hosts[1].is_disk_full = true;
