@@ -39,6 +39,9 @@ pub(crate) struct BlockTimeline {
     pub publish_us: Option<i64>,
     /// What the producer committed to: two entries in an equivocation.
     pub contents: Vec<Content>,
+    /// Whether any publish call succeeded.
+    pub is_acknowledged: bool,
+    /// The error of the last publish call.
     pub publish_error: Option<String>,
     /// By node index.
     pub deliveries: Vec<Delivery>,
@@ -173,6 +176,7 @@ impl<'a> Run<'a> {
                     self.blocks[block].contents.push(content);
                 }
                 Event::PublishFinished { block, error } => {
+                    self.blocks[*block].is_acknowledged |= error.is_none();
                     self.blocks[*block].publish_error.clone_from(error);
                 }
                 _ => {}

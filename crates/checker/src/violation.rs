@@ -39,6 +39,7 @@ pub enum Rule {
     LateHeader,
     LateSchedule,
     FailedPublish,
+    LostPublish,
     WrongBytesAfterRestart,
     FloodCapExceeded,
     IncompleteHistory,
@@ -58,7 +59,8 @@ impl Rule {
             | Self::Undelivered
             | Self::LateHeader
             | Self::LateSchedule
-            | Self::FailedPublish => Promise::P3,
+            | Self::FailedPublish
+            | Self::LostPublish => Promise::P3,
             Self::WrongBytesAfterRestart => Promise::P4,
             Self::FloodCapExceeded => Promise::P5,
             Self::IncompleteHistory | Self::NoDueNode | Self::UnexpectedExit => Promise::Run,

@@ -31,6 +31,12 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
             violations.add(Rule::NoDueNode, detail);
         }
     }
+    if obligation.exemption == Some(Exemption::ProducerDown) && is_publish_lost(run, obligation) {
+        let detail = format!(
+            "{name}: the publish call succeeded, but no node got the witness after the producer's restart"
+        );
+        violations.add(Rule::LostPublish, detail);
+    }
     if obligation.exemption.is_some() {
         return;
     }
@@ -46,6 +52,26 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
         misses.sort_by_key(|miss| std::cmp::Reverse(miss.time_us));
         violations.add(rule, format!("{name}: {}", describe_misses(obligation, rule, &misses)));
     }
+}
+
+/// An acknowledged witness is on the producer's disk, so it spreads once the producer is back.
+fn is_publish_lost(run: &Run, obligation: &Obligation) -> bool {
+    let (timeline, producer) = (&run.blocks[obligation.block.sequence], obligation.block.producer);
+    let mut starts_us = run.nodes[producer].process_starts_us.iter().copied();
+    let Some(restart_us) = starts_us.find(|&start_us| start_us > obligation.publish_us) else {
+        return false;
+    };
+    let deadline_us = restart_us + RECOVERY_US + DEADLINE_US;
+    let is_waiting = |&node: &NodeIndex| {
+        run.plan.can_connect(producer, node)
+            && timeline.deliveries[node].header_us.is_some_and(|header_us| header_us <= restart_us)
+            && obligation.is_readable_until(node, deadline_us)
+    };
+    timeline.is_acknowledged
+        && run.nodes[producer].is_observed_during(&(restart_us..deadline_us))
+        && obligation.receivers.iter().any(is_waiting)
+        && (0..run.nodes.len())
+            .all(|node| node == producer || timeline.deliveries[node].held_us.is_none())
 }
 
 fn check_due(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {

@@ -167,6 +167,18 @@ fn crashed_producer_owes_the_block_once_a_full_copy_has_left_it() {
 }
 
 #[test]
+fn acknowledged_publish_survives_the_producers_crash() {
+    let mut fixture = Fixture::new(&build_producer_fault("crash_after_publish", "after_ms = 300"));
+    fixture.add(2200, 0, Event::PublishFinished { block: 1, error: None });
+    fixture.add(2300, 0, Event::ProcessKilled);
+    fixture.add(3300, 0, Event::ProcessStarted);
+    (1..10).for_each(|node| fixture.remove_delivery(node, 1));
+    fixture.assert_rules(&[Rule::LostPublish]);
+    fixture.add_read(9000, 4, 1);
+    fixture.assert_rules(&[]);
+}
+
+#[test]
 fn failover_owes_the_successors_block() {
     let mut fixture = Fixture::new(&build_producer_fault("failover", "after_ms = 600"));
     fixture.remove_delivery(3, 1);
