@@ -32,6 +32,9 @@ pub struct ChildArguments {
     config: PathBuf,
     #[arg(long)]
     runner_pid: i32,
+    /// Lowers the process's scheduling priority.
+    #[arg(long, default_value_t = 0)]
+    nice_increment: i32,
     #[arg(long)]
     namespace: Option<PathBuf>,
     /// Execute this program instead of the built-in relay.
@@ -48,6 +51,7 @@ pub fn run_child(arguments: &ChildArguments) -> Result<()> {
     // A runner that is killed cannot stop its relays, so the kernel does.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(getppid() == Pid::from_raw(arguments.runner_pid), "the runner has exited");
+    rustix::process::nice(arguments.nice_increment)?;
     arguments.namespace.as_deref().map(enter_namespace).transpose()?;
     if let Some(binary) = &arguments.binary {
         let error = Command::new(binary).arg("run").arg("--config").arg(&arguments.config).exec();

@@ -23,6 +23,9 @@ use crate::cli::RunArguments;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// With more relays than cores, the runner would get the CPU share of one relay for each of its
+/// threads, although it does the work of every validator.
+const CROWDED_NICE_INCREMENT: i32 = 15;
 
 pub struct Testnet {
     pub plan: Plan,
@@ -55,11 +58,14 @@ impl Testnet {
         fs::write(&scenario_file, plan.scenario.to_toml()?)?;
 
         let is_faulty = mark_faulty_nodes(&plan);
+        let is_crowded = node_files.len() > std::thread::available_parallelism()?.get();
+        let nice_increment = if is_crowded { CROWDED_NICE_INCREMENT } else { 0 };
         let recorder = Recorder::default();
         let mut relays = Vec::new();
         for (index, files) in layout.get_local_nodes().zip(node_files) {
             let mut options: Vec<(&str, OsString)> = vec![
                 ("--node-index", index.to_string().into()),
+                ("--nice-increment", nice_increment.to_string().into()),
                 ("--config", files.config_file.into()),
                 ("--runner-pid", std::process::id().to_string().into()),
             ];
