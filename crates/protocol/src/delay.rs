@@ -18,6 +18,9 @@ pub(crate) struct DelayEstimator {
     window_minimums: [Option<i64>; 2],
     window_end: Timestamp,
     pub measured_rtt_us: Option<u64>,
+    /// Heartbeats that met no queue in either direction, since the round trip last fell. The
+    /// first samples on a busy host measure its scheduler, and these tell them from a long path.
+    pub confirmation_count: u32,
     /// The queueing delay of the peer's latest heartbeat.
     pub inbound_queue_us: u64,
     /// The queueing delay of this node's heartbeats, as the peer reported it.
@@ -37,7 +40,13 @@ impl DelayEstimator {
         self.outbound_queue_us = u64::from(status.queue_delay_us).min(DELAY_US_MAX);
         if let Some(reverse) = status.min_delay_us {
             let rtt_us = minimum.wrapping_add(reverse).clamp(0, DELAY_US_MAX as i64);
-            self.measured_rtt_us = Some(rtt_us as u64);
+            let (rtt_us, tolerance_us) = (rtt_us as u64, rtt_us as u64 / 8);
+            if self.measured_rtt_us.is_none_or(|previous| previous > rtt_us + tolerance_us) {
+                self.confirmation_count = 0;
+            } else if self.inbound_queue_us + self.outbound_queue_us <= tolerance_us {
+                self.confirmation_count = self.confirmation_count.saturating_add(1);
+            }
+            self.measured_rtt_us = Some(rtt_us);
         }
     }
 

@@ -22,6 +22,8 @@ const IDLE_INTERVAL_US: u64 = 400 * MILLISECOND_US;
 const LONG_PATH_RTT_US: u64 = 8 * MILLISECOND_US;
 /// The rate for which padding opens the congestion window: twice a cell member's share of 1 Gbit/s.
 const PADDING_BYTES_PER_MS: u64 = 8_000;
+/// Padding waits for this many confirmations of the round trip, because it is costly if wrong.
+const RTT_CONFIRMATION_COUNT: u32 = 3;
 /// Caps the load that a peer can claim.
 const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
 
@@ -140,7 +142,7 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(super) fn receive_status(&mut self, now: Timestamp, slot: Slot, status: Status) -> Outcome {
         let peer = &mut self.peers[slot];
-        let had_rtt = peer.delay.measured_rtt_us.is_some();
+        let was_confirmed = peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT;
         let is_first = peer.delay.get_min_delay_us().is_none();
         peer.delay.observe_status(now, &status);
         let limit_load = |load_us: u32| u64::from(load_us).min(LOAD_US_MAX);
@@ -148,7 +150,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.busy_until = now + limit_load(status.backlog_us);
         peer.duty_cost_us = limit_load(status.duty_cost_us);
         peer.queue_age_us = limit_load(status.queue_age_us);
-        if !had_rtt && peer.delay.measured_rtt_us.is_some() {
+        if !was_confirmed && peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT {
             self.request_padding(now, slot);
         }
         if is_first {
