@@ -58,3 +58,9 @@ impl DelayEstimator {
         self.measured_rtt_us.unwrap_or(INITIAL_RTT_US)
     }
 }
+
+/// Returns the value that `percent` of the values do not exceed. `percent` must be below 100.
+pub(crate) fn get_quantile(mut values: Vec<u64>, percent: usize) -> Option<u64> {
+    let rank = values.len() * percent / 100;
+    (!values.is_empty()).then(|| *values.select_nth_unstable(rank).1)
+}

@@ -85,7 +85,7 @@ impl Pacer {
     }
 
     /// `queue_delay_us` is `None` if no peer has received a chunk recently.
-    pub fn adjust_rate(&mut self, now: Timestamp, queue_delay_us: Option<u64>) {
+    pub fn adjust_rate(&mut self, now: Timestamp, queue_delay_us: Option<u64>, is_behind: bool) {
         self.next_adjustment_at = now + ADJUSTMENT_INTERVAL_US;
         self.queue_delay_us = queue_delay_us.unwrap_or(0);
         let was_limiting = now < self.next_send_at + BURST_US;
@@ -96,15 +96,17 @@ impl Pacer {
             self.bytes_per_s = rate.max((rate + rate / 256).min(configured));
             return;
         };
+        let decrease = rate / if delay_us > 2 * BAND_BELOW_CONFIGURED_US.1 { 4 } else { 16 };
         self.bytes_per_s = if rate > configured && delay_us > BAND_ABOVE_CONFIGURED_US.1 {
             self.increase_count = 0;
-            (rate - rate / 16).max(configured)
+            (rate - decrease).max(configured)
         } else if delay_us > BAND_BELOW_CONFIGURED_US.1 {
             self.increase_count = 0;
-            (rate - rate / 16).max(RATE_MIN_BYTES_PER_S)
+            (rate - decrease).max(RATE_MIN_BYTES_PER_S)
         } else if is_saturated && delay_us < BAND_ABOVE_CONFIGURED_US.0 {
             self.increase_count = (self.increase_count + 1).min(16);
-            (rate + rate * self.increase_count / 128).min(RATE_MAX_BYTES_PER_S)
+            let step_count = if is_behind { 32 } else { self.increase_count };
+            (rate + rate * step_count / 128).min(RATE_MAX_BYTES_PER_S)
         } else if was_limiting && rate < configured && delay_us < BAND_BELOW_CONFIGURED_US.0 {
             (rate + rate / 32).min(configured)
         } else {

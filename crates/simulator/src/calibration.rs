@@ -41,10 +41,9 @@ pub const CONNECT_TIMEOUT: Nanos = SECOND;
 pub const HANDSHAKE_TIMEOUT: Nanos = 5 * SECOND;
 pub const HANDSHAKE_MESSAGE_BYTES: u32 = 600;
 /// The congestion control setting `auto` selects BBR from this RTT, and CUBIC below it.
-pub const BBR_RTT_MIN: Nanos = 30 * MILLISECOND;
-/// BBR's PROBE_RTT: after this long without an idle restart, it drains the path to measure the RTT.
-pub const BBR_PROBE_RTT_INTERVAL: Nanos = 10 * SECOND;
-pub const BBR_PROBE_RTT_DURATION: Nanos = 200 * MILLISECOND;
+pub const BBR_RTT_MIN: Nanos = 8 * MILLISECOND;
+/// The daemon restarts BBR this often, so that it never enters PROBE_RTT.
+pub const BBR_RESTART_INTERVAL: Nanos = SECOND;
 
 // CPU. Costs per byte are in nanoseconds of one core.
 

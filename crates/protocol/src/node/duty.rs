@@ -39,13 +39,14 @@ const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 
 /// Returns when `peer` would finish one more duty.
 fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
-    now.max(peer.busy_until).max(peer.assigned_until) + peer.duty_cost_us.max(MILLISECOND_US)
+    let arrives_at = now + peer.delay.outbound_queue_us;
+    arrives_at.max(peer.busy_until).max(peer.assigned_until) + peer.duty_cost_us.max(MILLISECOND_US)
 }
 
 /// Orders the recipients of a duty. Ties go to the one that was chosen least recently.
 fn rank_recipient(now: Timestamp, peer: &Peer) -> impl Ord + use<> {
     let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
-    let load_us = peer.busy_until.saturating_sub(now) + delay_us;
+    let load_us = peer.busy_until.saturating_sub(now) + peer.delay.outbound_queue_us + delay_us;
     (!peer.is_reliable(now), peer.is_blocked, peer.assigned_until + load_us)
 }
 

@@ -9,6 +9,7 @@ use witness_commitment::PublicKey;
 
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
+use crate::delay::get_quantile;
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
 use crate::transfer::{Exchange, Offer, OpenRequest};
@@ -18,7 +19,10 @@ use crate::{ChunkScheme, Message, Stall, Timestamp};
 const OVERDUE_US: u64 = 45 * MILLISECOND_US;
 /// How long an overdue offer is believed if its member has sent no chunk of this witness.
 const UNPROVEN_OFFER_US: u64 = 30 * MILLISECOND_US;
-const CELL_LAG_US_MAX: u64 = 400 * MILLISECOND_US;
+/// With a longer queue on the downlink, late pushes are on their way and repair would repeat them.
+const SATURATED_DOWNLINK_US: u64 = 25 * MILLISECOND_US;
+const LAG_PERCENTILE: usize = 60;
+const CELL_LAG_US_MAX: u64 = 1500 * MILLISECOND_US;
 /// Each importer in turn gets this time, plus the round trip to the source.
 const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
 /// Members later in the order request the chunk only for themselves.
@@ -76,14 +80,21 @@ impl<S: ChunkScheme> Node<S> {
         self.topology.membership.is_some() && self.transfers[transfer_index].is_live()
     }
 
-    /// Returns the lag that three quarters of the members stay within.
+    /// Returns the lag that most members stay within.
     fn get_cell_lag_us(&self, now: Timestamp) -> u64 {
-        let mut lags: Vec<u64> = (self.peers.iter())
+        let lags = (self.peers.iter())
             .filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now))
             .map(|(_, peer)| peer.get_lag_us() + peer.delay.get_rtt_us())
             .collect();
-        let rank = lags.len() * 3 / 4;
-        if lags.is_empty() { 0 } else { CELL_LAG_US_MAX.min(*lags.select_nth_unstable(rank).1) }
+        get_quantile(lags, LAG_PERCENTILE).unwrap_or(0).min(CELL_LAG_US_MAX)
+    }
+
+    /// Returns the queueing delay that most members' heartbeats share, which is the downlink's own.
+    pub(super) fn get_downlink_queue_us(&self, now: Timestamp) -> u64 {
+        let members =
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+        get_quantile(members.map(|(_, peer)| peer.delay.inbound_queue_us).collect(), 33)
+            .unwrap_or(0)
     }
 
     pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
@@ -91,6 +102,9 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         let waits = self.waits_for_pushes(transfer_index);
+        if waits && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US {
+            return;
+        }
         let overdue_us = waits.then(|| OVERDUE_US + self.get_cell_lag_us(now));
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();

@@ -109,7 +109,7 @@ impl<S: ChunkScheme> Node<S> {
             interval_us: (interval_us + tick_us) as u32,
             min_delay_us: peer.delay.get_min_delay_us(),
             queue_delay_us: peer.delay.inbound_queue_us as u32,
-            queue_age_us: queue_age_us.min(LOAD_US_MAX) as u32,
+            queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
             backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
             have: None,
@@ -149,7 +149,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.expected_by = now + limit_load(status.interval_us) + HEARTBEAT_GRACE_US;
         peer.busy_until = now + limit_load(status.backlog_us);
         peer.duty_cost_us = limit_load(status.duty_cost_us);
-        peer.queue_age_us = limit_load(status.queue_age_us);
+        peer.queue_age_us = status.queue_age_us.into();
         if !was_confirmed && peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT {
             self.request_padding(now, slot);
         }

@@ -8,6 +8,7 @@ use witness_commitment::{CHUNK_LEN, CommitmentId};
 
 use super::blame::{Outcome, Usefulness, build_malformed};
 use super::{Node, TransferIndex};
+use crate::delay::get_quantile;
 use crate::limits::{LOADED_CHUNKS_MAX, MILLISECOND_US};
 use crate::peer::Slot;
 use crate::transfer::{Load, Push};
@@ -17,8 +18,13 @@ use crate::*;
 /// `1 / MODEST_SHARE` of the witness, and for any other.
 const PUSHES_PER_REPLY: [u32; 3] = [0, 2, 9];
 const MODEST_SHARE: u32 = 12;
-/// A peer that got a chunk within this time, plus the round trip, measures the uplink's queue.
+/// With this many members, they alone measure the uplink's queue: their reports are the freshest.
+const SAMPLE_MEMBER_COUNT_MIN: usize = 4;
+/// The uplink's queue is measured until this long after the last chunk.
 const DELAY_SAMPLE_AGE_US: u64 = 60 * MILLISECOND_US;
+/// Beyond these, the configured rate may be far too low, and the pacer probes in large steps.
+const BEHIND_BACKLOG_US: u64 = 80 * MILLISECOND_US;
+const ORIGIN_SEND_US_MAX: u64 = 700 * MILLISECOND_US;
 /// Waking this much after the pacer allows it halves the number of timeouts.
 const SEND_BATCH_US: u64 = MILLISECOND_US / 2;
 
@@ -93,16 +99,22 @@ impl<S: ChunkScheme> Node<S> {
         }
         let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
         self.topology.live_member_count = live.clone().filter(|peer| peer.is_cell_member()).count();
-        let mut delays: Vec<u64> = live
-            .filter(|peer| {
-                peer.chunk_sent_at > 0
-                    && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US + peer.delay.get_rtt_us()
-            })
-            .map(|peer| peer.delay.outbound_queue_us)
-            .collect();
-        let rank = delays.len() / 3;
-        let delay_us = (!delays.is_empty()).then(|| *delays.select_nth_unstable(rank).1);
-        self.pacer.adjust_rate(now, delay_us);
+        let is_sending = live
+            .clone()
+            .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
+        // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
+        let has_cell = self.topology.live_member_count >= SAMPLE_MEMBER_COUNT_MIN;
+        let samples = live.filter(|peer| is_sending && (peer.is_cell_member() || !has_cell));
+        let delays = samples.map(|peer| peer.delay.outbound_queue_us).collect();
+        let delay_us = get_quantile(delays, if has_cell { 33 } else { 50 });
+        let unsent = self
+            .transfers
+            .iter()
+            .filter_map(|t| Some(t.chunk_count - t.origin.as_ref()?.next_index));
+        let is_origin_slow =
+            self.pacer.get_send_time_us(unsent.sum::<u32>() as usize) > ORIGIN_SEND_US_MAX;
+        let is_behind = is_origin_slow || self.get_backlog_us() > BEHIND_BACKLOG_US;
+        self.pacer.adjust_rate(now, delay_us, is_behind);
     }
 
     /// Queues the actions for at most one chunk, if the pacer allows it.
@@ -113,6 +125,10 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         for transfer_index in 0..self.transfers.len() {
+            // The gaps of a live block are not spare: a reply would queue in front of its chunks.
+            if self.is_preempted(transfer_index) {
+                continue;
+            }
             if self.transfers[transfer_index].is_accepted
                 && self.serve_transfer(now, transfer_index)
             {

@@ -10,6 +10,7 @@ use witness_protocol::Message;
 use super::Session;
 use super::frame::{Frame, FrameReader};
 use super::send_queue::SendQueue;
+use super::socket::BbrRestarter;
 
 /// Chunks per write while the socket takes everything.
 const BATCH_CHUNKS_MAX: usize = 3;
@@ -19,6 +20,7 @@ pub(crate) struct Connection {
     tls: rustls::Connection,
     frame_reader: FrameReader,
     send_queue: SendQueue,
+    bbr_restarter: BbrRestarter,
     is_readable: bool,
     /// The peer has closed. No further readiness event comes, so reads go on until the end.
     is_read_closed: bool,
@@ -41,6 +43,7 @@ impl Connection {
         // `write_queued_frames` bounds what is encrypted at a time.
         tls.set_buffer_limit(None);
         Ok(Self {
+            bbr_restarter: BbrRestarter::new((&socket).into()),
             socket: TcpStream::from_std(socket.into_std()?),
             tls,
             frame_reader: FrameReader::default(),
@@ -120,6 +123,7 @@ impl Connection {
 
     /// Queues `message`, and writes at once if a full batch is queued.
     pub(crate) fn queue_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
+        self.bbr_restarter.restart_if_due((&self.socket).into())?;
         self.send_queue.push_message(message);
         if self.get_queued_len() >= BATCH_CHUNKS_MAX * CHUNK_LEN {
             self.write_queued_frames()?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -14,8 +14,12 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Unsent bytes beyond which the kernel accepts no more, so a control frame waits for two chunks at most.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
-/// From this round-trip time on, BBR is the default: CUBIC needs seconds to recover from one loss.
-const BBR_RTT_MIN: Duration = Duration::from_millis(30);
+/// From this round-trip time on, BBR is the default: CUBIC's window decays between
+/// blocks, and needs seconds to recover from one loss.
+const BBR_RTT_MIN: Duration = Duration::from_millis(8);
+
+/// Half of the block interval, so that every block starts with a restarted connection.
+const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Room for every node of a large roster to dial at once. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -111,6 +115,35 @@ impl SocketOptions {
         let name = self.congestion_control.as_deref().unwrap_or(default);
         // `probe` has already reported a refusal.
         let _ = SockRef::from(socket).set_tcp_congestion(name.as_bytes());
+    }
+}
+
+/// Restarts BBR on a connection at intervals, because its steady state does not suit bursts.
+///
+/// Every 10 s BBR cuts the window to four packets for 200 ms plus a round trip, which among a
+/// thousand long paths delays almost every block. It also paces at the rate that the connection
+/// last achieved, which is a small share of the link. Neither is needed here: every path drains
+/// between blocks, and the core paces the whole uplink by queueing delay. Selecting the algorithm
+/// anew resets both and keeps the window (`tcp_reinit_congestion_control`, `bbr_init`).
+pub(super) struct BbrRestarter {
+    /// `None` if the connection uses another algorithm.
+    restart_at: Option<Instant>,
+}
+
+impl BbrRestarter {
+    pub(super) fn new(socket: SockRef) -> Self {
+        let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"));
+        Self { restart_at: uses_bbr.then(|| Instant::now() + BBR_RESTART_INTERVAL) }
+    }
+
+    pub(super) fn restart_if_due(&mut self, socket: SockRef) -> io::Result<()> {
+        if self.restart_at.is_some_and(|restart_at| Instant::now() >= restart_at) {
+            self.restart_at = Some(Instant::now() + BBR_RESTART_INTERVAL);
+            // Selecting the current algorithm does nothing, and Reno is always allowed.
+            socket.set_tcp_congestion(b"reno")?;
+            socket.set_tcp_congestion(b"bbr")?;
+        }
+        Ok(())
     }
 }
 

@@ -6,8 +6,7 @@ use std::collections::VecDeque;
 
 use super::congestion::Acknowledgment;
 use crate::calibration::{
-    BBR_PROBE_RTT_DURATION, BBR_PROBE_RTT_INTERVAL, BURST_BYTES_MAX, INITIAL_WINDOW_SEGMENTS,
-    MSS_BYTES,
+    BBR_RESTART_INTERVAL, BURST_BYTES_MAX, INITIAL_WINDOW_SEGMENTS, MSS_BYTES,
 };
 use crate::time::{MILLISECOND, Nanos};
 
@@ -18,7 +17,7 @@ const PACING_GAIN_CYCLE: [f64; 8] = [1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
 const PLATEAU_ROUND_COUNT: u32 = 3;
 /// The estimate is the maximum over two periods of this many rounds.
 const FILTER_PERIOD_ROUNDS: u32 = 5;
-const WINDOW_BYTES_MIN: u64 = 4 * MSS_BYTES as u64;
+
 const INITIAL_WINDOW_BYTES: f64 = INITIAL_WINDOW_SEGMENTS * MSS_BYTES as f64;
 
 pub struct Bbr {
@@ -33,9 +32,9 @@ pub struct Bbr {
     plateau_round_count: u32,
     /// When PROBE_BW began, or `None` during startup.
     cycle_start: Option<Nanos>,
-    probe_rtt_at: Nanos,
-    probe_rtt_end: Nanos,
-    last_send_at: Nanos,
+    restart_at: Nanos,
+    /// The window at the last restart, which sets the lowest pacing rate during startup.
+    restart_window_bytes: f64,
     delivery: DeliveryState,
     /// Bursts are application-limited until this offset has been acknowledged.
     application_limited_offset: u64,
@@ -64,34 +63,31 @@ impl Bbr {
             plateau_rate: 0.0,
             plateau_round_count: 0,
             cycle_start: None,
-            probe_rtt_at: now + BBR_PROBE_RTT_INTERVAL,
-            probe_rtt_end: 0,
-            last_send_at: now,
+            restart_at: now + BBR_RESTART_INTERVAL,
+            restart_window_bytes: INITIAL_WINDOW_BYTES,
             delivery: DeliveryState::default(),
             application_limited_offset: 0,
             in_flight: VecDeque::new(),
         }
     }
 
-    /// Returns the window. PROBE_RTT is evaluated here, lazily, because short messages have no
-    /// acknowledgment event that could start it.
+    /// Returns the window, after the daemon's periodic restart if it is due. A restart keeps the
+    /// window and forgets the estimate.
     pub fn get_window_bytes(&mut self, now: Nanos) -> u64 {
-        if now >= self.probe_rtt_at {
-            // After an idle restart the first RTT sample refreshes the minimum without a probe.
-            let was_idle = self.last_send_at + self.base_rtt < self.probe_rtt_at;
-            let drain_time = if self.in_flight.is_empty() { 0 } else { self.base_rtt };
-            if !was_idle {
-                let duration = drain_time + BBR_PROBE_RTT_DURATION.max(self.base_rtt);
-                self.probe_rtt_end = self.probe_rtt_at + duration;
-            }
-            self.probe_rtt_at = now.max(self.probe_rtt_end) + BBR_PROBE_RTT_INTERVAL;
+        if now >= self.restart_at {
+            self.restart_at = now + BBR_RESTART_INTERVAL;
+            self.restart_window_bytes = self.window_bytes as f64;
+            (self.rate_maxima, self.cycle_start) = ([0.0; 2], None);
+            (self.plateau_rate, self.plateau_round_count) = (0.0, 0);
         }
-        if now < self.probe_rtt_end { WINDOW_BYTES_MIN } else { self.window_bytes }
+        self.window_bytes
     }
 
     pub fn get_pacing_rate(&self, now: Nanos) -> f64 {
         match self.cycle_start {
-            None => STARTUP_GAIN * self.get_rate().max(INITIAL_WINDOW_BYTES / self.base_rtt as f64),
+            None => {
+                STARTUP_GAIN * self.get_rate().max(self.restart_window_bytes / self.base_rtt as f64)
+            }
             Some(start) => {
                 // The cycle is entered at its draining phase, which stands in for the DRAIN state.
                 let phase = ((now - start) / self.base_rtt + 1) as usize % PACING_GAIN_CYCLE.len();
@@ -112,11 +108,8 @@ impl Bbr {
 
     /// Records a burst. `end_offset` is `None` if it will not be acknowledged on its own.
     pub fn record_send(&mut self, now: Nanos, end_offset: Option<u64>) {
-        self.last_send_at = now;
         let Some(end_offset) = end_offset else { return };
-        if now < self.probe_rtt_end {
-            self.record_application_limit(end_offset);
-        }
+
         if self.in_flight.is_empty() {
             (self.delivery.acknowledged_at, self.delivery.sent_at) = (now, now);
         }
