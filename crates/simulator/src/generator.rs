@@ -12,6 +12,9 @@ use witness_scenario::{
 
 const REGIONS: [&str; 3] = ["eu", "us", "ap"];
 
+/// Less than the heartbeats of a cell need. Such a throttle always ends, and the node must recover.
+const STARVING_MBIT: f64 = 0.5;
+
 /// Returns a valid scenario that depends only on `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
     let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed) };
@@ -200,16 +203,15 @@ impl Generator {
             DelaySchedule,
         ]);
         let duration_ms_max = self.choose(&[500, 3000, 12_000]);
+        let mbit = (kind == Throttle).then(|| self.choose(&[STARVING_MBIT, 10.0, 100.0]));
+        let has_end = self.rng.random_bool(0.8) || mbit == Some(STARVING_MBIT);
         FaultSection {
             kind,
             at_ms: self.draw_time_ms(&scenario.chain),
-            duration_ms: self
-                .rng
-                .random_bool(0.8)
-                .then(|| self.rng.random_range(1..=duration_ms_max)),
+            duration_ms: has_end.then(|| self.rng.random_range(1..=duration_ms_max)),
             nodes: self.draw_selection(scenario),
             rollback_ms: (kind == CrashRollback).then(|| self.rng.random_range(1..=8000)),
-            mbit: (kind == Throttle).then(|| self.choose(&[0.5, 10.0, 100.0])),
+            mbit,
             delay_ms: matches!(kind, DelayHeaders | DelaySchedule)
                 .then(|| self.choose(&[100, 5000, 12_000])),
         }

@@ -145,7 +145,7 @@ impl Run {
             self.executor.update_process(node, |host, context| {
                 let is_healthy = matches!(
                     host.find_effect(context),
-                    None | Some(Effect::Fault(Fault::DelayHeaders { .. }))
+                    None | Some(Effect::Fault(Fault::DelayHeaders { .. } | Fault::Throttle { .. }))
                 );
                 is_healthy && host.is_awaiting_witness()
             })

@@ -135,7 +135,9 @@ impl Host {
             ValidatorEvent::PublishStarted(block) => self.add_publish(block, context),
             ValidatorEvent::ExecutionFinished(block) => {
                 self.validator.inputs.push(Input::Verdict(block));
-                self.advance_finality(plan.blocks[block].height);
+                if !matches!(plan.blocks[block].fault, Some(ProducerFault::Failover { .. })) {
+                    self.advance_finality(plan.blocks[block].height);
+                }
             }
             ValidatorEvent::ReaderRequest(block) => self.start_read(block, Client::Reader, context),
             ValidatorEvent::Tick => {
