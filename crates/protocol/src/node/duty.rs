@@ -19,6 +19,10 @@ use crate::{ChunkScheme, Duty, Timestamp};
 
 /// A member whose uplink is further behind leaves the export to its delegate as well.
 const EXPORT_BACKLOG_US_MAX: u64 = 60 * MILLISECOND_US;
+/// So does one that has exported more than one in this many chunks.
+const EXPORT_SHARE: u32 = 12;
+/// Round trips from the handshake until the padding of a connection is acknowledged.
+const WARM_UP_RTT_COUNT: u64 = 12;
 const DELEGATION_COUNT_MAX: u8 = 2;
 /// A delegate must be expected to finish this much earlier. Reports of load are up to 30 ms old.
 const DELEGATION_MARGIN_US: u64 = 40 * MILLISECOND_US;
@@ -43,11 +47,31 @@ fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
     arrives_at.max(peer.busy_until).max(peer.assigned_until) + peer.duty_cost_us.max(MILLISECOND_US)
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Readiness {
+    Ready,
+    /// The connection is new, and padding has not yet opened its congestion window.
+    Cold,
+    Blocked,
+    Unreliable,
+}
+
+fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
+    match () {
+        () if !peer.is_reliable(now) => Readiness::Unreliable,
+        () if peer.is_blocked => Readiness::Blocked,
+        () if now < peer.connected_at + WARM_UP_RTT_COUNT * peer.delay.get_rtt_us() => {
+            Readiness::Cold
+        }
+        () => Readiness::Ready,
+    }
+}
+
 /// Orders the recipients of a duty. Ties go to the one that was chosen least recently.
 fn rank_recipient(now: Timestamp, peer: &Peer) -> impl Ord + use<> {
     let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
     let load_us = peer.busy_until.saturating_sub(now) + peer.delay.outbound_queue_us + delay_us;
-    (!peer.is_reliable(now), peer.is_blocked, peer.assigned_until + load_us)
+    (get_readiness(now, peer), peer.assigned_until + load_us)
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -101,16 +125,19 @@ impl<S: ChunkScheme> Node<S> {
         self.transfers[transfer_index].root_cell = Some(root_cell);
         let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX;
         let mut duty = Duty { root_cell: Some(root_cell), ..duty };
-        // A sentry gets half of all chunks with a duty, and cannot even export that many.
-        let transfer = &self.transfers[transfer_index];
-        let is_entry_busy = transfer.export_count * 12 > transfer.held_count + 36
-            || self.get_backlog_us() > EXPORT_BACKLOG_US_MAX;
         let delegate =
             can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
-        if !duty.is_exported && (delegate.is_none() || !is_entry_busy) {
-            self.export_chunk(now, transfer_index, index, root_cell);
-            duty.is_exported = true;
-            self.transfers[transfer_index].export_count += 1;
+        if !duty.is_exported {
+            let exports = self.select_exports(now, transfer_index, index, root_cell);
+            if delegate.is_none() || self.can_export(now, transfer_index, &exports) {
+                for slot in exports.into_iter().flatten() {
+                    let duty = Duty { root_cell: Some(root_cell), ..Duty::default() };
+                    let push = self.assign_duty(now, slot, index, duty);
+                    self.transfers[transfer_index].queue_push(push);
+                }
+                duty.is_exported = true;
+                self.transfers[transfer_index].export_count += 1;
+            }
         }
         if let Some(slot) = delegate {
             self.counters.duties_delegated += 1;
@@ -176,37 +203,43 @@ impl<S: ChunkScheme> Node<S> {
         if is_holder_ready { holder } else { least_loaded }
     }
 
-    /// Gives the duty to one member of each child cell.
-    fn export_chunk(
-        &mut self,
+    /// Returns the best link into each child cell that lacks the chunk, or `None` if it has none.
+    fn select_exports(
+        &self,
         now: Timestamp,
         transfer_index: TransferIndex,
         index: u32,
         root_cell: u16,
-    ) {
-        let Some(own) = &self.topology.membership else { return };
+    ) -> Vec<Option<Slot>> {
+        let Some(own) = &self.topology.membership else { return Vec::new() };
         let exchanges = &self.transfers[transfer_index].exchanges;
-        let exports: Vec<Slot> = (own.plan.list_children(root_cell, own.cell))
-            .filter_map(|child| {
-                let is_in_child = |(_, peer): &(Slot, &Peer)| peer.cell == Some(child);
-                // The child cell may have imported the chunk from elsewhere. One offer proves nothing.
-                let members =
-                    self.peers.iter().filter(is_in_child).filter(|(_, peer)| peer.is_reliable(now));
-                let holders =
-                    members.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
-                if holders.count() * 4 > members.count() * 3 {
-                    return None;
-                }
-                let recipients =
-                    self.list_recipients(now, transfer_index, index).filter(is_in_child);
+        let select_link = |child| {
+            let is_in_child = |(_, peer): &(Slot, &Peer)| peer.cell == Some(child);
+            // The child cell may have imported the chunk from elsewhere. One offer proves nothing.
+            let links =
+                self.peers.iter().filter(is_in_child).filter(|(_, peer)| peer.is_reliable(now));
+            let holders = links.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
+            let recipients = self.list_recipients(now, transfer_index, index).filter(is_in_child);
+            (holders.count() * 4 <= links.count() * 3).then(|| {
                 recipients.min_by_key(|(_, peer)| rank_recipient(now, peer)).map(|(slot, _)| slot)
             })
-            .collect();
-        for slot in exports {
-            let duty = Duty { root_cell: Some(root_cell), ..Duty::default() };
-            let push = self.assign_duty(now, slot, index, duty);
-            self.transfers[transfer_index].queue_push(push);
-        }
+        };
+        own.plan.list_children(root_cell, own.cell).filter_map(select_link).collect()
+    }
+
+    /// Returns false if a delegate is likely to export sooner than this node.
+    fn can_export(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        exports: &[Option<Slot>],
+    ) -> bool {
+        // A sentry gets half of all chunks with a duty, and cannot even export that many.
+        let transfer = &self.transfers[transfer_index];
+        let is_usable = |slot: Slot| get_readiness(now, &self.peers[slot]) == Readiness::Ready;
+        transfer.export_count * EXPORT_SHARE <= transfer.held_count + 3 * EXPORT_SHARE
+            && self.get_backlog_us() <= EXPORT_BACKLOG_US_MAX
+            && exports.iter().all(|slot| slot.is_some_and(is_usable))
     }
 
     /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.

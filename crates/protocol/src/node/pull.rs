@@ -38,6 +38,7 @@ const WINDOW_CHUNKS_MIN: usize = 2;
 const WINDOW_CHUNKS_MAX: usize = 256;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
+const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
 const STALLS_PER_TIMELINE_MAX: usize = 16;
 
 fn get_window(peer: &Peer) -> usize {
@@ -108,6 +109,7 @@ impl<S: ChunkScheme> Node<S> {
         let overdue_us = waits.then(|| OVERDUE_US + self.get_cell_lag_us(now));
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
+        let mut nearest_rtt_us = u64::MAX;
         for (slot, peer) in self.peers.iter() {
             let Exchange { offers, open_requests, .. } = &mut transfer.exchanges[slot];
             while offers
@@ -116,11 +118,22 @@ impl<S: ChunkScheme> Node<S> {
             {}
             let is_due =
                 offers.front().is_some_and(|o| now >= o.offered_at + overdue_us.unwrap_or(0));
+            if is_due
+                && peer.is_reliable(now)
+                && open_requests.front().is_none_or(|request| !request.is_expired)
+            {
+                nearest_rtt_us = nearest_rtt_us.min(peer.delay.get_rtt_us());
+            }
             if is_due && peer.is_live(now) && open_requests.len() < get_window(peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
                 let delay_us = peer.delay.get_rtt_us() + peer.get_lag_us() + jitter_us;
                 servers.push((!is_credible(now, peer, &transfer.exchanges[slot]), delay_us, slot));
             }
+        }
+        if !waits && self.topology.membership.is_some() {
+            // Long links carry the next live block, so catch-up uses them only as a last resort.
+            let rtt_us_max = nearest_rtt_us.saturating_add(NEAR_RTT_MARGIN_US);
+            servers.retain(|(_, _, slot)| self.peers[*slot].delay.get_rtt_us() <= rtt_us_max);
         }
         if servers.is_empty() {
             return;

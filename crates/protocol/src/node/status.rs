@@ -248,7 +248,7 @@ impl<S: ChunkScheme> Node<S> {
         let rtt_us = peer.delay.get_rtt_us();
         let len = (rtt_us / MILLISECOND_US * PADDING_BYTES_PER_MS).min(PADDING_BYTES_MAX.into());
         if rtt_us >= LONG_PATH_RTT_US && peer.account.padding.try_charge(now, len) {
-            peer.padding_credit_bytes = len as u32;
+            peer.padding_credit_bytes = peer.padding_credit_bytes.saturating_add(len as u32);
             self.send(slot, Message::PaddingRequest { len: len as u32 });
         }
     }
