@@ -87,6 +87,8 @@ pub struct PeerAddress {
 pub struct NodeConfig {
     pub chain_id: ChainId,
     pub identity: PublicKey,
+    /// The keys with which this node signs. It is the root of their stripe trees.
+    pub producers: Vec<PublicKey>,
     /// The roster file. The stored roster replaces it if its version is higher.
     pub roster: Option<Arc<Roster>>,
     pub peers: Vec<PeerAddress>,

@@ -39,6 +39,8 @@ pub const UNPLANNED_CONNECTIONS_MAX: usize = 128;
 pub const TRANSFERS_MAX: usize = 64;
 /// Transfers that exist only to serve one peer. A further one replaces that peer's oldest.
 pub const TRANSFERS_PER_PEER_MAX: usize = 6;
+/// Turns, from the current one, whose producers have stripe trees. Others are served by swarm pull.
+pub const ROUTE_TABLES_MAX: usize = 3;
 /// Chunks read from disk and not yet sent, per transfer. Further requests wait.
 pub const LOADED_CHUNKS_MAX: usize = 16;
 /// Chunks that a subscription covers until the subscriber shows one verified chunk. It bounds the
@@ -58,6 +60,9 @@ pub const CONTROL_BYTES_PER_S: u64 = 16 * KIB;
 /// is useless.
 pub const PROGRESS_BURST_BYTES: u64 = 2 * MIB;
 pub const PROGRESS_BYTES_PER_S: u64 = 512 * KIB;
+/// The routes that a node sends to one peer: half of the control budget. At zero, changes wait.
+pub const ROUTE_BURST_BYTES: u64 = CONTROL_BURST_BYTES / 2;
+pub const ROUTE_BYTES_PER_S: u64 = CONTROL_BYTES_PER_S / 2;
 /// An offense costs at least one chunk, so the 17th in a burst disconnects the peer.
 pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
 pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
@@ -67,8 +72,8 @@ pub const SYNC_BYTES_PER_S: u64 = 32 * KIB;
 /// Chunks that a peer requests again, and padding. At zero, such requests are declined.
 pub const REPEAT_BURST_BYTES: u64 = 64 * MIB;
 pub const REPEAT_BYTES_PER_S: u64 = MIB;
-/// Padding per request: twice the bandwidth-delay product of one link of a cell at 250 ms.
-pub const PADDING_BYTES_MAX: u32 = 2 << 20;
+/// Padding per request: enough to open a congestion window to the size of the socket buffers.
+pub const PADDING_BYTES_MAX: u32 = 6 << 20;
 /// Bodies that have no header and are not next to the tip: three times the chain's peak rate. At
 /// zero, such a body waits for its header or for the refill.
 pub const HEADERLESS_BURST_BYTES: u64 = 384 * MIB;

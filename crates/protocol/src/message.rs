@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use witness_commitment::{Announcement, CommitmentId};
+use witness_commitment::{Announcement, CommitmentId, PublicKey};
 
 use crate::{ChunkSummary, Equivocation};
 
@@ -48,6 +48,11 @@ pub enum Message<R> {
     },
     Padding {
         len: u32,
+    },
+    Routes(Box<Routes>),
+    /// The sender keeps no more routes for `producer`: those exchanged so far are void.
+    CloseRoutes {
+        producer: PublicKey,
     },
 }
 
@@ -112,4 +117,30 @@ pub struct Duty {
     pub delegation_count: u8,
     /// The child cells already have the chunk, so only the receiver's own cell remains.
     pub is_exported: bool,
+}
+
+/// The sender's part in the stripe trees of one producer. All of it is a hint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Routes {
+    pub producer: PublicKey,
+    /// How long one stripe of a 64 MiB witness occupies the sender's uplink.
+    pub stripe_ms: u16,
+    /// The stripe subscriptions that the sender serves for peers other than the receiver.
+    pub other_count: u16,
+    /// The stripes whose route differs from the last message, each with its index.
+    pub changes: Vec<(u8, Route)>,
+}
+
+/// Tags of the last nodes of a route, the sender first, then zeros.
+pub type RoutePath = [u16; 8];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Route {
+    #[default]
+    Absent,
+    /// The sender expects each chunk of the stripe `delay_ms` after the producer sends it.
+    Offered { delay_ms: u16, path: RoutePath },
+    /// The sender asks for every chunk of the stripe. The farthest node that depends on it is
+    /// `height_ms` away from it.
+    Subscribed { height_ms: u16 },
 }

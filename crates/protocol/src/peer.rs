@@ -25,6 +25,8 @@ pub(crate) struct Account {
     pub repeats: TokenBucket<REPEAT_BURST_BYTES, REPEAT_BYTES_PER_S>,
     /// Padding that this node requests from the peer.
     pub padding: TokenBucket<{ PADDING_BYTES_MAX as u64 }, { 4 * KIB }>,
+    /// Routes that this node sends to the peer.
+    pub routes: TokenBucket<ROUTE_BURST_BYTES, ROUTE_BYTES_PER_S>,
     /// Pushed duplicates that are not counted as useless. Useful chunks earn it.
     pub duplicate_allowance_bytes: u64,
     pub ranking: Ranking,
@@ -85,6 +87,9 @@ pub(crate) struct Peer {
     /// When the duties that this node assigned to the peer would end if it had no others.
     pub assigned_until: Timestamp,
 
+    /// Added to the delay of the peer's routes, because it was late with subscribed chunks.
+    pub lateness_us: u64,
+
     pub is_blocked: bool,
     pub is_subscriber: bool,
     pub subscription: Subscription,
@@ -120,6 +125,7 @@ impl Peer {
             duty_cost_us: 0,
             queue_age_us: 0,
             assigned_until: 0,
+            lateness_us: 0,
             is_blocked: false,
             is_subscriber: false,
             subscription: Subscription::Active,
@@ -137,6 +143,10 @@ impl Peer {
     /// Returns true if the peer is live and not demoted.
     pub fn is_reliable(&self, now: Timestamp) -> bool {
         self.is_live(now) && !self.account.ranking.is_demoted(now)
+    }
+
+    pub fn may_push(&self) -> bool {
+        self.subscription == Subscription::Active
     }
 
     pub fn is_cell_member(&self) -> bool {

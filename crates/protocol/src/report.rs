@@ -54,6 +54,8 @@ pub struct Counters {
     pub useless_bytes_received: u64,
     pub invalid_bytes_received: u64,
     pub control_messages_sent: u64,
+    /// The part of `control_messages_sent` that maintains stripe trees.
+    pub route_messages_sent: u64,
     pub chunks_requested: u64,
     pub requests_expired: u64,
     /// Chunks that this node forwarded to its cell.

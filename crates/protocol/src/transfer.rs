@@ -9,6 +9,7 @@ use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
 use crate::peer::Slot;
+use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp};
 
 /// A download without a new chunk for this long is stalled.
@@ -97,6 +98,10 @@ pub(crate) struct Exchange {
     pub open_requests: VecDeque<OpenRequest>,
     pub replied_at: Timestamp,
     pub useful_bytes: u64,
+    /// When a chunk last arrived from the peer.
+    pub received_at: Timestamp,
+    /// The stripes that this node has subscribed to at the peer during the transfer.
+    pub credited_stripes: StripeMask,
 
     /// Pushes that wait for the peer's socket, credit or heartbeat.
     pub deferred: VecDeque<Push>,
@@ -145,6 +150,8 @@ pub(crate) struct Transfer<V> {
     pub progressed_at: Timestamp,
     /// When a peer last needed something.
     pub used_at: Timestamp,
+    /// When the parents of the stripes were last checked for lateness.
+    pub checked_at: Timestamp,
     pub is_stalled: bool,
 
     pub held: ChunkSet,
@@ -195,6 +202,7 @@ impl<V> Transfer<V> {
             root_cell: None,
             progressed_at: now,
             used_at: now,
+            checked_at: now,
             is_stalled: false,
             held,
             held_count: summary.count_chunks() as u32,

@@ -6,9 +6,12 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
-use witness_commitment::{Announcement, CHUNK_LEN, CommitmentId, RawChunk};
+use witness_commitment::{Announcement, CHUNK_LEN, CommitmentId, PublicKey, RawChunk};
 
-use crate::{ChunkScheme, ChunkSummary, Duty, Equivocation, Have, Message, Status, SyncReply};
+use crate::{
+    ChunkScheme, ChunkSummary, Duty, Equivocation, Have, Message, Route, RoutePath, Routes, Status,
+    SyncReply,
+};
 
 pub const PROTOCOL_VERSION: u16 = 1;
 pub const FRAME_PREFIX_LEN: usize = 4;
@@ -28,8 +31,15 @@ const CHUNK: u8 = 10;
 const DECLINE: u8 = 11;
 const PADDING_REQUEST: u8 = 12;
 const PADDING: u8 = 13;
+const ROUTES: u8 = 14;
+const CLOSE_ROUTES: u8 = 15;
+
+const ROUTE_ABSENT: u8 = 0;
+const ROUTE_OFFERED: u8 = 1;
+const ROUTE_SUBSCRIBED: u8 = 2;
 
 const ID_LEN: usize = 32;
+const KEY_LEN: usize = 32;
 const ANNOUNCEMENT_LEN: usize = Announcement::ENCODED_LEN;
 const NO_CELL: u16 = u16::MAX;
 static ZEROS: [u8; CHUNK_LEN] = [0; CHUNK_LEN];
@@ -46,6 +56,8 @@ pub enum DecodeError {
     TrailingBytes(usize),
     #[error("flag value {0} is neither 0 nor 1")]
     InvalidFlag(u8),
+    #[error("route type {0} is unknown")]
+    UnknownRouteType(u8),
 }
 
 impl From<TryGetError> for DecodeError {
@@ -79,10 +91,24 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
         Message::Chunk { chunk, .. } => ID_LEN + 11 + S::get_encoded_len(chunk),
         Message::Decline { .. } => ID_LEN,
+        Message::Routes(routes) => {
+            KEY_LEN
+                + 4
+                + routes.changes.iter().map(|(_, route)| 2 + get_route_len(route)).sum::<usize>()
+        }
+        Message::CloseRoutes { .. } => KEY_LEN,
         Message::PaddingRequest { .. } => 4,
         Message::Padding { len } => (*len as usize).min(CHUNK_LEN),
     };
     FRAME_PREFIX_LEN + 1 + fields_len
+}
+
+fn get_route_len(route: &Route) -> usize {
+    match route {
+        Route::Absent => 0,
+        Route::Offered { .. } => 2 + size_of::<RoutePath>(),
+        Route::Subscribed { .. } => 2,
+    }
 }
 
 /// Appends the frame to `output`, except for the payload of a chunk or of padding. That payload is
@@ -142,6 +168,14 @@ pub fn encode_message(message: &Message<RawChunk>, output: &mut BytesMut) -> Byt
             output.put_u8(DECLINE);
             put_id(output, id);
         }
+        Message::Routes(routes) => {
+            output.put_u8(ROUTES);
+            put_routes(output, routes);
+        }
+        Message::CloseRoutes { producer } => {
+            output.put_u8(CLOSE_ROUTES);
+            output.put_slice(&producer.0);
+        }
         Message::PaddingRequest { len } => {
             output.put_u8(PADDING_REQUEST);
             output.put_u32(*len);
@@ -187,6 +221,27 @@ fn put_status(output: &mut BytesMut, status: &Status) {
     }
 }
 
+fn put_routes(output: &mut BytesMut, routes: &Routes) {
+    output.put_slice(&routes.producer.0);
+    output.put_u16(routes.stripe_ms);
+    output.put_u16(routes.other_count);
+    for (stripe, route) in &routes.changes {
+        output.put_u8(*stripe);
+        match route {
+            Route::Absent => output.put_u8(ROUTE_ABSENT),
+            Route::Offered { delay_ms, path } => {
+                output.put_u8(ROUTE_OFFERED);
+                output.put_u16(*delay_ms);
+                path.iter().for_each(|tag| output.put_u16(*tag));
+            }
+            Route::Subscribed { height_ms } => {
+                output.put_u8(ROUTE_SUBSCRIBED);
+                output.put_u16(*height_ms);
+            }
+        }
+    }
+}
+
 /// Decodes the bytes after the length prefix. A chunk refers to `frame` without copying it.
 pub fn decode_message(frame: Bytes) -> Result<Message<RawChunk>, DecodeError> {
     let mut reader = Reader(frame);
@@ -209,6 +264,14 @@ pub fn decode_message(frame: Bytes) -> Result<Message<RawChunk>, DecodeError> {
             id: reader.read_id()?,
             indexes: reader.read_to_end(|reader| Ok(reader.0.try_get_u32()?))?,
         },
+        ROUTES => Message::Routes(Box::new(Routes {
+            producer: PublicKey(reader.read_array()?),
+            stripe_ms: reader.0.try_get_u16()?,
+            other_count: reader.0.try_get_u16()?,
+            changes: reader
+                .read_to_end(|reader| Ok((reader.0.try_get_u8()?, reader.read_route()?)))?,
+        })),
+        CLOSE_ROUTES => Message::CloseRoutes { producer: PublicKey(reader.read_array()?) },
         CHUNK => reader.read_chunk()?,
         DECLINE => Message::Decline { id: reader.read_id()? },
         PADDING_REQUEST => Message::PaddingRequest { len: reader.0.try_get_u32()? },
@@ -294,6 +357,21 @@ impl Reader {
                 words: self.read_to_end(|reader| Ok(reader.0.try_get_u64()?))?.into(),
             }),
         })
+    }
+
+    fn read_route(&mut self) -> Result<Route, DecodeError> {
+        match self.0.try_get_u8()? {
+            ROUTE_ABSENT => Ok(Route::Absent),
+            ROUTE_OFFERED => {
+                let (delay_ms, mut path) = (self.0.try_get_u16()?, RoutePath::default());
+                for tag in &mut path {
+                    *tag = self.0.try_get_u16()?;
+                }
+                Ok(Route::Offered { delay_ms, path })
+            }
+            ROUTE_SUBSCRIBED => Ok(Route::Subscribed { height_ms: self.0.try_get_u16()? }),
+            route_type => Err(DecodeError::UnknownRouteType(route_type)),
+        }
     }
 
     fn read_chunk(&mut self) -> Result<Message<RawChunk>, DecodeError> {

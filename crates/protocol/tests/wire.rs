@@ -7,7 +7,9 @@ use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use witness_commitment::{Announcement, CHUNK_LEN, CommitmentId, PATH_LEN_MAX, RawChunk};
+use witness_commitment::{
+    Announcement, CHUNK_LEN, CommitmentId, PATH_LEN_MAX, PublicKey, RawChunk,
+};
 use witness_protocol::wire::*;
 use witness_protocol::*;
 
@@ -80,6 +82,22 @@ fn generate_chunk() -> impl Strategy<Value = RawMessage> {
     )
 }
 
+fn generate_routes() -> impl Strategy<Value = Routes> {
+    let route = prop_oneof![
+        Just(Route::Absent),
+        any::<(u16, RoutePath)>().prop_map(|(delay_ms, path)| Route::Offered { delay_ms, path }),
+        any::<u16>().prop_map(|height_ms| Route::Subscribed { height_ms }),
+    ];
+    (any::<([u8; 32], u16, u16)>(), vec((any::<u8>(), route), 0..STRIPE_COUNT)).prop_map(
+        |((key, stripe_ms, other_count), changes)| Routes {
+            producer: PublicKey(key),
+            stripe_ms,
+            other_count,
+            changes,
+        },
+    )
+}
+
 fn generate_message() -> impl Strategy<Value = RawMessage> {
     let announcements = vec((generate_announcement(), any::<bool>()), 0..4);
     let reply = (vec(generate_equivocation(), 0..3), announcements, any::<(Option<u64>, bool)>())
@@ -105,6 +123,8 @@ fn generate_message() -> impl Strategy<Value = RawMessage> {
         (generate_id(), vec(any::<u32>(), 0..50))
             .prop_map(|(id, indexes)| Message::Request { id, indexes }),
         generate_chunk(),
+        generate_routes().prop_map(Box::new).prop_map(Message::Routes),
+        any::<[u8; 32]>().prop_map(|key| Message::CloseRoutes { producer: PublicKey(key) }),
         generate_id().prop_map(|id| Message::Decline { id }),
         any::<u32>().prop_map(|len| Message::PaddingRequest { len }),
         (0..=CHUNK_LEN as u32).prop_map(|len| Message::Padding { len }),

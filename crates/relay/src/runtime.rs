@@ -188,6 +188,7 @@ fn build_node_config(config: &Config, files: ConfigFiles) -> NodeConfig {
     NodeConfig {
         chain_id: config.chain_id.clone(),
         identity: files.identity_key.get_public_key(),
+        producers: files.producer_keys.iter().map(|key| key.get_public_key()).collect(),
         roster: files.roster.map(Arc::new),
         peers: peers
             .map(|peer| PeerAddress { identity: peer.identity, address: peer.address.to_string() })

@@ -115,6 +115,7 @@ impl Setup {
         NodeConfig {
             chain_id: self.chain_id.clone(),
             identity: self.identities[index],
+            producers: vec![self.producer_keys[index]],
             uplink_mbit: roster.is_none().then_some(node.roster_uplink_mbit),
             roster,
             peers: node.peers.iter().map(build_peer).collect(),

@@ -41,6 +41,7 @@ impl<S: ChunkScheme> Node<S> {
         (peer.role, peer.cell) = self.get_role(&identity);
         peer.subscription = Subscription::Withdrawn;
         let slot = self.peers.insert(peer);
+        self.router.add_neighbor(self.peers.get_slot_count());
         self.enforce_budgets(now, slot);
         self.start_sync(slot);
         for transfer in &mut self.transfers {
@@ -103,6 +104,7 @@ impl<S: ChunkScheme> Node<S> {
             transfer.cancel_exchange(slot);
             transfer.exchanges[slot] = Exchange::default();
         }
+        self.router.remove_neighbor(slot);
         if let Some(peer) = self.peers.remove(slot) {
             self.accounts.insert(peer.identity, peer.account);
         }

@@ -9,6 +9,7 @@
 //! | `status` | heartbeats, offers and padding |
 //! | `receive`, `pull` | verifying chunks; requesting what is missing |
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
+//! | `routes`, `stripes` | building stripe trees, and forwarding along them, without a cell |
 //! | `blame` | offenses, budgets and bans |
 
 mod announce;
@@ -20,7 +21,9 @@ mod fetch;
 mod pull;
 mod query;
 mod receive;
+mod routes;
 mod status;
+mod stripes;
 mod sync;
 mod topology;
 mod uplink;
@@ -68,6 +71,7 @@ pub struct Node<S: ChunkScheme> {
     last_evidence_id: u64,
 
     topology: topology::Topology,
+    router: routes::Router,
     peers: Peers,
     /// The accounts of identities that are not connected.
     accounts: BTreeMap<PublicKey, Account>,
@@ -99,6 +103,7 @@ impl<S: ChunkScheme> Node<S> {
             evidence: BTreeMap::new(),
             last_evidence_id: stored.evidence.keys().next_back().copied().unwrap_or(0),
             topology: topology::Topology::new(config.roster.clone(), stored.roster.clone()),
+            router: routes::Router::default(),
             peers: Peers::default(),
             accounts: BTreeMap::new(),
             cache: cache::Cache::default(),
@@ -168,6 +173,8 @@ impl<S: ChunkScheme> Node<S> {
             Message::Status(status) => self.receive_status(now, slot, status),
             Message::Request { id, indexes } => self.receive_request(now, slot, id, &indexes),
             Message::Chunk { id, duty, chunk } => self.receive_chunk(now, slot, id, duty, chunk),
+            Message::Routes(routes) => self.receive_routes(now, slot, &routes),
+            Message::CloseRoutes { producer } => Ok(self.receive_close_routes(slot, &producer)),
             Message::Decline { id } => Ok(self.receive_decline(slot, id)),
             Message::PaddingRequest { len } => Ok(self.receive_padding_request(now, slot, len)),
             Message::Padding { len } => self.receive_padding(slot, len),
@@ -185,14 +192,17 @@ impl<S: ChunkScheme> Node<S> {
             self.maintain_topology(now);
             self.maintain_sync(now);
             self.maintain_transfers(now);
+            self.maintain_routes();
         }
         for transfer_index in 0..self.transfers.len() {
             self.check_duties(now, transfer_index);
+            self.check_parents(now, transfer_index);
             self.expire_requests(now, transfer_index);
             self.request_chunks(now, transfer_index);
         }
         self.adjust_pacer(now);
         self.send_due_statuses(now);
+        self.update_routes(now);
         let is_active = self.transfers.iter().any(|transfer| {
             transfer.is_downloading() || now < transfer.used_at + 2 * MAINTENANCE_TICK_US
         });

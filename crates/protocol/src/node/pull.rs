@@ -190,6 +190,7 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let is_tree_neighbor =
             self.is_tree_neighbor(self.transfers[transfer_index].root_cell, self.peers[slot].cell);
+        let stripe_waits = self.get_stripe_waits(transfer_index, slot);
         let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
         let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
@@ -212,6 +213,9 @@ impl<S: ChunkScheme> Node<S> {
             if is_last_resort {
                 excluded |=
                     transfer.pending_last_resort.get_word(word) | pass.offered_reliably[word];
+            }
+            if let Some(waits) = stripe_waits.as_ref().filter(|_| offer.bits & !excluded != 0) {
+                excluded |= waits.get_expected_chunks(now - offer.offered_at);
             }
             if is_import {
                 excluded |= pass.offered_in_cell[word];

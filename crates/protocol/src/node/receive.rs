@@ -6,6 +6,7 @@ use super::blame::{Outcome, Usefulness};
 use super::{Node, TransferIndex};
 use crate::limits::MIB;
 use crate::peer::{Slot, Subscription};
+use crate::route_table::get_stripe;
 use crate::transfer::Origin;
 use crate::*;
 
@@ -52,10 +53,12 @@ impl<S: ChunkScheme> Node<S> {
             return Err(Box::new(Offense::InvalidChunk { commitment, chunk_index: index }));
         };
         let is_repeated = !exchange.exchanged.insert(index);
+        let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1 && !is_repeated;
+        exchange.received_at = now;
         let allowance = &mut peer.account.duplicate_allowance_bytes;
         if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;
-            if !was_requested {
+            if !was_requested && !is_subscribed {
                 match allowance.checked_sub(len).filter(|_| !is_repeated) {
                     Some(rest) => *allowance = rest,
                     None => return Ok(Usefulness::Useless),
@@ -64,6 +67,9 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             *allowance = (*allowance + len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
             exchange.useful_bytes += len;
+            if was_requested {
+                self.record_repair(transfer_index, slot, index);
+            }
             self.add_chunk(now, transfer_index, index, chunk);
             self.forward_chunk(now, transfer_index, index, duty);
         }

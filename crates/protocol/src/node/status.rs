@@ -24,6 +24,8 @@ const LONG_PATH_RTT_US: u64 = 8 * MILLISECOND_US;
 const PADDING_BYTES_PER_MS: u64 = 8_000;
 /// Padding waits for this many confirmations of the round trip, because it is costly if wrong.
 const RTT_CONFIRMATION_COUNT: u32 = 3;
+/// Without a cell, a few connections share this.
+const MESH_PADDING_BYTES_PER_MS: u64 = 600_000;
 /// Caps the load that a peer can claim.
 const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
 
@@ -246,7 +248,10 @@ impl<S: ChunkScheme> Node<S> {
     fn request_padding(&mut self, now: Timestamp, slot: Slot) {
         let peer = &mut self.peers[slot];
         let rtt_us = peer.delay.get_rtt_us();
-        let len = (rtt_us / MILLISECOND_US * PADDING_BYTES_PER_MS).min(PADDING_BYTES_MAX.into());
+        let is_mesh = self.topology.membership.is_none();
+        let mesh_bytes_per_ms = MESH_PADDING_BYTES_PER_MS / self.config.peers.len().max(2) as u64;
+        let bytes_per_ms = if is_mesh { mesh_bytes_per_ms } else { PADDING_BYTES_PER_MS };
+        let len = (rtt_us / MILLISECOND_US * bytes_per_ms).min(PADDING_BYTES_MAX.into());
         if rtt_us >= LONG_PATH_RTT_US && peer.account.padding.try_charge(now, len) {
             peer.padding_credit_bytes = peer.padding_credit_bytes.saturating_add(len as u32);
             self.send(slot, Message::PaddingRequest { len: len as u32 });

@@ -89,7 +89,8 @@ impl<S: ChunkScheme> Node<S> {
                 private.map(|slot| transfer.exchanges[*slot].servable.len()).sum();
             transfer.duty_pushes.len() + transfer.member_pushes.len() + private_count
         });
-        self.pacer.get_send_time_us(counts.sum()) + self.pacer.queue_delay_us
+        self.pacer.get_send_time_us(counts.sum::<usize>() + self.count_stripe_backlog())
+            + self.pacer.queue_delay_us
     }
 
     /// Feeds the pacer the delay that most receivers share, which is the uplink's own.
@@ -142,6 +143,9 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Returns true if it queued an action.
     fn serve_transfer(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        if self.find_stripe_table(transfer_index).is_some() {
+            return self.serve_stripes(now, transfer_index);
+        }
         let requester = self.select_requester(now, transfer_index);
         let push_count = self.transfers[transfer_index].pushes_since_reply;
         let is_reply_due =
@@ -184,7 +188,11 @@ impl<S: ChunkScheme> Node<S> {
         true
     }
 
-    fn read_cached_chunk(&self, transfer_index: TransferIndex, index: u32) -> Option<S::Raw> {
+    pub(super) fn read_cached_chunk(
+        &self,
+        transfer_index: TransferIndex,
+        index: u32,
+    ) -> Option<S::Raw> {
         let body = self.cache.get(&self.transfers[transfer_index].id)?;
         body.chunks[index as usize].as_ref().map(S::to_raw)
     }
@@ -256,7 +264,7 @@ impl<S: ChunkScheme> Node<S> {
         best.map(|(class, _, slot)| (class, slot))
     }
 
-    fn send_chunk(
+    pub(super) fn send_chunk(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,

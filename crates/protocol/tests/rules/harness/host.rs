@@ -48,6 +48,7 @@ impl Host {
             config: NodeConfig {
                 chain_id: get_chain_id(),
                 identity: get_identity(node),
+                producers: vec![get_producer_key(node).get_public_key()],
                 roster: None,
                 peers: Vec::new(),
                 private_peers: Vec::new(),

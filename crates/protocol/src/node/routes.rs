@@ -1,0 +1,251 @@
+//! Which producers have stripe trees, and the exchange of routes with peers.
+//!
+//! A node without a cell keeps a [`RouteTable`] for the current producer and the next ones, so the
+//! trees are balanced before the first block of a turn. A stable table causes no traffic.
+
+use rand::Rng;
+use witness_commitment::PublicKey;
+
+use super::Node;
+use super::blame::{Outcome, Usefulness, build_malformed};
+use crate::limits::{MIB, MILLISECOND_US, ROUTE_TABLES_MAX};
+use crate::peer::{Peer, Slot};
+use crate::route_table::{Link, Neighbor, RouteTable, STRIPE_COUNT};
+use crate::wire::get_frame_len;
+use crate::*;
+
+/// Loads are compared for a stripe of this length: that of a 64 MiB witness.
+const REFERENCE_STRIPE_CHUNKS: usize = 32;
+/// The bytes that a connection carries per round trip: the size of the socket buffers.
+const WINDOW_BYTES: u64 = 4 * MIB;
+/// Caps what a peer can claim, so that prices cannot overflow.
+const STRIPE_MS_MAX: u16 = 200;
+const SUBSCRIPTION_COUNT_MAX: u16 = 256;
+const WARM_UP_US: u64 = 3000 * MILLISECOND_US;
+/// Changes that arrive within this time are forwarded together.
+const BATCH_US: u64 = 3 * MILLISECOND_US;
+/// Verification, queueing and serialization at each hop.
+const HOP_MS: u32 = 6;
+/// Added to the routes of a demoted peer.
+const DEMOTION_MS: u32 = 500;
+/// Lateness loses one part in this many at each maintenance tick: half in 18 s.
+const LATENESS_DECAY_TICKS: u64 = 512;
+/// A smaller change of a delay waits for the next balancing step.
+const MAJOR_CHANGE_MS: u16 = 60;
+/// Balancing steps are one to two times this far apart.
+const BALANCE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
+/// The least gain for a move. During a block it is higher, because a move causes duplicates.
+const IDLE_MARGIN_MS: u32 = 50;
+const BUSY_MARGIN_MS: u32 = 300;
+
+#[derive(Debug, Default)]
+pub(super) struct Router {
+    pub tables: Vec<RouteTable>,
+    /// The links with which the tables were last updated.
+    links: Vec<Option<Link>>,
+    /// The tables must be updated at the next tick.
+    is_stale: bool,
+}
+
+impl Router {
+    pub fn find_table(&self, producer: &PublicKey) -> Option<&RouteTable> {
+        self.tables.iter().find(|table| table.producer == *producer)
+    }
+
+    pub fn add_neighbor(&mut self, slot_count: usize) {
+        self.tables.iter_mut().for_each(|t| t.neighbors.resize(slot_count, Neighbor::default()));
+        self.is_stale = true;
+    }
+
+    pub fn remove_neighbor(&mut self, slot: Slot) {
+        self.tables.iter_mut().for_each(|table| table.remove_neighbor(slot));
+        self.is_stale = true;
+    }
+}
+
+/// Heartbeats queue behind padding while a connection is in slow start, which is no failure.
+fn is_usable(now: Timestamp, peer: &Peer) -> bool {
+    peer.is_live(now) || (peer.padding_credit_bytes > 0 && now < peer.connected_at + WARM_UP_US)
+}
+
+/// Returns true if the peer should learn of the change at once.
+fn is_major_change(old: &Route, new: &Route) -> bool {
+    match (old, new) {
+        (Route::Offered { delay_ms: old_ms, .. }, Route::Offered { delay_ms: new_ms, .. }) => {
+            old_ms.abs_diff(*new_ms) > MAJOR_CHANGE_MS
+        }
+        (Route::Subscribed { .. }, Route::Subscribed { .. }) => false,
+        _ => true,
+    }
+}
+
+fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
+    let rtt_us = peer.delay.measured_rtt_us.filter(|_| is_usable(now, peer) && peer.may_push())?;
+    let demotion_ms = if !peer.account.ranking.is_demoted(now) { 0 } else { DEMOTION_MS };
+    let stripe_bytes = (REFERENCE_STRIPE_CHUNKS * witness_commitment::CHUNK_LEN) as u64;
+    let penalty_ms = (peer.lateness_us / (32 * MILLISECOND_US)) as u32 * 32;
+    Some(Link {
+        delay_ms: (rtt_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + demotion_ms + penalty_ms,
+        stripe_ms: (rtt_us * stripe_bytes / WINDOW_BYTES / (4 * MILLISECOND_US)) as u32 * 4,
+    })
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Opens and closes tables as the chain advances.
+    pub(super) fn maintain_routes(&mut self) {
+        let turns = self.ledger.schedule.get_turns();
+        let first_index = turns.partition_point(|turn| turn.last_height < self.ledger.tip_height);
+        let count = if self.topology.membership.is_none() { ROUTE_TABLES_MAX } else { 0 };
+        let producers: Vec<PublicKey> =
+            turns[first_index..].iter().take(count).map(|turn| turn.producer).collect();
+        let closed: Vec<RouteTable> =
+            self.router.tables.extract_if(.., |t| !producers.contains(&t.producer)).collect();
+        for RouteTable { producer, neighbors, .. } in closed {
+            for slot in (0..neighbors.len()).filter(|slot| neighbors[*slot].is_open) {
+                self.send(slot, Message::CloseRoutes { producer });
+            }
+        }
+        for producer in producers {
+            if self.router.find_table(&producer).is_none() {
+                let is_root = self.config.producers.contains(&producer);
+                self.router.tables.push(RouteTable::new(producer, is_root, &self.config.identity));
+                self.router.add_neighbor(self.peers.get_slot_count());
+            }
+        }
+        for peer in self.peers.iter_mut() {
+            peer.lateness_us -= peer.lateness_us / LATENESS_DECAY_TICKS;
+        }
+    }
+
+    pub(super) fn receive_routes(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        routes: &Routes,
+    ) -> Outcome {
+        let mut stripes = routes.changes.iter().map(|(stripe, _)| usize::from(*stripe));
+        if let Some(stripe) = stripes.find(|stripe| *stripe >= STRIPE_COUNT) {
+            let reason = format!("stripe {stripe} is out of range: stripe_count is {STRIPE_COUNT}");
+            return Err(build_malformed(reason));
+        }
+        let mut tables = self.router.tables.iter_mut();
+        let Some(table) = tables.find(|table| table.producer == routes.producer) else {
+            return Ok(Usefulness::Routine);
+        };
+        let neighbor = &mut table.neighbors[slot];
+        if !std::mem::replace(&mut neighbor.is_open, true) {
+            // The peer may have discarded this node's introduction.
+            neighbor.is_introduced = false;
+        }
+        neighbor.stripe_ms = routes.stripe_ms.clamp(1, STRIPE_MS_MAX).into();
+        neighbor.other_count = routes.other_count.min(SUBSCRIPTION_COUNT_MAX).into();
+        for &(stripe, route) in &routes.changes {
+            table.set_route(slot, stripe.into(), route);
+        }
+        self.router.is_stale = true;
+        self.next_tick_at = self.next_tick_at.min(now + BATCH_US);
+        Ok(Usefulness::Routine)
+    }
+
+    pub(super) fn receive_close_routes(&mut self, slot: Slot, producer: &PublicKey) -> Usefulness {
+        if let Some(table) = self.router.tables.iter_mut().find(|t| t.producer == *producer) {
+            table.remove_neighbor(slot);
+            table.neighbors[slot].is_introduced = true;
+            self.router.is_stale = true;
+        }
+        Usefulness::Routine
+    }
+
+    /// Chooses parents, and tells each peer what has changed.
+    pub(super) fn update_routes(&mut self, now: Timestamp) {
+        if self.router.tables.is_empty() {
+            return;
+        }
+        let slots = 0..self.peers.get_slot_count();
+        let links: Vec<_> = slots.map(|slot| measure_link(now, self.peers.get(slot)?)).collect();
+        let is_stale = std::mem::take(&mut self.router.is_stale) || links != self.router.links;
+        for table_index in 0..self.router.tables.len() {
+            let table = &mut self.router.tables[table_index];
+            let is_balance_due = now >= table.next_balance_at;
+            if !is_stale && !is_balance_due {
+                continue;
+            }
+            if is_balance_due {
+                table.next_balance_at =
+                    now + self.random.random_range(BALANCE_INTERVAL_US..2 * BALANCE_INTERVAL_US);
+            }
+            let is_in_use = self.transfers.iter().any(|transfer| {
+                let is_active = transfer.is_downloading() || transfer.origin.is_some();
+                is_active && transfer.is_live() && transfer.get_key().producer == table.producer
+            });
+            if table.is_root {
+                table.select_entries(now, &links, !is_in_use);
+            } else {
+                let margin_ms = if is_in_use { BUSY_MARGIN_MS } else { IDLE_MARGIN_MS };
+                table.select_parents(
+                    now,
+                    &links,
+                    is_balance_due.then_some(margin_ms),
+                    &mut self.random,
+                );
+            }
+            self.send_routes(now, table_index, &links, is_balance_due);
+        }
+        self.router.links = links;
+    }
+
+    fn send_routes(
+        &mut self,
+        now: Timestamp,
+        table_index: usize,
+        links: &[Option<Link>],
+        includes_minor: bool,
+    ) {
+        let table = &self.router.tables[table_index];
+        let count_served = |slot: Slot| match self.peers.get(slot) {
+            Some(peer) if is_usable(now, peer) => table.neighbors[slot].served.count_ones(),
+            _ => 0,
+        };
+        let counts: Vec<u32> = (0..links.len()).map(count_served).collect();
+        let total_count: u32 = counts.iter().sum();
+        let stripe_us = self.pacer.get_send_time_us(REFERENCE_STRIPE_CHUNKS);
+        for slot in self.peers.list_slots() {
+            let (table, peer) = (&self.router.tables[table_index], &mut self.peers[slot]);
+            let neighbor = &table.neighbors[slot];
+            if (neighbor.is_introduced && !neighbor.is_open)
+                || !is_usable(now, peer)
+                || peer.account.routes.get_debt_end() > now
+            {
+                continue;
+            }
+            let changes: Vec<(u8, Route)> = (0..STRIPE_COUNT)
+                .map(|stripe| (stripe as u8, table.build_route(links, slot, stripe)))
+                .filter(|(stripe, route)| *route != neighbor.sent[usize::from(*stripe)])
+                .filter(|_| neighbor.is_open)
+                .collect();
+            let other_count = total_count - counts[slot];
+            let is_due = match includes_minor {
+                true => !changes.is_empty() || other_count != neighbor.sent_other_count,
+                false => changes
+                    .iter()
+                    .any(|(s, new)| is_major_change(&neighbor.sent[usize::from(*s)], new)),
+            };
+            if !is_due && neighbor.is_introduced {
+                continue;
+            }
+            let table = &mut self.router.tables[table_index];
+            let neighbor = &mut table.neighbors[slot];
+            changes.iter().for_each(|(stripe, route)| neighbor.sent[usize::from(*stripe)] = *route);
+            (neighbor.is_introduced, neighbor.sent_other_count) = (true, other_count);
+            let message = Message::Routes(Box::new(Routes {
+                producer: table.producer,
+                stripe_ms: (stripe_us / MILLISECOND_US).min(STRIPE_MS_MAX.into()) as u16,
+                other_count: other_count.min(SUBSCRIPTION_COUNT_MAX.into()) as u16,
+                changes,
+            }));
+            peer.account.routes.charge(now, get_frame_len::<S>(&message) as u64);
+            self.counters.route_messages_sent += 1;
+            self.send(slot, message);
+        }
+    }
+}

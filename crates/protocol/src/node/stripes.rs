@@ -1,0 +1,221 @@
+//! Forwarding along stripe trees, for nodes without a cell.
+//!
+//! A node pushes each chunk to the peers that subscribe to its stripe. A subscriber measures how
+//! late each parent is, which moves stripes to other parents, and requests a chunk elsewhere once
+//! it is overdue.
+
+use super::{Node, TransferIndex};
+use crate::chunk_set::iterate_word;
+use crate::limits::MILLISECOND_US;
+use crate::peer::{Peer, Slot};
+use crate::route_table::{RouteTable, STRIPE_COUNT, StripeMask, expand_mask, get_stripe};
+use crate::transfer::Transfer;
+use crate::*;
+
+/// The height assumed for a requester.
+const REQUEST_HEIGHT_MS: u32 = 0;
+/// A peer that is owed chunks gets one at least this often.
+const SERVICE_INTERVAL_US: u64 = 25 * MILLISECOND_US;
+/// An offer is requested once it is this much older than the routes predict.
+const OVERDUE_US: u64 = 300 * MILLISECOND_US;
+const QUEUE_WEIGHT: u64 = 2;
+/// The parent itself is asked only in case the subscription was lost.
+const PARENT_OVERDUE_US: u64 = 600 * MILLISECOND_US;
+/// Caps the wait that a parent's claims can cause.
+const EXPECTED_LAG_US_MAX: u64 = 300 * MILLISECOND_US;
+/// Lateness grows at these rates while a parent owes a chunk and has sent none for the first time,
+/// or has owed one for the second.
+const SILENCE_US: u64 = 90 * MILLISECOND_US;
+const SILENCE_GAIN: u64 = 20;
+const LATE_US: u64 = 400 * MILLISECOND_US;
+const LATE_GAIN: u64 = 2;
+const REPAIR_LATENESS_US: u64 = 5 * MILLISECOND_US;
+const LATENESS_US_MAX: u64 = 3000 * MILLISECOND_US;
+
+/// For each stripe, how old an offer must be before its chunks are requested.
+pub(super) struct StripeWaits([u64; STRIPE_COUNT]);
+
+impl StripeWaits {
+    /// Returns the chunks of any word that are still expected from their parents.
+    pub fn get_expected_chunks(&self, offer_age_us: u64) -> u64 {
+        let stripes = (0..STRIPE_COUNT).filter(|stripe| offer_age_us < self.0[*stripe]);
+        expand_mask(stripes.fold(0, |mask, stripe| mask | 1 << stripe))
+    }
+}
+
+/// Iterates over the words of the set of chunks that are held and owed to the peer in `slot`.
+fn list_owed_words<V>(
+    table: &RouteTable,
+    transfer: &Transfer<V>,
+    slot: Slot,
+    peer: &Peer,
+) -> impl Iterator<Item = (usize, u64)> {
+    let exchange = &transfer.exchanges[slot];
+    let may_push = peer.is_subscriber
+        && exchange.has_push_credit()
+        && !exchange.has_declined
+        && !exchange.is_corrupt;
+    let pushed = if may_push { expand_mask(table.get_pushed_stripes(slot)) } else { 0 };
+    let summary = exchange.summary.as_deref();
+    let first_word = summary.map_or(0, |summary| summary.full_word_count as usize);
+    (first_word..transfer.chunk_count.div_ceil(64) as usize).map(move |word| {
+        let requested = if transfer.is_offering() { exchange.parked.get_word(word) } else { 0 };
+        let offered = summary.map_or(0, |summary| summary.get_word(word));
+        (
+            word,
+            ((pushed & !exchange.exchanged.get_word(word)) | requested)
+                & !offered
+                & transfer.held.get_word(word),
+        )
+    })
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns the trees along which the transfer moves, if it does.
+    pub(super) fn find_stripe_table(&self, transfer_index: TransferIndex) -> Option<&RouteTable> {
+        let transfer = &self.transfers[transfer_index];
+        let table = self.router.find_table(&transfer.get_key().producer)?;
+        let is_used = table.neighbors.iter().any(|neighbor| neighbor.is_open);
+        (is_used && transfer.is_live() && self.cache.get(&transfer.id).is_some()).then_some(table)
+    }
+
+    /// Sends the most urgent chunk that a peer has subscribed to or requested. Returns true if
+    /// there was one.
+    pub(super) fn serve_stripes(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        let Some(table) = self.find_stripe_table(transfer_index) else { return false };
+        let candidates = (self.peers.iter())
+            .filter(|(_, peer)| peer.is_live(now) && !peer.is_blocked)
+            .filter_map(|(slot, _)| self.select_chunk(now, table, transfer_index, slot));
+        let Some((_, index, slot)) = candidates.min() else { return false };
+        let Some(chunk) = self.read_cached_chunk(transfer_index, index) else { return false };
+        let transfer = &mut self.transfers[transfer_index];
+        if let Some(origin) = &mut transfer.origin {
+            (origin.next_index, origin.sent_at) = (origin.next_index.max(index + 1), now);
+        }
+        transfer.exchanges[slot].push_count += 1;
+        self.send_chunk(now, transfer_index, slot, None, chunk);
+        true
+    }
+
+    /// Returns the deadline and index of the peer's most urgent chunk. The deadline is the time at
+    /// which the producer sends the chunk, less the delay that it has yet to cover.
+    fn select_chunk(
+        &self,
+        now: Timestamp,
+        table: &RouteTable,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> Option<(i64, u32, Slot)> {
+        let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
+        let indexes = list_owed_words(table, transfer, slot, peer)
+            .flat_map(|(word, bits)| iterate_word(word, bits));
+        let chunk_us = self.pacer.get_send_time_us(1) as i64;
+        let mut seen: StripeMask = 0;
+        let firsts = indexes.take(4 * STRIPE_COUNT).filter(|index| {
+            let bit = 1 << get_stripe(*index);
+            let is_first = seen & bit == 0;
+            seen |= bit;
+            is_first
+        });
+        let deadlines = firsts.map(|index| {
+            let stripe = get_stripe(index);
+            let height_ms = table.get_height_ms(slot, stripe).unwrap_or(REQUEST_HEIGHT_MS);
+            let remaining_us = u64::from(height_ms) * MILLISECOND_US + peer.delay.get_rtt_us() / 2;
+            let deadline_us = match table.is_root {
+                false => i64::from(index) * chunk_us - remaining_us as i64,
+                true if table.stripes[stripe].parent == Some(slot) => i64::from(index) * chunk_us,
+                true => i64::from(index + transfer.chunk_count) * chunk_us,
+            };
+            (deadline_us, index, slot)
+        });
+        // A subscriber takes a parent that sends nothing for a withholder.
+        let is_starved = !table.is_root && now > peer.chunk_sent_at + SERVICE_INTERVAL_US;
+        deadlines.min().map(|(deadline_us, index, slot)| {
+            (if is_starved { i64::MIN } else { deadline_us }, index, slot)
+        })
+    }
+
+    /// Counts the chunks that wait for the uplink.
+    pub(super) fn count_stripe_backlog(&self) -> usize {
+        let Some(table) = self.transfers.first().and_then(|_| self.find_stripe_table(0)) else {
+            return 0;
+        };
+        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_blocked);
+        let words =
+            peers.flat_map(|(slot, peer)| list_owed_words(table, &self.transfers[0], slot, peer));
+        words.map(|(_, bits)| bits.count_ones() as usize).sum()
+    }
+
+    /// Returns how long to wait for the parents before requesting what the peer offers.
+    pub(super) fn get_stripe_waits(
+        &self,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> Option<StripeWaits> {
+        let table = self.find_stripe_table(transfer_index)?;
+        let rtt_us = self.peers[slot].delay.get_rtt_us();
+        Some(StripeWaits(std::array::from_fn(|stripe| {
+            table.get_expected_lag_us(slot, rtt_us, stripe).map_or(0, |lag_us| {
+                let margin_us = if table.stripes[stripe].parent == Some(slot) {
+                    PARENT_OVERDUE_US
+                } else {
+                    OVERDUE_US
+                        + self.peers[slot].get_lag_us() * QUEUE_WEIGHT
+                        + self.peers[slot].lateness_us.min(EXPECTED_LAG_US_MAX)
+                };
+                lag_us.min(EXPECTED_LAG_US_MAX) + margin_us
+            })
+        })))
+    }
+
+    /// Raises the lateness of the parent whose chunk another peer delivered first, on request. This
+    /// exposes a parent that advertises a route and offers nothing.
+    pub(super) fn record_repair(
+        &mut self,
+        transfer_index: TransferIndex,
+        server: Slot,
+        index: u32,
+    ) {
+        let table = self.find_stripe_table(transfer_index);
+        let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
+        if let Some(slot) = parent.filter(|slot| *slot != server) {
+            let peer = &mut self.peers[slot];
+            peer.lateness_us = (peer.lateness_us + REPAIR_LATENESS_US).min(LATENESS_US_MAX);
+        }
+    }
+
+    /// Raises the lateness of each parent that has offered a subscribed chunk and not sent it.
+    pub(super) fn check_parents(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let elapsed_us =
+            now - std::mem::replace(&mut self.transfers[transfer_index].checked_at, now);
+        for slot in 0..self.peers.get_slot_count() {
+            let Some(table) = self.find_stripe_table(transfer_index) else { return };
+            let transfer = &self.transfers[transfer_index];
+            let (subscribed, exchange) =
+                (table.neighbors[slot].subscribed, &transfer.exchanges[slot]);
+            if table.is_root || subscribed == 0 || transfer.is_complete() {
+                continue;
+            }
+            let rtt_us = self.peers[slot].delay.get_rtt_us();
+            let due_times = exchange.offers.iter().flat_map(|offer| {
+                let word = offer.word_index;
+                let missing = !transfer.held.get_word(word);
+                iterate_word(word, offer.bits & missing & expand_mask(subscribed)).map(|index| {
+                    offer.offered_at.max(table.stripes[get_stripe(index)].subscribed_at + rtt_us)
+                })
+            });
+            let due_at = due_times.take(2 * STRIPE_COUNT).min().unwrap_or(now);
+            let silent_since = due_at.max(exchange.received_at);
+            let gain = if now > silent_since + SILENCE_US {
+                SILENCE_GAIN
+            } else if now > due_at + LATE_US {
+                LATE_GAIN
+            } else {
+                0
+            };
+            self.transfers[transfer_index].exchanges[slot].credited_stripes |= subscribed;
+            let peer = &mut self.peers[slot];
+            peer.lateness_us = (peer.lateness_us + gain * elapsed_us).min(LATENESS_US_MAX);
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! The stripe trees of one producer, as one node sees them: a path-vector protocol.
+//!
+//! Chunk `i` belongs to stripe `i % STRIPE_COUNT`. For each stripe a node subscribes at one peer,
+//! its parent, and offers its own route to the others. It chooses the parent by the delay of the
+//! route plus a price for the parent's load, so that every node uploads about one copy.
+
+use rand::Rng;
+use witness_commitment::PublicKey;
+
+use crate::limits::MILLISECOND_US;
+use crate::peer::Slot;
+use crate::{Route, RoutePath, Timestamp};
+
+pub const STRIPE_COUNT: usize = 32;
+/// A set of stripes, one bit each.
+pub(crate) type StripeMask = u32;
+
+/// A longer route is treated as none, which ends a loop that is too long for [`RoutePath`].
+const DELAY_MS_MAX: u32 = 8000;
+const HEIGHT_MS_MAX: u32 = 400;
+/// Heights are rounded up to a multiple of this, so that small changes cause no message.
+const HEIGHT_STEP_MS: u32 = 16;
+/// A price is a busy time squared, over this: for the parent's uplink, and for the connection.
+const UPLINK_SCALE_MS: u32 = 500;
+const LINK_SCALE_MS: u32 = 1000;
+/// A lower load is no advantage, because chunks arrive no faster than the producer sends them.
+const UPLINK_MS_MIN: u32 = 400;
+/// A node with a deep subtree pays less, so that it gets the short routes.
+const HEIGHT_WEIGHT_PERCENT: u32 = 100;
+/// A parent is compared at once if its delay rises by the first time, or exceeds the best by the
+/// second, and is replaced if that gains the third.
+const SLOWDOWN_MS: u32 = 80;
+const DETOUR_MS: u32 = 350;
+const REPAIR_GAIN_MS: u32 = 100;
+/// Balancing moves a stripe with a probability of its gain, capped, over `MOVE_SCALE_MS`.
+const MOVE_SCALE_MS: u32 = 2000;
+const MOVE_GAIN_MS_MAX: u32 = 400;
+/// The copies that a peer of the root is expected to forward.
+const ENTRY_FAN_OUT: u32 = 4;
+/// The root sends a second copy only after all first ones, and offers it with this delay.
+const SECOND_COPY_MS: u16 = 700;
+
+/// What a node has measured of one peer, or was told by it. Times are for a reference witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Link {
+    /// The one-way delay, plus the cost of a hop and the penalty for late chunks.
+    pub delay_ms: u32,
+    /// How long one stripe occupies the connection.
+    pub stripe_ms: u32,
+}
+
+/// The routes exchanged with one peer.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Neighbor {
+    /// The peer keeps a table for this producer.
+    pub is_open: bool,
+    /// The peer has been sent a message since either side opened its table.
+    pub is_introduced: bool,
+    pub received: [Route; STRIPE_COUNT],
+    pub sent: [Route; STRIPE_COUNT],
+    /// The stripes that the peer subscribes to, and those that this node subscribes to at the peer.
+    pub served: StripeMask,
+    pub subscribed: StripeMask,
+    /// How long one stripe occupies the peer's uplink.
+    pub stripe_ms: u32,
+    /// The subscriptions of other nodes at the peer.
+    pub other_count: u32,
+    pub sent_other_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Stripe {
+    /// At the root: the one peer that gets the first copy.
+    pub parent: Option<Slot>,
+    pub delay_ms: u32,
+    /// The lowest `delay_ms` since the parent was last compared with the other peers.
+    compared_delay_ms: u32,
+    pub subscribed_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub(crate) struct RouteTable {
+    pub producer: PublicKey,
+    /// This node holds the producer's key.
+    pub is_root: bool,
+    /// Stands for this node in a [`RoutePath`].
+    tag: u16,
+    pub stripes: [Stripe; STRIPE_COUNT],
+    /// Indexed by slot.
+    pub neighbors: Vec<Neighbor>,
+    pub next_balance_at: Timestamp,
+}
+
+pub(crate) fn get_stripe(chunk_index: u32) -> usize {
+    chunk_index as usize % STRIPE_COUNT
+}
+
+/// Returns the chunks of `stripes` in any word of a chunk set.
+pub(crate) fn expand_mask(stripes: StripeMask) -> u64 {
+    u64::from(stripes) << STRIPE_COUNT | u64::from(stripes)
+}
+
+impl RouteTable {
+    pub fn new(producer: PublicKey, is_root: bool, identity: &PublicKey) -> Self {
+        Self {
+            producer,
+            is_root,
+            tag: u16::from_be_bytes([identity.0[0], identity.0[1]]).max(1),
+            stripes: Default::default(),
+            neighbors: Vec::new(),
+            next_balance_at: 0,
+        }
+    }
+
+    pub fn remove_neighbor(&mut self, slot: Slot) {
+        self.neighbors[slot] = Neighbor::default();
+        for stripe in self.stripes.iter_mut().filter(|stripe| stripe.parent == Some(slot)) {
+            stripe.parent = None;
+        }
+    }
+
+    pub fn set_route(&mut self, slot: Slot, stripe: usize, route: Route) {
+        let neighbor = &mut self.neighbors[slot];
+        neighbor.received[stripe] = route;
+        neighbor.served &= !(1 << stripe);
+        neighbor.served |= StripeMask::from(matches!(route, Route::Subscribed { .. })) << stripe;
+    }
+
+    /// Returns the stripes that are pushed to the peer. The root does not wait for a subscription
+    /// to a first copy.
+    pub fn get_pushed_stripes(&self, slot: Slot) -> StripeMask {
+        let neighbor = &self.neighbors[slot];
+        neighbor.served | if self.is_root { neighbor.subscribed } else { 0 }
+    }
+
+    /// Returns the delay of the peer's route, unless it has none or it passes through this node.
+    pub fn get_offered_delay_ms(&self, slot: Slot, stripe: usize) -> Option<u32> {
+        match self.neighbors[slot].received[stripe] {
+            Route::Offered { delay_ms, path } if !path.contains(&self.tag) => Some(delay_ms.into()),
+            _ => None,
+        }
+    }
+
+    /// Returns the delay from the peer to the farthest node that gets the stripe through it.
+    pub fn get_height_ms(&self, slot: Slot, stripe: usize) -> Option<u32> {
+        match self.neighbors[slot].received[stripe] {
+            Route::Subscribed { height_ms } => Some(HEIGHT_MS_MAX.min(height_ms.into())),
+            _ => None,
+        }
+    }
+
+    /// Returns the height of this node's own subtree.
+    fn compute_height_ms(&self, links: &[Option<Link>], stripe: usize) -> u32 {
+        let children = links.iter().enumerate();
+        let heights = children
+            .filter_map(|(slot, link)| Some(self.get_height_ms(slot, stripe)? + (*link)?.delay_ms));
+        heights.max().unwrap_or(0).next_multiple_of(HEIGHT_STEP_MS).min(HEIGHT_MS_MAX)
+    }
+
+    /// Returns the delay of the stripe through the peer, and that delay plus the price of the load.
+    fn score_parent(
+        &self,
+        links: &[Option<Link>],
+        slot: Slot,
+        stripe: usize,
+        height_ms: u32,
+    ) -> Option<(u32, u32)> {
+        let (link, neighbor) = (links[slot]?, &self.neighbors[slot]);
+        let delay_ms = self.get_offered_delay_ms(slot, stripe)? + link.delay_ms;
+        let own_count = (neighbor.subscribed | 1 << stripe).count_ones();
+        let uplink_ms =
+            ((neighbor.other_count + own_count) * neighbor.stripe_ms).max(UPLINK_MS_MIN);
+        let link_ms = own_count * link.stripe_ms;
+        let price = uplink_ms.pow(2) / UPLINK_SCALE_MS + link_ms.pow(2) / LINK_SCALE_MS;
+        let price = price * 100 / (100 + height_ms * HEIGHT_WEIGHT_PERCENT / 100);
+        (delay_ms <= DELAY_MS_MAX).then_some((delay_ms, delay_ms + price))
+    }
+
+    /// Replaces parents that have failed or slowed. With `balance_margin_ms`, it also moves a few
+    /// stripes to peers whose score is lower by that margin. `links` is indexed by slot, and has
+    /// `None` for a peer that cannot be used.
+    pub fn select_parents(
+        &mut self,
+        now: Timestamp,
+        links: &[Option<Link>],
+        balance_margin_ms: Option<u32>,
+        random: &mut impl Rng,
+    ) {
+        for index in 0..STRIPE_COUNT {
+            let Stripe { parent, compared_delay_ms, .. } = self.stripes[index];
+            let height_ms = self.compute_height_ms(links, index);
+            let score = |slot| self.score_parent(links, slot, index, height_ms);
+            let current = parent.and_then(score);
+            let best = (0..links.len())
+                .filter_map(|slot| Some((slot, score(slot)?)))
+                .min_by_key(|(_, (_, score))| *score);
+            let Some((best_slot, (best_delay_ms, best_score))) = best else {
+                self.set_parent(now, index, None);
+                continue;
+            };
+            let (delay_ms, score) = current.unwrap_or((u32::MAX, u32::MAX));
+            let gain = score - best_score;
+            let has_slowed =
+                delay_ms > compared_delay_ms + SLOWDOWN_MS || delay_ms > best_delay_ms + DETOUR_MS;
+            // Peers that see the same load must not all react to it.
+            let is_moved = (has_slowed && gain > REPAIR_GAIN_MS)
+                || balance_margin_ms.is_some_and(|margin_ms| {
+                    gain > margin_ms
+                        && random.random_range(0..MOVE_SCALE_MS) < gain.min(MOVE_GAIN_MS_MAX)
+                });
+            if is_moved {
+                self.set_parent(now, index, Some(best_slot));
+            }
+            let stripe = &mut self.stripes[index];
+            stripe.delay_ms = if is_moved { best_delay_ms } else { delay_ms };
+            stripe.compared_delay_ms = match is_moved || has_slowed {
+                true => stripe.delay_ms,
+                false => compared_delay_ms.min(delay_ms),
+            };
+        }
+    }
+
+    /// At the root, gives each stripe to one peer, in proportion to what the peers can forward.
+    pub fn select_entries(&mut self, now: Timestamp, links: &[Option<Link>], may_balance: bool) {
+        for index in 0..STRIPE_COUNT {
+            let estimate_finish_ms = |slot: Slot| {
+                let neighbor = &self.neighbors[slot];
+                let link = links[slot].filter(|_| neighbor.is_open)?;
+                let stripe_ms = link.stripe_ms.max(neighbor.stripe_ms * ENTRY_FAN_OUT);
+                Some((neighbor.subscribed | 1 << index).count_ones() * stripe_ms + link.delay_ms)
+            };
+            let current_ms = self.stripes[index].parent.and_then(estimate_finish_ms);
+            let best =
+                (0..links.len()).filter_map(|slot| Some((estimate_finish_ms(slot)?, slot))).min();
+            let margin_ms = if may_balance { 20 } else { 300 };
+            if current_ms.zip(best).is_none_or(|(current, (best, _))| best + margin_ms < current) {
+                self.set_parent(now, index, best.map(|(_, slot)| slot));
+            }
+        }
+    }
+
+    fn set_parent(&mut self, now: Timestamp, index: usize, parent: Option<Slot>) {
+        let stripe = &mut self.stripes[index];
+        if let Some(slot) = std::mem::replace(&mut stripe.parent, parent) {
+            self.neighbors[slot].subscribed &= !(1 << index);
+        }
+        if let Some(slot) = parent {
+            self.neighbors[slot].subscribed |= 1 << index;
+            stripe.subscribed_at = now;
+        }
+    }
+
+    /// Returns what the peer in `slot` should be told about the stripe.
+    pub fn build_route(&self, links: &[Option<Link>], slot: Slot, index: usize) -> Route {
+        let Stripe { parent, delay_ms, .. } = self.stripes[index];
+        let mut path = RoutePath::default();
+        path[0] = self.tag;
+        match parent {
+            _ if self.is_root => {
+                let delay_ms = if parent == Some(slot) { 0 } else { SECOND_COPY_MS };
+                Route::Offered { delay_ms, path }
+            }
+            None => Route::Absent,
+            Some(parent) if parent == slot => {
+                Route::Subscribed { height_ms: self.compute_height_ms(links, index) as u16 }
+            }
+            Some(parent) => {
+                if let Route::Offered { path: upstream, .. } =
+                    self.neighbors[parent].received[index]
+                {
+                    path[1..].copy_from_slice(&upstream[..upstream.len() - 1]);
+                }
+                Route::Offered { delay_ms: delay_ms as u16, path }
+            }
+        }
+    }
+
+    /// Returns how much later than an offer of the peer a chunk of the stripe is expected from the
+    /// parent, or `None` if the stripe has no parent.
+    pub fn get_expected_lag_us(&self, slot: Slot, rtt_us: u64, index: usize) -> Option<u64> {
+        let stripe = &self.stripes[index];
+        stripe.parent.filter(|_| !self.is_root)?;
+        let offered_ms = self.get_offered_delay_ms(slot, index).unwrap_or(u32::MAX);
+        let lag_us = u64::from(stripe.delay_ms.saturating_sub(offered_ms)) * MILLISECOND_US;
+        Some(lag_us.saturating_sub(rtt_us / 2))
+    }
+}
