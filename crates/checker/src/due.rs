@@ -22,6 +22,8 @@ pub(crate) const RECOVERY_US: i64 = RECOVERY_MS * 1000;
 const FAULTY_PERCENT_MAX: usize = 20;
 /// Link rates include framing, so a witness takes this much more than its length.
 const FRAMING_PERCENT: u64 = 6;
+/// This many preceding witnesses can count as the backlog of a slow link.
+const BACKLOG_BLOCK_COUNT: usize = 16;
 
 /// Why the deadline does not apply to a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,19 @@ impl<'a> Obligation<'a> {
         Some(time_us.unwrap_or(NEVER_US)).filter(|&time_us| time_us > self.publish_us)
     }
 
+    /// Whether the node could still fetch the witness from a neighbor when the run ended.
+    pub fn is_fetchable_at_end(&self, node: NodeIndex) -> bool {
+        let deliveries = &self.run.blocks[self.block.sequence].deliveries;
+        let is_up =
+            |node: NodeIndex| self.run.nodes[node].outages.iter().all(|it| it.end < NEVER_US);
+        let is_holder =
+            |peer: NodeIndex| peer == self.block.producer || deliveries[peer].held_us.is_some();
+        self.descheduled_us == NEVER_US
+            && is_up(node)
+            && (0..deliveries.len())
+                .any(|peer| is_holder(peer) && self.run.plan.can_connect(node, peer) && is_up(peer))
+    }
+
     /// Whether the producer had no outage from the publish call until the deadline.
     pub fn is_producer_running(&self) -> bool {
         !self.run.nodes[self.block.producer].has_outage_during(&self.get_window())
@@ -121,10 +136,14 @@ impl<'a> Obligation<'a> {
     /// A cache also holds paths and partial downloads, so only 3/4 of it is counted on.
     fn is_cached_until(&self, node: NodeIndex, time_us: i64) -> bool {
         let Some(cache_mib) = self.run.nodes[node].cache_mib else { return true };
-        let later_blocks = self.run.blocks[self.block.sequence..].iter();
+        let later_blocks = self.run.plan.blocks[self.block.sequence..].iter();
+        let count_bodies = |block: &Block| match block.fault {
+            Some(ProducerFault::FloodCommitments { count }) => 1 + u64::from(count),
+            _ => 1,
+        };
         let published_bytes: u64 = later_blocks
-            .take_while(|block| block.publish_us.is_none_or(|publish_us| publish_us < time_us))
-            .flat_map(|block| block.contents.iter().map(|content| content.len))
+            .take_while(|block| block.publish_ms * 1000 < time_us)
+            .map(|block| count_bodies(block) * block.witness_len)
             .sum();
         published_bytes <= cache_mib.saturating_mul(1 << 20) / 4 * 3
     }
@@ -144,7 +163,8 @@ impl<'a> Obligation<'a> {
         let sources = self.list_sources(&is_running);
         let connected = self.list_connected(&sources, &is_running);
         let due = self.list_connected(&sources, &is_usable);
-        let framed_block = Block { witness_len: self.get_framed_len(), ..self.block.clone() };
+        let framed_block =
+            Block { witness_len: add_framing(self.block.witness_len), ..self.block.clone() };
         let framed_floor_ms = plan.get_floor_ms_among(&framed_block, &self.mark_nodes(&due));
 
         self.exemption = if is_uncovered(self.block.fault) {
@@ -185,17 +205,23 @@ impl<'a> Obligation<'a> {
         plan
     }
 
-    fn get_framed_len(&self) -> u64 {
-        self.block.witness_len * (100 + FRAMING_PERCENT) / 100
-    }
-
-    /// Whether the node's downlink cannot take the witness by the deadline or by the next block.
+    /// Whether the node's downlink cannot take the witness by the deadline, after the preceding
+    /// witnesses that still occupy it.
     fn is_too_slow(&self, plan: &Plan, node: NodeIndex) -> bool {
-        let rate_mbit = plan.nodes[node].downlink_mbit.unwrap_or(f64::INFINITY);
-        let transfer_us = self.get_framed_len() as f64 * 8.0 / rate_mbit;
+        let Some(current_mbit) = plan.nodes[node].downlink_mbit else { return false };
+        let own_mbit = self.run.plan.nodes[node].downlink_mbit.unwrap_or(f64::INFINITY);
+        let first_sequence = self.block.sequence.saturating_sub(BACKLOG_BLOCK_COUNT);
+        let mut idle_us = f64::NEG_INFINITY;
+        for block in &plan.blocks[first_sequence..=self.block.sequence] {
+            let window = block.publish_ms * 1000..block.publish_ms * 1000 + DEADLINE_US;
+            let is_throttled = block.sequence == self.block.sequence
+                || self.run.nodes[node].throttles.iter().any(|it| has_overlap(&it.0, &window));
+            let rate_mbit = if is_throttled { current_mbit } else { own_mbit };
+            idle_us = idle_us.max(window.start as f64)
+                + add_framing(block.witness_len) as f64 * 8.0 / rate_mbit;
+        }
         let delay_us = plan.get_link(self.block.producer, node).rtt_ms * 1e3 / 2.0;
-        transfer_us + delay_us > DEADLINE_US as f64
-            || transfer_us > plan.scenario.chain.block_interval_ms as f64 * 1e3
+        idle_us + delay_us > (self.block.publish_ms * 1000 + DEADLINE_US) as f64
     }
 
     /// Returns the producer. If it failed in mid-block, returns the running nodes that held the
@@ -267,6 +293,10 @@ impl<'a> Obligation<'a> {
         let starts_us: BTreeSet<i64> = starts_us.collect();
         starts_us.into_iter().map(count_at).max().unwrap_or(0)
     }
+}
+
+fn add_framing(witness_len: u64) -> u64 {
+    witness_len * (100 + FRAMING_PERCENT) / 100
 }
 
 /// Whether the promise excludes every block with this producer fault.

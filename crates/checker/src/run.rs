@@ -24,6 +24,8 @@ pub(crate) struct NodeTimeline {
     pub finished_us: Option<i64>,
     /// When the node was crashed, paused, cut off, without a writable disk or an adversary.
     pub outages: Vec<Range<i64>>,
+    /// When it restarted with an emptied, damaged or rolled-back data directory.
+    pub disk_losses_us: Vec<i64>,
     /// When its links were limited, and to how many Mbit/s.
     pub throttles: Vec<(Range<i64>, f64)>,
     pub adversary: Option<(Adversary, i64)>,
@@ -88,11 +90,12 @@ impl NodeTimeline {
             Effect::Fault(Fault::Throttle { mbit }) => self.throttles.push((period, mbit)),
             Effect::Fault(Fault::DelaySchedule { .. }) => self.has_schedule_delay = true,
             Effect::Fault(Fault::DelayHeaders { .. }) => {}
+            Effect::Fault(Fault::CrashWipe | Fault::CrashCorrupt | Fault::CrashRollback { .. }) => {
+                self.disk_losses_us.push(period.end);
+                self.outages.push(period);
+            }
             Effect::Fault(
                 Fault::Crash
-                | Fault::CrashWipe
-                | Fault::CrashCorrupt
-                | Fault::CrashRollback { .. }
                 | Fault::Pause
                 | Fault::Partition
                 | Fault::PartitionOutbound

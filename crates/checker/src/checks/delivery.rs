@@ -82,7 +82,8 @@ fn check_due(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss
     // With a timely header the read decides. Only with a late one is the relay's word taken.
     let has_timely_header = read_deadline_us == Some(obligation.deadline_us);
     let time_us = if has_timely_header { read_us } else { held_us };
-    if time_us == NEVER_US {
+    // A late delivery that a later fault cut short is a missed deadline, not a loss.
+    if time_us == NEVER_US && obligation.is_fetchable_at_end(node) {
         Some(Miss { rule: Rule::Undelivered, node, time_us })
     } else if time_us > obligation.deadline_us {
         Some(Miss { rule: Rule::MissedDeadline, node, time_us })
@@ -118,6 +119,7 @@ fn describe_misses(obligation: &Obligation, rule: Rule, misses: &[Miss]) -> Stri
         _ => format!("of {due_count} due nodes never delivered"),
     };
     let describe_miss = |miss: &Miss| match miss.time_us {
+        NEVER_US if rule == Rule::MissedDeadline => format!("node {} never", miss.node),
         NEVER_US => format!("node {}", miss.node),
         time_us => {
             let latency_ms = convert_to_ms(time_us - obligation.publish_us);

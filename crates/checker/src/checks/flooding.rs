@@ -27,8 +27,8 @@ struct Series {
     reset_bytes: u64,
     /// The first sample since the peer became an adversary.
     flood_start_us: Option<i64>,
-    /// The first sample a minute after that: its time and byte count.
-    sustained_start: Option<(i64, u64)>,
+    /// The first sample at least a minute after that: an upper bound on that minute.
+    first_minute_bytes: Option<u64>,
 }
 
 pub(crate) fn check_flooding(run: &Run, violations: &mut Violations) {
@@ -60,11 +60,11 @@ fn check_bytes_read(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex), St
         // What a flooder's first minute left unused is not available later. An honest peer has
         // no such minute: its few useless bytes may come in a burst at any time.
         if run.nodes[peer].is_adversary_at(time_us)
-            && time_us - *series.flood_start_us.get_or_insert(time_us) >= FIRST_MINUTE_US
+            && let later_us @ 0.. =
+                time_us - *series.flood_start_us.get_or_insert(time_us) - FIRST_MINUTE_US
         {
-            let (from_us, from_bytes) =
-                *series.sustained_start.get_or_insert((time_us, byte_count));
-            let window_bytes = compute_sustained_bytes(time_us - from_us) + WINDOW_SLACK_BYTES;
+            let from_bytes = *series.first_minute_bytes.get_or_insert(byte_count);
+            let window_bytes = compute_sustained_bytes(later_us) + WINDOW_SLACK_BYTES;
             cap_bytes = cap_bytes.min(from_bytes.saturating_add(window_bytes));
         }
         if byte_count > cap_bytes && !run.nodes[node].is_adversary_at(time_us) {

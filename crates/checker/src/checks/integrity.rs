@@ -1,12 +1,14 @@
 //! P1 and P4: whatever an honest node returns or serves matches one signed commitment.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use witness_scenario::ProducerFault;
 
+use crate::due::RECOVERY_US;
 use crate::run::Run;
 use crate::violation::{Violations, convert_to_ms};
-use crate::{BlockSequence, Content, Event, Record, Rule};
+use crate::{BlockSequence, Content, Event, NodeIndex, Record, Rule};
 
 pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
     // Only a block with two signed commitments needs each node's choice remembered. The choice
@@ -32,8 +34,8 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
         if let Some((rule, problem)) = find_mismatch(run, record, block, content) {
             add_violation(rule, problem);
         } else if timeline.contents.len() > 1 {
-            let choice = *choices.entry((node, block)).or_insert(content);
-            if choice != content {
+            let (choice, chosen_us) = *choices.entry((node, block)).or_insert((content, time_us));
+            if choice != content && !has_lost_choice(run, node, block, chosen_us..time_us) {
                 add_violation(Rule::ChangedCommitment, format!("after it had accepted {choice}"));
             }
         }
@@ -43,6 +45,19 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
             add_violation(Rule::ReadWithoutHeader, "before it had the header".to_owned());
         }
     }
+}
+
+/// Whether the node lost its disk within `period` while no neighbor but the equivocating producer
+/// was running. Nothing could then remind it of its choice.
+fn has_lost_choice(run: &Run, node: NodeIndex, block: BlockSequence, period: Range<i64>) -> bool {
+    let producer = run.plan.blocks[block].producer;
+    let mut losses_us = run.nodes[node].disk_losses_us.iter().filter(|it| period.contains(it));
+    losses_us.any(|&loss_us| {
+        let catch_up = loss_us - RECOVERY_US..loss_us + RECOVERY_US;
+        (0..run.nodes.len())
+            .filter(|&peer| peer != producer && run.plan.can_connect(node, peer))
+            .all(|peer| run.nodes[peer].has_outage_during(&catch_up))
+    })
 }
 
 fn is_honest_for_block(run: &Run, record: &Record, block: BlockSequence) -> bool {

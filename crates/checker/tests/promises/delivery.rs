@@ -29,6 +29,14 @@ fn undelivered_witness_has_infinite_latency() {
 }
 
 #[test]
+fn later_fault_does_not_excuse_a_missed_deadline() {
+    let mut fixture = Fixture::new(&build_fault("crash", &[3], "at_ms = 1500"));
+    fixture.remove_delivery(3, 0);
+    fixture.assert_rules(&[Rule::MissedDeadline]);
+    assert_eq!(fixture.check().blocks[0].last_node_ms, None);
+}
+
+#[test]
 fn faulty_node_is_due_again_two_seconds_after_it_returns() {
     for kind in ["crash", "crash_wipe", "pause", "partition", "partition_outbound", "disk_full"] {
         let mut fixture = Fixture::new(&build_fault(kind, &[3], "at_ms = 1499, duration_ms = 501"));
@@ -89,6 +97,10 @@ fn throttled_node_is_due_while_its_link_can_carry_the_witness() {
         Fixture::new(&build_fault("throttle", &[3], &format!("mbit = {mbit}"))).list_due_counts()[0]
     };
     assert_eq!((count_due(120), count_due(118)), (9, 8));
+
+    // At 40 Mbit/s, blocks 0 and 1 occupy the link until 8.9 s, unless the throttle ends.
+    let throttle = build_fault("throttle", &[3], "mbit = 40, duration_ms = 4000");
+    assert_eq!(Fixture::new(&throttle).list_due_counts(), [8, 8, 8, 9]);
 
     let long_line = "topology.kind = 'line'\nlinks = [{ between = ['eu', 'eu'], rtt_ms = 300 }]";
     assert_eq!(Fixture::new(long_line).check().blocks[0].exemption, Some(Exemption::LinksTooSlow));

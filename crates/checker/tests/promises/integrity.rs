@@ -68,6 +68,26 @@ fn nodes_may_differ_in_an_equivocation_but_none_may_switch_even_after_a_wipe() {
 }
 
 #[test]
+fn wiped_node_may_switch_only_if_no_honest_neighbor_could_remind_it() {
+    for (kind, crashed, expected) in [
+        ("crash_wipe", 2, &[][..]),
+        ("crash_wipe", 3, &[Rule::ChangedCommitment]),
+        ("crash", 2, &[Rule::ChangedCommitment]),
+    ] {
+        let sections = [
+            "topology.kind = 'line'\n".to_owned(),
+            build_producer_fault("equivocate", ""),
+            build_fault(kind, &[1], "at_ms = 8000, duration_ms = 1000"),
+            build_fault("crash", &[crashed], "at_ms = 8000"),
+        ];
+        let mut fixture = Fixture::new(&sections.concat());
+        fixture.add(2000, 0, Event::PublishStarted { block: 1, content: OTHER_CONTENT });
+        fixture.add(9500, 1, build_read(OTHER_CONTENT));
+        fixture.assert_rules(expected);
+    }
+}
+
+#[test]
 fn witness_is_not_readable_before_its_header() {
     let mut fixture = Fixture::new(&build_fault("delay_headers", &[3], "delay_ms = 5000"));
     fixture.move_read(4999, 3, 0);
