@@ -11,6 +11,8 @@ from relay import TIMEOUT_S, Relay, build_header, format_block, wait_until
 KIB = 1 << 10
 MIB = 1 << 20
 DEADLINE_S = 1.5
+# A node that returns is due this long after its start.
+RETURN_GRACE_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,15 @@ FULL_SCALE = Scale(
 )
 
 
+@dataclass(frozen=True)
+class Read:
+    relay: Relay
+    height: int
+    is_due: bool
+    # From the start of the publish call to the last byte.
+    latency_s: Future[float]
+
+
 class Chain:
     """Publishes one block per interval until `stop`, and has each of `validators` read it."""
 
@@ -58,8 +69,8 @@ class Chain:
         self.turns = {1: (producer, producer.producer)}
         self.validators = list(validators)
         self.height = 0
-        # Seconds from the start of a publish call to the last byte at one validator.
-        self.reads: list[tuple[Relay, Future[float]]] = []
+        self.reads: list[Read] = []
+        self._start_time = time.monotonic()
         # Each witness is a window into these bytes, at an offset that depends on its height.
         self._bytes = random.randbytes(max(scale.witness_lens) + MIB)
         self._lock = threading.Lock()
@@ -92,9 +103,9 @@ class Chain:
         """Return when the validator of `relay` has finished the reads that it has begun."""
         with self._lock:
             self.validators.remove(relay)
-            pending_reads = [read for reader, read in self.reads if reader is relay]
+            pending_reads = [read for read in self.reads if read.relay is relay]
         for read in pending_reads:
-            read.result()
+            read.latency_s.result()
 
     def wait_for_height(self, height: int) -> None:
         while (current_height := self.height) < height:
@@ -113,15 +124,17 @@ class Chain:
         self.stop()
         for publish in self._publishes:
             publish.result()
-        latencies_s = sorted(read.result() for _, read in self.reads)
-        print(
-            f"\n{self.height} blocks, {len(latencies_s)} reads: median "
-            f"{latencies_s[len(latencies_s) // 2] * 1000:.0f} ms, worst {latencies_s[-1] * 1000:.0f} ms"
-        )
+        reads = sorted(self.reads, key=lambda read: read.latency_s.result())
+        due_reads = [read for read in reads if read.is_due]
+        median, worst = due_reads[len(due_reads) // 2], due_reads[-1]
+        print(f"\n{self.height} blocks, {len(due_reads)} due reads of {len(reads)}")
+        for name, read in (("median", median), ("worst", worst), ("worst of all", reads[-1])):
+            print(f"{name}: {read.latency_s.result() * 1000:.0f} ms")
         for relay in self.validators:
             assert relay.call("GET", "/v1/evidence").parse_json() == []
         if self.scale.is_full_size:
-            assert latencies_s[-1] <= DEADLINE_S
+            is_in_time = worst.latency_s.result() <= DEADLINE_S
+            assert is_in_time, worst.relay.run_cli("timeline", worst.height)
 
     def _produce_blocks(self) -> None:
         due_time = time.monotonic()
@@ -134,8 +147,9 @@ class Chain:
                     self._executor.submit(publish, "PUT", path, self.get_witness(height))
                 )
                 for relay in self.validators:
-                    read = self._executor.submit(self._time_read, relay, height, start_time)
-                    self.reads.append((relay, read))
+                    is_due = relay.start_time <= max(self._start_time, start_time - RETURN_GRACE_S)
+                    latency_s = self._executor.submit(self._time_read, relay, height, start_time)
+                    self.reads.append(Read(relay, height, is_due, latency_s))
                 self.height = height
             due_time += self.scale.block_interval_s
 

@@ -68,6 +68,7 @@ class Relay:
         # Runs the daemon as another user or in a network namespace.
         self.command_prefix: Sequence[str] = ()
         self.process: subprocess.Popen[bytes] | None = None
+        self.start_time = 0.0
         directory.mkdir()
         self.run_cli("init", "--chain-id", "test", "--producer")
         self.identity = self.run_cli("key", "show", "identity.key")
@@ -88,6 +89,7 @@ class Relay:
     def start(self) -> None:
         """Write `settings` as the configuration, and return when the API responds."""
         (self.directory / "config.toml").write_text(format_toml(self.settings))
+        self.start_time = time.monotonic()
         with (self.directory / "relay.log").open("ab") as log:
             command = [*self.command_prefix, str(self.binary), "run"]
             self.process = process = subprocess.Popen(command, cwd=self.directory, stderr=log)

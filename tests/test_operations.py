@@ -189,7 +189,8 @@ def returning_relay(network: Network, scale: Scale) -> Iterator[Relay]:
 def test_returning_validator_fetches_missed_blocks_beside_live_ones(
     network: Network, scale: Scale, returning_relay: Relay, start_chain: StartChain
 ) -> None:
-    returning_relay.settings["storage.disk_cache_mib"] = 0
+    # Reduces the test's disk space. The validator reads each witness long before it is evicted.
+    returning_relay.settings["storage.disk_cache_mib"] = 4 * scale.disk_cache_mib
     for relay in network.relays:
         # Most missed witnesses have left memory, and come from the peers' disks.
         relay.settings["storage.memory_cache_mib"] = scale.memory_cache_mib

@@ -55,6 +55,7 @@ impl Driver {
             Action::DeleteBody(id) => relay.body_queue.queue_removal(id),
             Action::Ready => {
                 info!("caught up and ready");
+                self.ready_at = Some(relay.engine.clock.get_time());
                 relay.waiters.wake_all();
             }
             Action::CommitmentAccepted(announcement) => {
@@ -129,7 +130,10 @@ impl Driver {
             let duration =
                 Duration::from_micros(completed_at.saturating_sub(timeline.announced_at));
             info!(height, %block_hash, witness_len, download_ms = duration.as_millis(), "witness held");
-            self.relay.metrics.record_download(duration);
+            // A block from before the start is fetched in the background, and is not late.
+            if self.ready_at.is_some_and(|ready_at| timeline.announced_at >= ready_at) {
+                self.relay.metrics.record_download(duration);
+            }
         }
     }
 }

@@ -89,6 +89,8 @@ pub(crate) struct Driver {
     scratch: Box<[u8]>,
     /// The core may have actions that this round did not execute.
     has_pending_actions: bool,
+    /// When the node caught up.
+    ready_at: Option<Timestamp>,
 }
 
 impl Driver {
@@ -105,6 +107,7 @@ impl Driver {
             connection_count: 0,
             scratch: vec![0; READ_BYTES_MAX].into(),
             has_pending_actions: true,
+            ready_at: None,
         }
     }
 
