@@ -103,7 +103,6 @@ impl Validator<'_> {
             self.chain.submit_with_retries().await;
             Ok(header_time)
         };
-        // A producer reads its own witness after the call, so as not to compete with the upload.
         let publish = publisher::publish_if_producer(run, relay, &self.chain, block);
         let (header_time, ()) = tokio::try_join!(receive_header, publish)?;
 

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use witness_adversary::alter_witness;
 use witness_checker::{Content, Event};
 use witness_client::types::Hash;
@@ -17,9 +17,12 @@ use crate::real::relay::Relay;
 use crate::real::run::Run;
 
 /// The witness is generated ahead of its publish call by a fixed time plus its length at this
-/// rate, which a slow core reaches. That is after the previous block has been delivered.
-const GENERATION_BYTES_PER_MS: u64 = 150_000;
-const GENERATION_LEAD_MS: i64 = 150;
+/// rate, which a slow core reaches. For 60 MiB that is after the previous block's deadline.
+const GENERATION_BYTES_PER_MS: u64 = 250_000;
+const GENERATION_LEAD_MS: i64 = 100;
+/// A real producer has no need to read its own witness. The stand-in does, to check it, but only
+/// this long after the publish call starts, when its relay has finished uploading.
+const OWN_READ_DELAY_MS: i64 = 1200;
 /// A refused call is repeated for this long: the relay may lack the schedule or be catching up.
 const RETRY_PERIOD_MS: i64 = 10_000;
 
@@ -46,7 +49,8 @@ pub async fn publish_if_producer(
             run.testnet.recorder.record_at(start_time, relay.index, event);
         }
     }
-    let publish = async {
+    // The future owns the witness, so its buffer returns to the pool when the call succeeds.
+    let publish = async move {
         let retry_deadline = start_time + to_duration(RETRY_PERIOD_MS);
         let result = loop {
             let call =
@@ -65,7 +69,10 @@ pub async fn publish_if_producer(
         relay.record(Event::PublishFinished { block: block.sequence, error });
         run.testnet.recorder.flush()
     };
-    tokio::try_join!(publish, crash_if_planned(relay, block)).map(drop)
+    tokio::try_join!(publish, crash_if_planned(relay, block))?;
+    let delay_ms = OWN_READ_DELAY_MS.min(run.testnet.plan.scenario.chain.block_interval_ms);
+    sleep_until(start_time + to_duration(delay_ms)).await;
+    Ok(())
 }
 
 /// Returns the witness, and everything that the producer will sign for the block.
