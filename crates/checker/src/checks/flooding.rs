@@ -1,7 +1,9 @@
 //! P5: a node reads at most 16 MiB of invalid or useless bytes from one peer in the first minute,
 //! and 64 KiB/s after that, reconnects included.
+//!
+//! Any moment can be the start of a flood, so the cap applies to every period of the run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use witness_scenario::{Block, ProducerFault};
 
@@ -12,23 +14,63 @@ use crate::{Event, NodeIndex, Record, Rule};
 const FIRST_MINUTE_US: i64 = 60_000_000;
 const FIRST_MINUTE_BYTES_MAX: u64 = 16 << 20;
 const SUSTAINED_BYTES_PER_S_MAX: u64 = 64 << 10;
-/// Frames are read whole, so a window can hold up to one frame more at each end.
-const WINDOW_SLACK_BYTES: u64 = 2 * (66 << 10);
 /// What a flooder can write to one connection that nobody reads: a send and a receive buffer of
 /// 4 MiB, which Linux doubles.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
 
+/// The bytes that a node had read from a peer by some time.
+#[derive(Clone, Copy)]
+struct Sample {
+    time_us: i64,
+    byte_count: u64,
+}
+
+impl Sample {
+    /// Returns the highest count at `time_us` that the period since this sample allows.
+    fn compute_limit(&self, time_us: i64) -> u64 {
+        self.byte_count.saturating_add(compute_cap_bytes(time_us - self.time_us))
+    }
+}
+
 /// The samples of one node's process about one peer.
 #[derive(Default)]
 struct Series {
-    start_us: i64,
-    last_sample_bytes: u64,
+    reported_bytes: u64,
     /// The bytes that were counted before the relay last reset its count.
     reset_bytes: u64,
-    /// The first sample since the peer became an adversary.
-    flood_start_us: Option<i64>,
-    /// The first sample at least a minute after that: an upper bound on that minute.
-    first_minute_bytes: Option<u64>,
+    /// The samples of the last minute, oldest first.
+    recent: VecDeque<Sample>,
+    /// Of the older samples, the one with the lowest limit. Their limits all grow at one rate.
+    tightest_older: Option<Sample>,
+}
+
+impl Series {
+    /// Adds a reported count. Returns it as a sample, and the earlier sample that limits it most.
+    fn add_report(&mut self, time_us: i64, reported_bytes: u64) -> (Sample, Sample) {
+        // A count that falls was reset, by a reconnect for instance, and the cap is not.
+        if reported_bytes < self.reported_bytes {
+            self.reset_bytes = self.reset_bytes.saturating_add(self.reported_bytes);
+        }
+        self.reported_bytes = reported_bytes;
+        let select_tightest = |samples: [Option<Sample>; 2]| {
+            samples.into_iter().flatten().min_by_key(|sample| sample.compute_limit(time_us))
+        };
+        while let Some(older) =
+            self.recent.pop_front_if(|it| time_us - it.time_us >= FIRST_MINUTE_US)
+        {
+            self.tightest_older = select_tightest([self.tightest_older, Some(older)]);
+        }
+        let start = select_tightest([self.tightest_older, self.recent.front().copied()])
+            .unwrap_or_else(|| {
+                let origin = Sample { time_us, byte_count: 0 };
+                self.recent.push_back(origin);
+                origin
+            });
+        let sample =
+            Sample { time_us, byte_count: self.reset_bytes.saturating_add(reported_bytes) };
+        self.recent.push_back(sample);
+        (sample, start)
+    }
 }
 
 pub(crate) fn check_flooding(run: &Run, violations: &mut Violations) {
@@ -46,29 +88,15 @@ fn check_bytes_read(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex), St
         if *event == Event::ProcessStarted {
             series_by_node[node].clear();
         }
-        let Event::FloodRead { peer, byte_count: sample_bytes @ 1.. } = *event else { continue };
-        let new_series = Series { start_us: time_us, ..Series::default() };
-        let series = series_by_node[node].entry(peer).or_insert(new_series);
-        // A count that falls was reset, by a reconnect for instance, and the cap is not.
-        if sample_bytes < series.last_sample_bytes {
-            series.reset_bytes = series.reset_bytes.saturating_add(series.last_sample_bytes);
-        }
-        series.last_sample_bytes = sample_bytes;
-        let byte_count = series.reset_bytes.saturating_add(sample_bytes);
-        let elapsed_us = time_us - series.start_us;
-        let mut cap_bytes = compute_cap_bytes(elapsed_us);
-        // What a flooder's first minute left unused is not available later. An honest peer has
-        // no such minute: its few useless bytes may come in a burst at any time.
-        if run.nodes[peer].is_adversary_at(time_us)
-            && let later_us @ 0.. =
-                time_us - *series.flood_start_us.get_or_insert(time_us) - FIRST_MINUTE_US
+        let Event::FloodRead { peer, byte_count } = *event else { continue };
+        let (sample, start) =
+            series_by_node[node].entry(peer).or_default().add_report(time_us, byte_count);
+        if sample.byte_count > start.compute_limit(time_us)
+            && !run.nodes[node].is_adversary_at(time_us)
         {
-            let from_bytes = *series.first_minute_bytes.get_or_insert(byte_count);
-            let window_bytes = compute_sustained_bytes(later_us) + WINDOW_SLACK_BYTES;
-            cap_bytes = cap_bytes.min(from_bytes.saturating_add(window_bytes));
-        }
-        if byte_count > cap_bytes && !run.nodes[node].is_adversary_at(time_us) {
-            let elapsed_s = elapsed_us as f64 / 1e6;
+            let (byte_count, elapsed_us) =
+                (sample.byte_count - start.byte_count, time_us - start.time_us);
+            let (elapsed_s, cap_bytes) = (elapsed_us as f64 / 1e6, compute_cap_bytes(elapsed_us));
             let detail = format!(
                 "node {node} read {byte_count} invalid or useless bytes from node {peer} in \
                  {elapsed_s:.1} s; the cap is {cap_bytes}"
@@ -107,9 +135,6 @@ fn is_altered(run: &Run, node: NodeIndex, time_us: i64) -> bool {
 }
 
 fn compute_cap_bytes(elapsed_us: i64) -> u64 {
-    FIRST_MINUTE_BYTES_MAX + compute_sustained_bytes(elapsed_us - FIRST_MINUTE_US)
-}
-
-fn compute_sustained_bytes(duration_us: i64) -> u64 {
-    (duration_us.max(0) as u64).saturating_mul(SUSTAINED_BYTES_PER_S_MAX) / 1_000_000
+    let later_us = (elapsed_us - FIRST_MINUTE_US).max(0) as u64;
+    FIRST_MINUTE_BYTES_MAX + later_us.saturating_mul(SUSTAINED_BYTES_PER_S_MAX) / 1_000_000
 }

@@ -23,10 +23,18 @@ fn first_minute_allows_16_mib() {
 }
 
 #[test]
-fn later_rate_is_64_kib_per_second_however_little_the_first_minute_took() {
-    let build = |rate| build_flood("", &[(0, 1), (60, MIB), (160, MIB + 100 * rate)]);
-    build(64 * KIB).assert_rules(&[]);
-    build(66 * KIB).assert_rules(&[Rule::FloodCapExceeded]);
+fn later_rate_is_64_kib_per_second() {
+    let build =
+        |extra| build_flood("", &[(0, 1), (60, 16 * MIB), (160, 16 * MIB + 6400 * KIB + extra)]);
+    build(0).assert_rules(&[]);
+    build(1).assert_rules(&[Rule::FloodCapExceeded]);
+}
+
+#[test]
+fn quiet_time_saves_up_no_allowance() {
+    let build = |byte_count| build_flood("", &[(0, 1), (150, MIB), (190, byte_count)]);
+    build(17 * MIB).assert_rules(&[]);
+    build(17 * MIB + 1).assert_rules(&[Rule::FloodCapExceeded]);
 }
 
 #[test]
@@ -36,19 +44,8 @@ fn count_that_the_relay_resets_still_adds_up() {
 }
 
 #[test]
-fn honest_peer_has_only_the_total_cap() {
-    let mut fixture = Fixture::new("");
-    for (time_ms, byte_count) in [(0, 1), (60_000, 2), (61_000, 3 * MIB)] {
-        fixture.add(time_ms, 5, Event::FloodRead { peer: 3, byte_count });
-    }
-    fixture.assert_rules(&[]);
-    fixture.add(62_000, 5, Event::FloodRead { peer: 3, byte_count: 17 * MIB });
-    fixture.assert_rules(&[Rule::FloodCapExceeded]);
-}
-
-#[test]
 fn only_a_restart_of_the_reader_starts_a_new_first_minute() {
-    let samples = [(0, 1), (60, MIB), (80, 10 * MIB)];
+    let samples = [(0, 1), (60, 15 * MIB), (80, 10 * MIB)];
     build_flood("", &samples).assert_rules(&[Rule::FloodCapExceeded]);
     let crash = build_fault("crash", &[5], "at_ms = 70000, duration_ms = 1000");
     build_flood(&crash, &samples).assert_rules(&[]);
