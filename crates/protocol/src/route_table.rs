@@ -39,6 +39,8 @@ const MOVE_GAIN_MS_MAX: u32 = 400;
 const ENTRY_FAN_OUT: u32 = 4;
 /// The root sends a second copy only after all first ones, and offers it with this delay.
 const SECOND_COPY_MS: u16 = 700;
+/// The time for a new first copy to show in the routes of the root's other peers.
+const SETTLING_US: u64 = 1000 * MILLISECOND_US;
 
 /// What a node has measured of one peer, or was told by it. Times are for a reference witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -237,6 +239,29 @@ impl RouteTable {
                 self.set_parent(now, index, best.map(|(_, slot)| slot));
             }
         }
+    }
+
+    /// At the root, returns true if the peer has a first copy that reaches no other peer, of those
+    /// that pass `is_reliable`. They then have no route, or only one from a second copy.
+    pub fn is_dead_end(
+        &self,
+        now: Timestamp,
+        entry: Slot,
+        is_reliable: impl Fn(Slot) -> bool,
+    ) -> bool {
+        let others = (self.neighbors.iter().enumerate())
+            .filter(|(slot, other)| *slot != entry && other.is_open && is_reliable(*slot));
+        let is_lost = |index: usize| {
+            others.clone().all(|(_, other)| {
+                !matches!(other.received[index], Route::Offered { delay_ms, .. } if delay_ms < SECOND_COPY_MS)
+            })
+        };
+        others.clone().next().is_some()
+            && self.stripes.iter().enumerate().any(|(index, stripe)| {
+                stripe.parent == Some(entry)
+                    && now > stripe.subscribed_at + SETTLING_US
+                    && is_lost(index)
+            })
     }
 
     fn set_parent(&mut self, now: Timestamp, index: usize, parent: Option<Slot>) {

@@ -8,6 +8,7 @@ use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
+use crate::node::ArrivalRate;
 use crate::peer::Slot;
 use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp};
@@ -98,8 +99,7 @@ pub(crate) struct Exchange {
     pub open_requests: VecDeque<OpenRequest>,
     pub replied_at: Timestamp,
     pub useful_bytes: u64,
-    /// When a chunk last arrived from the peer.
-    pub received_at: Timestamp,
+    pub arrival_rate: ArrivalRate,
     /// The stripes that this node has subscribed to at the peer during the transfer.
     pub credited_stripes: StripeMask,
 
@@ -150,6 +150,7 @@ pub(crate) struct Transfer<V> {
     pub progressed_at: Timestamp,
     /// When a peer last needed something.
     pub used_at: Timestamp,
+    pub opened_at: Timestamp,
     /// When the parents of the stripes were last checked for lateness.
     pub checked_at: Timestamp,
     pub is_stalled: bool,
@@ -202,6 +203,7 @@ impl<V> Transfer<V> {
             root_cell: None,
             progressed_at: now,
             used_at: now,
+            opened_at: now,
             checked_at: now,
             is_stalled: false,
             held,

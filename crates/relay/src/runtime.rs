@@ -147,8 +147,11 @@ fn open_relay(
     }
 
     let congestion_control = config.network.congestion_control.clone();
-    let endpoint =
+    let mut endpoint =
         Endpoint::new(&files.identity_key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
+    if files.roster.is_none() {
+        endpoint.enlarge_buffers()?;
+    }
     let mut start_warnings = endpoint.list_warnings().to_vec();
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())

@@ -28,6 +28,8 @@ pub const MSS_BYTES: u32 = 1448;
 pub const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
 /// `SO_SNDBUF` and `SO_RCVBUF`: limits the bytes in flight, and the bytes that wait for a reader.
 pub const SOCKET_BUFFER_BYTES: u64 = 4 << 20;
+/// The same in a fixed mesh, with the packaged `net.core.rmem_max` and `wmem_max`.
+pub const MESH_SOCKET_BUFFER_BYTES: u64 = 8 << 20;
 /// `TCP_NOTSENT_LOWAT`: a write blocks at this many unsent bytes, and resumes below half of it.
 pub const UNSENT_LIMIT_BYTES: u64 = 128 << 10;
 /// The daemon reports `SendBlocked` while the kernel has not accepted this many queued bytes.

@@ -9,7 +9,10 @@ use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster, RosterNode};
 use witness_scenario::{CHAIN_ID, Node, Plan};
 
-use crate::calibration::{DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, STARTUP_DURATION};
+use crate::calibration::{
+    DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, MESH_SOCKET_BUFFER_BYTES,
+    SOCKET_BUFFER_BYTES, STARTUP_DURATION,
+};
 use crate::network::{Attachment, Path, Paths, TcpSettings};
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, from_milliseconds};
 use crate::{Options, SimulationError};
@@ -101,6 +104,10 @@ impl Setup {
         TcpSettings {
             congestion_control: transport.congestion_control,
             slow_start_after_idle: transport.slow_start_after_idle.unwrap_or(true),
+            socket_buffer_bytes: match self.plan.is_managed() {
+                true => SOCKET_BUFFER_BYTES,
+                false => MESH_SOCKET_BUFFER_BYTES,
+            },
         }
     }
 

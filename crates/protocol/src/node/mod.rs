@@ -9,7 +9,7 @@
 //! | `status` | heartbeats, offers and padding |
 //! | `receive`, `pull` | verifying chunks; requesting what is missing |
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
-//! | `routes`, `stripes` | building stripe trees, and forwarding along them, without a cell |
+//! | `routes`, `stripes`, `lateness` | stripe trees without a cell: building, forwarding, repair |
 //! | `blame` | offenses, budgets and bans |
 
 mod announce;
@@ -18,6 +18,7 @@ mod cache;
 mod connection;
 mod duty;
 mod fetch;
+mod lateness;
 mod pull;
 mod query;
 mod receive;
@@ -35,6 +36,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
+pub(crate) use self::lateness::ArrivalRate;
 use crate::ledger::Ledger;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::pacer::Pacer;
@@ -196,7 +198,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         for transfer_index in 0..self.transfers.len() {
             self.check_duties(now, transfer_index);
-            self.check_parents(now, transfer_index);
+            self.measure_lateness(now, transfer_index);
             self.expire_requests(now, transfer_index);
             self.request_chunks(now, transfer_index);
         }

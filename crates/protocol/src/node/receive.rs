@@ -54,7 +54,7 @@ impl<S: ChunkScheme> Node<S> {
         };
         let is_repeated = !exchange.exchanged.insert(index);
         let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1 && !is_repeated;
-        exchange.received_at = now;
+        exchange.arrival_rate.record_chunk();
         let allowance = &mut peer.account.duplicate_allowance_bytes;
         if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;

@@ -28,8 +28,6 @@ const BATCH_US: u64 = 3 * MILLISECOND_US;
 const HOP_MS: u32 = 6;
 /// Added to the routes of a demoted peer.
 const DEMOTION_MS: u32 = 500;
-/// Lateness loses one part in this many at each maintenance tick: half in 18 s.
-const LATENESS_DECAY_TICKS: u64 = 512;
 /// A smaller change of a delay waits for the next balancing step.
 const MAJOR_CHANGE_MS: u16 = 60;
 /// Balancing steps are one to two times this far apart.
@@ -112,9 +110,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.router.add_neighbor(self.peers.get_slot_count());
             }
         }
-        for peer in self.peers.iter_mut() {
-            peer.lateness_us -= peer.lateness_us / LATENESS_DECAY_TICKS;
-        }
+        self.decay_lateness();
     }
 
     pub(super) fn receive_routes(

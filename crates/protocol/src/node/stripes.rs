@@ -15,7 +15,7 @@ use crate::*;
 /// The height assumed for a requester.
 const REQUEST_HEIGHT_MS: u32 = 0;
 /// A peer that is owed chunks gets one at least this often.
-const SERVICE_INTERVAL_US: u64 = 25 * MILLISECOND_US;
+const SERVICE_INTERVAL_US: u64 = 15 * MILLISECOND_US;
 /// An offer is requested once it is this much older than the routes predict.
 const OVERDUE_US: u64 = 300 * MILLISECOND_US;
 const QUEUE_WEIGHT: u64 = 2;
@@ -23,14 +23,6 @@ const QUEUE_WEIGHT: u64 = 2;
 const PARENT_OVERDUE_US: u64 = 600 * MILLISECOND_US;
 /// Caps the wait that a parent's claims can cause.
 const EXPECTED_LAG_US_MAX: u64 = 300 * MILLISECOND_US;
-/// Lateness grows at these rates while a parent owes a chunk and has sent none for the first time,
-/// or has owed one for the second.
-const SILENCE_US: u64 = 90 * MILLISECOND_US;
-const SILENCE_GAIN: u64 = 20;
-const LATE_US: u64 = 400 * MILLISECOND_US;
-const LATE_GAIN: u64 = 2;
-const REPAIR_LATENESS_US: u64 = 5 * MILLISECOND_US;
-const LATENESS_US_MAX: u64 = 3000 * MILLISECOND_US;
 
 /// For each stripe, how old an offer must be before its chunks are requested.
 pub(super) struct StripeWaits([u64; STRIPE_COUNT]);
@@ -166,56 +158,5 @@ impl<S: ChunkScheme> Node<S> {
                 lag_us.min(EXPECTED_LAG_US_MAX) + margin_us
             })
         })))
-    }
-
-    /// Raises the lateness of the parent whose chunk another peer delivered first, on request. This
-    /// exposes a parent that advertises a route and offers nothing.
-    pub(super) fn record_repair(
-        &mut self,
-        transfer_index: TransferIndex,
-        server: Slot,
-        index: u32,
-    ) {
-        let table = self.find_stripe_table(transfer_index);
-        let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
-        if let Some(slot) = parent.filter(|slot| *slot != server) {
-            let peer = &mut self.peers[slot];
-            peer.lateness_us = (peer.lateness_us + REPAIR_LATENESS_US).min(LATENESS_US_MAX);
-        }
-    }
-
-    /// Raises the lateness of each parent that has offered a subscribed chunk and not sent it.
-    pub(super) fn check_parents(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        let elapsed_us =
-            now - std::mem::replace(&mut self.transfers[transfer_index].checked_at, now);
-        for slot in 0..self.peers.get_slot_count() {
-            let Some(table) = self.find_stripe_table(transfer_index) else { return };
-            let transfer = &self.transfers[transfer_index];
-            let (subscribed, exchange) =
-                (table.neighbors[slot].subscribed, &transfer.exchanges[slot]);
-            if table.is_root || subscribed == 0 || transfer.is_complete() {
-                continue;
-            }
-            let rtt_us = self.peers[slot].delay.get_rtt_us();
-            let due_times = exchange.offers.iter().flat_map(|offer| {
-                let word = offer.word_index;
-                let missing = !transfer.held.get_word(word);
-                iterate_word(word, offer.bits & missing & expand_mask(subscribed)).map(|index| {
-                    offer.offered_at.max(table.stripes[get_stripe(index)].subscribed_at + rtt_us)
-                })
-            });
-            let due_at = due_times.take(2 * STRIPE_COUNT).min().unwrap_or(now);
-            let silent_since = due_at.max(exchange.received_at);
-            let gain = if now > silent_since + SILENCE_US {
-                SILENCE_GAIN
-            } else if now > due_at + LATE_US {
-                LATE_GAIN
-            } else {
-                0
-            };
-            self.transfers[transfer_index].exchanges[slot].credited_stripes |= subscribed;
-            let peer = &mut self.peers[slot];
-            peer.lateness_us = (peer.lateness_us + gain * elapsed_us).min(LATENESS_US_MAX);
-        }
     }
 }

@@ -100,6 +100,11 @@ impl Endpoint {
         })
     }
 
+    /// Uses larger socket buffers, for a node whose few connections each carry a large share.
+    pub fn enlarge_buffers(&mut self) -> io::Result<()> {
+        self.socket_options.enlarge_buffers()
+    }
+
     /// Returns the kernel settings that cost latency, each with its fix.
     pub fn list_warnings(&self) -> &[String] {
         &self.socket_options.warnings

@@ -10,6 +10,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Holds one round trip of a long path at a tenth of a 1 Gbit/s link, with room for a burst.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// In a fixed mesh, two or three long paths may have to carry a whole link.
+const MESH_SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
 /// Unsent bytes beyond which the kernel accepts no more, so a control frame waits for two chunks at most.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
@@ -30,6 +32,7 @@ pub(super) struct SocketOptions {
     /// An explicit size turns autotuning off, which is worse than no size if the kernel caps it.
     has_explicit_receive_buffer: bool,
     has_explicit_send_buffer: bool,
+    buffer_bytes: usize,
     congestion_control: Option<String>,
     pub(super) warnings: Vec<String>,
 }
@@ -78,9 +81,25 @@ impl SocketOptions {
         Ok(Self {
             has_explicit_receive_buffer,
             has_explicit_send_buffer,
+            buffer_bytes: SOCKET_BUFFER_BYTES,
             congestion_control,
             warnings,
         })
+    }
+
+    /// Selects the buffer size for a fixed mesh. The kernel caps it at `rmem_max` and `wmem_max`.
+    pub(super) fn enlarge_buffers(&mut self) -> io::Result<()> {
+        self.buffer_bytes = MESH_SOCKET_BUFFER_BYTES;
+        let socket = self.create_socket(([0, 0, 0, 0], 0).into())?;
+        let granted_bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) as usize / 2;
+        if (SOCKET_BUFFER_BYTES..MESH_SOCKET_BUFFER_BYTES).contains(&granted_bytes) {
+            self.warnings.push(format!(
+                "socket buffers are capped at {granted_bytes} bytes, which slows a fixed mesh with \
+                 long paths: run `sysctl -w net.core.rmem_max={MESH_SOCKET_BUFFER_BYTES} \
+                 net.core.wmem_max={MESH_SOCKET_BUFFER_BYTES}` and restart"
+            ));
+        }
+        Ok(())
     }
 
     /// Creates a socket for `address`. Buffer sizes precede the SYN, which fixes the window scale.
@@ -88,10 +107,10 @@ impl SocketOptions {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         let options = SockRef::from(&socket);
         if self.has_explicit_receive_buffer {
-            options.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+            options.set_recv_buffer_size(self.buffer_bytes)?;
         }
         if self.has_explicit_send_buffer {
-            options.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+            options.set_send_buffer_size(self.buffer_bytes)?;
         }
         // A socket that starts with a system default of BBR keeps its pacing timer after a switch.
         self.set_congestion_control(&socket, Duration::ZERO);

@@ -13,6 +13,7 @@ pub struct TcpSettings {
     pub congestion_control: CongestionControl,
     /// `net.ipv4.tcp_slow_start_after_idle`: whether an unused CUBIC window decays.
     pub slow_start_after_idle: bool,
+    pub socket_buffer_bytes: u64,
 }
 
 pub struct Acknowledgment {

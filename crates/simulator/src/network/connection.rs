@@ -127,7 +127,7 @@ impl<M> ConnectionTable<M> {
             bulk_queue: VecDeque::new(),
             queued_len: 0,
             sender: Sender::new(settings, now, base_rtt),
-            receiver: Receiver::new(),
+            receiver: Receiver::new(settings.socket_buffer_bytes),
         })
     }
 

@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 
 use super::packet::{NetworkEvent, Payload, Segment, SocketId};
 use super::queue::InlineQueue;
-use crate::calibration::SOCKET_BUFFER_BYTES;
 use crate::executor::Context;
 use crate::time::{NEVER, Nanos};
 
 /// The receiver sends a window update when the window has grown by this much since the last one.
-const WINDOW_UPDATE_BYTES: u64 = SOCKET_BUFFER_BYTES / 4;
+const WINDOW_UPDATE_BYTES: u64 = 1 << 20;
 
 struct ReceivedBurst<M> {
     ready_at: Nanos,
@@ -23,6 +22,7 @@ pub struct Receiver<M> {
     pub dropped_segments: VecDeque<Segment<M>>,
     consumed_offset: u64,
     advertised_window_end: u64,
+    buffer_bytes: u64,
     /// The last burst lost a packet, and no later packet has revealed that to the sender.
     has_tail_loss: bool,
     /// A loss that no acknowledgment has reported yet.
@@ -33,12 +33,13 @@ pub struct Receiver<M> {
 }
 
 impl<M> Receiver<M> {
-    pub fn new() -> Self {
+    pub fn new(buffer_bytes: u64) -> Self {
         Self {
             queue: InlineQueue::new(),
             dropped_segments: VecDeque::new(),
             consumed_offset: 0,
-            advertised_window_end: SOCKET_BUFFER_BYTES,
+            advertised_window_end: buffer_bytes,
+            buffer_bytes,
             has_tail_loss: false,
             has_unreported_loss: false,
             delivery_at: NEVER,
@@ -93,13 +94,12 @@ impl<M> Receiver<M> {
     }
 
     pub fn needs_window_update(&self) -> bool {
-        self.consumed_offset + SOCKET_BUFFER_BYTES
-            >= self.advertised_window_end + WINDOW_UPDATE_BYTES
+        self.consumed_offset + self.buffer_bytes >= self.advertised_window_end + WINDOW_UPDATE_BYTES
     }
 
     /// Returns the end of the receive window, and records that the peer has been told.
     pub fn advertise_window(&mut self) -> u64 {
-        self.advertised_window_end = self.consumed_offset + SOCKET_BUFFER_BYTES;
+        self.advertised_window_end = self.consumed_offset + self.buffer_bytes;
         self.advertised_window_end
     }
 }

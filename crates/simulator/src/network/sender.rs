@@ -8,8 +8,7 @@ use super::congestion::{Acknowledgment, Controller, TcpSettings};
 use super::packet::{Ack, Payload};
 use super::queue::InlineQueue;
 use crate::calibration::{
-    MSS_BYTES, RETRANSMISSION_MARGIN, RETRANSMISSION_TIMEOUT_MAX, SOCKET_BUFFER_BYTES,
-    UNSENT_LIMIT_BYTES,
+    MSS_BYTES, RETRANSMISSION_MARGIN, RETRANSMISSION_TIMEOUT_MAX, UNSENT_LIMIT_BYTES,
 };
 use crate::time::Nanos;
 
@@ -43,6 +42,7 @@ pub struct Sender<M> {
     queued_offset: u64,
     /// The end of the peer's receive window.
     window_end: u64,
+    buffer_bytes: u64,
     /// Bytes after `sent_offset` that went into a blocked path and await the retransmission timeout.
     vanished_len: u64,
     next_send_at: Nanos,
@@ -60,7 +60,8 @@ impl<M> Sender<M> {
             sent_offset: 0,
             accepted_offset: 0,
             queued_offset: 0,
-            window_end: SOCKET_BUFFER_BYTES,
+            window_end: settings.socket_buffer_bytes,
+            buffer_bytes: settings.socket_buffer_bytes,
             vanished_len: 0,
             next_send_at: 0,
             base_rtt,
@@ -114,7 +115,7 @@ impl<M> Sender<M> {
         if pending_len == 0 {
             return Err(SendBlock::Empty);
         }
-        let congestion_window = self.controller.get_window_bytes(now).min(SOCKET_BUFFER_BYTES);
+        let congestion_window = self.controller.get_window_bytes(now).min(self.buffer_bytes);
         let congestion_room = congestion_window.saturating_sub(self.get_in_flight());
         let room = congestion_room.min(self.window_end - self.sent_offset);
         // Like TSO deferral: wait for an acknowledgment instead of sending a fragment of the window.
@@ -178,7 +179,7 @@ impl<M> Sender<M> {
     pub fn send_into_blocked_path(&mut self, now: Nanos) {
         if self.timeout_count == 0 {
             let room = self.controller.get_window_bytes(now).saturating_sub(self.get_in_flight());
-            let len = room.min(SOCKET_BUFFER_BYTES).min(self.accepted_offset - self.sent_offset);
+            let len = room.min(self.buffer_bytes).min(self.accepted_offset - self.sent_offset);
             self.vanished_len = self.vanished_len.max(len);
         }
     }
