@@ -6,11 +6,13 @@ use std::time::Instant;
 use clap::Parser;
 use witness_checker::check_history;
 use witness_scenario::{Plan, Scenario};
-use witness_simulator::{Options, simulate};
+use witness_simulator::{Options, generate_scenario, simulate};
 
 #[derive(Parser)]
 struct Arguments {
-    scenario: PathBuf,
+    /// The default is the sweep's random scenario for --seed, which is printed first.
+    #[arg(required_unless_present = "seed")]
+    scenario: Option<PathBuf>,
     /// The default depends on the node count and the available cores.
     #[arg(long, value_name = "COUNT")]
     threads: Option<usize>,
@@ -33,7 +35,14 @@ struct Arguments {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let mut scenario = Scenario::load(&arguments.scenario)?;
+    let mut scenario = match &arguments.scenario {
+        Some(path) => Scenario::load(path)?,
+        None => {
+            let scenario = generate_scenario(arguments.seed.unwrap_or_default());
+            println!("{}", scenario.to_toml()?);
+            scenario
+        }
+    };
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     scenario.chain.block_count = arguments.blocks.unwrap_or(scenario.chain.block_count);
     let options = Options {
