@@ -51,6 +51,18 @@ pub enum ProducerFault {
     CrashAfterPublish { after_ms: i64 },
 }
 
+impl Block {
+    /// Whether every honest node is expected to get the witness in the end.
+    pub fn is_deliverable(&self) -> bool {
+        match self.fault {
+            None
+            | Some(ProducerFault::InvalidWitness | ProducerFault::CrashAfterPublish { .. }) => true,
+            Some(ProducerFault::WithholdWitness { served_fraction }) => served_fraction >= 1.0,
+            Some(_) => false,
+        }
+    }
+}
+
 impl ProducerFault {
     /// Returns the `kind` as the file spells it.
     pub fn get_name(self) -> &'static str {

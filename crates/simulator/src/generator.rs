@@ -15,6 +15,8 @@ const REGIONS: [&str; 3] = ["eu", "us", "ap"];
 /// Less than the heartbeats of a cell need. Such a throttle always ends, and the node must recover.
 const STARVING_MBIT: f64 = 0.5;
 
+const FLOODER_COUNT_MAX: f64 = 8.0;
+
 /// Returns a valid scenario that depends only on `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
     let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed) };
@@ -228,9 +230,15 @@ impl Generator {
             FloodInvalid,
             FloodRequests,
         ]);
+        let mut nodes = self.draw_selection(scenario);
+        // Every flood message is an event, so many flooders would take minutes.
+        if matches!(kind, ReplayAnnouncements | FloodInvalid | FloodRequests) {
+            let fraction_max = FLOODER_COUNT_MAX / scenario.get_node_count() as f64;
+            nodes.fraction = nodes.fraction.map(|fraction| fraction.min(fraction_max));
+        }
         AdversarySection {
             kind,
-            nodes: self.draw_selection(scenario),
+            nodes,
             at_ms: if self.rng.random() { 0 } else { self.draw_time_ms(&scenario.chain) },
             mbit: (kind == Trickle).then(|| self.choose(&[0.1, 1.0, 20.0])),
         }

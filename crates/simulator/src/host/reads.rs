@@ -3,7 +3,6 @@
 use witness_checker::{Client, Content, Event as HistoryEvent};
 use witness_protocol::{BlockId, Event, ReadResult, WitnessState};
 
-use super::validator::is_deliverable;
 use super::{Context, Host, RelayEvent};
 use crate::calibration::{
     API_CALL_LATENCY, CORE_COUNT, DISK_READ_TIME_PER_BYTE, READ_TIME_PER_BYTE,
@@ -73,7 +72,7 @@ impl Host {
         let Some(relay) = self.relay.as_mut().filter(|relay| !relay.is_paused()) else { return };
         let is_expired = |read: &mut Read| {
             let has_timeout = read.client == Client::Reader
-                || !is_deliverable(&self.setup.plan.blocks[read.sequence]);
+                || !self.setup.plan.blocks[read.sequence].is_deliverable();
             has_timeout && !read.is_complete && now >= read.started_at + READ_TIMEOUT
         };
         let expired: Vec<_> = relay.reads.active.extract_if(.., is_expired).collect();

@@ -60,14 +60,6 @@ impl From<ValidatorEvent> for HostEvent {
     }
 }
 
-/// Returns whether every honest node is expected to get the block's witness in the end.
-pub fn is_deliverable(block: &Block) -> bool {
-    matches!(
-        block.fault,
-        None | Some(ProducerFault::InvalidWitness | ProducerFault::CrashAfterPublish { .. })
-    )
-}
-
 impl Host {
     pub(super) fn schedule_chain_inputs(&mut self, context: &mut Context) {
         let (setup, node) = (&self.setup, context.node);
@@ -107,7 +99,7 @@ impl Host {
         self.validator
             .unread_blocks
             .iter()
-            .any(|&block| is_deliverable(&self.setup.plan.blocks[block]))
+            .any(|&block| self.setup.plan.blocks[block].is_deliverable())
     }
 
     pub(super) fn handle_validator_event(&mut self, event: ValidatorEvent, context: &mut Context) {
@@ -244,7 +236,7 @@ impl Host {
             return;
         };
         let is_needed = |block: &&Block| {
-            is_deliverable(block) && !validator.executed_heights.contains(&block.height)
+            block.is_deliverable() && !validator.executed_heights.contains(&block.height)
         };
         let first_index = plan.blocks.partition_point(|it| it.height <= validator.finalized_height);
         let needed = plan.blocks[first_index..].iter().find(is_needed);

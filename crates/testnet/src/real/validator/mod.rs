@@ -70,14 +70,6 @@ fn describe_failure(error: &witness_client::Error) -> String {
     error.state().map_or_else(|| error.to_string(), |state| state.to_string())
 }
 
-/// Whether every honest node is expected to get the block's witness in the end.
-fn is_deliverable(block: &Block) -> bool {
-    matches!(
-        block.fault,
-        None | Some(ProducerFault::InvalidWitness | ProducerFault::CrashAfterPublish { .. })
-    )
-}
-
 impl Validator<'_> {
     async fn follow_schedule(&self, update: &ScheduleUpdate) {
         let Self { run, relay, .. } = self;
@@ -120,7 +112,7 @@ impl Validator<'_> {
 
     /// Returns the witness, or `None` if the block is abandoned.
     async fn read_with_retries(&self, block: &Block, header_time: Instant) -> Option<PooledBuffer> {
-        let timeout = if is_deliverable(block) { READ_TIMEOUT } else { FAULTY_BLOCK_TIMEOUT };
+        let timeout = if block.is_deliverable() { READ_TIMEOUT } else { FAULTY_BLOCK_TIMEOUT };
         let mut last_reason = String::new();
         loop {
             self.chain.submit_with_retries().await;
@@ -139,7 +131,7 @@ impl Validator<'_> {
                 self.relay.record(Event::ReadFailed { block, client, reason });
             }
             let is_terminal = error.state().is_some_and(|state| state.is_terminal());
-            if !is_deliverable(block) && (is_terminal || header_time.elapsed() >= timeout) {
+            if !block.is_deliverable() && (is_terminal || header_time.elapsed() >= timeout) {
                 return None;
             }
             sleep(RETRY_DELAY).await;
