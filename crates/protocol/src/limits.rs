@@ -72,6 +72,8 @@ pub const SYNC_BYTES_PER_S: u64 = 32 * KIB;
 /// Chunks that a peer requests again, and padding. At zero, such requests are declined.
 pub const REPEAT_BURST_BYTES: u64 = 64 * MIB;
 pub const REPEAT_BYTES_PER_S: u64 = MIB;
+/// The share of the uplink for all peers together that flood requests. Their requests wait.
+pub const FLOODER_UPLINK_PERCENT: u64 = 10;
 /// Padding per request: enough to open a congestion window to the size of the socket buffers.
 pub const PADDING_BYTES_MAX: u32 = 6 << 20;
 /// Bodies that have no header and are not next to the tip: three times the chain's peak rate. At

@@ -30,6 +30,8 @@ pub(crate) struct Account {
     /// Pushed duplicates that are not counted as useless. Useful chunks earn it.
     pub duplicate_allowance_bytes: u64,
     pub ranking: Ranking,
+    /// The peer has sent requests that no relay sends, and counts as a flooder until this time.
+    pub flooding_until: Timestamp,
     pub banned_until: Timestamp,
     pub ban_level: u32,
     pub ban_count: u64,
@@ -140,9 +142,13 @@ impl Peer {
         now <= self.expected_by
     }
 
-    /// Returns true if the peer is live and not demoted.
+    /// Returns true if the peer is live, and neither demoted nor flooding.
     pub fn is_reliable(&self, now: Timestamp) -> bool {
-        self.is_live(now) && !self.account.ranking.is_demoted(now)
+        self.is_live(now) && !self.account.ranking.is_demoted(now) && !self.is_flooding(now)
+    }
+
+    pub fn is_flooding(&self, now: Timestamp) -> bool {
+        now < self.account.flooding_until
     }
 
     pub fn may_push(&self) -> bool {

@@ -6,6 +6,7 @@ use crate::limits::SECOND_US;
 /// The first demotion lasts this long. Each one that follows closely doubles it.
 const DEMOTION_US: u64 = SECOND_US / 2;
 const DOUBLING_COUNT_MAX: u32 = 7;
+const MISBEHAVIOR_DEMOTION_US: u64 = 30 * SECOND_US;
 /// A demotion this long after the end of the previous one starts again at `DEMOTION_US`.
 const MEMORY_US: u64 = 10 * SECOND_US;
 
@@ -18,6 +19,12 @@ pub(crate) struct Ranking {
 impl Ranking {
     pub fn is_demoted(&self, now: Timestamp) -> bool {
         now < self.demoted_until
+    }
+
+    /// For behavior that slowness cannot explain.
+    pub fn demote_for_misbehavior(&mut self, now: Timestamp) {
+        self.demoted_until = self.demoted_until.max(now + MISBEHAVIOR_DEMOTION_US);
+        self.doubling_count = DOUBLING_COUNT_MAX;
     }
 
     /// Returns false if the peer is already demoted.

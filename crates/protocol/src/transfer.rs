@@ -33,13 +33,23 @@ pub(crate) struct Offer {
     pub bits: u64,
 }
 
+/// How surely a request will be answered. A chunk may be requested at once from one server of each
+/// kind, in descending order, so that a false offer never keeps a better server from being asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ServerKind {
+    Proven,
+    /// Outside the cell, and has sent no chunk of this witness.
+    Unproven,
+    /// Demoted, or its offers are not credible.
+    LastResort,
+}
+
 /// A request of this node that is unanswered and still needed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct OpenRequest {
     pub index: u32,
     pub requested_at: Timestamp,
-    /// The server was demoted, so a reliable peer may be asked at the same time.
-    pub is_last_resort: bool,
+    pub server_kind: ServerKind,
     /// Another peer may be asked. The request stays parked at the server.
     pub is_expired: bool,
 }
@@ -90,6 +100,8 @@ pub(crate) struct Exchange {
     /// The `Transfer::get_have_version` that the peer last received.
     pub sent_version: Option<u32>,
     pub has_declined: bool,
+    /// The peer offered chunks that the producer's relay had not sent yet.
+    pub has_false_offer: bool,
     /// The peer served an invalid chunk. Nothing more is exchanged with it.
     pub is_corrupt: bool,
 
@@ -161,9 +173,8 @@ pub(crate) struct Transfer<V> {
     pub initial_held_count: u32,
     /// A summary of `held`, if it is current.
     pub summary: Option<Arc<ChunkSummary>>,
-    /// Chunks with an unexpired request at a reliable peer, and at a demoted one.
-    pub pending: ChunkSet,
-    pub pending_last_resort: ChunkSet,
+    /// Chunks with an unexpired request, indexed by `ServerKind`.
+    pub pending: [ChunkSet; 3],
     /// Chunks that this node requested on behalf of its cell.
     pub importing: ChunkSet,
 
@@ -210,8 +221,7 @@ impl<V> Transfer<V> {
             held_count: summary.count_chunks() as u32,
             initial_held_count: summary.count_chunks() as u32,
             summary: Some(summary),
-            pending: ChunkSet::default(),
-            pending_last_resort: ChunkSet::default(),
+            pending: Default::default(),
             importing: ChunkSet::default(),
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
             duty_pushes: VecDeque::new(),
@@ -278,15 +288,11 @@ impl<V> Transfer<V> {
         if push.duty.is_some() { &mut self.duty_pushes } else { &mut self.member_pushes }
     }
 
-    pub fn get_pending_set(&mut self, is_last_resort: bool) -> &mut ChunkSet {
-        if is_last_resort { &mut self.pending_last_resort } else { &mut self.pending }
-    }
-
     /// Voids all offers, requests and duties between this node and the peer in `slot`.
     pub fn cancel_exchange(&mut self, slot: Slot) {
         let old = std::mem::take(&mut self.exchanges[slot]);
         for request in old.open_requests.iter().filter(|request| !request.is_expired) {
-            self.get_pending_set(request.is_last_resort).remove(request.index);
+            self.pending[request.server_kind as usize].remove(request.index);
         }
         self.duty_pushes.retain(|push| push.slot != slot);
         self.member_pushes.retain(|push| push.slot != slot);
@@ -300,6 +306,7 @@ impl<V> Transfer<V> {
         // What a peer has cost so far must not be reset by a message of its own.
         self.exchanges[slot] = Exchange {
             is_corrupt: old.is_corrupt,
+            has_false_offer: old.has_false_offer,
             useful_bytes: old.useful_bytes,
             ever_requested: old.ever_requested,
             request_count: old.request_count,

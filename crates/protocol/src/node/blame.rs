@@ -99,7 +99,7 @@ impl<S: ChunkScheme> Node<S> {
         account.invalid_bytes_received += len;
         account.useless.charge(now, len);
         account.invalid.charge(now, len.max(CHUNK_LEN as u64));
-        account.ranking.demote(now);
+        account.ranking.demote_for_misbehavior(now);
         self.counters.penalties += 1;
         self.counters.invalid_bytes_received += len;
         let is_over_budget = account.invalid.get_debt_end() > now;

@@ -117,8 +117,15 @@ impl<S: ChunkScheme> Node<S> {
                     transfer.is_downloading() || (transfer.is_live() && transfer.is_complete())
                 });
                 let is_in_use = busy.is_some() || now < body.protected_until;
-                let outranks =
-                    !priority.is_background && busy.is_none_or(|t| priority < t.priority);
+                // A stored or superseded body gives way, so a small cache starves no fetch.
+                let is_redundant = now >= body.protected_until
+                    && body.is_complete()
+                    && (self.ledger.keys.get(id).and_then(|key| self.ledger.entries.get(key)))
+                        .is_some_and(|entry| {
+                            entry.is_stored || self.ledger.get_tip_distance(id.height) > 0
+                        });
+                let outranks = is_redundant
+                    || (!priority.is_background && busy.is_none_or(|t| priority < t.priority));
                 let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
                 let order = (is_in_use, busy.map(|t| std::cmp::Reverse(t.priority)), is_at_tip);
                 (!is_in_use || outranks).then_some((order, body.used_at, *id, body.cost_bytes))

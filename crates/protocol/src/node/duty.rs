@@ -30,6 +30,7 @@ const DELEGATION_MARGIN_US: u64 = 40 * MILLISECOND_US;
 const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
 /// The time for a duty to show in other members' offers, beyond the round trip and reported load.
 const CONFIRMATION_US: u64 = 110 * MILLISECOND_US;
+const CONFIRMATION_LAG_US_MAX: u64 = 200 * MILLISECOND_US;
 /// The producer's relay gives no duty to a peer whose uplink is further behind.
 const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
@@ -276,7 +277,14 @@ impl<S: ChunkScheme> Node<S> {
         // A duty that enters another cell is confirmed through the tree, by a less direct path.
         let is_indirect = transfer.origin.is_some() && !peer.is_cell_member();
         let timeout_us = (CONFIRMATION_US + peer.delay.get_rtt_us()) << u32::from(is_indirect);
-        let deadline = now + timeout_us + load_us;
+        // The recipient may delegate, so the most loaded member of its cell sets the pace.
+        let members = self
+            .peers
+            .iter()
+            .filter(|(_, other)| other.cell == peer.cell && other.is_reliable(now));
+        let lag_us =
+            members.map(|(_, other)| other.busy_until.saturating_sub(now)).max().unwrap_or(0);
+        let deadline = now + timeout_us + load_us + lag_us.min(CONFIRMATION_LAG_US_MAX);
         transfer.duty_checks.push(DutyCheck { slot: push.slot, index: push.index, deadline });
     }
 
@@ -293,8 +301,10 @@ impl<S: ChunkScheme> Node<S> {
                 break origin.next_index;
             }
             let index = *origin.retries.front()?;
-            if origin.attempt_counts[index as usize] < ATTEMPT_COUNT_MAX
-                && self.count_holders(now, transfer_index, index, |_, _| true) < 2
+            // Each earlier recipient may hold the chunk without passing it on.
+            let attempt_count = origin.attempt_counts[index as usize];
+            if attempt_count < ATTEMPT_COUNT_MAX
+                && self.count_holders(now, transfer_index, index, |_, _| true) <= attempt_count
                 && self.list_recipients(now, transfer_index, index).next().is_some()
             {
                 break index;
@@ -327,19 +337,24 @@ impl<S: ChunkScheme> Node<S> {
         Some(self.assign_duty(now, slot, index, Duty::default()))
     }
 
-    /// Counts, up to 2, the reliable peers that pass `filter` and offer the chunk.
+    /// Counts, up to `ATTEMPT_COUNT_MAX`, the live peers that pass `filter` and offer the chunk.
+    /// Demoted ones count, or each mistaken demotion would cause further ones.
     fn count_holders(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
         index: u32,
         filter: impl Fn(Slot, &Peer) -> bool,
-    ) -> usize {
+    ) -> u8 {
         let exchanges = &self.transfers[transfer_index].exchanges;
         let holders = self.peers.iter().filter(|(slot, peer)| {
-            filter(*slot, peer) && peer.is_reliable(now) && exchanges[*slot].has_offered(index)
+            let exchange = &exchanges[*slot];
+            filter(*slot, peer)
+                && peer.is_live(now)
+                && exchange.has_offered(index)
+                && !exchange.has_false_offer
         });
-        holders.take(2).count()
+        holders.take(ATTEMPT_COUNT_MAX.into()).count() as u8
     }
 
     pub(super) fn check_duties(&mut self, now: Timestamp, transfer_index: TransferIndex) {
@@ -358,8 +373,10 @@ impl<S: ChunkScheme> Node<S> {
                 && self.peers.iter().any(|(other_slot, other)| {
                     is_observer(other_slot, other) && (is_origin || other.is_reliable(now))
                 });
+            let origin = self.transfers[transfer_index].origin.as_ref();
+            let attempt_count = origin.map_or(1, |origin| origin.attempt_counts[index as usize]);
             if (is_live && !is_observable)
-                || self.count_holders(now, transfer_index, index, is_observer) > 0
+                || self.count_holders(now, transfer_index, index, is_observer) >= attempt_count
             {
                 continue;
             }

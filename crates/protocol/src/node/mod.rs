@@ -84,6 +84,8 @@ pub struct Node<S: ChunkScheme> {
     transfers: Vec<Transfer<S::Verified>>,
     pacer: Pacer,
     owes_padding: bool,
+    /// The earliest time at which any flooder gets its next reply.
+    next_flooder_send_at: Timestamp,
 
     next_tick_at: Timestamp,
     next_maintenance_at: Timestamp,
@@ -113,6 +115,7 @@ impl<S: ChunkScheme> Node<S> {
             transfers: Vec::new(),
             pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
             owes_padding: false,
+            next_flooder_send_at: 0,
             next_tick_at: now,
             next_maintenance_at: now,
             next_send_at: None,

@@ -12,7 +12,7 @@ use crate::chunk_set::iterate_word;
 use crate::delay::get_quantile;
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
-use crate::transfer::{Exchange, Offer, OpenRequest};
+use crate::transfer::{Exchange, Offer, OpenRequest, ServerKind};
 use crate::{ChunkScheme, Message, Stall, Timestamp};
 
 /// An offered chunk is overdue after this time, plus the current lag of the cell.
@@ -35,7 +35,7 @@ const REQUEST_TIMEOUT_US: u64 = 250 * MILLISECOND_US;
 /// second.
 const REPLY_WAIT_BAND_US: (u64, u64) = (30 * MILLISECOND_US, 60 * MILLISECOND_US);
 const WINDOW_CHUNKS_MIN: usize = 2;
-const WINDOW_CHUNKS_MAX: usize = 256;
+pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
 const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
@@ -195,6 +195,11 @@ impl<S: ChunkScheme> Node<S> {
         let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
         let is_import = pass.overdue_us.is_some() && !peer.is_cell_member();
+        let server_kind = match () {
+            () if is_last_resort => ServerKind::LastResort,
+            () if is_import && exchange.useful_bytes == 0 => ServerKind::Unproven,
+            () => ServerKind::Proven,
+        };
         let rtt_us = peer.delay.get_rtt_us();
         // A peer off the tree is ahead of this cell by design, and a demoted one may offer falsely.
         let extra_us =
@@ -207,12 +212,12 @@ impl<S: ChunkScheme> Node<S> {
         let mut indexes = Vec::new();
         for offer in exchange.offers.iter().take_while(|offer| now >= offer.offered_at + wait_us) {
             let word = offer.word_index;
-            let mut excluded = transfer.held.get_word(word)
-                | transfer.pending.get_word(word)
-                | exchange.requested.get_word(word);
-            if is_last_resort {
-                excluded |=
-                    transfer.pending_last_resort.get_word(word) | pass.offered_reliably[word];
+            let mut excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
+            for pending in &transfer.pending[..=server_kind as usize] {
+                excluded |= pending.get_word(word);
+            }
+            if !peer.is_reliable(now) {
+                excluded |= pass.offered_reliably[word];
             }
             if let Some(waits) = stripe_waits.as_ref().filter(|_| offer.bits & !excluded != 0) {
                 excluded |= waits.get_expected_chunks(now - offer.offered_at);
@@ -247,9 +252,8 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         for &index in &indexes {
-            transfer.get_pending_set(is_last_resort).insert(index);
-            let request =
-                OpenRequest { index, requested_at: now, is_last_resort, is_expired: false };
+            transfer.pending[server_kind as usize].insert(index);
+            let request = OpenRequest { index, requested_at: now, server_kind, is_expired: false };
             transfer.exchanges[slot].open_requests.push_back(request);
         }
         if !indexes.is_empty() {
@@ -322,10 +326,7 @@ impl<S: ChunkScheme> Node<S> {
                         + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
                 if has_stopped || is_late || !peer.is_live(now) {
                     request.is_expired = true;
-                    match request.is_last_resort {
-                        true => transfer.pending_last_resort.remove(request.index),
-                        false => transfer.pending.remove(request.index),
-                    };
+                    transfer.pending[request.server_kind as usize].remove(request.index);
                     self.counters.requests_expired += 1;
                     unanswered_since = unanswered_since.or(has_stopped.then_some(waiting_since));
                 }

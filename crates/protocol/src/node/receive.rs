@@ -67,6 +67,10 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             *allowance = (*allowance + len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
             exchange.useful_bytes += len;
+            if peer.is_cell_member() {
+                // The chunk is in the cell already, so an import of it carries no duty.
+                transfer.importing.remove(index);
+            }
             if was_requested {
                 self.record_repair(transfer_index, slot, index);
             }

@@ -239,6 +239,7 @@ impl<S: ChunkScheme> Node<S> {
             .is_some_and(|origin| summary_count > if is_answer { 0 } else { origin.next_index });
         (exchange.summary, exchange.summary_count) = (Some(have.chunks), summary_count);
         if claims_unsent {
+            exchange.has_false_offer = true;
             self.demote_peer(now, slot);
         }
         true

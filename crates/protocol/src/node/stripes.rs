@@ -77,6 +77,7 @@ impl<S: ChunkScheme> Node<S> {
         let Some(table) = self.find_stripe_table(transfer_index) else { return false };
         let candidates = (self.peers.iter())
             .filter(|(_, peer)| peer.is_live(now) && !peer.is_blocked)
+            .filter(|(_, peer)| !peer.is_flooding(now) || self.can_serve_flooders(now))
             .filter_map(|(slot, _)| self.select_chunk(now, table, transfer_index, slot));
         let Some((_, index, slot)) = candidates.min() else { return false };
         let Some(chunk) = self.read_cached_chunk(transfer_index, index) else { return false };

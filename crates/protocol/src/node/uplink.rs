@@ -7,9 +7,10 @@
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
 use super::blame::{Outcome, Usefulness, build_malformed};
+use super::pull::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
-use crate::limits::{LOADED_CHUNKS_MAX, MILLISECOND_US};
+use crate::limits::{FLOODER_UPLINK_PERCENT, LOADED_CHUNKS_MAX, MILLISECOND_US, SECOND_US};
 use crate::peer::Slot;
 use crate::transfer::{Load, Push};
 use crate::*;
@@ -18,6 +19,7 @@ use crate::*;
 /// `1 / MODEST_SHARE` of the witness, and for any other.
 const PUSHES_PER_REPLY: [u32; 3] = [0, 2, 9];
 const MODEST_SHARE: u32 = 12;
+const FLOODING_US: u64 = 5 * SECOND_US;
 /// With this many members, they alone measure the uplink's queue: their reports are the freshest.
 const SAMPLE_MEMBER_COUNT_MIN: usize = 4;
 /// The uplink's queue is measured until this long after the last chunk.
@@ -53,6 +55,11 @@ impl<S: ChunkScheme> Node<S> {
         transfer.used_at = now;
         let exchange = &mut transfer.exchanges[slot];
         exchange.has_declined = false;
+        // A relay keeps a window of requests, and never repeats one that is still parked.
+        if indexes.len() > WINDOW_CHUNKS_MAX || indexes.iter().any(|i| exchange.parked.contains(*i))
+        {
+            self.peers[slot].account.flooding_until = now + FLOODING_US;
+        }
         let mut is_all_new = !indexes.is_empty();
         for &index in indexes {
             let is_new = exchange.ever_requested.insert(index);
@@ -220,12 +227,21 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Flooders share a fraction of the uplink, and wait while a live block passes this node.
+    pub(super) fn can_serve_flooders(&self, now: Timestamp) -> bool {
+        now >= self.next_flooder_send_at
+            && !self.transfers.first().is_some_and(|first| {
+                first.is_live() && (first.is_downloading() || first.origin.is_some())
+            })
+    }
+
     /// Returns the index into `PUSHES_PER_REPLY`, and the slot, of the next peer to answer.
     fn select_requester(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
     ) -> Option<(usize, Slot)> {
+        let can_serve_flooders = self.can_serve_flooders(now);
         let transfer = &mut self.transfers[transfer_index];
         if transfer.requesters.is_empty() || !transfer.is_offering() {
             return None;
@@ -253,7 +269,7 @@ impl<S: ChunkScheme> Node<S> {
                         exchange.servable.push_front(load.index);
                     }
                 }
-            } else if can_send {
+            } else if can_send && (can_serve_flooders || !peer.is_flooding(now)) {
                 let is_greedy = exchange.request_count > transfer.chunk_count / MODEST_SHARE + 4;
                 let class =
                     if peer.role == PeerRole::Private { 0 } else { 1 + usize::from(is_greedy) };
@@ -279,6 +295,10 @@ impl<S: ChunkScheme> Node<S> {
         transfer.exchanges[slot].exchanged.insert(index);
         transfer.exchanges[slot].parked.remove(index);
         let len = transfer.announcement.commitment.get_chunk_len(index).unwrap_or(0) as u64;
+        if peer.is_flooding(now) {
+            let send_time_us = self.pacer.get_send_time_us(1);
+            self.next_flooder_send_at = now + send_time_us * 100 / FLOODER_UPLINK_PERCENT;
+        }
         peer.chunk_sent_at = now;
         peer.account.chunk_bytes_sent += len;
         self.counters.chunk_bytes_sent += len;

@@ -223,3 +223,23 @@ fn returning_node_fetches_what_it_missed_while_live_blocks_stay_on_time() {
         assert_eq!(network.get_peer(3, peer).useless_bytes_received, 0);
     }
 }
+
+#[test]
+fn old_body_is_fetched_although_live_blocks_fill_the_memory_cache() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].config.memory_cache_bytes = 3 * MIB as u64;
+    network.hosts[1].has_disk_cache = false;
+    let mut network = network.start();
+    let blocks: Vec<Block> = (1..=16).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    for (index, block) in blocks.iter().enumerate() {
+        network.publish_block(block);
+        network.advance_time(250);
+        if index == 12 {
+            assert!(!network.is_delivered(1, &blocks[0]));
+        }
+        if index >= 12 {
+            network.demand_witness(1, &blocks[0]);
+        }
+    }
+    network.assert_delivered(&blocks[0]);
+}
