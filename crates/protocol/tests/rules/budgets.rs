@@ -64,6 +64,7 @@ fn flood_of_any_well_formed_message_is_capped() {
     };
     let equivocation =
         Equivocation { first: *block.announcement, second: *block.build_conflict().announcement };
+    let producer = block.get_commitment().producer;
     let messages = [
         Message::Subscribe,
         Message::Unsubscribe,
@@ -79,6 +80,13 @@ fn flood_of_any_well_formed_message_is_capped() {
         Message::Request { id: unknown_id, indexes: vec![] },
         block.build_chunk_message(0),
         Message::Decline { id },
+        Message::Routes(Box::new(Routes {
+            producer,
+            stripe_ms: 0,
+            other_count: 0,
+            changes: vec![(0, Route::Subscribed { height_ms: 1 }); 100],
+        })),
+        Message::CloseRoutes { producer },
         Message::PaddingRequest { len: u32::MAX },
         Message::Padding { len: CHUNK_LEN as u32 },
     ];

@@ -1,0 +1,34 @@
+//! A damaged file of the disk cache. A chunk that is read from it verifies only if it is right.
+#![no_main]
+#![allow(dead_code)]
+
+#[path = "../../crates/relay/src/storage/body_file.rs"]
+mod body_file;
+#[path = "../../crates/relay/src/buffer_pool.rs"]
+mod buffer_pool;
+
+use std::fs;
+
+use witness_commitment::verify_chunk;
+use witness_fuzz::{Edit, FIXTURE, apply_edits};
+
+libfuzzer_sys::fuzz_target!(|input: (u8, Option<u64>, u32, Vec<Edit>)| {
+    let (selector, witness_len, extra_index, edits) = input;
+    let witness = FIXTURE.get_witness(selector % 3);
+    let commitment = witness.announcement.commitment;
+    let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+    body_file::write_body(file.path(), &witness.chunks).unwrap();
+    fs::write(&file, apply_edits(&fs::read(&file).unwrap(), &edits)).unwrap();
+
+    let is_intact = edits.is_empty() && witness_len.is_none();
+    let reader =
+        body_file::BodyReader::open(file.path(), witness_len.unwrap_or(commitment.witness_len))
+            .unwrap();
+    for index in (0..commitment.get_chunk_count()).chain([extra_index]) {
+        let verified =
+            reader.read_chunk(index).ok().and_then(|chunk| verify_chunk(&commitment, chunk).ok());
+        if is_intact || verified.is_some() {
+            assert_eq!(verified.as_ref(), witness.chunks.get(index as usize));
+        }
+    }
+});

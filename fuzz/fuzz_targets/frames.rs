@@ -1,0 +1,44 @@
+//! A byte stream, in pieces of any size, through the frame reader and the message decoder.
+#![no_main]
+#![allow(dead_code)]
+
+#[path = "../../crates/relay/src/buffer_pool.rs"]
+mod buffer_pool;
+#[path = "../../crates/relay/src/transport/frame.rs"]
+mod frame;
+
+use bytes::{Bytes, BytesMut};
+use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message, encode_message};
+
+/// `frame.rs` adds methods to this type, which this target does not call.
+struct Session {
+    stream: tokio::io::DuplexStream,
+}
+
+fn check_round_trip(body: Bytes) {
+    let Ok(message) = decode_message(body.clone()) else { return };
+    let mut frame = BytesMut::new();
+    let payload = encode_message(&message, &mut frame);
+    frame.extend_from_slice(&payload);
+    // The encoder limits padding to one chunk; the decoder takes a full frame of it.
+    if !matches!(message, witness_protocol::Message::Padding { .. }) {
+        assert_eq!(frame.len(), FRAME_PREFIX_LEN + body.len());
+        assert_eq!(decode_message(frame.freeze().slice(FRAME_PREFIX_LEN..)), Ok(message));
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u16, &[u8])| {
+    let (piece_len, stream) = input;
+    check_round_trip(Bytes::copy_from_slice(stream));
+    let mut reader = frame::FrameReader::default();
+    let mut offset = 0;
+    for mut piece in stream.chunks(usize::from(piece_len).max(1)) {
+        while let Some(frame) = reader.read_frame(&mut piece) {
+            let Ok(body) = frame else { return };
+            offset += FRAME_PREFIX_LEN + body.len();
+            assert_eq!(body, stream[offset - body.len()..offset]);
+            check_round_trip(body);
+        }
+        assert!(piece.is_empty());
+    }
+});

@@ -1,0 +1,31 @@
+//! Text that operators and validators write: addresses, keys, configuration, rosters and JSON.
+#![no_main]
+
+use witness_commitment::{ChainId, Hash, PublicKey};
+use witness_protocol::{Evidence, Roster, Schedule, ScheduleUpdate, is_valid_address};
+use witness_relay::config::{Address, Config, PeerAddress};
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    if let Ok(hash) = text.parse::<Hash>() {
+        assert_eq!(hash.to_string().parse(), Ok(hash));
+    }
+    if let Ok(address) = text.parse::<Address>() {
+        assert_eq!(address.as_str().parse::<Address>().unwrap(), address);
+    }
+    let _ = (text.parse::<ChainId>(), text.parse::<PeerAddress>(), is_valid_address(text));
+    let _ = toml::from_str::<Config>(text);
+    if let Ok(roster) = toml::from_str::<Roster>(text)
+        && roster.validate().is_ok()
+    {
+        let identity: PublicKey = roster.nodes[0].identity;
+        assert_eq!(roster.find_node(&identity), Some(&roster.nodes[0]));
+    }
+    if let Ok(update) = serde_json::from_str::<ScheduleUpdate>(text)
+        && let Ok(schedule) = Schedule::default().merge_update(&update, 0)
+    {
+        assert_eq!(schedule.merge_update(&update, 0), Ok(schedule));
+    }
+    if let Ok(evidence) = serde_json::from_str::<Evidence>(text) {
+        assert!(evidence.verify().is_err(), "no seed has a valid signature");
+    }
+});

@@ -1,0 +1,154 @@
+//! One node whose output is checked, and whose disk answers when told to.
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{CommitmentId, PublicKey, RawChunk};
+use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, get_frame_len};
+use witness_protocol::*;
+
+use crate::FIXTURE;
+
+const MEMORY_CACHE_BYTES: u64 = 6 << 20;
+const ACTIONS_PER_EVENT_MAX: usize = 100_000;
+
+pub struct NodeDriver {
+    pub node: Node<Blake3Chunks>,
+    pub now: Timestamp,
+    pub stored: StoredState,
+    /// The completions that `complete_disk_io` delivers.
+    disk_events: Vec<Event<Blake3Chunks>>,
+    /// What the node has accepted for each key since it started.
+    accepted: BTreeMap<CommitmentKey, CommitmentId>,
+}
+
+fn find_chunk(id: CommitmentId, index: u32) -> Option<RawChunk> {
+    let witness = FIXTURE.witnesses.iter().find(|witness| witness.id == id)?;
+    Some(witness.chunks.get(index as usize)?.to_raw())
+}
+
+impl NodeDriver {
+    /// The node has identity 0. Identity 16 is a configured peer; 3, 4 and 17 are private ones.
+    pub fn start(now: Timestamp, stored: StoredState, has_roster: bool) -> Self {
+        let config = NodeConfig {
+            chain_id: FIXTURE.chain_id.clone(),
+            identity: PublicKey([0; 32]),
+            producers: vec![FIXTURE.producers[1]],
+            roster: has_roster.then(|| FIXTURE.roster.clone()),
+            peers: vec![PeerAddress { identity: PublicKey([16; 32]), address: "peer:1".into() }],
+            private_peers: [3, 4, 17].map(|peer| PublicKey([peer; 32])).to_vec(),
+            uplink_mbit: None,
+            memory_cache_bytes: MEMORY_CACHE_BYTES,
+            max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
+            seed: [0; 32],
+        };
+        let node = Node::new(now, config, stored.clone());
+        Self { node, now, stored, disk_events: Vec::new(), accepted: BTreeMap::new() }
+    }
+
+    /// Supplies a schedule if it has none, and connects every peer under its own number.
+    pub fn make_ready(&mut self) {
+        let turn = Turn { first_height: 0, last_height: u64::MAX, producer: FIXTURE.producers[0] };
+        // A stored schedule may conflict with this one.
+        let _ =
+            self.node.update_schedule(self.now, &ScheduleUpdate { version: 1, turns: vec![turn] });
+        for peer in [1, 2, 3, 4, 16, 17] {
+            let (connection, identity) = (ConnectionId(peer.into()), PublicKey([peer; 32]));
+            self.handle_event(Event::Connected { connection, identity, is_outbound: false });
+            for message in [Message::Subscribe, Message::SyncReply(Box::default())] {
+                self.handle_event(Event::Message { connection, message });
+            }
+        }
+    }
+
+    pub fn handle_event(&mut self, event: Event<Blake3Chunks>) {
+        self.node.handle_event(self.now, event);
+        self.check_actions();
+    }
+
+    pub fn advance_time(&mut self, duration_us: u64) {
+        self.now += duration_us;
+        self.handle_event(Event::Timeout);
+        assert!(self.node.poll_timeout() > self.now, "the timer spins");
+    }
+
+    pub fn complete_disk_io(&mut self) {
+        std::mem::take(&mut self.disk_events)
+            .into_iter()
+            .for_each(|event| self.handle_event(event));
+    }
+
+    pub fn check_actions(&mut self) {
+        for _ in 0..ACTIONS_PER_EVENT_MAX {
+            match self.node.poll_action(self.now) {
+                Some(action) => self.check_action(action),
+                None => return,
+            }
+        }
+        panic!("poll_action returned {ACTIONS_PER_EVENT_MAX} actions for one event");
+    }
+
+    /// Calls every query. A readable chunk must be one of the accepted commitment.
+    pub fn check_queries(&self) {
+        self.node.list_peers(self.now);
+        self.node.list_evidence(0, 100);
+        self.node.get_status();
+        for witness in &FIXTURE.witnesses {
+            let block = CommitmentKey::from(&witness.announcement.commitment).get_block();
+            self.node.get_state(block);
+            self.node.list_timelines(block.height);
+            if let ReadResult::Chunks(chunks) = self.node.read_chunks(block, 0, usize::MAX) {
+                let accepted =
+                    self.node.get_commitment(block).expect("nothing is accepted").commitment;
+                assert_eq!(
+                    self.node.get_schedule().get_producer(block.height),
+                    Some(accepted.producer)
+                );
+                for (index, chunk) in (0..).zip(chunks) {
+                    assert_eq!(
+                        (chunk.get_index(), chunk.get_witness_root()),
+                        (index, accepted.witness_root)
+                    );
+                }
+            }
+        }
+    }
+
+    fn check_action(&mut self, action: Action<Blake3Chunks>) {
+        match action {
+            Action::Send { message, .. } => {
+                assert!(
+                    get_frame_len::<Blake3Chunks>(&message) <= FRAME_PREFIX_LEN + FRAME_LEN_MAX
+                );
+                if let Message::Chunk { id, chunk, .. } = message {
+                    assert_eq!(find_chunk(id, chunk.index), Some(chunk), "served a wrong chunk");
+                }
+            }
+            Action::Persist(record) => {
+                if let Record::Commitment(announcement) = &record {
+                    self.disk_events
+                        .push(Event::CommitmentPersisted(announcement.commitment.compute_id()));
+                } else if let Record::Prune(key) = &record {
+                    self.accepted.remove(key);
+                }
+                self.stored.apply_record(record);
+            }
+            Action::CommitmentAccepted(announcement) => {
+                let id = announcement.commitment.compute_id();
+                let first_id = self.accepted.entry((&announcement.commitment).into()).or_insert(id);
+                assert_eq!(*first_id, id, "accepted both sides of a conflict");
+            }
+            Action::StoreBody { commitment, .. } => {
+                self.stored.bodies.insert(commitment.compute_id());
+                self.disk_events.push(Event::BodyStored(commitment.compute_id()));
+            }
+            Action::LoadChunk { id, index } => {
+                self.disk_events.push(Event::ChunkLoaded {
+                    id,
+                    index,
+                    chunk: find_chunk(id, index),
+                });
+            }
+            _ => {}
+        }
+    }
+}
