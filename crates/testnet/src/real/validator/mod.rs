@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use witness_checker::{Client, Content, Event};
 use witness_client::types::{Hash, Verdict};
-use witness_scenario::{Block, ProducerFault, ScheduleUpdate};
+use witness_scenario::{Block, ScheduleUpdate};
 
 pub use self::buffer_pool::BufferPool;
 use self::buffer_pool::PooledBuffer;
