@@ -32,16 +32,21 @@ const RESERVE_BYTES_MAX: usize = 64 << 20;
 const QUIET_INTERVAL: Duration = Duration::from_millis(150);
 
 static POOL: Mutex<Pool> =
-    Mutex::new(Pool { free_slots: Vec::new(), size_bytes: 0, take_count: 0 });
-static SLOT_TAKEN: Condvar = Condvar::new();
+    Mutex::new(Pool { free_slots: Vec::new(), size_bytes: 0, reserve_bytes: 0, take_count: 0 });
+static RESERVE_LOW: Condvar = Condvar::new();
 
 struct Pool {
     free_slots: Vec<&'static mut [u8]>,
     size_bytes: usize,
+    reserve_bytes: usize,
     take_count: u64,
 }
 
 impl Pool {
+    fn lacks_reserve(&self) -> bool {
+        self.free_slots.len() * SLOT_BYTES + SLAB_BYTES <= self.reserve_bytes
+    }
+
     fn add_slab(&mut self, slab: &'static mut [u8]) {
         self.size_bytes += slab.len();
         self.free_slots.extend(slab.chunks_exact_mut(SLOT_BYTES).rev());
@@ -61,12 +66,12 @@ fn map_slab() -> &'static mut [u8] {
 /// Keeps touched memory free for the next witness, and returns when the pool holds a full memory
 /// cache besides that reserve.
 pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize) {
-    let reserve_bytes = RESERVE_BYTES_MAX.min(memory_cache_bytes / 4);
     let mut pool = POOL.lock();
+    pool.reserve_bytes = RESERVE_BYTES_MAX.min(memory_cache_bytes / 4);
     let mut seen_take_count = pool.take_count;
-    while pool.size_bytes < memory_cache_bytes + reserve_bytes {
-        if pool.free_slots.len() * SLOT_BYTES + SLAB_BYTES > reserve_bytes {
-            SLOT_TAKEN.wait(&mut pool);
+    while pool.size_bytes < memory_cache_bytes + pool.reserve_bytes {
+        if !pool.lacks_reserve() {
+            RESERVE_LOW.wait(&mut pool);
         } else if std::mem::replace(&mut seen_take_count, pool.take_count) != pool.take_count {
             MutexGuard::unlocked(&mut pool, || std::thread::sleep(QUIET_INTERVAL));
         } else {
@@ -119,8 +124,11 @@ fn take_slot_memory() -> &'static mut [u8] {
         pool.add_slab(map_slab());
     }
     pool.take_count += 1;
-    SLOT_TAKEN.notify_one();
-    pool.free_slots.pop().expect("a slab was just added")
+    let memory = pool.free_slots.pop().expect("a slab was just added");
+    if pool.lacks_reserve() {
+        RESERVE_LOW.notify_one();
+    }
+    memory
 }
 
 impl Drop for Slot {
