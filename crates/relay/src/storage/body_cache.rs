@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -20,6 +21,9 @@ const OWN_BYTES_MAX: u64 = 4 << 30;
 
 /// Free space that cached bodies leave for commitments, or a tenth of a smaller file system.
 const RESERVED_BYTES: u64 = 256 << 20;
+
+/// For this long the write of a cached body pauses for commits. No client waits for it.
+const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
 
 const BLOCK_BYTES: u64 = 4096;
 
@@ -172,7 +176,8 @@ impl BodyCache {
         }
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
-        let result = write_body(&partial_path, chunks).and_then(|file| {
+        let yield_until = Instant::now() + if is_own { Duration::ZERO } else { YIELD_DURATION_MAX };
+        let result = write_body(&partial_path, chunks, yield_until).and_then(|file| {
             if is_own {
                 file.sync_data()?;
             }

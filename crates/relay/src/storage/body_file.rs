@@ -7,11 +7,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::Instant;
 
 use bytes::Bytes;
 use witness_commitment::{CHUNK_LEN, RawChunk, VerifiedChunk};
 use witness_protocol::limits::WITNESS_MIB_MAX;
 
+use super::commit_priority::yield_to_commits;
 use crate::buffer_pool::Buffer;
 
 const HASH_LEN: usize = 32;
@@ -20,23 +22,30 @@ const PATH_HASHES_MAX: usize = 16;
 const PATH_ENTRY_LEN: usize = 1 + PATH_HASHES_MAX * HASH_LEN;
 const _: () = assert!(WITNESS_MIB_MAX << 20 <= (CHUNK_LEN as u64) << PATH_HASHES_MAX);
 
-/// 2 MiB at a time, so that a commitment's fsync waits for little in the device's queue.
-const CHUNKS_PER_WRITE: usize = 32;
+/// 1 MiB at a time, so that a commitment's fsync waits for little in the device's queue.
+const CHUNKS_PER_WRITE: usize = 16;
 
 pub(super) fn get_file_len(witness_len: u64) -> u64 {
     witness_len + witness_len.div_ceil(CHUNK_LEN as u64) * PATH_ENTRY_LEN as u64
 }
 
 /// Writes the whole witness `chunks` to a new file, and returns that file, not yet synced.
-pub(super) fn write_body(path: &Path, chunks: &[VerifiedChunk]) -> io::Result<File> {
+/// Until `yield_until`, the write pauses for commits.
+pub(super) fn write_body(
+    path: &Path,
+    chunks: &[VerifiedChunk],
+    yield_until: Instant,
+) -> io::Result<File> {
     let file = File::create(path)?;
     let full_count = chunks.partition_point(|chunk| chunk.get_bytes().len() == CHUNK_LEN);
     let (full_chunks, short_chunks) = chunks.split_at(full_count);
     // Direct I/O saves a copy into the page cache and the eviction of those pages. A file system
     // without it, or with a stricter alignment than the buffer pool's, answers EINVAL.
     let direct_file = File::options().write(true).custom_flags(libc::O_DIRECT).open(path);
-    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks)) {
-        Err(error) if error.kind() == ErrorKind::InvalidInput => write_chunks(&file, full_chunks)?,
+    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks, yield_until)) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            write_chunks(&file, full_chunks, yield_until)?
+        }
         result => result?,
     }
     let mut tail = short_chunks.first().map_or(Vec::new(), |chunk| chunk.get_bytes().to_vec());
@@ -50,8 +59,9 @@ pub(super) fn write_body(path: &Path, chunks: &[VerifiedChunk]) -> io::Result<Fi
     Ok(file)
 }
 
-fn write_chunks(mut file: &File, chunks: &[VerifiedChunk]) -> io::Result<()> {
+fn write_chunks(mut file: &File, chunks: &[VerifiedChunk], yield_until: Instant) -> io::Result<()> {
     for batch in chunks.chunks(CHUNKS_PER_WRITE) {
+        yield_to_commits(yield_until);
         let mut slices: Vec<_> =
             batch.iter().map(|chunk| IoSlice::new(chunk.get_bytes())).collect();
         let mut remaining = &mut slices[..];
@@ -109,7 +119,7 @@ mod tests {
             // These bytes are not aligned, so the write also takes the buffered path.
             let witness: Bytes = (0..=witness_len).map(|index| (index % 251) as u8).collect();
             let (_, chunks) = split_witness(witness.slice(1..));
-            let file = write_body(&path, &chunks).unwrap();
+            let file = write_body(&path, &chunks, Instant::now()).unwrap();
             assert_eq!(file.metadata().unwrap().len(), get_file_len(witness_len as u64));
             let reader = BodyReader::open(&path, witness_len as u64).unwrap();
             for chunk in &chunks {

@@ -14,6 +14,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
+use super::commit_priority::run_commit;
+
 /// Covers the tables, the encoding of records and the body files.
 pub(crate) const FORMAT_VERSION: u64 = 1;
 
@@ -99,7 +101,7 @@ impl Database {
     /// call may be repeated.
     pub(crate) fn commit_changes(&mut self, changes: &Changes) -> Result<(), DatabaseError> {
         let handle = self.take_handle()?;
-        write_changes(&handle, self.sequence + 1, changes)?;
+        run_commit(|| write_changes(&handle, self.sequence + 1, changes))?;
         self.handle = Some(handle);
         self.sequence += 1;
         let copy = [self.sequence.to_be_bytes(), (!self.sequence).to_be_bytes()];

@@ -6,6 +6,7 @@
 mod body_cache;
 mod body_file;
 mod body_queue;
+mod commit_priority;
 mod database;
 mod record_store;
 mod signing_record;

@@ -1,0 +1,34 @@
+//! Gives commits priority over cache writes, in the whole process.
+//!
+//! An fsync waits for the writes that are ahead of it in the device's queue, and a block waits for
+//! the fsync of its commitment. So the cache writer pauses during a commit and briefly after it,
+//! when other relays on the same disk are committing the same block.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+const PAUSE_AFTER_COMMIT: Duration = Duration::from_millis(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The commits in progress, and when the latest one ended.
+static COMMITS: Mutex<(usize, Option<Instant>)> = Mutex::new((0, None));
+
+pub(super) fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
+    COMMITS.lock().0 += 1;
+    let result = commit();
+    let mut commits = COMMITS.lock();
+    *commits = (commits.0 - 1, Some(Instant::now()));
+    result
+}
+
+/// Sleeps while commits have the disk, but not beyond `deadline`, so that they cannot starve a write.
+pub(super) fn yield_to_commits(deadline: Instant) {
+    let is_disk_reserved = || {
+        let (running_count, ended_at) = *COMMITS.lock();
+        running_count > 0 || ended_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_COMMIT)
+    };
+    while is_disk_reserved() && Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
