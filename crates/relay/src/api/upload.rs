@@ -20,17 +20,38 @@ use crate::buffer_pool::PartialBuffer;
 /// Memory for witnesses that are not yet on disk: two of 60 MiB, or one of any size. More wait.
 const BUDGET_BYTES: u32 = 128 << 20;
 
-/// A silent upload holds its part of the budget for this long.
+/// A silent upload holds its part of the budget this long, or only briefly if another one waits.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One hashing job takes about 0.25 ms, which is also all that is left to do after the last byte.
 const CHUNKS_PER_JOB: usize = 16;
 
-pub(super) struct UploadBudget(Arc<Semaphore>);
+pub(super) struct UploadBudget {
+    available_bytes: Arc<Semaphore>,
+    /// Each waiting upload holds a clone.
+    waiters: Arc<()>,
+}
 
 impl Default for UploadBudget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES as usize)))
+        Self {
+            available_bytes: Arc::new(Semaphore::new(BUDGET_BYTES as usize)),
+            waiters: Arc::default(),
+        }
+    }
+}
+
+impl UploadBudget {
+    async fn reserve_bytes(&self, len: u64) -> OwnedSemaphorePermit {
+        let _waiting = self.waiters.clone();
+        let permits =
+            self.available_bytes.clone().acquire_many_owned(len.min(BUDGET_BYTES.into()) as u32);
+        permits.await.expect("the semaphore is never closed")
+    }
+
+    fn has_waiters(&self) -> bool {
+        Arc::strong_count(&self.waiters) > 1
     }
 }
 
@@ -60,25 +81,31 @@ pub(super) async fn receive_witness(
     len_max: u64,
     budget: &UploadBudget,
 ) -> Result<Upload, ApiError> {
-    let reserved_len = body.size_hint().exact().unwrap_or(len_max).min(BUDGET_BYTES.into());
-    let reservation = budget.0.clone().acquire_many_owned(reserved_len as u32).await;
+    let _reservation = budget.reserve_bytes(body.size_hint().exact().unwrap_or(len_max)).await;
     let (mut hasher, mut witness_len) = (ChunkHasher::default(), 0);
-    while let Some(bytes) = read_bytes(&mut body).await? {
+    while let Some(bytes) = read_bytes(&mut body, budget).await? {
         witness_len += bytes.len() as u64;
         check_witness_len(witness_len.max(1), len_max)?;
         hasher.append_bytes(&bytes);
     }
     check_witness_len(witness_len, len_max)?;
     let (witness_root, chunks) = hasher.finish_witness().await;
-    let _reservation = reservation.expect("the semaphore is never closed");
     Ok(Upload { witness_len, witness_root, chunks, _reservation })
 }
 
-async fn read_bytes(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
-    let frame = timeout(IDLE_TIMEOUT, body.frame()).await.map_err(|_| {
-        let message = format!("no byte of the witness arrived for {IDLE_TIMEOUT:?}");
-        ApiError::new(StatusCode::REQUEST_TIMEOUT, "upload_timeout", message).with_retryable(true)
-    })?;
+async fn read_bytes(body: &mut Body, budget: &UploadBudget) -> Result<Option<Bytes>, ApiError> {
+    let mut idle_duration = Duration::ZERO;
+    let frame = loop {
+        if let Ok(frame) = timeout(CONTENDED_IDLE_TIMEOUT, body.frame()).await {
+            break frame;
+        }
+        idle_duration += CONTENDED_IDLE_TIMEOUT;
+        if idle_duration >= IDLE_TIMEOUT || budget.has_waiters() {
+            let message = format!("no byte of the witness arrived for {idle_duration:?}");
+            let error = ApiError::new(StatusCode::REQUEST_TIMEOUT, "upload_timeout", message);
+            return Err(error.with_retryable(true));
+        }
+    };
     let frame = frame.transpose().map_err(|error| {
         ApiError::invalid_request(format!("the upload is incomplete: {error}")).with_retryable(true)
     })?;

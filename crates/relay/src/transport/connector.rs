@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, lookup_host};
+use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tracing::debug;
@@ -17,7 +17,7 @@ use super::{Connection, Endpoint, HandshakeError, Session};
 use crate::driver::{Command, DriverHandle};
 use crate::engine_handle::EngineHandle;
 use crate::rate_limited_log::warn_about_peer;
-use crate::sockets::accept_stream;
+use crate::sockets::{accept_stream, resolve_address};
 
 /// How often the host names of the roster are resolved again, for the handshake limits.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(600);
@@ -93,7 +93,7 @@ impl Connector {
             let mut known_addresses: Vec<IpAddr> = Vec::new();
             for address in addresses {
                 // A name that does not resolve shares the limits of unknown addresses.
-                let resolved = lookup_host(address).await.into_iter().flatten();
+                let resolved = resolve_address(&address).await.into_iter().flatten();
                 known_addresses.extend(resolved.map(|address| address.ip()));
             }
             self.limiter.lock().set_known_addresses(&known_addresses);

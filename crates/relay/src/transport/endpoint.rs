@@ -10,13 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 
 use super::socket::{SocketOptions, get_rtt};
 use super::tls;
+use crate::sockets::resolve_address;
 
 /// Per resolved address. It equals the kernel's first SYN retransmission; the core dials again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -137,7 +138,7 @@ impl Endpoint {
     }
 
     async fn connect_tcp(&self, address: &str) -> Result<TcpStream, HandshakeError> {
-        let resolved = timeout(HANDSHAKE_TIMEOUT, lookup_host(address)).await;
+        let resolved = timeout(HANDSHAKE_TIMEOUT, resolve_address(address)).await;
         let mut last_error = io::Error::other("the host name has no address").into();
         for address in resolved.map_err(|_| HandshakeError::Timeout("name resolution"))?? {
             let connect =

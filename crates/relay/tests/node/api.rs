@@ -256,6 +256,18 @@ async fn serves_others_while_clients_stall_and_completes_their_evicted_witness()
 }
 
 #[tokio::test]
+async fn ends_a_stalled_upload_that_holds_the_memory_budget() {
+    let network = Network::start_line(1).await;
+    let request_line = format!("PUT {}", Block::generate(1, 1).get_witness_path());
+    let headers = format!("Content-Length: {}\r\nExpect: 100-continue\r\n", 128 << 20);
+    let mut stalled = network[0].send_head(&request_line, &headers).await;
+    assert!(read_head(&mut stalled).await.starts_with("http/1.1 100"));
+    network[0].publish(&Block::generate(2, 1000)).await.unwrap();
+    let response = read_response(&mut stalled).await;
+    assert_eq!((response.status, response.json["signed"].as_bool()), (408, Some(false)));
+}
+
+#[tokio::test]
 async fn keeps_the_memory_cap_when_future_heights_are_published_in_a_burst() {
     let mut network = Network::create_line(2);
     network[0].config.storage.memory_cache_mib = 4;
