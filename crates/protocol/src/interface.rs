@@ -156,6 +156,12 @@ pub enum Event<S: ChunkScheme> {
         len: usize,
         reason: String,
     },
+    /// The driver read `len` bytes that became no frame, for instance one that a close cut short.
+    /// They are useless, and no offense.
+    BytesDiscarded {
+        identity: PublicKey,
+        len: usize,
+    },
     /// The driver holds about three chunks that the socket has not taken. The core sends only
     /// control messages until [`Event::SendUnblocked`].
     SendBlocked {

@@ -70,6 +70,17 @@ impl<S: ChunkScheme> Node<S> {
         self.enforce_budgets(now, slot);
     }
 
+    /// Charges bytes that became no frame. Their connection may have ended.
+    pub(super) fn charge_discarded(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
+        if let Some(slot) = self.peers.find_identity(identity) {
+            self.charge_useless(now, slot, len);
+        } else if let Some(account) = self.accounts.get_mut(identity) {
+            account.useless.charge(now, len);
+            account.useless_bytes_received += len;
+            self.counters.useless_bytes_received += len;
+        }
+    }
+
     /// Withdraws or renews the subscription, and pauses reads while a budget is in debt.
     pub(super) fn enforce_budgets(&mut self, now: Timestamp, slot: Slot) {
         let peer = &mut self.peers[slot];

@@ -256,6 +256,9 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
                     self.account_for_frame(now, slot, len as u64, Err(offense));
                 }
             }
+            Event::BytesDiscarded { identity, len } => {
+                self.charge_discarded(now, &identity, len as u64)
+            }
             Event::SendBlocked { connection } => self.set_blocked(connection, true),
             Event::SendUnblocked { connection } => self.set_blocked(connection, false),
             Event::CommitmentPersisted(id) => self.accept_commitment(now, id),

@@ -99,6 +99,7 @@ impl Driver {
         let Some(mut peer) = self.peers.remove(&id) else { return };
         // The connection ends either way; queued frames go out only if the socket has room.
         let _ = peer.connection.write_queued_frames();
+        self.report_unframed_bytes(&peer);
         let identity = peer.identity;
         let has_recent_connection = (self.peers.values()).any(|other| {
             other.identity == identity && other.connected_at.elapsed() < SIMULTANEOUS_DIAL_WINDOW

@@ -203,6 +203,10 @@ impl Driver {
                     let event = decode_frame(id, frame);
                     engine.call_engine(|engine, now| engine.handle_event(now, event));
                 });
+            if let len @ 1.. = peer.connection.take_surplus_len() {
+                let event = Event::BytesDiscarded { identity: peer.identity, len };
+                engine.call_engine(|engine, now| engine.handle_event(now, event));
+            }
             peer.read_len_max = READ_BYTES_MAX.min(2 * peer.read_len_max);
             failures.extend(result.err().map(|error| (id, error)));
         }
@@ -226,6 +230,13 @@ impl Driver {
         if let Some(peer) = self.peers.remove(&id) {
             debug!(identity = %peer.identity, %error, "connection lost");
             self.handle_event(Event::Disconnected { connection: id });
+            self.report_unframed_bytes(&peer);
+        }
+    }
+
+    fn report_unframed_bytes(&mut self, peer: &Peer) {
+        if let len @ 1.. = peer.connection.get_unframed_len() {
+            self.handle_event(Event::BytesDiscarded { identity: peer.identity, len });
         }
     }
 

@@ -15,10 +15,13 @@ const PENDING_PER_NODE_MAX: usize = 2;
 /// Concurrent handshakes from all unknown addresses together.
 const PENDING_UNKNOWN_MAX: usize = 128;
 
-/// Handshakes started in one [`WINDOW`], with the same three scopes. One costs about 0.2 ms of CPU.
+/// Handshakes started in a burst, with the same three scopes. One costs about 0.2 ms of CPU.
 const STARTED_PER_SOURCE_MAX: usize = 64;
 const STARTED_PER_NODE_MAX: usize = 8;
 const STARTED_UNKNOWN_MAX: usize = 256;
+/// How many of a source's started handshakes are forgotten per [`WINDOW`] and node there. One reads
+/// up to 22 KiB with the first TLS record, so a banned peer that keeps dialing stays below 64 KiB/s.
+const SUSTAINED_PER_NODE: usize = 2;
 const WINDOW: Duration = Duration::from_secs(1);
 
 /// Tracks handshakes in progress, each represented by a `Task` that the caller can abort.
@@ -52,9 +55,14 @@ impl<Task> HandshakeLimiter<Task> {
 
     /// Counts a handshake from `address`, or returns `false` if it exceeds a rate limit.
     pub(crate) fn try_admit(&mut self, now: Instant, address: IpAddr) -> bool {
-        if now.duration_since(self.window_start) >= WINDOW {
+        let window_count = now.duration_since(self.window_start).div_duration_f64(WINDOW) as usize;
+        if window_count > 0 {
             self.window_start = now;
-            self.started_counts.clear();
+            self.started_counts.retain(|source, count| {
+                let node_count = self.node_counts.get(source).map_or(1, |count| *count);
+                *count = count.saturating_sub(window_count * node_count * SUSTAINED_PER_NODE);
+                *count > 0
+            });
             self.started_unknown_count = 0;
         }
         let source = get_source(address);
@@ -131,6 +139,25 @@ mod tests {
         assert_eq!(admitted_count, STARTED_UNKNOWN_MAX);
         assert!(limiter.try_admit(now, make_address(0)));
         assert!(limiter.try_admit(now + WINDOW, make_address(1)));
+    }
+
+    #[test]
+    fn limits_a_source_that_keeps_dialing_to_the_sustained_rate() {
+        let start = Instant::now();
+        let mut limiter = HandshakeLimiter::<()>::new(start);
+        let mut count_admitted =
+            |now| (0..100).filter(|_| limiter.try_admit(now, make_address(1))).count();
+        let counts =
+            [0, 1, 2, 60].map(|window_count| count_admitted(start + WINDOW * window_count));
+        assert_eq!(
+            counts,
+            [
+                STARTED_PER_SOURCE_MAX,
+                SUSTAINED_PER_NODE,
+                SUSTAINED_PER_NODE,
+                STARTED_PER_SOURCE_MAX
+            ]
+        );
     }
 
     #[test]

@@ -6,6 +6,7 @@ use mio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_protocol::Message;
+use witness_protocol::wire::FRAME_LEN_MAX;
 
 use super::Session;
 use super::frame::{Frame, FrameReader};
@@ -14,11 +15,19 @@ use super::socket::BbrRestarter;
 
 /// Chunks per write while the socket takes everything.
 const BATCH_CHUNKS_MAX: usize = 3;
+/// What a frame may take on the wire beyond its length: its prefix, one TLS record header and tag,
+/// and a share for further records.
+const FRAME_OVERHEAD_BYTES: usize = 4 + 22;
+const FRAME_OVERHEAD_DIVISOR: usize = 128;
+/// An unfinished frame and an unfinished TLS record are shorter than this.
+const UNFRAMED_LEN_MAX: usize = 2 * FRAME_LEN_MAX;
 
 pub(crate) struct Connection {
     socket: TcpStream,
     tls: rustls::Connection,
     frame_reader: FrameReader,
+    /// Bytes read from the socket that no complete frame accounts for.
+    unframed_len: usize,
     send_queue: SendQueue,
     bbr_restarter: BbrRestarter,
     is_readable: bool,
@@ -42,11 +51,14 @@ impl Connection {
         };
         // `write_queued_frames` bounds what is encrypted at a time.
         tls.set_buffer_limit(None);
+        let unframed_len =
+            tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
         Ok(Self {
             bbr_restarter: BbrRestarter::new((&socket).into()),
             socket: TcpStream::from_std(socket.into_std()?),
             tls,
             frame_reader: FrameReader::default(),
+            unframed_len,
             send_queue: SendQueue::default(),
             // The handshake may have read the first frames already.
             is_readable: true,
@@ -87,6 +99,7 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,
         };
+        self.unframed_len += read_len;
         // A short read has emptied the socket (epoll(7)), which saves the read that would block.
         self.is_readable = read_len == scratch.len() || self.is_read_closed;
         // rustls takes 4 KiB at a time, so letting it read the socket would cost 16 calls a chunk.
@@ -103,6 +116,18 @@ impl Connection {
         Ok(())
     }
 
+    /// Returns the bytes that were read outside complete frames, for a connection that ends.
+    pub(crate) fn get_unframed_len(&self) -> usize {
+        self.unframed_len
+    }
+
+    /// Returns, once, the bytes read that no unfinished frame can explain, such as TLS padding.
+    pub(crate) fn take_surplus_len(&mut self) -> usize {
+        let surplus_len = self.unframed_len.saturating_sub(UNFRAMED_LEN_MAX);
+        self.unframed_len -= surplus_len;
+        surplus_len
+    }
+
     fn deliver_plaintext(&mut self, handle_frame: &mut impl FnMut(Frame)) -> io::Result<()> {
         let mut reader = self.tls.reader();
         loop {
@@ -114,6 +139,9 @@ impl Connection {
             let plaintext_len = plaintext.len();
             while let Some(frame) = self.frame_reader.read_frame(&mut plaintext) {
                 let error = frame.as_ref().err().cloned();
+                let len = frame.as_ref().map_or(0, |frame| frame.len());
+                let wire_len = len + len / FRAME_OVERHEAD_DIVISOR + FRAME_OVERHEAD_BYTES;
+                self.unframed_len = self.unframed_len.saturating_sub(wire_len);
                 handle_frame(frame);
                 error.map_or(Ok(()), |error| Err(io::Error::other(error)))?;
             }

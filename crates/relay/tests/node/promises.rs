@@ -176,3 +176,22 @@ async fn p5_caps_a_flooder_across_reconnects() {
     assert!((1..=allowed_len).contains(&read_len), "the node read {read_len} bytes");
     assert!(peers.iter().all(|info| info.identity == peer.identity || info.penalty_count == 0));
 }
+
+#[tokio::test]
+async fn p5_charges_a_frame_that_a_close_cuts_short_without_blame() {
+    let (network, peer) = start_with_peer().await;
+    let mut connection = peer.dial_node(&network[1]).await;
+    let mut bytes = (CHUNK_LEN as u32).to_be_bytes().to_vec();
+    bytes.resize(CHUNK_LEN, 0);
+    connection.0.stream.write_all(&bytes).await.unwrap();
+    connection.0.stream.shutdown().await.unwrap();
+
+    wait_until("the unfinished frame is charged", async || {
+        let peers = network[1].client.list_peers().await.unwrap();
+        let mut senders = peers.iter().filter(|info| info.identity == peer.identity);
+        // The handshake may have read 4 KiB of an unfinished record, which its own charge covers.
+        senders.any(|info| info.useless_bytes_received >= CHUNK_LEN as u64 - 4096)
+    })
+    .await;
+    network.assert_no_blame().await;
+}

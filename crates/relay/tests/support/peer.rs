@@ -86,7 +86,9 @@ impl PeerConnection {
         tokio::time::timeout(TIMEOUT, receive).await.expect("the expected message did not come")
     }
 
+    /// Sends nothing: after a shutdown a failed reply would look like the node's close.
     pub async fn wait_until_closed(&mut self) {
-        self.receive_until(|_| None::<()>).await;
+        let drain = async { while self.0.receive_message().await.is_ok() {} };
+        tokio::time::timeout(TIMEOUT, drain).await.expect("the node did not close the connection");
     }
 }
