@@ -36,7 +36,7 @@ SMALL_SCALE = Scale(
     witness_lens=(300 * KIB, MIB + 1, 2 * MIB),
     outage_block_count=40,
     stalled_block_count=40,
-    memory_cache_mib=16,
+    memory_cache_mib=8,
     disk_cache_mib=8,
 )
 FULL_SCALE = Scale(

@@ -95,3 +95,53 @@ fn describe_last_step(timeline: &Timeline) -> String {
         _ => format!("Not readable: waiting for {}.", missing_steps.join(" and ")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::{Hash, PublicKey};
+    use witness_protocol::{ChunkSource, Stall};
+
+    use super::*;
+
+    #[test]
+    fn shows_early_header_stalled_peer_and_last_step() {
+        let (slow_peer, fast_peer) = (PublicKey([0xaa; 32]), PublicKey([0xbb; 32]));
+        let timeline = Timeline {
+            height: 7,
+            block_hash: Hash([0; 32]),
+            producer: PublicKey([0xcc; 32]),
+            witness_len: 3 << 20,
+            announced_at: 1_000_000,
+            announced_by: Some(slow_peer),
+            header_at: Some(950_000),
+            persisted_at: Some(1_002_000),
+            first_chunk_at: Some(1_010_000),
+            completed_at: Some(1_400_000),
+            sources: vec![
+                ChunkSource { peer: slow_peer, byte_count: 1 << 20 },
+                ChunkSource { peer: fast_peer, byte_count: 2 << 20 },
+            ],
+            stalls: vec![Stall { peer: slow_peer, started_at: 1_100_000, duration_us: 150_000 }],
+        };
+        let body = TimelineBody { timeline, read_started_at: None, read_completed_at: None };
+        let expected = "\
+STEP              TIME
+header            -50.0 ms
+announcement      +0.0 ms
+commitment fsync  +2.0 ms
+first chunk       +10.0 ms
+last chunk        +400.0 ms
+read requested    -
+read completed    -
+
+PEER              RECEIVED
+bbbbbbbbbbbbbbbb  2.00 MiB
+aaaaaaaaaaaaaaaa  1.00 MiB
+
+STALLED PEER      FROM       DURATION
+aaaaaaaaaaaaaaaa  +100.0 ms  150.0 ms
+
+Readable 400.0 ms after the announcement. The last step was the download.";
+        assert_eq!(format_timeline(&body).split_once("\n\n").unwrap().1, expected);
+    }
+}
