@@ -216,7 +216,7 @@ impl<S: ChunkScheme> Node<S> {
             let push = queued.or_else(|| self.select_origin_push(now, transfer_index))?;
             let peer = &self.peers[push.slot];
             let exchange = &mut self.transfers[transfer_index].exchanges[push.slot];
-            if !peer.is_subscriber || !exchange.needs_push(push.index) {
+            if !peer.is_subscriber || peer.is_flooding(now) || !exchange.needs_push(push.index) {
                 continue;
             }
             if peer.is_blocked || !peer.is_live(now) || !exchange.has_push_credit() {
