@@ -127,7 +127,8 @@ impl<S: ChunkScheme> Node<S> {
                 let outranks = is_redundant
                     || (!priority.is_background && busy.is_none_or(|t| priority < t.priority));
                 let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
-                let order = (is_in_use, busy.map(|t| std::cmp::Reverse(t.priority)), is_at_tip);
+                let busy_priority = busy.map(|t| std::cmp::Reverse(t.priority));
+                let order = (is_in_use, is_in_use && !is_redundant, busy_priority, is_at_tip);
                 (!is_in_use || outranks).then_some((order, body.used_at, *id, body.cost_bytes))
             })
             .collect();

@@ -243,3 +243,28 @@ fn old_body_is_fetched_although_live_blocks_fill_the_memory_cache() {
     }
     network.assert_delivered(&blocks[0]);
 }
+
+#[test]
+fn live_blocks_evict_a_stored_body_before_an_unfinished_download() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].config.memory_cache_bytes = 2 * MIB as u64;
+    let mut network = network.start();
+    network.crash_node(1);
+    let missed = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&missed);
+    network.advance_time(5000);
+    network.start_node(1);
+    for height in 2..=20 {
+        network.publish_block(&Block::new(PRODUCER, height, MIB));
+        network.advance_time(250);
+        if height == 10 {
+            network.crash_node(1);
+            network.hosts[1].stored_bodies.remove(&missed.get_commitment_id());
+            network.start_node(1);
+        } else if height > 13 {
+            network.submit_header(1, &missed);
+            network.demand_witness(1, &missed);
+        }
+    }
+    network.assert_delivered(&missed);
+}
