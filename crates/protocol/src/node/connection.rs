@@ -48,6 +48,8 @@ impl<S: ChunkScheme> Node<S> {
             transfer.exchanges.resize_with(self.peers.get_slot_count(), Exchange::default);
             transfer.exchanges[slot].is_corrupt =
                 self.fetcher.is_corrupt_server(&transfer.get_key(), &identity);
+            // A restarted peer may have the body on disk, so pushes wait for its first offer.
+            transfer.exchanges[slot].has_declined = true;
             // A chunk must follow its announcement on the same connection.
             if transfer.is_live() || !transfer.is_complete() {
                 let announcement = Box::new(*transfer.announcement);

@@ -268,3 +268,14 @@ fn live_blocks_evict_a_stored_body_before_an_unfinished_download() {
     }
     network.assert_delivered(&missed);
 }
+
+#[test]
+fn restarted_node_is_not_sent_the_live_blocks_that_it_has_stored() {
+    let mut network = Network::start_line(2);
+    for height in 1..=3 {
+        network.publish_block(&Block::new(PRODUCER, height, 4 * MIB));
+        network.advance_time(250);
+    }
+    network.restart_node(1);
+    assert_eq!(network.get_node(1).get_counters().chunk_bytes_received, 0);
+}
