@@ -14,7 +14,7 @@ const PAYLOAD_PERCENT: u64 = 94;
 const BURST_US: u64 = 4 * MILLISECOND_US;
 const ADJUSTMENT_INTERVAL_US: u64 = 25 * MILLISECOND_US;
 /// A shorter burst fits into buffers at any rate, so its low delay proves nothing.
-const SATURATION_US: u64 = 60 * MILLISECOND_US;
+const SATURATION_US: u64 = 150 * MILLISECOND_US;
 const RATE_MIN_BYTES_PER_S: u64 = 1_000_000;
 const RATE_MAX_BYTES_PER_S: u64 = 12_000_000_000;
 /// The queueing delays below which the rate rises and above which it falls. Scheduling noise on a
@@ -89,7 +89,7 @@ impl Pacer {
         self.next_adjustment_at = now + ADJUSTMENT_INTERVAL_US;
         self.queue_delay_us = queue_delay_us.unwrap_or(0);
         let was_limiting = now < self.next_send_at + BURST_US;
-        let is_saturated = was_limiting && now > self.busy_since + SATURATION_US;
+        let is_saturated = was_limiting && (is_behind || now > self.busy_since + SATURATION_US);
         let (rate, configured) = (self.bytes_per_s, self.configured_bytes_per_s);
         let Some(delay_us) = queue_delay_us else {
             // A node that delegates all its duties measures nothing, so it must recover while idle.

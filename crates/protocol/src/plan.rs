@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use witness_commitment::PublicKey;
 
 use crate::RosterNode;
@@ -24,9 +26,13 @@ const LINKS_PER_MEMBER: usize = 4;
 
 /// Costs in milliseconds by which a tree is chosen. The roster has no distances, so they are
 /// typical values for a 60 MiB witness at 1 Gbit/s.
-const LOCAL_HOP_COST: usize = 8;
-const REMOTE_HOP_COST: usize = 80;
+const LOCAL_HOP_COST: usize = 9;
+const REMOTE_HOP_COST: usize = 100;
 const COPY_COST: usize = 535;
+const LOAD_COST_MAX: usize = 40;
+/// Bounds the cells visited in the search for one tree, which takes about 2 ms.
+const SEARCH_CELL_COUNT: usize = 8192;
+const SEARCH_TREE_COUNT_MAX: usize = 256;
 
 #[derive(Debug)]
 struct Cell {
@@ -145,44 +151,71 @@ impl Plan {
             .filter(move |child| tree.is_some_and(|tree| tree[usize::from(*child)] == cell))
     }
 
-    /// Runs Dijkstra's algorithm with edges that become dearer as their tail gains children.
+    /// Returns the best of several greedy trees. Every node draws the same ones.
     fn compute_tree(&self, root: u16) -> Vec<u16> {
-        let root_region = self.cells[usize::from(root)].region;
-        let is_export = |parent: &Cell, child: u16| {
-            parent.region == root_region && self.cells[usize::from(child)].region != root_region
-        };
-        // The edges that leave the root's region are the longest paths, so they are counted first.
-        let mut child_counts: Vec<usize> = (self.cells.iter())
-            .map(|cell| cell.neighbors.iter().filter(|child| is_export(cell, **child)).count())
-            .collect();
-        let mut parents = vec![None; self.cells.len()];
-        let mut costs = vec![0; self.cells.len()];
-        let mut edges = BinaryHeap::from([Reverse((0, root, root))]);
-        while let Some(Reverse((queued_cost, parent, child))) = edges.pop() {
-            let (parent_index, child_index) = (usize::from(parent), usize::from(child));
-            if parents[child_index].is_some() {
+        let mut random = ChaCha8Rng::seed_from_u64(root.into());
+        let trees = (0..(SEARCH_CELL_COUNT / self.cells.len()).clamp(1, SEARCH_TREE_COUNT_MAX))
+            .map(|_| self.grow_tree(root, &mut random));
+        let best = trees.min_by_key(|edges| self.estimate_finish_times(edges)).unwrap_or_default();
+        let mut parents = vec![root; self.cells.len()];
+        best.into_iter().for_each(|(parent, child)| parents[child] = parent as u16);
+        parents
+    }
+
+    fn get_hop_cost(&self, parent: usize, child: usize) -> usize {
+        let is_local = self.cells[parent].region == self.cells[child].region;
+        if is_local { LOCAL_HOP_COST } else { REMOTE_HOP_COST }
+    }
+
+    /// Runs Dijkstra's algorithm with random noise, and with edges that become dearer as their tail
+    /// gains children. Returns the (parent, child) edges, each after the edge to its parent.
+    fn grow_tree(&self, root: u16, random: &mut ChaCha8Rng) -> Vec<(usize, usize)> {
+        let mut tree = Vec::new();
+        let mut arrivals = vec![None; self.cells.len()];
+        let mut child_counts = vec![0usize; self.cells.len()];
+        // Each candidate holds its cost, and the child count of its parent that the cost includes.
+        let mut candidates =
+            BinaryHeap::from([Reverse((0, 0, usize::from(root), usize::from(root)))]);
+        while let Some(Reverse((cost, counted, parent, child))) = candidates.pop() {
+            if arrivals[child].is_some() {
                 continue;
             }
-            if parent != child {
-                let cell = &self.cells[parent_index];
-                let is_local = cell.region == self.cells[child_index].region;
-                let hop_cost = if is_local { LOCAL_HOP_COST } else { REMOTE_HOP_COST };
-                let is_counted = is_export(cell, child);
-                let sibling_count = child_counts[parent_index] - usize::from(is_counted);
-                let load_cost = sibling_count.saturating_sub(1) * COPY_COST / cell.members.len();
-                let cost = costs[parent_index] + hop_cost + load_cost;
-                if cost > queued_cost {
-                    edges.push(Reverse((cost, parent, child)));
-                    continue;
-                }
-                child_counts[parent_index] += usize::from(!is_counted);
-                costs[child_index] = cost;
+            let load = child_counts[parent].saturating_sub(1);
+            if load > counted {
+                let cost = cost + (load - counted) * COPY_COST / self.cells[parent].members.len();
+                candidates.push(Reverse((cost, load, parent, child)));
+                continue;
             }
-            parents[child_index] = Some(parent);
-            let neighbors = self.cells[child_index].neighbors.iter();
-            edges.extend(neighbors.map(|next| Reverse((costs[child_index], child, *next))));
+            let arrival = arrivals[parent].map_or(0, |at| at + self.get_hop_cost(parent, child));
+            arrivals[child] = Some(arrival);
+            if parent != child {
+                child_counts[parent] += 1;
+                tree.push((parent, child));
+            }
+            for next in self.cells[child].neighbors.iter().map(|next| usize::from(*next)) {
+                let noise = random.next_u32() as usize % (3 * LOCAL_HOP_COST);
+                let cost = arrival + self.get_hop_cost(child, next) + noise;
+                candidates.push(Reverse((cost, 0, child, next)));
+            }
         }
-        parents.into_iter().map(|parent| parent.unwrap_or(root)).collect()
+        tree
+    }
+
+    /// Returns when each cell would hold a witness, latest first.
+    fn estimate_finish_times(&self, tree: &[(usize, usize)]) -> Vec<usize> {
+        let mut loads = vec![0; self.cells.len()];
+        tree.iter()
+            .for_each(|&(parent, _)| loads[parent] += COPY_COST / self.cells[parent].members.len());
+        let mut arrivals = vec![0; self.cells.len()];
+        for &(parent, child) in tree {
+            // Exports go first, but a cell that falls far behind delays them too.
+            let overload = loads[parent].saturating_sub(LOAD_COST_MAX);
+            arrivals[child] = arrivals[parent] + self.get_hop_cost(parent, child) + overload;
+        }
+        let mut finish_times: Vec<_> =
+            arrivals.iter().zip(loads).map(|(at, load)| at + load).collect();
+        finish_times.sort_unstable_by_key(|time| Reverse(*time));
+        finish_times
     }
 }
 

@@ -68,6 +68,8 @@ pub(crate) struct Push {
 pub(crate) struct DutyCheck {
     pub slot: Slot,
     pub index: u32,
+    /// The cell that the duty enters, if a request for repair would take long to come from there.
+    pub distant_cell: Option<u16>,
     pub deadline: Timestamp,
 }
 
@@ -190,6 +192,8 @@ pub(crate) struct Transfer<V> {
     pub export_count: u32,
     pub loads: Vec<Load<V>>,
     pub duty_checks: Vec<DutyCheck>,
+    /// Duties whose recipients have failed, to be given again.
+    pub failed_duties: Vec<DutyCheck>,
     /// While it is set, nothing is offered or served on request.
     pub origin: Option<Origin>,
 }
@@ -231,6 +235,7 @@ impl<V> Transfer<V> {
             export_count: 0,
             loads: Vec::new(),
             duty_checks: Vec::new(),
+            failed_duties: Vec::new(),
             origin: None,
         }
     }
@@ -298,11 +303,7 @@ impl<V> Transfer<V> {
         self.member_pushes.retain(|push| push.slot != slot);
         self.requesters.retain(|requester| *requester != slot);
         self.loads.retain(|load| load.slot != slot);
-        let failed_checks = self.duty_checks.extract_if(.., |check| check.slot == slot);
-        match &mut self.origin {
-            Some(origin) => origin.retries.extend(failed_checks.map(|check| check.index)),
-            None => failed_checks.for_each(drop),
-        }
+        self.failed_duties.extend(self.duty_checks.extract_if(.., |check| check.slot == slot));
         // What a peer has cost so far must not be reset by a message of its own.
         self.exchanges[slot] = Exchange {
             is_corrupt: old.is_corrupt,

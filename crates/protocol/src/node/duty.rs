@@ -24,15 +24,17 @@ const EXPORT_SHARE: u32 = 12;
 /// Round trips from the handshake until the padding of a connection is acknowledged.
 const WARM_UP_RTT_COUNT: u64 = 12;
 const DELEGATION_COUNT_MAX: u8 = 2;
-/// A delegate must be expected to finish this much earlier. Reports of load are up to 30 ms old.
+/// A delegate must be expected to finish this much earlier. Reports of load are up to 40 ms old.
 const DELEGATION_MARGIN_US: u64 = 40 * MILLISECOND_US;
 /// Added at random to each candidate, so that members do not all choose the same delegate.
 const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
 /// The time for a duty to show in other members' offers, beyond the round trip and reported load.
-const CONFIRMATION_US: u64 = 110 * MILLISECOND_US;
+const CONFIRMATION_US: u64 = 120 * MILLISECOND_US;
 const CONFIRMATION_LAG_US_MAX: u64 = 200 * MILLISECOND_US;
 /// The producer's relay gives no duty to a peer whose uplink is further behind.
 const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
+/// From this round trip on, giving a failed duty again is faster than an import.
+const DISTANT_RTT_US: u64 = 40 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 const ATTEMPT_COUNT_MAX: u8 = 4;
 /// With fewer reliable members, the producer's relay also feeds peers outside its cell.
@@ -213,19 +215,27 @@ impl<S: ChunkScheme> Node<S> {
         root_cell: u16,
     ) -> Vec<Option<Slot>> {
         let Some(own) = &self.topology.membership else { return Vec::new() };
+        let children = own.plan.list_children(root_cell, own.cell);
+        children.filter_map(|child| self.select_link(now, transfer_index, index, child)).collect()
+    }
+
+    /// Returns `None` if `cell` has the chunk, and otherwise the best link into it, if any.
+    fn select_link(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+        cell: u16,
+    ) -> Option<Option<Slot>> {
         let exchanges = &self.transfers[transfer_index].exchanges;
-        let select_link = |child| {
-            let is_in_child = |(_, peer): &(Slot, &Peer)| peer.cell == Some(child);
-            // The child cell may have imported the chunk from elsewhere. One offer proves nothing.
-            let links =
-                self.peers.iter().filter(is_in_child).filter(|(_, peer)| peer.is_reliable(now));
-            let holders = links.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
-            let recipients = self.list_recipients(now, transfer_index, index).filter(is_in_child);
-            (holders.count() * 4 <= links.count() * 3).then(|| {
-                recipients.min_by_key(|(_, peer)| rank_recipient(now, peer)).map(|(slot, _)| slot)
-            })
-        };
-        own.plan.list_children(root_cell, own.cell).filter_map(select_link).collect()
+        let is_in_cell = |(_, peer): &(Slot, &Peer)| peer.cell == Some(cell);
+        // The cell may have imported the chunk from elsewhere. One offer proves nothing.
+        let links = self.peers.iter().filter(is_in_cell).filter(|(_, peer)| peer.is_reliable(now));
+        let holders = links.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
+        let recipients = self.list_recipients(now, transfer_index, index).filter(is_in_cell);
+        (holders.count() * 4 <= links.count() * 3).then(|| {
+            recipients.min_by_key(|(_, peer)| rank_recipient(now, peer)).map(|(slot, _)| slot)
+        })
     }
 
     /// Returns false if a delegate is likely to export sooner than this node.
@@ -285,7 +295,14 @@ impl<S: ChunkScheme> Node<S> {
         let lag_us =
             members.map(|(_, other)| other.busy_until.saturating_sub(now)).max().unwrap_or(0);
         let deadline = now + timeout_us + load_us + lag_us.min(CONFIRMATION_LAG_US_MAX);
-        transfer.duty_checks.push(DutyCheck { slot: push.slot, index: push.index, deadline });
+        let is_distant = !peer.is_cell_member() && peer.delay.get_rtt_us() >= DISTANT_RTT_US;
+        let distant_cell = peer.cell.filter(|_| is_distant);
+        transfer.duty_checks.push(DutyCheck {
+            slot: push.slot,
+            index: push.index,
+            distant_cell,
+            deadline,
+        });
     }
 
     /// Chooses the next chunk that the producer's relay sends, and its recipient.
@@ -363,7 +380,7 @@ impl<S: ChunkScheme> Node<S> {
             .extract_if(.., |check| now >= check.deadline || !peers[check.slot].is_live(now))
             .collect();
         let is_origin = self.transfers[transfer_index].origin.is_some();
-        for DutyCheck { slot, index, .. } in due {
+        for check @ DutyCheck { slot, index, .. } in due {
             let (cell, is_live) = (self.peers[slot].cell, self.peers[slot].is_live(now));
             let is_observer = |other_slot, other: &Peer| {
                 other_slot != slot && other.cell.is_some() && (is_origin || other.cell == cell)
@@ -383,12 +400,29 @@ impl<S: ChunkScheme> Node<S> {
             if is_live {
                 self.demote_peer(now, slot);
             }
-            if let Some(origin) = &mut self.transfers[transfer_index].origin {
-                origin.retries.push_back(index);
-            }
+            self.transfers[transfer_index].failed_duties.push(check);
+        }
+        for check in std::mem::take(&mut self.transfers[transfer_index].failed_duties) {
+            self.repeat_duty(now, transfer_index, check);
         }
         if is_origin {
             self.check_origin(now, transfer_index);
+        }
+    }
+
+    /// Gives a failed duty again. Over a short link the cell's own import is as fast, and both
+    /// together would distribute the chunk twice.
+    fn repeat_duty(&mut self, now: Timestamp, transfer_index: TransferIndex, check: DutyCheck) {
+        let DutyCheck { index, distant_cell, .. } = check;
+        if let Some(origin) = &mut self.transfers[transfer_index].origin {
+            origin.retries.push_back(index);
+        } else if let Some(Some(slot)) =
+            distant_cell.and_then(|cell| self.select_link(now, transfer_index, index, cell))
+        {
+            let duty =
+                Duty { root_cell: self.transfers[transfer_index].root_cell, ..Duty::default() };
+            let push = self.assign_duty(now, slot, index, duty);
+            self.transfers[transfer_index].queue_push(push);
         }
     }
 

@@ -12,7 +12,7 @@ use crate::*;
 
 pub(super) const HEARTBEAT_GRACE_US: u64 = 75 * MILLISECOND_US;
 /// During a live transfer: towards the cell and its tree neighbors, and towards other peers.
-const TREE_INTERVAL_US: u64 = 30 * MILLISECOND_US;
+const TREE_INTERVAL_US: u64 = 40 * MILLISECOND_US;
 const OTHER_INTERVAL_US: u64 = 100 * MILLISECOND_US;
 /// A heartbeat this close to being due shares a write with a chunk.
 const PIGGYBACK_LEAD_US: u64 = 15 * MILLISECOND_US;
