@@ -22,14 +22,14 @@ const HEIGHT_MS_MAX: u32 = 400;
 const HEIGHT_STEP_MS: u32 = 16;
 /// A price is a busy time squared, over this: for the parent's uplink, and for the connection.
 const UPLINK_SCALE_MS: u32 = 500;
-const LINK_SCALE_MS: u32 = 1000;
+const LINK_SCALE_MS: u32 = 2000;
 /// A lower load is no advantage, because chunks arrive no faster than the producer sends them.
 const UPLINK_MS_MIN: u32 = 400;
 /// A node with a deep subtree pays less, so that it gets the short routes.
-const HEIGHT_WEIGHT_PERCENT: u32 = 100;
+const HEIGHT_WEIGHT_PERCENT: u32 = 200;
 /// A parent is compared at once if its delay rises by the first time, or exceeds the best by the
 /// second, and is replaced if that gains the third.
-const SLOWDOWN_MS: u32 = 80;
+const SLOWDOWN_MS: u32 = 120;
 const DETOUR_MS: u32 = 350;
 const REPAIR_GAIN_MS: u32 = 100;
 /// Balancing moves a stripe with a probability of its gain, capped, over `MOVE_SCALE_MS`.
@@ -103,11 +103,11 @@ pub(crate) fn expand_mask(stripes: StripeMask) -> u64 {
 }
 
 impl RouteTable {
-    pub fn new(producer: PublicKey, is_root: bool, identity: &PublicKey) -> Self {
+    pub fn new(producer: PublicKey, is_root: bool, random: &mut impl Rng) -> Self {
         Self {
             producer,
             is_root,
-            tag: u16::from_be_bytes([identity.0[0], identity.0[1]]).max(1),
+            tag: random.random_range(1..=u16::MAX),
             stripes: Default::default(),
             neighbors: Vec::new(),
             next_balance_at: 0,

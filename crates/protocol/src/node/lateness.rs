@@ -26,12 +26,13 @@ const BEHIND_US: u64 = 400 * MILLISECOND_US;
 const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
 /// How much faster than time lateness grows while a peer has stalled, is behind, is demoted without
 /// having sent anything, or does not forward the first copies that the root gave it.
+const JUMP_US: u64 = 800_000;
 const STALLED_GAIN: u64 = 20;
 const BEHIND_GAIN: u64 = 2;
 const DEMOTED_GAIN: u64 = 2;
-const ENTRY_GAIN: u64 = 10;
+const ENTRY_GAIN: u64 = 30;
 /// For each chunk that another peer delivered first, on request.
-const REPAIR_LATENESS_US: u64 = 5 * MILLISECOND_US;
+const REPAIR_LATENESS_US: u64 = 2 * MILLISECOND_US;
 /// Bounds the work of one check.
 const OWED_CHUNKS_MAX: usize = 64;
 
@@ -102,7 +103,11 @@ impl<S: ChunkScheme> Node<S> {
             exchange.credited_stripes |= subscribed;
             exchange.arrival_rate.advance_time(elapsed_us);
             let lateness_us = if exchange.is_corrupt { LATENESS_US_MAX } else { gain * elapsed_us };
-            add_lateness(&mut self.peers[slot], lateness_us);
+            let peer = &mut self.peers[slot];
+            if gain == STALLED_GAIN {
+                peer.lateness_us = peer.lateness_us.max(JUMP_US);
+            }
+            add_lateness(peer, lateness_us);
         }
     }
 

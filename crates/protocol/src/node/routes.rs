@@ -34,7 +34,7 @@ const MAJOR_CHANGE_MS: u16 = 60;
 const BALANCE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The least gain for a move. During a block it is higher, because a move causes duplicates.
 const IDLE_MARGIN_MS: u32 = 50;
-const BUSY_MARGIN_MS: u32 = 300;
+const BUSY_MARGIN_MS: u32 = 160;
 
 #[derive(Debug, Default)]
 pub(super) struct Router {
@@ -96,8 +96,13 @@ impl<S: ChunkScheme> Node<S> {
         let count = if self.topology.membership.is_none() { ROUTE_TABLES_MAX } else { 0 };
         let producers: Vec<PublicKey> =
             turns[first_index..].iter().take(count).map(|turn| turn.producer).collect();
+        let is_needed = |producer: PublicKey| {
+            let mut live = self.transfers.iter().filter(|transfer| transfer.is_live());
+            producers.contains(&producer)
+                || live.any(|transfer| transfer.get_key().producer == producer)
+        };
         let closed: Vec<RouteTable> =
-            self.router.tables.extract_if(.., |t| !producers.contains(&t.producer)).collect();
+            self.router.tables.extract_if(.., |table| !is_needed(table.producer)).collect();
         for RouteTable { producer, neighbors, .. } in closed {
             for slot in (0..neighbors.len()).filter(|slot| neighbors[*slot].is_open) {
                 self.send(slot, Message::CloseRoutes { producer });
@@ -106,7 +111,7 @@ impl<S: ChunkScheme> Node<S> {
         for producer in producers {
             if self.router.find_table(&producer).is_none() {
                 let is_root = self.config.producers.contains(&producer);
-                self.router.tables.push(RouteTable::new(producer, is_root, &self.config.identity));
+                self.router.tables.push(RouteTable::new(producer, is_root, &mut self.random));
                 self.router.add_neighbor(self.peers.get_slot_count());
             }
         }

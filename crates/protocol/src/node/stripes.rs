@@ -12,13 +12,12 @@ use crate::route_table::{RouteTable, STRIPE_COUNT, StripeMask, expand_mask, get_
 use crate::transfer::Transfer;
 use crate::*;
 
-/// The height assumed for a requester.
-const REQUEST_HEIGHT_MS: u32 = 0;
+/// A peer that has requested more than one part in this many of a witness is served last.
+const GREEDY_SHARE: u32 = 4;
 /// A peer that is owed chunks gets one at least this often.
 const SERVICE_INTERVAL_US: u64 = 15 * MILLISECOND_US;
 /// An offer is requested once it is this much older than the routes predict.
-const OVERDUE_US: u64 = 300 * MILLISECOND_US;
-const QUEUE_WEIGHT: u64 = 2;
+const OVERDUE_US: u64 = 400 * MILLISECOND_US;
 /// The parent itself is asked only in case the subscription was lost.
 const PARENT_OVERDUE_US: u64 = 600 * MILLISECOND_US;
 /// Caps the wait that a parent's claims can cause.
@@ -67,7 +66,10 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn find_stripe_table(&self, transfer_index: TransferIndex) -> Option<&RouteTable> {
         let transfer = &self.transfers[transfer_index];
         let table = self.router.find_table(&transfer.get_key().producer)?;
-        let is_used = table.neighbors.iter().any(|neighbor| neighbor.is_open);
+        let open_count = table.neighbors.iter().filter(|neighbor| neighbor.is_open).count();
+        // A producer whose peers mostly have cells must hand its chunks to those.
+        let is_used =
+            open_count > 0 && (transfer.origin.is_none() || open_count * 2 >= self.peers.len());
         (is_used && transfer.is_live() && self.cache.get(&transfer.id).is_some()).then_some(table)
     }
 
@@ -102,6 +104,8 @@ impl<S: ChunkScheme> Node<S> {
         let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
         let indexes = list_owed_words(table, transfer, slot, peer)
             .flat_map(|(word, bits)| iterate_word(word, bits));
+        let exchange = &transfer.exchanges[slot];
+        let is_greedy = exchange.request_count > transfer.chunk_count / GREEDY_SHARE;
         let chunk_us = self.pacer.get_send_time_us(1) as i64;
         let mut seen: StripeMask = 0;
         let firsts = indexes.take(4 * STRIPE_COUNT).filter(|index| {
@@ -112,9 +116,12 @@ impl<S: ChunkScheme> Node<S> {
         });
         let deadlines = firsts.map(|index| {
             let stripe = get_stripe(index);
-            let height_ms = table.get_height_ms(slot, stripe).unwrap_or(REQUEST_HEIGHT_MS);
+            let height_ms = table.get_height_ms(slot, stripe).unwrap_or(0);
             let remaining_us = u64::from(height_ms) * MILLISECOND_US + peer.delay.get_rtt_us() / 2;
             let deadline_us = match table.is_root {
+                _ if is_greedy && exchange.parked.contains(index) => {
+                    i64::from(index + transfer.chunk_count) * chunk_us
+                }
                 false => i64::from(index) * chunk_us - remaining_us as i64,
                 true if table.stripes[stripe].parent == Some(slot) => i64::from(index) * chunk_us,
                 true => i64::from(index + transfer.chunk_count) * chunk_us,
@@ -153,7 +160,7 @@ impl<S: ChunkScheme> Node<S> {
                     PARENT_OVERDUE_US
                 } else {
                     OVERDUE_US
-                        + self.peers[slot].get_lag_us() * QUEUE_WEIGHT
+                        + self.peers[slot].get_lag_us()
                         + self.peers[slot].lateness_us.min(EXPECTED_LAG_US_MAX)
                 };
                 lag_us.min(EXPECTED_LAG_US_MAX) + margin_us

@@ -8,4 +8,5 @@ mod connections;
 mod early_announcements;
 mod harness;
 mod restart;
+mod stripe_trees;
 mod transfer;
