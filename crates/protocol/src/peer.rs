@@ -7,6 +7,7 @@ use witness_commitment::PublicKey;
 
 use crate::delay::DelayEstimator;
 use crate::limits::*;
+use crate::node::Lateness;
 use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
 use crate::{ConnectionId, PeerRole, Timestamp};
@@ -89,8 +90,7 @@ pub(crate) struct Peer {
     /// When the duties that this node assigned to the peer would end if it had no others.
     pub assigned_until: Timestamp,
 
-    /// Added to the delay of the peer's routes, because it was late with subscribed chunks.
-    pub lateness_us: u64,
+    pub lateness: Lateness,
 
     pub is_blocked: bool,
     pub is_subscriber: bool,
@@ -127,7 +127,7 @@ impl Peer {
             duty_cost_us: 0,
             queue_age_us: 0,
             assigned_until: 0,
-            lateness_us: 0,
+            lateness: Lateness::default(),
             is_blocked: false,
             is_subscriber: false,
             subscription: Subscription::Active,

@@ -7,6 +7,7 @@
 use rand::Rng;
 use witness_commitment::PublicKey;
 
+use crate::delay::get_quantile;
 use crate::limits::MILLISECOND_US;
 use crate::peer::Slot;
 use crate::{Route, RoutePath, Timestamp};
@@ -16,10 +17,12 @@ pub const STRIPE_COUNT: usize = 32;
 pub(crate) type StripeMask = u32;
 
 /// A longer route is treated as none, which ends a loop that is too long for [`RoutePath`].
-const DELAY_MS_MAX: u32 = 8000;
+const DELAY_MS_MAX: u32 = 5000;
 const HEIGHT_MS_MAX: u32 = 400;
 /// Heights are rounded up to a multiple of this, so that small changes cause no message.
 const HEIGHT_STEP_MS: u32 = 16;
+/// How long one stripe occupies an uplink of 1 Gbit/s.
+const STRIPE_MS: u32 = 17;
 /// A price is a busy time squared, over this: for the parent's uplink, and for the connection.
 const UPLINK_SCALE_MS: u32 = 500;
 const LINK_SCALE_MS: u32 = 2000;
@@ -91,6 +94,8 @@ pub(crate) struct RouteTable {
     /// Indexed by slot.
     pub neighbors: Vec<Neighbor>,
     pub next_balance_at: Timestamp,
+    /// Where most uplinks are below 1 Gbit/s, loads are scaled to that rate, to keep prices in range.
+    typical_stripe_ms: u32,
 }
 
 pub(crate) fn get_stripe(chunk_index: u32) -> usize {
@@ -111,6 +116,7 @@ impl RouteTable {
             stripes: Default::default(),
             neighbors: Vec::new(),
             next_balance_at: 0,
+            typical_stripe_ms: STRIPE_MS,
         }
     }
 
@@ -168,10 +174,10 @@ impl RouteTable {
         height_ms: u32,
     ) -> Option<(u32, u32)> {
         let (link, neighbor) = (links[slot]?, &self.neighbors[slot]);
+        let stripe_ms = neighbor.stripe_ms * STRIPE_MS / self.typical_stripe_ms;
         let delay_ms = self.get_offered_delay_ms(slot, stripe)? + link.delay_ms;
         let own_count = (neighbor.subscribed | 1 << stripe).count_ones();
-        let uplink_ms =
-            ((neighbor.other_count + own_count) * neighbor.stripe_ms).max(UPLINK_MS_MIN);
+        let uplink_ms = ((neighbor.other_count + own_count) * stripe_ms).max(UPLINK_MS_MIN);
         let link_ms = own_count * link.stripe_ms;
         let price = uplink_ms.pow(2) / UPLINK_SCALE_MS + link_ms.pow(2) / LINK_SCALE_MS;
         let price = price * 100 / (100 + height_ms * HEIGHT_WEIGHT_PERCENT / 100);
@@ -188,6 +194,9 @@ impl RouteTable {
         balance_margin_ms: Option<u32>,
         random: &mut impl Rng,
     ) {
+        let open = self.neighbors.iter().filter(|neighbor| neighbor.is_open);
+        let stripe_times = open.map(|neighbor| neighbor.stripe_ms.into()).collect();
+        self.typical_stripe_ms = STRIPE_MS.max(get_quantile(stripe_times, 33).unwrap_or(0) as u32);
         for index in 0..STRIPE_COUNT {
             let Stripe { parent, compared_delay_ms, .. } = self.stripes[index];
             let height_ms = self.compute_height_ms(links, index);

@@ -7,7 +7,7 @@
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
-use crate::peer::{Peer, Slot};
+use crate::peer::Slot;
 use crate::route_table::{RouteTable, expand_mask, get_stripe};
 use crate::transfer::Exchange;
 use crate::*;
@@ -16,6 +16,10 @@ use crate::*;
 const LATENESS_US_MAX: u64 = 3000 * MILLISECOND_US;
 /// Lateness loses one part in this many at each maintenance tick: half in 18 s.
 const DECAY_TICK_COUNT: u64 = 512;
+/// It also loses one part in this many for each useful chunk.
+const RECOVERY_CHUNK_COUNT: u64 = 64;
+/// Caps `Lateness::gap_us`, as a share of the round trip.
+const GAP_RTT_PERCENT_MAX: u64 = 150;
 /// A parent's rate is averaged over this time, and judged once it has owed a chunk for that long.
 const RATE_WINDOW_US: u64 = 80 * MILLISECOND_US;
 /// A parent has stalled if it needs longer, at its recent rate, for the chunks that it owes.
@@ -26,7 +30,6 @@ const BEHIND_US: u64 = 400 * MILLISECOND_US;
 const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
 /// How much faster than time lateness grows while a peer has stalled, is behind, is demoted without
 /// having sent anything, or does not forward the first copies that the root gave it.
-const JUMP_US: u64 = 800_000;
 const STALLED_GAIN: u64 = 20;
 const BEHIND_GAIN: u64 = 2;
 const DEMOTED_GAIN: u64 = 2;
@@ -57,14 +60,34 @@ impl ArrivalRate {
     }
 }
 
-fn add_lateness(peer: &mut Peer, lateness_us: u64) {
-    peer.lateness_us = (peer.lateness_us + lateness_us).min(LATENESS_US_MAX);
+/// What a node has seen of one peer's timeliness in stripe trees.
+#[derive(Debug, Default)]
+pub(crate) struct Lateness {
+    pub penalty_us: u64,
+    /// The longest recent silence during a block that ended. On a lossy path each retransmission
+    /// holds the heartbeats back for a round trip, which must not count as a failure every time.
+    pub gap_us: u64,
+    /// How long the current silence has lasted.
+    silence_us: u64,
+}
+
+impl Lateness {
+    fn add_penalty(&mut self, penalty_us: u64) {
+        self.penalty_us = (self.penalty_us + penalty_us).min(LATENESS_US_MAX);
+    }
+
+    /// Lets a peer that delivers recover within a block.
+    pub fn record_useful_chunk(&mut self) {
+        self.penalty_us -= self.penalty_us / RECOVERY_CHUNK_COUNT;
+    }
 }
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn decay_lateness(&mut self) {
         for peer in self.peers.iter_mut() {
-            peer.lateness_us -= peer.lateness_us.div_ceil(DECAY_TICK_COUNT);
+            for value_us in [&mut peer.lateness.penalty_us, &mut peer.lateness.gap_us] {
+                *value_us -= value_us.div_ceil(DECAY_TICK_COUNT);
+            }
         }
     }
 
@@ -79,7 +102,7 @@ impl<S: ChunkScheme> Node<S> {
         let table = self.find_stripe_table(transfer_index);
         let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
         if let Some(slot) = parent.filter(|slot| *slot != server) {
-            add_lateness(&mut self.peers[slot], REPAIR_LATENESS_US);
+            self.peers[slot].lateness.add_penalty(REPAIR_LATENESS_US);
         }
     }
 
@@ -94,7 +117,12 @@ impl<S: ChunkScheme> Node<S> {
         }
         for slot in 0..self.peers.get_slot_count() {
             let Some(table) = self.find_stripe_table(transfer_index) else { return };
-            if self.peers.get(slot).is_none_or(|peer| !peer.is_live(now)) {
+            if self.peers.get(slot).is_none() {
+                continue;
+            }
+            if !self.peers[slot].is_live(now) {
+                let peer = &mut self.peers[slot];
+                peer.lateness.silence_us = now - peer.expected_by;
                 continue;
             }
             let gain = self.compute_lateness_gain(now, table, transfer_index, slot);
@@ -104,10 +132,10 @@ impl<S: ChunkScheme> Node<S> {
             exchange.arrival_rate.advance_time(elapsed_us);
             let lateness_us = if exchange.is_corrupt { LATENESS_US_MAX } else { gain * elapsed_us };
             let peer = &mut self.peers[slot];
-            if gain == STALLED_GAIN {
-                peer.lateness_us = peer.lateness_us.max(JUMP_US);
-            }
-            add_lateness(peer, lateness_us);
+            let gap_us = std::mem::take(&mut peer.lateness.silence_us)
+                .min(peer.delay.get_rtt_us() * GAP_RTT_PERCENT_MAX / 100);
+            peer.lateness.gap_us = peer.lateness.gap_us.max(gap_us);
+            peer.lateness.add_penalty(lateness_us);
         }
     }
 
@@ -131,7 +159,7 @@ impl<S: ChunkScheme> Node<S> {
             && transfer.exchanges[slot].useful_bytes == 0
             && delays.min().is_some_and(|delay_ms| {
                 let delay_us =
-                    (u64::from(delay_ms) * MILLISECOND_US).saturating_sub(peer.lateness_us);
+                    (u64::from(delay_ms) * MILLISECOND_US).saturating_sub(peer.lateness.penalty_us);
                 now > transfer.opened_at + delay_us.min(BEHIND_US) + FIRST_OFFER_US
             })
     }
@@ -164,6 +192,7 @@ impl<S: ChunkScheme> Node<S> {
         let (owed_count, due_at) = (due_times.take(OWED_CHUNKS_MAX))
             .filter(|due_at| *due_at < now)
             .fold((0, now), |(count, earliest), due_at| (count + 1, due_at.min(earliest)));
+        let due_at = due_at + peer.lateness.gap_us;
         if now > due_at + RATE_WINDOW_US
             && arrival_rate.estimate_duration_us(owed_count) > DRAIN_US_MAX
         {

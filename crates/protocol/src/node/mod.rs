@@ -36,7 +36,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
-pub(crate) use self::lateness::ArrivalRate;
+pub(crate) use self::lateness::{ArrivalRate, Lateness};
 use crate::ledger::Ledger;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::pacer::Pacer;

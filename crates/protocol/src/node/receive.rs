@@ -67,6 +67,7 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             *allowance = (*allowance + len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
             exchange.useful_bytes += len;
+            peer.lateness.record_useful_chunk();
             if peer.is_cell_member() {
                 // The chunk is in the cell already, so an import of it carries no duty.
                 transfer.importing.remove(index);

@@ -21,6 +21,7 @@ const WINDOW_BYTES: u64 = 4 * MIB;
 /// Caps what a peer can claim, so that prices cannot overflow.
 const STRIPE_MS_MAX: u16 = 200;
 const SUBSCRIPTION_COUNT_MAX: u16 = 256;
+/// How long after connecting a peer may be silent while it owes padding.
 const WARM_UP_US: u64 = 3000 * MILLISECOND_US;
 /// Changes that arrive within this time are forwarded together.
 const BATCH_US: u64 = 3 * MILLISECOND_US;
@@ -62,8 +63,9 @@ impl Router {
 }
 
 /// Heartbeats queue behind padding while a connection is in slow start, which is no failure.
-fn is_usable(now: Timestamp, peer: &Peer) -> bool {
-    peer.is_live(now) || (peer.padding_credit_bytes > 0 && now < peer.connected_at + WARM_UP_US)
+pub(super) fn is_usable(now: Timestamp, peer: &Peer) -> bool {
+    now <= peer.expected_by + peer.lateness.gap_us
+        || (peer.padding_credit_bytes > 0 && now < peer.connected_at + WARM_UP_US)
 }
 
 /// Returns true if the peer should learn of the change at once.
@@ -81,7 +83,7 @@ fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
     let rtt_us = peer.delay.measured_rtt_us.filter(|_| is_usable(now, peer) && peer.may_push())?;
     let demotion_ms = if !peer.account.ranking.is_demoted(now) { 0 } else { DEMOTION_MS };
     let stripe_bytes = (REFERENCE_STRIPE_CHUNKS * witness_commitment::CHUNK_LEN) as u64;
-    let penalty_ms = (peer.lateness_us / (32 * MILLISECOND_US)) as u32 * 32;
+    let penalty_ms = (peer.lateness.penalty_us / (32 * MILLISECOND_US)) as u32 * 32;
     Some(Link {
         delay_ms: (rtt_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + demotion_ms + penalty_ms,
         stripe_ms: (rtt_us * stripe_bytes / WINDOW_BYTES / (4 * MILLISECOND_US)) as u32 * 4,

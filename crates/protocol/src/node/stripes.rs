@@ -4,6 +4,7 @@
 //! late each parent is, which moves stripes to other parents, and requests a chunk elsewhere once
 //! it is overdue.
 
+use super::routes::is_usable;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
@@ -70,6 +71,9 @@ impl<S: ChunkScheme> Node<S> {
         // A producer whose peers mostly have cells must hand its chunks to those.
         let is_used =
             open_count > 0 && (transfer.origin.is_none() || open_count * 2 >= self.peers.len());
+        // The trees do not follow the two sides of an equivocation.
+        let entry = self.ledger.entries.get(&transfer.get_key());
+        let is_used = is_used && entry.is_some_and(|entry| entry.equivocation.is_none());
         (is_used && transfer.is_live() && self.cache.get(&transfer.id).is_some()).then_some(table)
     }
 
@@ -78,7 +82,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn serve_stripes(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
         let Some(table) = self.find_stripe_table(transfer_index) else { return false };
         let candidates = (self.peers.iter())
-            .filter(|(_, peer)| peer.is_live(now) && !peer.is_blocked)
+            .filter(|(_, peer)| is_usable(now, peer) && !peer.is_blocked)
             .filter(|(_, peer)| !peer.is_flooding(now) || self.can_serve_flooders(now))
             .filter_map(|(slot, _)| self.select_chunk(now, table, transfer_index, slot));
         let Some((_, index, slot)) = candidates.min() else { return false };
@@ -161,7 +165,7 @@ impl<S: ChunkScheme> Node<S> {
                 } else {
                     OVERDUE_US
                         + self.peers[slot].get_lag_us()
-                        + self.peers[slot].lateness_us.min(EXPECTED_LAG_US_MAX)
+                        + self.peers[slot].lateness.penalty_us.min(EXPECTED_LAG_US_MAX)
                 };
                 lag_us.min(EXPECTED_LAG_US_MAX) + margin_us
             })

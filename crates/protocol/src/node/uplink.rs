@@ -114,7 +114,15 @@ impl<S: ChunkScheme> Node<S> {
         let has_cell = self.topology.live_member_count >= SAMPLE_MEMBER_COUNT_MIN;
         let samples = live.filter(|peer| is_sending && (peer.is_cell_member() || !has_cell));
         let delays = samples.map(|peer| peer.delay.outbound_queue_us).collect();
-        let delay_us = get_quantile(delays, if has_cell { 33 } else { 50 });
+        // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
+        let percent = if self.topology.membership.is_none() {
+            20
+        } else if has_cell {
+            33
+        } else {
+            50
+        };
+        let delay_us = get_quantile(delays, percent);
         let unsent = self
             .transfers
             .iter()
