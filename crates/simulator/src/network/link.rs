@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 
 use super::packet::SocketId;
 use crate::calibration::MSS_BYTES;
-use crate::time::Nanos;
+use crate::time::{MICROSECOND, Nanos};
+
+/// A full queue drains for this long before it is refilled, so one timer event admits several bursts.
+const REFILL_INTERVAL: Nanos = 1500 * MICROSECOND;
 
 /// A FIFO queue of bounded delay. When it is full, connections wait and enter it round-robin.
 pub struct Link {
@@ -58,8 +61,7 @@ impl Link {
         self.is_timer_set.then(|| self.get_refill_time())
     }
 
-    /// Refilling at a quarter of the queue's length admits several bursts per timer event.
     fn get_refill_time(&self) -> Nanos {
-        self.idle_at.saturating_sub(self.queue_delay_max / 4)
+        self.idle_at.saturating_sub(self.queue_delay_max.saturating_sub(REFILL_INTERVAL))
     }
 }
