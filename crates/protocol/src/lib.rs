@@ -5,6 +5,7 @@
 
 mod chunk_set;
 mod delay;
+mod downlink;
 mod evidence;
 mod interface;
 mod ledger;

@@ -37,6 +37,7 @@ use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
 pub(crate) use self::lateness::{ArrivalRate, Lateness};
+use crate::downlink::Downlink;
 use crate::ledger::Ledger;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::pacer::Pacer;
@@ -83,6 +84,7 @@ pub struct Node<S: ChunkScheme> {
     /// Ordered by priority.
     transfers: Vec<Transfer<S::Verified>>,
     pacer: Pacer,
+    downlink: Downlink,
     owes_padding: bool,
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,
@@ -114,6 +116,7 @@ impl<S: ChunkScheme> Node<S> {
             fetcher: fetch::Fetcher::default(),
             transfers: Vec::new(),
             pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
+            downlink: Downlink::default(),
             owes_padding: false,
             next_flooder_send_at: 0,
             next_tick_at: now,
@@ -206,6 +209,7 @@ impl<S: ChunkScheme> Node<S> {
             self.request_chunks(now, transfer_index);
         }
         self.adjust_pacer(now);
+        self.measure_downlink(now);
         self.send_due_statuses(now);
         self.update_routes(now);
         let is_active = self.transfers.iter().any(|transfer| {

@@ -91,15 +91,30 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns the queueing delay that most members' heartbeats share, which is the downlink's own.
+    /// Behind a very long queue most members seem silent, and then the other peers show the delay.
     pub(super) fn get_downlink_queue_us(&self, now: Timestamp) -> u64 {
-        let members =
-            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
-        get_quantile(members.map(|(_, peer)| peer.delay.inbound_queue_us).collect(), 33)
-            .unwrap_or(0)
+        let peers = self.peers.iter().map(|(_, peer)| peer);
+        let members = peers.clone().filter(|peer| peer.is_cell_member());
+        let is_cell_silent =
+            members.clone().filter(|peer| peer.is_live(now)).count() * 2 < members.count();
+        let samples =
+            peers.filter(|peer| peer.is_live(now) && (is_cell_silent || peer.is_cell_member()));
+        get_quantile(samples.map(|peer| peer.delay.inbound_queue_us).collect(), 33).unwrap_or(0)
+    }
+
+    pub(super) fn measure_downlink(&mut self, now: Timestamp) {
+        let is_receiving = self.transfers.iter().any(|transfer| !transfer.is_complete());
+        let is_saturated = is_receiving && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US;
+        let received_bytes =
+            self.counters.chunk_bytes_received + self.counters.padding_bytes_received;
+        self.downlink.record_sample(now, is_saturated, received_bytes);
     }
 
     pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        if self.transfers[transfer_index].is_complete() || self.is_preempted(transfer_index) {
+        if self.transfers[transfer_index].is_complete()
+            || self.is_preempted(transfer_index)
+            || self.downlink.get_request_allowance(now) == 0
+        {
             return;
         }
         let waits = self.waits_for_pushes(transfer_index);
@@ -205,7 +220,8 @@ impl<S: ChunkScheme> Node<S> {
         let extra_us =
             if is_tree_neighbor && !is_last_resort { 0 } else { OVERDUE_US + rtt_us / 2 };
         let wait_us = pass.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
-        let mut count_max = get_window(peer).saturating_sub(exchange.open_requests.len());
+        let window_room = get_window(peer).saturating_sub(exchange.open_requests.len());
+        let mut count_max = window_room.min(self.downlink.get_request_allowance(now));
         if pass.overdue_us.is_some() && peer.is_cell_member() {
             count_max = count_max.min(REPAIR_BATCH_CHUNKS);
         }
@@ -258,6 +274,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         if !indexes.is_empty() {
             self.counters.chunks_requested += indexes.len() as u64;
+            self.downlink.record_requests(now, indexes.len());
             let id = transfer.id;
             self.send(slot, Message::Request { id, indexes });
         }

@@ -52,6 +52,9 @@ impl<S: ChunkScheme> Node<S> {
             self.request_chunks(now, transfer_index);
             return Err(Box::new(Offense::InvalidChunk { commitment, chunk_index: index }));
         };
+        if !was_requested {
+            self.downlink.record_push(now);
+        }
         let is_repeated = !exchange.exchanged.insert(index);
         let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1 && !is_repeated;
         exchange.arrival_rate.record_chunk();

@@ -28,6 +28,12 @@ const EXTRA_DIAL_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// waiting long, if it cannot dial itself.
 const REDIAL_US: u64 = 50 * MILLISECOND_US;
 const REDIAL_US_MAX: u64 = 400 * MILLISECOND_US;
+/// The silence after which a connection is replaced doubles with each replacement, this many times,
+/// until a connection has lasted for `REPLACEMENT_RESET_US`.
+const REPLACEMENT_DOUBLING_COUNT_MAX: u32 = 5;
+const REPLACEMENT_RESET_US: u64 = 60 * SECOND_US;
+/// It is this much longer while heartbeats wait behind chunks on this node's own downlink.
+const CONGESTED_SILENCE_FACTOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
@@ -45,6 +51,9 @@ struct Target {
     dial_at: Timestamp,
     /// Dials since a connection last proved to be stable.
     attempt_count: u32,
+    /// Recent dials that reached the peer although its connection was silent. Such silence comes
+    /// from a congested link, and a new connection only discards the bytes in flight.
+    replacement_count: u32,
 }
 
 /// This node's position in the plan that is in effect.
@@ -96,6 +105,9 @@ impl Topology {
         let Some(target) = self.targets.get_mut(identity) else { return };
         target.is_dialing = false;
         target.dial_at = now + (REDIAL_US << target.attempt_count.min(8)).min(REDIAL_US_MAX);
+        if !is_connected {
+            target.replacement_count = 0;
+        }
         if !is_connected && matches!(target.purpose, Purpose::Random | Purpose::Extra { .. }) {
             self.targets.remove(identity);
         }
@@ -108,6 +120,7 @@ impl Topology {
             is_dialing: false,
             dial_at: 0,
             attempt_count: 0,
+            replacement_count: 0,
         });
         (target.address, target.purpose) = (address.to_owned(), purpose);
     }
@@ -318,16 +331,25 @@ impl<S: ChunkScheme> Node<S> {
             if target.is_dialing || now < target.dial_at {
                 continue;
             }
-            if let Some(peer) = self.peers.find_identity(identity).map(|slot| &self.peers[slot])
-                && peer.get_silence_us(now) < REPLACEMENT_SILENCE_US
+            let peer = self.peers.find_identity(identity).map(|slot| &self.peers[slot]);
+            let doubling_count = target.replacement_count.min(REPLACEMENT_DOUBLING_COUNT_MAX);
+            let congestion_factor =
+                if self.downlink.is_congested(now) { CONGESTED_SILENCE_FACTOR } else { 1 };
+            if let Some(peer) = peer
+                && peer.get_silence_us(now)
+                    < (REPLACEMENT_SILENCE_US * congestion_factor) << doubling_count
             {
                 if now > peer.connected_at + SECOND_US {
                     target.attempt_count = 0;
+                }
+                if now > peer.connected_at + REPLACEMENT_RESET_US {
+                    target.replacement_count = 0;
                 }
                 target.dial_at = now + 2 * REDIAL_US;
             } else if self.accounts.get(identity).is_none_or(|account| now >= account.banned_until)
             {
                 target.is_dialing = true;
+                target.replacement_count = doubling_count + u32::from(peer.is_some());
                 target.attempt_count = target.attempt_count.saturating_add(1);
                 let (identity, address) = (*identity, target.address.clone());
                 self.actions.push_back(Action::Dial { identity, address });
