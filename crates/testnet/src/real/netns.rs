@@ -131,7 +131,10 @@ impl Namespaces {
                 ),
                 None => "pfifo".to_owned(),
             };
-            let script = format!("qdisc replace dev {device} root {discipline}\n");
+            // Changing a tbf in place keeps its queue, where one packet that exceeds the new burst
+            // would block the link for ever. Another kind in between discards the queue.
+            let replace = format!("qdisc replace dev {device} root");
+            let script = format!("{replace} pfifo\n{replace} {discipline}\n");
             run_script(&["tc", "-batch", "-"], &script)
         };
         shape(&format!("peer{}", node.index), node.downlink_mbit)?;
