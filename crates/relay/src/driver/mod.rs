@@ -127,13 +127,13 @@ impl Driver {
                 }
             }
             // Reads come first: after a pause of this process, they show that peers were not silent.
-            self.read_connections();
+            let frame_count = self.read_connections();
             self.relay.engine.call_engine(|engine, now| {
                 if engine.poll_timeout() <= now {
                     engine.handle_event(now, Event::Timeout);
                 }
             });
-            self.execute_actions();
+            self.execute_actions(frame_count);
             if !self.has_pending_actions {
                 sync_requests
                     .drain(..)
@@ -187,19 +187,21 @@ impl Driver {
             self.drop_connection(id, &error);
         }
         // The core may refuse or pause the connection, which must take effect before any read.
-        self.execute_actions();
+        self.execute_actions(0);
     }
 
-    fn read_connections(&mut self) {
+    /// Returns the number of frames read.
+    fn read_connections(&mut self) -> usize {
         let engine = &self.relay.engine;
         let now = engine.clock.get_time();
-        let mut failures = Vec::new();
+        let (mut failures, mut frame_count) = (Vec::new(), 0);
         for (&id, peer) in &mut self.peers {
             if !peer.connection.is_readable() || peer.paused_until > now {
                 continue;
             }
             let result =
                 peer.connection.read_frames(&mut self.scratch[..peer.read_len_max], |frame| {
+                    frame_count += 1;
                     let event = decode_frame(id, frame);
                     engine.call_engine(|engine, now| engine.handle_event(now, event));
                 });
@@ -211,6 +213,7 @@ impl Driver {
             failures.extend(result.err().map(|error| (id, error)));
         }
         failures.into_iter().for_each(|(id, error)| self.drop_connection(id, &error));
+        frame_count
     }
 
     fn write_connections(&mut self) {

@@ -2,11 +2,13 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use rustix::process::Signal;
 use tokio::io::AsyncWriteExt;
 use witness_client::types::WitnessState;
-use witness_commitment::{CHUNK_LEN, RawChunk, SecretKey};
+use witness_commitment::{CHUNK_LEN, CommitmentId, RawChunk, SecretKey};
 use witness_protocol::Message;
+use witness_protocol::wire::encode_message;
 
 use crate::support::peer::TestPeer;
 use crate::support::*;
@@ -194,4 +196,34 @@ async fn p5_charges_a_frame_that_a_close_cuts_short_without_blame() {
     })
     .await;
     network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn p5_caps_tiny_requests_that_each_get_a_reply() {
+    let (network, peer) = start_with_peer().await;
+    let id = CommitmentId { height: 1, digest: [7; 24] };
+    let mut frames = BytesMut::new();
+    for _ in 0..10_000 {
+        encode_message(&Message::Request { id, indexes: vec![0] }, &mut frames);
+    }
+    let (mut reader, mut writer) = tokio::io::split(peer.join_node(&network[1]).await.0.stream);
+    let flood = async {
+        // Twice the cap. A write that stalls shows that the node has stopped reading.
+        for _ in 0..(32 << 20) / frames.len() {
+            let write = tokio::time::timeout(Duration::from_secs(2), writer.write_all(&frames));
+            if !matches!(write.await, Ok(Ok(()))) {
+                break;
+            }
+        }
+    };
+    let mut sink = tokio::io::sink();
+    tokio::select! {
+        () = flood => {}
+        _ = tokio::io::copy(&mut reader, &mut sink) => {}
+    }
+
+    let peers = network[1].client.list_peers().await.unwrap();
+    let flooder = peers.iter().find(|info| info.identity == peer.identity).unwrap();
+    let read_len = flooder.useless_bytes_received;
+    assert!((1..=16 << 20).contains(&read_len), "the node read {read_len} bytes");
 }
