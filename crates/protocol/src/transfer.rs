@@ -112,6 +112,8 @@ pub(crate) struct Exchange {
     pub requested: ChunkSet,
     pub open_requests: VecDeque<OpenRequest>,
     pub replied_at: Timestamp,
+    /// The peer sends heartbeats but has stopped answering requests.
+    pub is_unresponsive: bool,
     pub useful_bytes: u64,
     pub arrival_rate: ArrivalRate,
     /// The stripes that this node has subscribed to at the peer during the transfer.
@@ -185,6 +187,8 @@ pub(crate) struct Transfer<V> {
     /// Pushes with a duty, for which a whole cell waits, and the other pushes.
     pub duty_pushes: VecDeque<Push>,
     pub member_pushes: VecDeque<Push>,
+    /// Pushes to members that leave requests unanswered. They use only an idle uplink.
+    pub spare_pushes: VecDeque<Push>,
     /// The slots whose peers have sent a request.
     pub requesters: Vec<Slot>,
     pub pushes_since_reply: u32,
@@ -230,6 +234,7 @@ impl<V> Transfer<V> {
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
             duty_pushes: VecDeque::new(),
             member_pushes: VecDeque::new(),
+            spare_pushes: VecDeque::new(),
             requesters: Vec::new(),
             pushes_since_reply: 0,
             export_count: 0,
@@ -290,7 +295,11 @@ impl<V> Transfer<V> {
     }
 
     fn get_push_queue(&mut self, push: &Push) -> &mut VecDeque<Push> {
-        if push.duty.is_some() { &mut self.duty_pushes } else { &mut self.member_pushes }
+        match push.duty {
+            Some(_) => &mut self.duty_pushes,
+            None if self.exchanges[push.slot].is_unresponsive => &mut self.spare_pushes,
+            None => &mut self.member_pushes,
+        }
     }
 
     /// Voids all offers, requests and duties between this node and the peer in `slot`.
@@ -301,6 +310,7 @@ impl<V> Transfer<V> {
         }
         self.duty_pushes.retain(|push| push.slot != slot);
         self.member_pushes.retain(|push| push.slot != slot);
+        self.spare_pushes.retain(|push| push.slot != slot);
         self.requesters.retain(|requester| *requester != slot);
         self.loads.retain(|load| load.slot != slot);
         self.failed_duties.extend(self.duty_checks.extract_if(.., |check| check.slot == slot));

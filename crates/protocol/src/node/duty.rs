@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::pull::is_credible;
 use super::{Node, TransferIndex};
+use crate::delay::get_quantile;
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
 use crate::transfer::{DutyCheck, Push};
@@ -70,11 +71,20 @@ fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
     }
 }
 
-/// Orders the recipients of a duty. Ties go to the one that was chosen least recently.
-fn rank_recipient(now: Timestamp, peer: &Peer) -> impl Ord + use<> {
-    let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
-    let load_us = peer.busy_until.saturating_sub(now) + peer.delay.outbound_queue_us + delay_us;
-    (get_readiness(now, peer), peer.assigned_until + load_us)
+/// Returns the best recipient of a duty. Ties go to the one that was chosen least recently. No
+/// claimed load counts as lower than the median, or a peer that feigns idleness would get every duty.
+fn select_recipient<'a>(
+    now: Timestamp,
+    peers: impl Iterator<Item = (Slot, &'a Peer)> + Clone,
+) -> Option<Slot> {
+    let get_load_us = |peer: &Peer| peer.busy_until.saturating_sub(now);
+    let median_us = get_quantile(peers.clone().map(|(_, peer)| get_load_us(peer)).collect(), 50)?;
+    let best = peers.min_by_key(|(_, peer)| {
+        let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
+        let load_us = get_load_us(peer).max(median_us) + peer.delay.outbound_queue_us + delay_us;
+        (get_readiness(now, peer), peer.assigned_until + load_us)
+    });
+    best.map(|(slot, _)| slot)
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -179,6 +189,9 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Option<Slot> {
         let own_finish_at = now + self.get_backlog_us() + self.get_duty_cost_us();
         let exchanges = &self.transfers[transfer_index].exchanges;
+        // A member that has pushed nothing although it has had turns may only feign idleness.
+        let held_count = self.transfers[transfer_index].held_count as usize;
+        let has_turn_passed = held_count > 2 * self.topology.live_member_count;
         let mut members: Vec<_> = (self.peers.iter())
             .filter(|(slot, peer)| {
                 peer.is_cell_member() && peer.is_reliable(now) && !exchanges[*slot].has_declined
@@ -186,7 +199,10 @@ impl<S: ChunkScheme> Node<S> {
             .map(|(slot, peer)| {
                 let is_available =
                     peer.is_subscriber && !peer.is_blocked && exchanges[slot].needs_push(index);
-                let finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
+                let mut finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
+                if has_turn_passed && exchanges[slot].useful_bytes == 0 {
+                    finish_at = finish_at.max(own_finish_at + DELEGATION_JITTER_US);
+                }
                 (&peer.identity, Some(slot), is_available.then_some(finish_at))
             })
             .chain([(&self.config.identity, None, Some(own_finish_at))])
@@ -233,9 +249,7 @@ impl<S: ChunkScheme> Node<S> {
         let links = self.peers.iter().filter(is_in_cell).filter(|(_, peer)| peer.is_reliable(now));
         let holders = links.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
         let recipients = self.list_recipients(now, transfer_index, index).filter(is_in_cell);
-        (holders.count() * 4 <= links.count() * 3).then(|| {
-            recipients.min_by_key(|(_, peer)| rank_recipient(now, peer)).map(|(slot, _)| slot)
-        })
+        (holders.count() * 4 <= links.count() * 3).then(|| select_recipient(now, recipients))
     }
 
     /// Returns false if a delegate is likely to export sooner than this node.
@@ -334,15 +348,14 @@ impl<S: ChunkScheme> Node<S> {
         let has_cell =
             reliable.filter(|(_, peer)| peer.is_cell_member()).count() >= ENTRY_MEMBER_COUNT_MIN;
         let exchanges = &self.transfers[transfer_index].exchanges;
-        let (slot, _) = recipients
-            .filter(|(slot, peer)| {
-                (peer.is_reliable(now) || !has_reliable)
-                    && (peer.is_cell_member() || !has_cell)
-                    && !peer.is_blocked
-                    && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX
-                    && exchanges[*slot].has_push_credit()
-            })
-            .min_by_key(|(_, peer)| rank_recipient(now, peer))?;
+        let candidates = recipients.filter(|(slot, peer)| {
+            (peer.is_reliable(now) || !has_reliable)
+                && (peer.is_cell_member() || !has_cell)
+                && !peer.is_blocked
+                && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX
+                && exchanges[*slot].has_push_credit()
+        });
+        let slot = select_recipient(now, candidates)?;
         let origin = self.transfers[transfer_index].origin.as_mut()?;
         if index == origin.next_index {
             origin.next_index += 1;

@@ -290,7 +290,7 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let (peer, exchange) =
             (&mut self.peers[slot], &mut self.transfers[transfer_index].exchanges[slot]);
-        exchange.replied_at = now;
+        (exchange.replied_at, exchange.is_unresponsive) = (now, false);
         let open_count = exchange.open_requests.len();
         let position = exchange.open_requests.iter().position(|request| request.index == index);
         let Some(request) = position.and_then(|position| exchange.open_requests.remove(position))
@@ -349,6 +349,7 @@ impl<S: ChunkScheme> Node<S> {
                 }
             }
             if let Some(started_at) = unanswered_since.filter(|_| is_live) {
+                transfer.exchanges[slot].is_unresponsive = peer.is_cell_member() && peer.is_live(now);
                 if let Some(timeline) = self.timelines.get_mut(&transfer.id)
                     && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
                 {
