@@ -349,7 +349,8 @@ impl<S: ChunkScheme> Node<S> {
                 }
             }
             if let Some(started_at) = unanswered_since.filter(|_| is_live) {
-                transfer.exchanges[slot].is_unresponsive = peer.is_cell_member() && peer.is_live(now);
+                transfer.exchanges[slot].is_unresponsive =
+                    peer.is_cell_member() && peer.is_live(now);
                 if let Some(timeline) = self.timelines.get_mut(&transfer.id)
                     && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
                 {

@@ -70,11 +70,8 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             *allowance = (*allowance + len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
             exchange.useful_bytes += len;
-<<<<<<< ours
             peer.lateness.record_useful_chunk();
-=======
             exchange.is_unresponsive = false;
->>>>>>> theirs
             if peer.is_cell_member() {
                 // The chunk is in the cell already, so an import of it carries no duty.
                 transfer.importing.remove(index);

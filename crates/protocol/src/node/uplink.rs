@@ -219,8 +219,11 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Option<(Push, S::Raw)> {
         loop {
             let transfer = &mut self.transfers[transfer_index];
-            let queued =
-                transfer.duty_pushes.pop_front().or_else(|| transfer.member_pushes.pop_front()).or_else(|| transfer.spare_pushes.pop_front());
+            let queued = transfer
+                .duty_pushes
+                .pop_front()
+                .or_else(|| transfer.member_pushes.pop_front())
+                .or_else(|| transfer.spare_pushes.pop_front());
             let push = queued.or_else(|| self.select_origin_push(now, transfer_index))?;
             let peer = &self.peers[push.slot];
             let exchange = &mut self.transfers[transfer_index].exchanges[push.slot];
@@ -278,7 +281,8 @@ impl<S: ChunkScheme> Node<S> {
                     }
                 }
             } else if can_send && (can_serve_flooders || !peer.is_flooding(now)) {
-                let is_greedy = exchange.is_unresponsive || exchange.request_count > transfer.chunk_count / MODEST_SHARE + 4;
+                let is_greedy = exchange.is_unresponsive
+                    || exchange.request_count > transfer.chunk_count / MODEST_SHARE + 4;
                 let class =
                     if peer.role == PeerRole::Private { 0 } else { 1 + usize::from(is_greedy) };
                 let candidate = (class, exchange.served_count, slot);
