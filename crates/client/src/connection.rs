@@ -1,6 +1,7 @@
 //! HTTP plumbing: the connection pool, the token, timeouts and error responses.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Builder;
 use hyper::http::uri::Authority;
-use hyper::{Method, Request, Response};
+use hyper::{Method, Request, Response, Uri};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde::de::DeserializeOwned;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tower::util::BoxCloneSyncService;
 
 use crate::types::INSTANCE_HEADER;
 use crate::{Error, Result};
@@ -30,7 +32,7 @@ pub(crate) fn create_body(bytes: impl Into<Bytes>) -> RequestBody {
 }
 
 pub(crate) struct Connection {
-    pool: Client<HttpConnector, RequestBody>,
+    pool: Client<BoxCloneSyncService<Uri, TokioIo<TcpStream>, io::Error>, RequestBody>,
     authority: Authority,
     authorization: HeaderValue,
     instance: Mutex<Option<String>>,
@@ -45,8 +47,7 @@ impl Connection {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|_| Error::InvalidArgument("API token contains a control character".into()))?;
         authorization.set_sensitive(true);
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
+        let connector = BoxCloneSyncService::new(tower::service_fn(connect_socket));
         let pool = Client::builder(TokioExecutor::new()).build(connector);
         Ok(Self { pool, authority, authorization, instance: Mutex::new(None) })
     }
@@ -85,6 +86,28 @@ impl Connection {
         }
         Err(Error::Api { status: response.status().as_u16(), body: read_json(response).await? })
     }
+}
+
+/// Connects to the first address of `uri` that accepts.
+async fn connect_socket(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+    let address = format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80));
+    let mut result = Err(io::Error::other("the host name has no address"));
+    for address in lookup_host(address).await? {
+        result = connect_address(address).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result.map(TokioIo::new)
+}
+
+async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_nodelay(true)?;
+    // A system default of BBR would pace a publish with timers (`journal/daemon-cpu.md`).
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+    socket.connect(address).await
 }
 
 pub(crate) async fn apply_timeout<T>(
