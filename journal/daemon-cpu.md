@@ -1,0 +1,84 @@
+# CPU and memory of the daemon
+
+All figures are from one machine: a virtual machine with 32 cores (AMD EPYC, AVX-512), Linux 7.3. Other jobs
+kept its load average between 40 and 160, so compare rows and not absolute values.
+
+## Problem
+
+A relay has 2 cores and shares them with the kernel's network work. Per 60 MiB block, BLAKE3 needs 13 ms and
+AES-GCM 6 ms each way. The first complete version used 222 ms.
+
+## Method
+
+`witness-testnet run` with 8 nodes on loopback, 60 MiB every 2 s. CPU is each thread's time from
+`/proc/PID/task/*/schedstat` over four blocks after the caches are full, averaged over the nodes, one of which
+is the producer. One binary had a switch for each variant, and the variants ran in turn, three times.
+
+## Each change by itself
+
+| Variant | Driver | API | All threads (ms per block) | Peak RSS (MiB) |
+|---|---|---|---|---|
+| **All changes** | 76, 97, 102 | 28, 32, 32 | 118, 148, 152 | 330 |
+| Sockets start with the system's default, BBR | 113, 114, 130 | 47, 42, 45 | 177, 173, 192 | 330 |
+| Bodies written through the page cache | 78, 97, 98 | 27, 32, 35 | 274, 307, 262 | 330 |
+| The same, and chunk buffers from `malloc` | 97, 104, 89 | 38, 36, 35 | 317, 319, 288 | 383 |
+| Not kept: a 0.5 ms sleep between the driver's rounds | 102, 106, 100 | 35, 35, 32 | 155, 158, 149 | 330 |
+| Not kept: 1 MiB API buffers instead of 256 KiB | 112, 108, 112 | 33, 33, 30 | 163, 160, 163 | 334 |
+
+The totals include 5 to 11 ms of a bug, since fixed: the pool's thread was woken for every chunk. Afterwards 8
+nodes used 131 ms, and 32 nodes 130, 135 and 132 ms.
+
+Wrong guesses:
+
+- **The pool would save CPU in the steady state.** It saves little, because glibc reuses the freed chunks too.
+  Its value is alignment for direct I/O, 53 MiB of RSS, and control over the first touch.
+- **Wake-ups would dominate.** Rounds batch by themselves, and sleeping between them gained nothing.
+
+What is left, by the share of `perf` samples: the driver's user time 37% (BLAKE3, AES, and rustls, whose copies
+and allocation per record are about a quarter of it), writing the witness to the validator 18%, writing to peers
+16%, reading from peers 11%. On loopback the writes include the receiver's TCP work. A record layer of our own
+would remove rustls's copies, an estimated 10 ms; that is not worth owning the code. `sendfile` or `vmsplice`
+toward the validator is ruled out: the kernel would still refer to a buffer after the pool reuses it.
+
+## The first touch of memory
+
+One node and a client on 2 cores, 60 MiB. Milliseconds from the start of the publish call to the announcement:
+
+| Pool | Blocks 1 to 5 | Median of blocks 7 to 14 |
+|---|---|---|
+| Grows on demand | 218, 277, 246, 255, 259 | 44 |
+| **Keeps 64 MiB touched ahead** | 59, 77, 48, 66, 57 | 67 (at a far higher load) |
+
+The hypervisor takes free pages back, so each new huge page costs about 7 ms. Every node paid that in each of its
+first five blocks. Touching the whole cache at the start would cost a second of CPU and 320 MiB in every process,
+also where witnesses are small. Instead a thread restores a reserve for one witness whenever no chunk has arrived for
+150 ms. An idle relay has 75 MiB of RSS with the defaults, and 11 MiB without the reserve.
+
+## The publish call
+
+The same measurement by the congestion control of the client's socket; medians of three alternating runs:
+
+| Client socket | ms to the announcement |
+|---|---|
+| BBR, the system's default | 60, 62, 47 |
+| Switched to Reno after connecting | 73, 45, 49 |
+| **Reno from the start** | 48, 27, 48 |
+
+The client library does the last. The best single calls took 21 to 25 ms; the rest is competition for the two
+cores. Two of these runs also had calls of 5 and 26 s, while 1,000 relays on the same machine had exhausted
+`net.ipv4.tcp_mem`.
+The commitment is on disk 1 to 4 ms after the announcement, and the call returns about 40 ms later, after the
+body's fsync.
+
+## Memory under load
+
+One producer with the defaults and a full cache, then 600 API clients that never read, then eight concurrent
+uploads of 60 and 128 MiB for future heights.
+
+| | Peak RSS (MiB) | A new read |
+|---|---|---|
+| Full cache | 328 | |
+| Stalled clients, first version | 343 | 503: they held every response slot |
+| Stalled clients, a new response ends the most stalled one | 345 | 200 |
+| Uploads, first version | 875 | |
+| Uploads, a published body without room leaves memory once it is stored | 452 | |
