@@ -96,6 +96,10 @@ pub(crate) struct Peer {
     pub is_subscriber: bool,
     pub subscription: Subscription,
     pub request_window: usize,
+    /// Until then the peer is the fastest known way into this node's cell, although it is off the tree.
+    pub shortcut_until: Timestamp,
+    /// When the peer last requested chunks of a live transfer.
+    pub requested_at: Option<Timestamp>,
     pub sync: SyncState,
     pub padding_credit_bytes: u32,
     pub padding_owed_bytes: u32,
@@ -132,6 +136,8 @@ impl Peer {
             is_subscriber: false,
             subscription: Subscription::Active,
             request_window: 0,
+            shortcut_until: 0,
+            requested_at: None,
             sync: SyncState::default(),
             padding_credit_bytes: 0,
             padding_owed_bytes: 0,

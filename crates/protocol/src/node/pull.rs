@@ -39,6 +39,8 @@ pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
 const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
+/// A shortcut, and the frequent offers that it needs, last into the next block.
+pub(super) const SHORTCUT_US: u64 = 2500 * MILLISECOND_US;
 const STALLS_PER_TIMELINE_MAX: usize = 16;
 
 fn get_window(peer: &Peer) -> usize {
@@ -131,8 +133,9 @@ impl<S: ChunkScheme> Node<S> {
                 .pop_front_if(|o| o.bits & !transfer.held.get_word(o.word_index) == 0)
                 .is_some()
             {}
-            let is_due =
-                offers.front().is_some_and(|o| now >= o.offered_at + overdue_us.unwrap_or(0));
+            let is_due = offers.front().is_some_and(|o| {
+                now >= o.offered_at + overdue_us.unwrap_or(0) || now < peer.shortcut_until
+            });
             if is_due
                 && peer.is_reliable(now)
                 && open_requests.front().is_none_or(|request| !request.is_expired)
@@ -222,11 +225,16 @@ impl<S: ChunkScheme> Node<S> {
         let wait_us = pass.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
         let window_room = get_window(peer).saturating_sub(exchange.open_requests.len());
         let mut count_max = window_room.min(self.downlink.get_request_allowance(now));
+        // The first importer does not wait at a shortcut. The others keep their turns.
+        let is_shortcut = now < peer.shortcut_until && !is_last_resort;
+        let first_wait_us = if is_shortcut { 0 } else { wait_us };
         if pass.overdue_us.is_some() && peer.is_cell_member() {
             count_max = count_max.min(REPAIR_BATCH_CHUNKS);
         }
         let mut indexes = Vec::new();
-        for offer in exchange.offers.iter().take_while(|offer| now >= offer.offered_at + wait_us) {
+        for offer in
+            exchange.offers.iter().take_while(|offer| now >= offer.offered_at + first_wait_us)
+        {
             let word = offer.word_index;
             let mut excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
             for pending in &transfer.pending[..=server_kind as usize] {
@@ -241,7 +249,7 @@ impl<S: ChunkScheme> Node<S> {
             if is_import {
                 excluded |= pass.offered_in_cell[word];
             }
-            let turn = (now - offer.offered_at - wait_us) / (IMPORT_TURN_US + rtt_us);
+            let turn = (now - offer.offered_at).saturating_sub(wait_us) / (IMPORT_TURN_US + rtt_us);
             for index in iterate_word(word, offer.bits & !excluded) {
                 if indexes.len() == count_max {
                     break;
@@ -277,6 +285,27 @@ impl<S: ChunkScheme> Node<S> {
             self.downlink.record_requests(now, indexes.len());
             let id = transfer.id;
             self.send(slot, Message::Request { id, indexes });
+        }
+    }
+
+    /// Notes whether an import from `slot` was the first copy in this node's cell. If the tree's
+    /// path into the cell has failed, every import is, and waiting for a push only adds delay.
+    pub(super) fn record_import(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+    ) {
+        let transfer = &self.transfers[transfer_index];
+        let is_first_copy = transfer.importing.contains(index)
+            && !transfer.held.contains(index)
+            && !self.is_offered_in_cell(now, transfer_index, index);
+        let is_shortcut =
+            is_first_copy && !self.is_tree_neighbor(transfer.root_cell, self.peers[slot].cell);
+        let cell = self.peers[slot].cell;
+        for peer in self.peers.iter_mut().filter(|peer| peer.cell == cell) {
+            peer.shortcut_until = if is_shortcut { now + SHORTCUT_US } else { 0 };
         }
     }
 

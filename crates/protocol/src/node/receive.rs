@@ -58,6 +58,11 @@ impl<S: ChunkScheme> Node<S> {
         let is_repeated = !exchange.exchanged.insert(index);
         let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1 && !is_repeated;
         exchange.arrival_rate.record_chunk();
+        if was_requested && transfer.is_live() && peer.cell.is_some() && !peer.is_cell_member() {
+            self.record_import(now, transfer_index, slot, index);
+        }
+        let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
+        let exchange = &mut transfer.exchanges[slot];
         let allowance = &mut peer.account.duplicate_allowance_bytes;
         if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;

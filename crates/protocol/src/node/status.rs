@@ -4,6 +4,7 @@
 //! a grace period. The interval is short only towards peers that a live transfer depends on.
 
 use super::blame::{Outcome, Usefulness, build_malformed};
+use super::pull::SHORTCUT_US;
 use super::{Node, TransferIndex};
 use crate::limits::{MILLISECOND_US, PADDING_BYTES_MAX};
 use crate::peer::Slot;
@@ -49,8 +50,9 @@ impl<S: ChunkScheme> Node<S> {
             let is_peer_busy = exchange.summary_count < transfer.chunk_count
                 && (exchange.summary.is_some() || transfer.origin.is_some());
             let is_active = !transfer.is_stalled && (!transfer.is_complete() || is_peer_busy);
-            let is_near =
-                peer.is_cell_member() || self.is_tree_neighbor(transfer.root_cell, peer.cell);
+            let is_near = peer.is_cell_member()
+                || self.is_tree_neighbor(transfer.root_cell, peer.cell)
+                || peer.requested_at.is_some_and(|at| peer.status_due_at < at + SHORTCUT_US);
             let is_near = transfer.is_live() && (is_near || transfer.origin.is_some());
             is_active.then_some(if is_near { TREE_INTERVAL_US } else { OTHER_INTERVAL_US })
         };

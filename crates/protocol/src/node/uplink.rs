@@ -53,6 +53,9 @@ impl<S: ChunkScheme> Node<S> {
             transfer.requesters.push(slot);
         }
         transfer.used_at = now;
+        if transfer.is_live() {
+            self.peers[slot].requested_at = Some(now);
+        }
         let exchange = &mut transfer.exchanges[slot];
         exchange.has_declined = false;
         // A relay keeps a window of requests, and never repeats one that is still parked.
