@@ -26,6 +26,9 @@ const STRIPE_MS: u32 = 17;
 /// A price is a busy time squared, over this: for the parent's uplink, and for the connection.
 const UPLINK_SCALE_MS: u32 = 500;
 const LINK_SCALE_MS: u32 = 2000;
+/// Together below the highest penalty for lateness.
+const UPLINK_PRICE_MAX: u32 = 1600;
+const LINK_PRICE_MAX: u32 = 800;
 /// A lower load is no advantage, because chunks arrive no faster than the producer sends them.
 const UPLINK_MS_MIN: u32 = 400;
 /// A node with a deep subtree pays less, so that it gets the short routes.
@@ -42,6 +45,10 @@ const MOVE_GAIN_MS_MAX: u32 = 400;
 const ENTRY_FAN_OUT: u32 = 4;
 /// The root sends a second copy only after all first ones, and offers it with this delay.
 const SECOND_COPY_MS: u16 = 700;
+/// A first copy is lost if it reaches the root's other peers this much later than before.
+const DEAD_END_MS: u32 = 200;
+/// The least gain for which the root moves a first copy: between blocks, and during one.
+const ENTRY_MARGINS_MS: (u32, u32) = (20, 300);
 /// The time for a new first copy to show in the routes of the root's other peers.
 const SETTLING_US: u64 = 1000 * MILLISECOND_US;
 
@@ -77,8 +84,10 @@ pub(crate) struct Neighbor {
 pub(crate) struct Stripe {
     /// At the root: the one peer that gets the first copy.
     pub parent: Option<Slot>,
+    /// At the root: the least delay with which another peer gets the stripe.
     pub delay_ms: u32,
-    /// The lowest `delay_ms` since the parent was last compared with the other peers.
+    /// The lowest `delay_ms` since the parent was last compared with the other peers. At the root:
+    /// its value before the block.
     compared_delay_ms: u32,
     pub subscribed_at: Timestamp,
 }
@@ -179,7 +188,8 @@ impl RouteTable {
         let own_count = (neighbor.subscribed | 1 << stripe).count_ones();
         let uplink_ms = ((neighbor.other_count + own_count) * stripe_ms).max(UPLINK_MS_MIN);
         let link_ms = own_count * link.stripe_ms;
-        let price = uplink_ms.pow(2) / UPLINK_SCALE_MS + link_ms.pow(2) / LINK_SCALE_MS;
+        let price = (uplink_ms.pow(2) / UPLINK_SCALE_MS).min(UPLINK_PRICE_MAX)
+            + (link_ms.pow(2) / LINK_SCALE_MS).min(LINK_PRICE_MAX);
         let price = price * 100 / (100 + height_ms * HEIGHT_WEIGHT_PERCENT / 100);
         (delay_ms <= DELAY_MS_MAX).then_some((delay_ms, delay_ms + price))
     }
@@ -243,34 +253,42 @@ impl RouteTable {
             let current_ms = self.stripes[index].parent.and_then(estimate_finish_ms);
             let best =
                 (0..links.len()).filter_map(|slot| Some((estimate_finish_ms(slot)?, slot))).min();
-            let margin_ms = if may_balance { 20 } else { 300 };
+            let margin_ms = if may_balance { ENTRY_MARGINS_MS.0 } else { ENTRY_MARGINS_MS.1 };
             if current_ms.zip(best).is_none_or(|(current, (best, _))| best + margin_ms < current) {
                 self.set_parent(now, index, best.map(|(_, slot)| slot));
+            }
+            let delay_ms = self.find_return_delay_ms(links, index).unwrap_or(0);
+            let stripe = &mut self.stripes[index];
+            stripe.delay_ms = delay_ms;
+            if may_balance || now <= stripe.subscribed_at + SETTLING_US {
+                stripe.compared_delay_ms = delay_ms;
             }
         }
     }
 
-    /// At the root, returns true if the peer has a first copy that reaches no other peer, of those
-    /// that pass `is_reliable`. They then have no route, or only one from a second copy.
-    pub fn is_dead_end(
-        &self,
-        now: Timestamp,
-        entry: Slot,
-        is_reliable: impl Fn(Slot) -> bool,
-    ) -> bool {
-        let others = (self.neighbors.iter().enumerate())
-            .filter(|(slot, other)| *slot != entry && other.is_open && is_reliable(*slot));
-        let is_lost = |index: usize| {
-            others.clone().all(|(_, other)| {
-                !matches!(other.received[index], Route::Offered { delay_ms, .. } if delay_ms < SECOND_COPY_MS)
-            })
-        };
-        others.clone().next().is_some()
-            && self.stripes.iter().enumerate().any(|(index, stripe)| {
-                stripe.parent == Some(entry)
-                    && now > stripe.subscribed_at + SETTLING_US
-                    && is_lost(index)
-            })
+    /// At the root, returns the least delay with which a peer other than the parent gets the stripe,
+    /// or `None` if there is no such peer. A second copy does not count as a route.
+    fn find_return_delay_ms(&self, links: &[Option<Link>], index: usize) -> Option<u32> {
+        let others =
+            self.neighbors.iter().zip(links).enumerate().filter(|(slot, (other, link))| {
+                self.stripes[index].parent != Some(*slot) && other.is_open && link.is_some()
+            });
+        let delays = others.map(|(_, (other, _))| match other.received[index] {
+            Route::Offered { delay_ms, .. } => delay_ms.min(SECOND_COPY_MS),
+            Route::Absent | Route::Subscribed { .. } => SECOND_COPY_MS,
+        });
+        delays.min().map(u32::from)
+    }
+
+    /// At the root, returns true if most first copies of the peer have stopped reaching the other
+    /// peers, or do so much later than before the block.
+    pub fn is_dead_end(&self, now: Timestamp, slot: Slot) -> bool {
+        let stripes = self.stripes.iter().filter(|stripe| stripe.parent == Some(slot));
+        let lost = stripes.clone().filter(|stripe| {
+            let limit_ms = (stripe.compared_delay_ms + DEAD_END_MS).min(SECOND_COPY_MS.into());
+            now > stripe.subscribed_at + SETTLING_US && stripe.delay_ms >= limit_ms
+        });
+        lost.count() * 2 > stripes.count()
     }
 
     fn set_parent(&mut self, now: Timestamp, index: usize, parent: Option<Slot>) {

@@ -1,15 +1,15 @@
 //! The penalty that moves stripes away from a slow peer. It is no offense, and it decays.
 //!
-//! Lateness is added to the delay of the peer's routes. It grows for as long as the peer is slow,
-//! so its stripes move as soon as any other route is better. It rests on chunks that arrive or fail
+//! The penalty is added to the delay of the peer's routes. It rests on chunks that arrive or fail
 //! to, and never on the load that a peer reports.
+
+use witness_commitment::CHUNK_LEN;
 
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
-use crate::limits::MILLISECOND_US;
-use crate::peer::Slot;
+use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
+use crate::peer::{Peer, Slot};
 use crate::route_table::{RouteTable, expand_mask, get_stripe};
-use crate::transfer::Exchange;
 use crate::*;
 
 /// Above any price of load, so that an idle withholder never beats a busy parent.
@@ -28,16 +28,23 @@ const DRAIN_US_MAX: u64 = 600 * MILLISECOND_US;
 const BEHIND_US: u64 = 400 * MILLISECOND_US;
 /// A parent has stalled if its first offer is this much later than its routes predict.
 const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
-/// How much faster than time lateness grows while a peer has stalled, is behind, is demoted without
-/// having sent anything, or does not forward the first copies that the root gave it.
-const STALLED_GAIN: u64 = 20;
-const BEHIND_GAIN: u64 = 2;
-const DEMOTED_GAIN: u64 = 2;
-const ENTRY_GAIN: u64 = 30;
+/// How much faster than time the penalty grows while a peer is behind or demoted, and while the
+/// first copies that the root gave it reach nobody.
+const SLOW_GAIN: u64 = 2;
+const DEAD_END_GAIN: u64 = 30;
 /// For each chunk that another peer delivered first, on request.
 const REPAIR_LATENESS_US: u64 = 2 * MILLISECOND_US;
 /// Bounds the work of one check.
 const OWED_CHUNKS_MAX: usize = 64;
+
+/// How a peer keeps up with the stripes that it should forward.
+#[derive(Clone, Copy, Debug)]
+enum Pace {
+    Timely,
+    Slow,
+    DeadEnd,
+    Stalled,
+}
 
 /// The recent rate of one peer's chunks.
 #[derive(Debug, Default)]
@@ -106,37 +113,95 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// Raises the lateness of each peer that is slow in this transfer.
+    /// Raises the penalty of each peer that is slow in this transfer.
     pub(super) fn measure_lateness(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         let transfer = &mut self.transfers[transfer_index];
         let elapsed_us = now - std::mem::replace(&mut transfer.checked_at, now);
-        // A longer gap is a pause of this process.
+        // A longer interval is a pause of this process.
         let elapsed_us = elapsed_us.min(super::ACTIVE_TICK_US);
-        if transfer.is_complete() && transfer.origin.is_none() {
-            return;
-        }
+        let is_complete = transfer.is_complete();
         for slot in 0..self.peers.get_slot_count() {
             let Some(table) = self.find_stripe_table(transfer_index) else { return };
-            if self.peers.get(slot).is_none() {
+            let Some(peer) = self.peers.get(slot).filter(|_| table.is_root || !is_complete) else {
+                continue;
+            };
+            if !peer.is_live(now) {
+                self.peers[slot].lateness.silence_us = now - peer.expected_by;
                 continue;
             }
-            if !self.peers[slot].is_live(now) {
-                let peer = &mut self.peers[slot];
-                peer.lateness.silence_us = now - peer.expected_by;
-                continue;
-            }
-            let gain = self.compute_lateness_gain(now, table, transfer_index, slot);
+            let pace = self.assess_pace(now, table, transfer_index, slot);
             let subscribed = table.neighbors[slot].subscribed;
             let exchange = &mut self.transfers[transfer_index].exchanges[slot];
             exchange.credited_stripes |= subscribed;
             exchange.arrival_rate.advance_time(elapsed_us);
-            let lateness_us = if exchange.is_corrupt { LATENESS_US_MAX } else { gain * elapsed_us };
-            let peer = &mut self.peers[slot];
-            let gap_us = std::mem::take(&mut peer.lateness.silence_us)
-                .min(peer.delay.get_rtt_us() * GAP_RTT_PERCENT_MAX / 100);
-            peer.lateness.gap_us = peer.lateness.gap_us.max(gap_us);
-            peer.lateness.add_penalty(lateness_us);
+            let Peer { lateness, delay, .. } = &mut self.peers[slot];
+            let gap_us_max = delay.get_rtt_us() * GAP_RTT_PERCENT_MAX / 100;
+            lateness.gap_us =
+                lateness.gap_us.max(std::mem::take(&mut lateness.silence_us).min(gap_us_max));
+            lateness.add_penalty(match pace {
+                Pace::Timely => 0,
+                Pace::Slow => SLOW_GAIN * elapsed_us,
+                Pace::DeadEnd => DEAD_END_GAIN * elapsed_us,
+                Pace::Stalled => LATENESS_US_MAX,
+            });
         }
+    }
+
+    fn assess_pace(
+        &self,
+        now: Timestamp,
+        table: &RouteTable,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> Pace {
+        let (peer, exchange) = (&self.peers[slot], &self.transfers[transfer_index].exchanges[slot]);
+        let is_suspect = !peer.is_reliable(now) && exchange.useful_bytes == 0;
+        let otherwise = if is_suspect { Pace::Slow } else { Pace::Timely };
+        if table.is_root {
+            return if table.is_dead_end(now, slot) { Pace::DeadEnd } else { otherwise };
+        }
+        let (owed_count, due_at) = self.count_owed_chunks(now, table, transfer_index, slot);
+        let has_stopped = now > due_at + RATE_WINDOW_US
+            && exchange.arrival_rate.estimate_duration_us(owed_count) > DRAIN_US_MAX;
+        if has_stopped
+            || exchange.is_corrupt
+            || self.is_offer_overdue(now, table, transfer_index, slot)
+        {
+            Pace::Stalled
+        } else if now > due_at + BEHIND_US {
+            Pace::Slow
+        } else {
+            otherwise
+        }
+    }
+
+    /// Counts the subscribed chunks that the peer has offered and not sent, and returns when the
+    /// first of them was due.
+    fn count_owed_chunks(
+        &self,
+        now: Timestamp,
+        table: &RouteTable,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> (usize, Timestamp) {
+        let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
+        let (exchange, rtt_us) = (&transfer.exchanges[slot], peer.delay.get_rtt_us());
+        let subscribed = expand_mask(table.neighbors[slot].subscribed);
+        let due_times = exchange.offers.iter().flat_map(|offer| {
+            let owed = offer.bits & subscribed & !transfer.held.get_word(offer.word_index);
+            iterate_word(offer.word_index, owed).map(|index| {
+                offer.offered_at.max(table.stripes[get_stripe(index)].subscribed_at + rtt_us)
+            })
+        });
+        let (owed_count, due_at) = (due_times.take(OWED_CHUNKS_MAX))
+            .filter(|due_at| *due_at < now)
+            .fold((0, now), |(count, earliest), due_at| (count + 1, due_at.min(earliest)));
+        // A parent that has used up its initial credit waits for this node's first offer.
+        let credit_bytes = u64::from(INITIAL_CREDIT_CHUNKS) * CHUNK_LEN as u64;
+        let credited_at = (self.timelines.get(&transfer.id))
+            .filter(|_| exchange.useful_bytes >= credit_bytes / 2)
+            .and_then(|timeline| Some(timeline.first_chunk_at? + rtt_us));
+        (owed_count, due_at.max(credited_at.unwrap_or(0)) + peer.lateness.gap_us)
     }
 
     /// Returns true if a parent offers nothing, long after its route should have brought it a
@@ -148,59 +213,18 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
         slot: Slot,
     ) -> bool {
-        let transfer = &self.transfers[transfer_index];
+        let (transfer, lateness) = (&self.transfers[transfer_index], &self.peers[slot].lateness);
+        let exchange = &transfer.exchanges[slot];
+        // Without any chunk here, the producer may be the cause. Its relay pushes without offers.
+        if transfer.held_count == 0 || exchange.summary_count > 0 || exchange.useful_bytes > 0 {
+            return false;
+        }
         let stripes = table.stripes.iter().take(transfer.chunk_count as usize);
-        let delays =
-            stripes.filter(|stripe| stripe.parent == Some(slot)).map(|stripe| stripe.delay_ms);
-        let peer = &self.peers[slot];
-        // Without any chunk here, the producer may be the cause. A producer offers nothing at first.
-        transfer.held_count > 0
-            && transfer.exchanges[slot].summary_count == 0
-            && transfer.exchanges[slot].useful_bytes == 0
-            && delays.min().is_some_and(|delay_ms| {
-                let delay_us =
-                    (u64::from(delay_ms) * MILLISECOND_US).saturating_sub(peer.lateness.penalty_us);
-                now > transfer.opened_at + delay_us.min(BEHIND_US) + FIRST_OFFER_US
-            })
-    }
-
-    fn compute_lateness_gain(
-        &self,
-        now: Timestamp,
-        table: &RouteTable,
-        transfer_index: TransferIndex,
-        slot: Slot,
-    ) -> u64 {
-        let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
-        let Exchange { offers, arrival_rate, useful_bytes, .. } = &transfer.exchanges[slot];
-        let base_gain = if !peer.is_reliable(now) && *useful_bytes == 0 { DEMOTED_GAIN } else { 0 };
-        if table.is_root {
-            let is_reliable = |other| self.peers.get(other).is_some_and(|p| p.is_reliable(now));
-            return if table.is_dead_end(now, slot, is_reliable) { ENTRY_GAIN } else { base_gain };
-        }
-        if self.is_offer_overdue(now, table, transfer_index, slot) {
-            return STALLED_GAIN;
-        }
-        let subscribed = expand_mask(table.neighbors[slot].subscribed);
-        let due_times = offers.iter().flat_map(|offer| {
-            let owed = offer.bits & subscribed & !transfer.held.get_word(offer.word_index);
-            iterate_word(offer.word_index, owed).map(|index| {
-                let subscribed_at = table.stripes[get_stripe(index)].subscribed_at;
-                offer.offered_at.max(subscribed_at + peer.delay.get_rtt_us())
-            })
-        });
-        let (owed_count, due_at) = (due_times.take(OWED_CHUNKS_MAX))
-            .filter(|due_at| *due_at < now)
-            .fold((0, now), |(count, earliest), due_at| (count + 1, due_at.min(earliest)));
-        let due_at = due_at + peer.lateness.gap_us;
-        if now > due_at + RATE_WINDOW_US
-            && arrival_rate.estimate_duration_us(owed_count) > DRAIN_US_MAX
-        {
-            STALLED_GAIN
-        } else if now > due_at + BEHIND_US {
-            BEHIND_GAIN
-        } else {
-            base_gain
-        }
+        let delays = stripes.filter(|it| it.parent == Some(slot)).map(|it| it.delay_ms);
+        delays.min().is_some_and(|delay_ms| {
+            let delay_us =
+                (u64::from(delay_ms) * MILLISECOND_US).saturating_sub(lateness.penalty_us);
+            now > transfer.opened_at + delay_us.min(BEHIND_US) + FIRST_OFFER_US
+        })
     }
 }

@@ -16,13 +16,15 @@ use crate::*;
 
 /// Loads are compared for a stripe of this length: that of a 64 MiB witness.
 const REFERENCE_STRIPE_CHUNKS: usize = 32;
-/// The bytes that a connection carries per round trip: the size of the socket buffers.
+/// The bytes that a connection carries per round trip without delay: half of its socket buffers.
 const WINDOW_BYTES: u64 = 4 * MIB;
 /// Caps what a peer can claim, so that prices cannot overflow.
 const STRIPE_MS_MAX: u16 = 200;
 const SUBSCRIPTION_COUNT_MAX: u16 = 256;
 /// How long after connecting a peer may be silent while it owes padding.
 const WARM_UP_US: u64 = 3000 * MILLISECOND_US;
+/// The root sees no downloads, so it assumes that a block is in flight for this long.
+const ROOT_BUSY_US: u64 = 1300 * MILLISECOND_US;
 /// Changes that arrive within this time are forwarded together.
 const BATCH_US: u64 = 3 * MILLISECOND_US;
 /// Verification, queueing and serialization at each hop.
@@ -62,7 +64,8 @@ impl Router {
     }
 }
 
-/// Heartbeats queue behind padding while a connection is in slow start, which is no failure.
+/// Returns true unless the peer has failed. Heartbeats also wait for retransmissions, and behind
+/// padding while a connection is in slow start.
 pub(super) fn is_usable(now: Timestamp, peer: &Peer) -> bool {
     now <= peer.expected_by + peer.lateness.gap_us
         || (peer.padding_credit_bytes > 0 && now < peer.connected_at + WARM_UP_US)
@@ -79,9 +82,10 @@ fn is_major_change(old: &Route, new: &Route) -> bool {
     }
 }
 
+/// The values are rounded, so that noise causes no messages.
 fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
     let rtt_us = peer.delay.measured_rtt_us.filter(|_| is_usable(now, peer) && peer.may_push())?;
-    let demotion_ms = if !peer.account.ranking.is_demoted(now) { 0 } else { DEMOTION_MS };
+    let demotion_ms = if peer.account.ranking.is_demoted(now) { DEMOTION_MS } else { 0 };
     let stripe_bytes = (REFERENCE_STRIPE_CHUNKS * witness_commitment::CHUNK_LEN) as u64;
     let penalty_ms = (peer.lateness.penalty_us / (32 * MILLISECOND_US)) as u32 * 32;
     Some(Link {
@@ -178,7 +182,8 @@ impl<S: ChunkScheme> Node<S> {
                     now + self.random.random_range(BALANCE_INTERVAL_US..2 * BALANCE_INTERVAL_US);
             }
             let is_in_use = self.transfers.iter().any(|transfer| {
-                let is_active = transfer.is_downloading() || transfer.origin.is_some();
+                let is_active = transfer.is_downloading()
+                    || (table.is_root && now < transfer.opened_at + ROOT_BUSY_US);
                 is_active && transfer.is_live() && transfer.get_key().producer == table.producer
             });
             if table.is_root {

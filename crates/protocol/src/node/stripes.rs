@@ -1,8 +1,7 @@
 //! Forwarding along stripe trees, for nodes without a cell.
 //!
-//! A node pushes each chunk to the peers that subscribe to its stripe. A subscriber measures how
-//! late each parent is, which moves stripes to other parents, and requests a chunk elsewhere once
-//! it is overdue.
+//! A node pushes each chunk to the peers that subscribe to its stripe. A subscriber requests a
+//! chunk elsewhere only once it is overdue.
 
 use super::routes::is_usable;
 use super::{Node, TransferIndex};
@@ -53,12 +52,8 @@ fn list_owed_words<V>(
     (first_word..transfer.chunk_count.div_ceil(64) as usize).map(move |word| {
         let requested = if transfer.is_offering() { exchange.parked.get_word(word) } else { 0 };
         let offered = summary.map_or(0, |summary| summary.get_word(word));
-        (
-            word,
-            ((pushed & !exchange.exchanged.get_word(word)) | requested)
-                & !offered
-                & transfer.held.get_word(word),
-        )
+        let owed = (pushed & !exchange.exchanged.get_word(word)) | requested;
+        (word, owed & !offered & transfer.held.get_word(word))
     })
 }
 
