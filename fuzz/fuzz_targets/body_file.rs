@@ -6,8 +6,11 @@
 mod body_file;
 #[path = "../../crates/relay/src/buffer_pool.rs"]
 mod buffer_pool;
+#[path = "../../crates/relay/src/storage/commit_priority.rs"]
+mod commit_priority;
 
 use std::fs;
+use std::time::Instant;
 
 use witness_commitment::verify_chunk;
 use witness_fuzz::{Edit, FIXTURE, apply_edits};
@@ -17,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Option<u64>, u32, Vec<Edit>)| {
     let witness = FIXTURE.get_witness(selector % 3);
     let commitment = witness.announcement.commitment;
     let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
-    body_file::write_body(file.path(), &witness.chunks).unwrap();
+    body_file::write_body(file.path(), &witness.chunks, Instant::now()).unwrap();
     fs::write(&file, apply_edits(&fs::read(&file).unwrap(), &edits)).unwrap();
 
     let is_intact = edits.is_empty() && witness_len.is_none();
