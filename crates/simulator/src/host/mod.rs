@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod interner;
 mod prober;
 mod publisher;
 mod reads;
@@ -81,6 +82,7 @@ pub struct Host {
     /// Present if the node may become an adversary or a faulty producer.
     fault_handle: Option<FaultHandle>,
     is_adversary: bool,
+    interner: interner::Interner,
     disk: disk::Disk,
     validator: validator::Validator,
     rng: ChaCha8Rng,
@@ -97,6 +99,7 @@ impl Host {
             selections: Vec::new(),
             fault_handle: can_misbehave.then(FaultHandle::default),
             is_adversary: false,
+            interner: interner::Interner::default(),
             disk: disk::Disk::new(&setup),
             validator: validator::Validator::default(),
             rng: ChaCha8Rng::from_seed(setup.plan.derive_seed("host", &[node])),

@@ -1,5 +1,7 @@
 //! The relay process: feeds events to the protocol core and executes its actions, as the daemon does.
 
+use std::sync::Arc;
+
 use witness_adversary::{FaultConfig, FaultyEngine};
 use witness_checker::{Event as HistoryEvent, ProbeTask};
 use witness_commitment::SecretKey;
@@ -180,7 +182,7 @@ impl Host {
         let to_id = |socket: SocketId| ConnectionId(socket.0);
         let event = match notification {
             Notification::Message(socket, message) => {
-                Event::Message { connection: to_id(socket), message }
+                Event::Message { connection: to_id(socket), message: Arc::unwrap_or_clone(message) }
             }
             Notification::Connected { socket, peer, is_outbound } => {
                 let identity = self.setup.identities[peer];
@@ -229,6 +231,10 @@ impl Host {
                     self.recorder.count_served_chunk(now, id, chunk);
                 }
                 let len = get_frame_len::<SymbolicChunks>(&message) as u32;
+                let message = match self.is_adversary {
+                    true => self.interner.intern_message(message),
+                    false => Arc::new(message),
+                };
                 self.stack.send(SocketId(connection.0), len, message.is_bulk(), message, context);
             }
             Action::Dial { identity, .. } => match self.setup.find_key_owner(&identity) {

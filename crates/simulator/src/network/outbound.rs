@@ -1,5 +1,7 @@
 //! From the application's send call to the path: windows, the uplink and retransmission timeouts.
 
+use std::sync::Arc;
+
 use rand::Rng;
 
 use super::packet::{Ack, Endpoint, NetworkEvent, Payload, Segment, SocketId, get_wire_len};
@@ -19,10 +21,10 @@ impl<M> Stack<M> {
         socket: SocketId,
         len: u32,
         is_bulk: bool,
-        message: M,
+        message: Arc<M>,
         context: &mut Context<E>,
     ) {
-        self.send_payload(socket, len, is_bulk, Payload::Message(Box::new(message)), context);
+        self.send_payload(socket, len, is_bulk, Payload::Message(message), context);
     }
 
     /// Starts the retransmission timers of the connections that a new partition has cut.

@@ -1,5 +1,7 @@
 //! What travels between stacks, and a stack's own timers.
 
+use std::sync::Arc;
+
 use crate::calibration::{FRAMING_FACTOR, PACKET_OVERHEAD_BYTES};
 use crate::time::Nanos;
 
@@ -17,8 +19,8 @@ pub struct Endpoint {
 pub enum Payload<M> {
     /// Step 1 is the ClientHello; the steps alternate between the dialer and the acceptor.
     Handshake { step: u8 },
-    /// Boxed, so that events and queues stay small.
-    Message(Box<M>),
+    /// Behind a pointer, so that events and queues stay small.
+    Message(Arc<M>),
 }
 
 /// A burst on its way. Its event fires when the first bit reaches the destination's downlink.

@@ -1,6 +1,7 @@
 //! A node's network stack as its application sees it: dialing, closing and notifications.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,7 +32,7 @@ pub enum Notification<M> {
     },
     /// The peer closed or reset an established connection.
     Closed(SocketId),
-    Message(SocketId, M),
+    Message(SocketId, Arc<M>),
     SendBlocked(SocketId),
     SendUnblocked(SocketId),
 }
@@ -127,7 +128,7 @@ impl<M> Stack<M> {
             let socket = *self.readable.front()?;
             match self.read_payload(socket, context) {
                 Some(Payload::Message(message)) => {
-                    return Some(Notification::Message(socket, *message));
+                    return Some(Notification::Message(socket, message));
                 }
                 Some(Payload::Handshake { step }) => self.handle_handshake(socket, step, context),
                 None => drop(self.readable.pop_front()),

@@ -35,7 +35,7 @@ impl Peer {
             if let Some(notification) = self.stack.poll_notification(context) {
                 self.handle_notification(notification, context.now);
             } else if let Some(flow) = self.flows.iter_mut().find(is_writable) {
-                self.stack.send(flow.socket, CHUNK_LEN, true, flow.sent_count, context);
+                self.stack.send(flow.socket, CHUNK_LEN, true, flow.sent_count.into(), context);
                 flow.sent_count += 1;
             } else {
                 return;
@@ -50,7 +50,7 @@ impl Peer {
                 self.flows.push(Flow { socket, is_blocked: false, sent_count: 0, target_count: 0 });
             }
             Notification::DialFailed { .. } | Notification::Closed(_) => self.failed_at = Some(now),
-            Notification::Message(_, number) => self.received.push((now, number)),
+            Notification::Message(_, number) => self.received.push((now, *number)),
             Notification::SendBlocked(socket) | Notification::SendUnblocked(socket) => {
                 let flow = self.flows.iter_mut().find(|flow| flow.socket == socket).unwrap();
                 flow.is_blocked = matches!(notification, Notification::SendBlocked(_));
@@ -333,7 +333,7 @@ fn control_message_overtakes_the_chunks_that_the_kernel_has_not_accepted() {
     let mut network = Network::connect(LONG_PATH);
     network.send_chunks(0, 20);
     network.update_peer(0, |peer, context| {
-        peer.stack.send(peer.flows[0].socket, 50, false, u32::MAX, context)
+        peer.stack.send(peer.flows[0].socket, 50, false, u32::MAX.into(), context)
     });
     network.advance_by(2 * SECOND);
     assert_eq!(network.get_peer(1).received[3].1, u32::MAX);
