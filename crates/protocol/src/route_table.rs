@@ -254,7 +254,9 @@ impl RouteTable {
             let best =
                 (0..links.len()).filter_map(|slot| Some((estimate_finish_ms(slot)?, slot))).min();
             let margin_ms = if may_balance { ENTRY_MARGINS_MS.0 } else { ENTRY_MARGINS_MS.1 };
-            if current_ms.zip(best).is_none_or(|(current, (best, _))| best + margin_ms < current) {
+            // A move rebuilds a whole tree, so noise in the reported rates must not cause one.
+            let is_better = |(current, (best, _))| best + best / 4 + margin_ms < current;
+            if current_ms.zip(best).is_none_or(is_better) {
                 self.set_parent(now, index, best.map(|(_, slot)| slot));
             }
             let delay_ms = self.find_return_delay_ms(links, index).unwrap_or(0);

@@ -27,11 +27,11 @@ const WARM_UP_US: u64 = 3000 * MILLISECOND_US;
 const ROOT_BUSY_US: u64 = 1300 * MILLISECOND_US;
 /// Changes that arrive within this time are forwarded together.
 const BATCH_US: u64 = 3 * MILLISECOND_US;
-/// Verification, queueing and serialization at each hop.
-const HOP_MS: u32 = 6;
+/// Queueing at each hop. It also keeps trees shallow, and their loops within a `RoutePath`.
+const HOP_MS: u32 = 15;
 /// Added to the routes of a demoted peer.
 const DEMOTION_MS: u32 = 500;
-/// A smaller change of a delay waits for the next balancing step.
+/// A smaller change of a delay waits for the next balancing step, unless it is a rise by a quarter.
 const MAJOR_CHANGE_MS: u16 = 60;
 /// Balancing steps are one to two times this far apart.
 const BALANCE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
@@ -76,6 +76,7 @@ fn is_major_change(old: &Route, new: &Route) -> bool {
     match (old, new) {
         (Route::Offered { delay_ms: old_ms, .. }, Route::Offered { delay_ms: new_ms, .. }) => {
             old_ms.abs_diff(*new_ms) > MAJOR_CHANGE_MS
+                || *new_ms > old_ms.saturating_add(old_ms / 4)
         }
         (Route::Subscribed { .. }, Route::Subscribed { .. }) => false,
         _ => true,
