@@ -133,8 +133,8 @@ def test_stalled_finality_and_dead_validator_do_not_fill_the_disk(
     while chain.height < scale.stalled_block_count:
         chain.wait_for_blocks(1)
         peaks = [max(peak, measure_data_bytes(r)) for peak, r in zip(peaks, relays, strict=True)]
+    print(f"\nlargest data directories in MiB: {[peak // MIB for peak in peaks]}")
     chain.stop_and_check()
-    print(f"largest data directories in MiB: {[peak // MIB for peak in peaks]}")
     for peak, limit in zip(peaks, limits, strict=True):
         # Beyond the limit: the witness that is being written, and the commitment store.
         assert cache_bytes / 2 < peak <= limit + max(scale.witness_lens) + 8 * MIB
