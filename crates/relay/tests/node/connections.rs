@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::time::Duration;
 
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -49,16 +50,36 @@ async fn reports_a_dial_of_itself_and_a_peer_with_another_identity() {
     assert_eq!(network[0].client.get_status().await.unwrap().connected_peer_count, 0);
 }
 
-#[tokio::test]
-async fn keeps_the_first_of_two_processes_that_share_an_identity() {
+/// Starts node 2 with the identity of node 1, `delay` after that node has connected to node 0.
+async fn start_with_shared_identity(delay: Duration) -> Network {
     let mut network = Network::create(3);
     network.link_nodes(0, 1);
     network[2].config.identity_key_file = network[1].directory.join("identity.key");
     network[2].config.network.peers = network[1].config.network.peers.clone();
     futures_util::future::join_all(network.nodes[..2].iter_mut().map(TestNode::start_ready)).await;
+    tokio::time::sleep(delay).await;
     network[2].start().await;
+    network[2].client.put_schedule(&make_schedule()).await.unwrap();
     network[0].wait_for_log("two processes may share").await;
+    network
+}
+
+#[tokio::test]
+async fn keeps_the_first_of_two_processes_that_share_an_identity() {
+    // Within 2 s, the second process looks like the first one dialing at the same moment.
+    let network = start_with_shared_identity(Duration::from_millis(2100)).await;
     assert_relays(&network, 1, 1).await;
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn keeps_one_of_two_processes_that_start_together_with_one_identity() {
+    let network = start_with_shared_identity(Duration::ZERO).await;
+    let block = Block::generate(1, 200_000);
+    network[0].publish(&block).await.unwrap();
+    let deliveries = [1, 2].map(|index| Box::pin(network[index].assert_delivers(&block)));
+    futures_util::future::select_all(deliveries).await;
+    assert_eq!(network[0].client.get_status().await.unwrap().connected_peer_count, 1);
     network.assert_no_blame().await;
 }
 
