@@ -127,6 +127,11 @@ impl<S: ChunkScheme> Node<S> {
         self.counters
     }
 
+    /// Returns the number of actions that past events have caused and that are not yet polled.
+    pub fn count_queued_actions(&self) -> usize {
+        self.actions.len()
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         let schedule_last_height = self.ledger.schedule.get_last_height();
         let missing = schedule_last_height.map_or(WaitingFor::Schedule, |_| WaitingFor::Peers);

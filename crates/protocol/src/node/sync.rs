@@ -89,6 +89,10 @@ impl<S: ChunkScheme> Node<S> {
         first_height: u64,
         last_height: u64,
     ) -> Outcome {
+        // Reads pause during a debt, so this request did not wait for the previous reply.
+        if self.peers[slot].account.sync.get_debt_end() > now {
+            return Ok(Usefulness::Useless);
+        }
         let mut reply =
             SyncReply { is_catching_up: !self.catch_up.is_ready, ..SyncReply::default() };
         let keys = get_key_range(first_height, last_height.max(first_height));

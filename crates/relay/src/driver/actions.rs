@@ -12,12 +12,9 @@ use super::{Driver, READ_BYTES_AFTER_PAUSE};
 use crate::api::{Interest, describe_commitment};
 use crate::rate_limited_log::warn_about_peer;
 
-/// Actions in one round, so that a long transfer to a fast peer does not hold up reads.
-const ACTIONS_PER_ROUND_MAX: usize = 256;
-
-/// Further actions for each frame read in the round. One read can hold thousands of tiny requests;
-/// without these, their replies would pile up in the core, ahead of the action that pauses reads.
-const ACTIONS_PER_FRAME: usize = 2;
+/// Actions in one round beyond those already queued, so that a long transfer to a fast peer does
+/// not hold up reads.
+pub(super) const ACTIONS_PER_ROUND_MAX: usize = 256;
 
 /// The core stops sending chunks long before this. Only control frames for a peer that has stopped
 /// reading get here, and the connection is then dropped.
@@ -27,9 +24,10 @@ const QUEUED_BYTES_MAX: usize = 1 << 20;
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(3);
 
 impl Driver {
-    /// `frame_count` is the number of frames that the core has handled since the last call.
-    pub(super) fn execute_actions(&mut self, frame_count: usize) {
-        for _ in 0..ACTIONS_PER_ROUND_MAX + ACTIONS_PER_FRAME * frame_count {
+    /// Executes at least every queued action: a pause or a ban must precede the next read.
+    pub(super) fn execute_actions(&mut self) {
+        let queued_count = self.relay.engine.query_node(|node| node.count_queued_actions());
+        for _ in 0..queued_count + ACTIONS_PER_ROUND_MAX {
             let Some(action) = self.relay.engine.call_engine(|engine, now| engine.poll_action(now))
             else {
                 self.has_pending_actions = false;

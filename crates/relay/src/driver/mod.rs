@@ -127,13 +127,13 @@ impl Driver {
                 }
             }
             // Reads come first: after a pause of this process, they show that peers were not silent.
-            let frame_count = self.read_connections();
+            self.read_connections();
             self.relay.engine.call_engine(|engine, now| {
                 if engine.poll_timeout() <= now {
                     engine.handle_event(now, Event::Timeout);
                 }
             });
-            self.execute_actions(frame_count);
+            self.execute_actions();
             if !self.has_pending_actions {
                 sync_requests
                     .drain(..)
@@ -187,21 +187,19 @@ impl Driver {
             self.drop_connection(id, &error);
         }
         // The core may refuse or pause the connection, which must take effect before any read.
-        self.execute_actions(0);
+        self.execute_actions();
     }
 
-    /// Returns the number of frames read.
-    fn read_connections(&mut self) -> usize {
-        let engine = &self.relay.engine;
-        let now = engine.clock.get_time();
-        let (mut failures, mut frame_count) = (Vec::new(), 0);
-        for (&id, peer) in &mut self.peers {
-            if !peer.connection.is_readable() || peer.paused_until > now {
-                continue;
-            }
+    fn read_connections(&mut self) {
+        let now = self.relay.engine.clock.get_time();
+        let mut next_id = ConnectionId(0);
+        while let Some((&id, peer)) = (self.peers.range_mut(next_id..))
+            .find(|(_, peer)| peer.connection.is_readable() && peer.paused_until <= now)
+        {
+            next_id = ConnectionId(id.0 + 1);
+            let engine = &self.relay.engine;
             let result =
                 peer.connection.read_frames(&mut self.scratch[..peer.read_len_max], |frame| {
-                    frame_count += 1;
                     let event = decode_frame(id, frame);
                     engine.call_engine(|engine, now| engine.handle_event(now, event));
                 });
@@ -210,10 +208,15 @@ impl Driver {
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             }
             peer.read_len_max = READ_BYTES_MAX.min(2 * peer.read_len_max);
-            failures.extend(result.err().map(|error| (id, error)));
+            if let Err(error) = result {
+                self.drop_connection(id, &error);
+            }
+            // One read of small frames can cause thousands of replies, which must not add up.
+            let queued_count = self.relay.engine.query_node(|node| node.count_queued_actions());
+            if queued_count > actions::ACTIONS_PER_ROUND_MAX {
+                self.execute_actions();
+            }
         }
-        failures.into_iter().for_each(|(id, error)| self.drop_connection(id, &error));
-        frame_count
     }
 
     fn write_connections(&mut self) {

@@ -2,6 +2,7 @@
 
 mod api;
 mod connections;
+mod floods;
 mod promises;
 mod session;
 mod storage;

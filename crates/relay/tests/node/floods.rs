@@ -1,0 +1,62 @@
+//! Floods of small frames, of which one read of a socket holds thousands.
+
+use std::fs;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::io::{AsyncWriteExt, copy, sink, split};
+use witness_commitment::RawChunk;
+use witness_protocol::Message;
+use witness_protocol::wire::encode_message;
+
+use crate::support::peer::{PeerConnection, TestPeer};
+use crate::support::*;
+
+const FLOOD_BYTES: usize = 64 << 20;
+/// A write that takes longer shows that the node has stopped reading.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Repeats `message`, and discards the replies, until the node stops reading or closes.
+async fn send_flood(connection: PeerConnection, message: &Message<RawChunk>) {
+    let mut frames = BytesMut::new();
+    while frames.len() < 1 << 20 {
+        encode_message(message, &mut frames);
+    }
+    let (mut reader, mut writer) = split(connection.0.stream);
+    tokio::spawn(async move { copy(&mut reader, &mut sink()).await });
+    for _ in 0..FLOOD_BYTES / frames.len() {
+        let result = tokio::time::timeout(WRITE_TIMEOUT, writer.write_all(&frames)).await;
+        if !matches!(result, Ok(Ok(()))) {
+            break;
+        }
+    }
+}
+
+fn read_peak_rss_kib(node: &TestNode) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.get_pid())).unwrap();
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    value.trim_end_matches("kB").trim().parse().unwrap()
+}
+
+#[tokio::test]
+async fn holds_no_replies_beyond_the_sync_budget() {
+    let mut network = Network::create_line(2);
+    network[0].config.storage.memory_cache_mib = 16;
+    let peer = TestPeer::admitted_by(&mut network[0]);
+    network.start_all().await;
+    let mut connection = peer.join_node(&network[0]).await;
+    for height in 1..=100 {
+        let (announcement, _) = Block::generate(height, 1).sign(&get_producer_key());
+        connection.send_announcement(&announcement).await;
+    }
+    // The node doubles the size of its reads with each one.
+    for _ in 0..16 {
+        connection.send_message(Message::SyncRequest { first_height: 0, last_height: 0 }).await;
+        let is_reply = |message| matches!(message, Message::SyncReply(_)).then_some(());
+        connection.receive_until(is_reply).await.unwrap();
+    }
+    let initial_kib = read_peak_rss_kib(&network[0]);
+    send_flood(connection, &Message::SyncRequest { first_height: 0, last_height: 100 }).await;
+    let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
+    assert!(growth_kib < 48 << 10, "the peak resident memory grew by {growth_kib} KiB");
+}
