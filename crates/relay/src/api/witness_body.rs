@@ -20,7 +20,7 @@ use witness_protocol::{BlockId, CommitmentKey, ReadResult, WitnessState};
 use super::response_slots::ResponseSlot;
 use super::{Api, ApiError, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
-use crate::storage::BodyCache;
+use crate::storage::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;
@@ -29,9 +29,6 @@ const CHUNKS_PER_BATCH: u32 = 4;
 
 /// A response waits for a missing chunk until its `timeout_ms` ends, and at least this long.
 const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
-
-/// The pause before a read is repeated that failed for a reason other than damage.
-const DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 struct WitnessReader {
     api: Arc<Api>,
@@ -135,9 +132,8 @@ async fn read_from_disk<T: Send + 'static>(
         Ok(value) => return Some(value),
         Err(error) => error,
     };
-    // A lack of descriptors or memory says nothing about the file, which may be the only copy.
-    if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) {
-        tokio::time::sleep(DISK_RETRY_DELAY).await;
+    if is_transient_error(&error) {
+        tokio::time::sleep(READ_RETRY_DELAY).await;
     } else {
         warn!(height = commitment.height, %error, "discarding an unreadable stored witness");
         api.relay.body_queue.discard_body(commitment.compute_id());

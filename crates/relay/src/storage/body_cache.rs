@@ -142,7 +142,11 @@ impl BodyCache {
     /// Returns whether a body from peers is worth writing: it is not stored, and it fits the cap.
     pub(super) fn needs_body(&self, commitment: &Commitment) -> bool {
         get_file_len(commitment.witness_len) <= self.capacity_bytes
-            && !self.index.lock().sequences.contains_key(&commitment.compute_id())
+            && !self.has_body(commitment.compute_id())
+    }
+
+    pub(super) fn has_body(&self, id: CommitmentId) -> bool {
+        self.index.lock().sequences.contains_key(&id)
     }
 
     pub(crate) fn open_body(&self, id: CommitmentId) -> io::Result<BodyReader> {

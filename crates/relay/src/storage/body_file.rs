@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use witness_commitment::{CHUNK_LEN, RawChunk, VerifiedChunk};
@@ -73,6 +73,14 @@ fn write_chunks(mut file: &File, chunks: &[VerifiedChunk], yield_until: Instant)
         }
     }
     Ok(())
+}
+
+/// The pause before a read is repeated after an error for which [`is_transient_error`] holds.
+pub(crate) const READ_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A lack of descriptors or memory says nothing about the file, which may be the only copy.
+pub(crate) fn is_transient_error(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
 
 /// An open body file. It stays readable if the cache evicts the body meanwhile.

@@ -10,8 +10,8 @@ use tracing::{debug, warn};
 use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
 use witness_protocol::Event;
 
-use super::BodyCache;
 use super::body_cache::Entry;
+use super::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
 use crate::metrics::Metrics;
 
@@ -124,13 +124,14 @@ impl BodyQueue {
         let result =
             self.cache.store_body(commitment, chunks, is_own, finalized_height, report_loss);
         let id = commitment.compute_id();
-        match &result {
-            Ok(()) => self.engine.submit_event(Event::BodyStored(id)),
-            Err(error) => {
-                warn!(height = commitment.height, %error, "cannot store a witness");
-                self.metrics.record_storage_error();
-                report_loss(id);
-            }
+        if let Err(error) = &result {
+            warn!(height = commitment.height, %error, "cannot store a witness");
+            self.metrics.record_storage_error();
+        }
+        // A failed write leaves an earlier copy in place.
+        match self.cache.has_body(id) {
+            true => self.engine.submit_event(Event::BodyStored(id)),
+            false => report_loss(id),
         }
         *self.last_error.lock() =
             result.as_ref().err().map(|error| format!("cannot store witnesses: {error}"));
@@ -167,9 +168,16 @@ impl BodyQueue {
             let Some((id, index)) = jobs.reads.pop_front() else { return };
             drop(jobs);
             let chunk = self.cache.open_body(id).and_then(|reader| reader.read_chunk(index));
-            let chunk =
-                chunk.inspect_err(|error| debug!(%id, index, %error, "cannot load a chunk")).ok();
-            self.engine.submit_event(Event::ChunkLoaded { id, index, chunk });
+            match chunk.inspect_err(|error| debug!(%id, index, %error, "cannot load a chunk")) {
+                // The core deletes a body whose chunk cannot be loaded.
+                Err(error) if is_transient_error(&error) => {
+                    std::thread::sleep(READ_RETRY_DELAY);
+                    self.queue_read(id, index);
+                }
+                chunk => {
+                    self.engine.submit_event(Event::ChunkLoaded { id, index, chunk: chunk.ok() })
+                }
+            }
         }
     }
 }

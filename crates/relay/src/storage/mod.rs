@@ -12,6 +12,7 @@ mod record_store;
 mod signing_record;
 
 pub(crate) use body_cache::BodyCache;
+pub(crate) use body_file::{READ_RETRY_DELAY, is_transient_error};
 pub(crate) use body_queue::BodyQueue;
 pub(crate) use record_store::{RecordQueue, RecordStore, SyncRequest};
 pub(crate) use signing_record::{SignError, Signer};

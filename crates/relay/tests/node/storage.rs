@@ -4,11 +4,12 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 use witness_client::types::{Roster, RosterNode, Verdict, WitnessState};
 use witness_commitment::{CHUNK_LEN, RawChunk, verify_chunk};
-use witness_protocol::Message;
+use witness_protocol::{Message, Status};
 
-use crate::support::peer::TestPeer;
+use crate::support::peer::{PeerConnection, TestPeer};
 use crate::support::*;
 
 const WITNESS_LEN: usize = 5 * CHUNK_LEN + 100;
@@ -260,4 +261,59 @@ async fn caps_both_caches_and_fetches_an_evicted_witness_on_demand() {
     for block in &blocks {
         network[1].assert_delivers(block).await;
     }
+}
+
+/// Returns a restarted producer, whose only copy of `block` is on disk, and a peer's connection.
+async fn restart_after_publish(block: &Block) -> (Network, PeerConnection) {
+    let mut network = Network::start_line(1).await;
+    network[0].publish(block).await.unwrap();
+    network[0].stop().await;
+    let peer = TestPeer::admitted_by(&mut network[0]);
+    network[0].config.log.filter = "debug".to_owned();
+    network[0].start().await;
+    let connection = peer.join_node(&network[0]).await;
+    (network, connection)
+}
+
+#[tokio::test]
+async fn keeps_a_body_that_a_peer_requests_while_no_descriptor_is_free() {
+    let block = Block::generate(1, WITNESS_LEN);
+    let (network, mut connection) = restart_after_publish(&block).await;
+    let (pid, limit) = (Some(network[0].get_pid()), getrlimit(Resource::Nofile));
+    let limit = prlimit(pid, Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+    let id = block.sign(&get_producer_key()).0.commitment.compute_id();
+    connection.send_message(Message::Request { id, indexes: vec![0] }).await;
+    network[0].wait_for_log("cannot load a chunk").await;
+    prlimit(pid, Resource::Nofile, limit).unwrap();
+
+    let is_served = loop {
+        connection.send_message(Message::Status(Status::default())).await;
+        match connection.0.receive_message().await.unwrap() {
+            Message::Chunk { .. } => break true,
+            Message::Decline { .. } => break false,
+            _ => {}
+        }
+    };
+    assert!(is_served);
+}
+
+#[tokio::test]
+async fn keeps_a_stored_body_when_publishing_it_again_fails() {
+    let mut network = Network::create(1);
+    let (node, block) = (&mut network[0], Block::generate(1, 8 << 20));
+    node.config.storage.memory_cache_mib = 16;
+    node.start_ready().await;
+    node.publish(&block).await.unwrap();
+    // The records fit this limit on file size, and a second copy of the body does not.
+    let limit = Rlimit { current: Some(7 << 20), maximum: None };
+    prlimit(Some(node.get_pid()), Resource::Fsize, limit).unwrap();
+    node.publish(&block).await.unwrap_err();
+    node.set_disk_full(false);
+    for height in 2..=4 {
+        let evicting_block = Block::generate(height, 8 << 20);
+        node.post_header(&evicting_block).await;
+        node.publish(&evicting_block).await.unwrap();
+    }
+    node.post_header(&block).await;
+    assert_eq!(node.get_state(&block).await, Some(WitnessState::Available));
 }
