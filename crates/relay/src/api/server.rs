@@ -52,9 +52,9 @@ impl ConnectionCloser {
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit these options. Every kernel allows Reno, and unlike a system default
-    // of BBR it does not pace a local transfer with timers (`journal/daemon-cpu.md`).
-    SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+    // Accepted sockets inherit these options. Unlike a system default of BBR, Reno does not pace a
+    // local transfer with timers (`journal/daemon-cpu.md`). The status warns if it is refused.
+    let _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_STALL_TIMEOUT))?;
     socket.bind(address)?;

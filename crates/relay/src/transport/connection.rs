@@ -151,7 +151,7 @@ impl Connection {
 
     /// Queues `message`, and writes at once if a full batch is queued.
     pub(crate) fn queue_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
-        self.bbr_restarter.restart_if_due((&self.socket).into())?;
+        self.bbr_restarter.restart_if_due((&self.socket).into());
         self.send_queue.push_message(message);
         if self.get_queued_len() >= BATCH_CHUNKS_MAX * CHUNK_LEN {
             self.write_queued_frames()?;

@@ -60,7 +60,9 @@ impl SocketOptions {
                 ));
             }
         }
-        for name in congestion_control.as_deref().map_or(vec!["bbr", "cubic"], |name| vec![name]) {
+        let names = congestion_control.as_deref().map_or(vec!["bbr", "cubic"], |name| vec![name]);
+        // The API and each restart of BBR select Reno.
+        for name in names.into_iter().chain(["reno"]) {
             if let Err(error) = socket.set_tcp_congestion(name.as_bytes()) {
                 warnings.push(format!(
                     "the kernel refuses congestion control {name:?} ({error}), so its default \
@@ -145,24 +147,25 @@ impl SocketOptions {
 /// between blocks, and the core paces the whole uplink by queueing delay. Selecting the algorithm
 /// anew resets both and keeps the window (`tcp_reinit_congestion_control`, `bbr_init`).
 pub(super) struct BbrRestarter {
-    /// `None` if the connection uses another algorithm.
+    /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
     restart_at: Option<Instant>,
 }
 
 impl BbrRestarter {
     pub(super) fn new(socket: SockRef) -> Self {
-        let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"));
+        // The name is padded with zeros. A variant such as `bbr2` must not be replaced.
+        let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
         Self { restart_at: uses_bbr.then(|| Instant::now() + BBR_RESTART_INTERVAL) }
     }
 
-    pub(super) fn restart_if_due(&mut self, socket: SockRef) -> io::Result<()> {
+    /// A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
+    pub(super) fn restart_if_due(&mut self, socket: SockRef) {
         if self.restart_at.is_some_and(|restart_at| Instant::now() >= restart_at) {
-            self.restart_at = Some(Instant::now() + BBR_RESTART_INTERVAL);
-            // Selecting the current algorithm does nothing, and Reno is always allowed.
-            socket.set_tcp_congestion(b"reno")?;
-            socket.set_tcp_congestion(b"bbr")?;
+            // Selecting the current algorithm does nothing.
+            let result =
+                [&b"reno"[..], b"bbr"].iter().try_for_each(|name| socket.set_tcp_congestion(name));
+            self.restart_at = result.is_ok().then(|| Instant::now() + BBR_RESTART_INTERVAL);
         }
-        Ok(())
     }
 }
 
@@ -181,4 +184,18 @@ pub(super) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
         info.assume_init()
     };
     Ok(Duration::from_micros(info.tcpi_rtt.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stops_restarting_bbr_after_a_refusal() {
+        // A UDP socket refuses every TCP option, whatever the privileges of this process.
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut restarter = BbrRestarter { restart_at: Some(Instant::now()) };
+        restarter.restart_if_due((&socket).into());
+        assert_eq!(restarter.restart_at, None);
+    }
 }
