@@ -43,6 +43,8 @@ pub const TRANSFERS_PER_PEER_MAX: usize = 6;
 pub const ROUTE_TABLES_MAX: usize = 3;
 /// Chunks read from disk and not yet sent, per transfer. Further requests wait.
 pub const LOADED_CHUNKS_MAX: usize = 16;
+/// Unanswered reads of the disk cache, also those whose requests are void. Further requests wait.
+pub const DISK_READS_MAX: usize = 4 * LOADED_CHUNKS_MAX;
 /// Chunks that a subscription covers until the subscriber shows one verified chunk. It bounds the
 /// bytes in flight to a node that cannot use them.
 pub const INITIAL_CREDIT_CHUNKS: u32 = 32;

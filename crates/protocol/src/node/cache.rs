@@ -56,11 +56,13 @@ impl<V> Body<V> {
 pub(super) struct Cache<V> {
     bodies: BTreeMap<CommitmentId, Body<V>>,
     pub used_bytes: u64,
+    /// `LoadChunk` actions that the driver has not answered.
+    pub disk_read_count: usize,
 }
 
 impl<V> Default for Cache<V> {
     fn default() -> Self {
-        Self { bodies: BTreeMap::new(), used_bytes: 0 }
+        Self { bodies: BTreeMap::new(), used_bytes: 0, disk_read_count: 0 }
     }
 }
 

@@ -10,7 +10,9 @@ use super::blame::{Outcome, Usefulness, build_malformed};
 use super::pull::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
-use crate::limits::{FLOODER_UPLINK_PERCENT, LOADED_CHUNKS_MAX, MILLISECOND_US, SECOND_US};
+use crate::limits::{
+    DISK_READS_MAX, FLOODER_UPLINK_PERCENT, LOADED_CHUNKS_MAX, MILLISECOND_US, SECOND_US,
+};
 use crate::peer::Slot;
 use crate::transfer::{Load, Push};
 use crate::*;
@@ -194,6 +196,7 @@ impl<S: ChunkScheme> Node<S> {
                 let Some(chunk) = self.read_cached_chunk(transfer_index, index) else {
                     let transfer = &mut self.transfers[transfer_index];
                     transfer.loads.push(Load { slot, index, chunk: None });
+                    self.cache.disk_read_count += 1;
                     self.actions.push_back(Action::LoadChunk { id: transfer.id, index });
                     return true;
                 };
@@ -260,6 +263,8 @@ impl<S: ChunkScheme> Node<S> {
         if transfer.requesters.is_empty() || !transfer.is_offering() {
             return None;
         }
+        let can_read =
+            self.cache.disk_read_count < DISK_READS_MAX || self.cache.get(&transfer.id).is_some();
         let mut best = None;
         for &slot in &transfer.requesters {
             let (peer, exchange) = (&self.peers[slot], &mut transfer.exchanges[slot]);
@@ -271,6 +276,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             let loads = transfer.loads.iter().filter(|load| load.slot == slot);
             let can_start = !exchange.servable.is_empty()
+                && can_read
                 && transfer.loads.len() < LOADED_CHUNKS_MAX
                 && loads.clone().count() < LOADED_CHUNKS_MAX / 4;
             let can_send = can_start || loads.clone().any(|load| load.chunk.is_some());
@@ -339,6 +345,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Verifies a chunk from the disk cache. A body with a damaged chunk is deleted.
     pub(super) fn finish_load(&mut self, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
+        self.cache.disk_read_count = self.cache.disk_read_count.saturating_sub(1);
         let Some(transfer_index) = self.find_transfer(&id) else { return };
         let transfer = &mut self.transfers[transfer_index];
         let chunk = chunk.filter(|chunk| S::get_index(chunk) == index);

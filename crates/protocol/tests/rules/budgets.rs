@@ -176,3 +176,27 @@ fn offers_that_restart_after_each_decline_are_bounded() {
     let read_bytes = network.hosts[1].read_byte_counts[&2];
     assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "read {read_bytes} bytes");
 }
+
+#[test]
+fn requests_that_are_declined_at_once_do_not_pile_up_disk_reads() {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, 32 * MIB);
+    network.assert_on_time(&block);
+    network.restart_node(1);
+    network.advance_time(5000);
+    let (connection, id) = (network.list_connections(1, 2)[0], block.get_commitment_id());
+    // The disk answers none of the reads.
+    let read_count = network.call_node(1, |node, now| {
+        let mut read_count = 0;
+        for index in 0..512 {
+            for message in [Message::Decline { id }, Message::Request { id, indexes: vec![index] }]
+            {
+                node.handle_event(now, Event::Message { connection, message });
+            }
+            let actions = std::iter::from_fn(|| node.poll_action(now));
+            read_count += actions.filter(|it| matches!(it, Action::LoadChunk { .. })).count();
+        }
+        read_count
+    });
+    assert!((1..=limits::DISK_READS_MAX).contains(&read_count), "{read_count} reads");
+}
