@@ -14,8 +14,10 @@ use crate::setup::Setup;
 
 /// With fewer nodes per thread, synchronization costs more than the thread gains.
 const NODES_PER_THREAD_MIN: usize = 48;
-/// After its last planned event, a run continues while a healthy validator waits for a witness.
-const DRAIN_MS_MAX: i64 = 15_000;
+/// After its planned end, a run continues while a healthy validator waits for a witness: for this
+/// long, and for this long after the last new chunk of such a validator.
+const DRAIN_TIMEOUT_MS: i64 = 15_000;
+const DRAIN_MS_MAX: i64 = 300_000;
 const DRAIN_STEP_MS: usize = 250;
 /// How long a run awaits late headers and the ends of faults, times its node count: an hour for ten nodes.
 const AFTERMATH_NODE_MS_MAX: i64 = 36_000_000;
@@ -121,7 +123,8 @@ impl Run {
             let fault_end_ms = disruption.end_ms.map(|it| it.max(disruption.start_ms + 1));
             steps.extend(fault_end_ms.map(|time_ms| (time_ms, Step::EndDisruption(index))));
         }
-        let check_times_ms = (end_ms..=end_ms + DRAIN_MS_MAX).step_by(DRAIN_STEP_MS);
+        let last_ms = end_ms + DRAIN_MS_MAX.min(aftermath_ms_max);
+        let check_times_ms = (end_ms..last_ms).step_by(DRAIN_STEP_MS).chain([last_ms]);
         steps.extend(check_times_ms.map(|time_ms| (time_ms, Step::CheckEnd)));
         steps.sort_unstable();
 
@@ -133,21 +136,24 @@ impl Run {
                 Step::StartDisruption(index) => self.start_disruption(index),
                 Step::StartReaders => self.start_readers(),
                 Step::SampleCounters => self.sample_counters(),
-                Step::CheckEnd
-                    if time_ms < end_ms + DRAIN_MS_MAX && self.has_waiting_validator() => {}
+                Step::CheckEnd if time_ms < last_ms && self.has_waiting_validator(end_ms) => {}
                 Step::CheckEnd => return,
             }
         }
     }
 
-    fn has_waiting_validator(&mut self) -> bool {
+    fn has_waiting_validator(&mut self, end_ms: i64) -> bool {
+        let timeout_start = self.setup.to_virtual_time(self.time_ms - DRAIN_TIMEOUT_MS);
+        let end = self.setup.to_virtual_time(end_ms);
         self.list_nodes().any(|node| {
             self.executor.update_process(node, |host, context| {
                 let is_healthy = matches!(
                     host.find_effect(context),
                     None | Some(Effect::Fault(Fault::DelayHeaders { .. } | Fault::Throttle { .. }))
                 );
-                is_healthy && host.is_awaiting_witness()
+                is_healthy
+                    && host.is_awaiting_witness()
+                    && host.progressed_at.max(end) > timeout_start
             })
         })
     }

@@ -87,6 +87,8 @@ pub struct Host {
     validator: validator::Validator,
     rng: ChaCha8Rng,
     pub recorder: Recorder,
+    /// When more of some witness last became readable.
+    pub progressed_at: Nanos,
 }
 
 impl Host {
@@ -96,6 +98,7 @@ impl Host {
             relay: None,
             start_count: 0,
             killed_at: None,
+            progressed_at: 0,
             selections: Vec::new(),
             fault_handle: can_misbehave.then(FaultHandle::default),
             is_adversary: false,

@@ -265,7 +265,9 @@ impl Host {
             Action::CommitmentAccepted(announcement) => {
                 self.recorder.record_acceptance(now, announcement.commitment);
             }
-            Action::StateChanged { block, .. } | Action::ChunksReadable(block) => {
+            Action::StateChanged { block, .. } => self.advance_reads(Some(block), context),
+            Action::ChunksReadable(block) => {
+                self.progressed_at = now;
                 self.advance_reads(Some(block), context);
             }
             Action::BodyCompleted(commitment) => {
