@@ -22,13 +22,13 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
     let block = obligation.block;
     let name = run.describe_block(block.sequence);
     if block.fault.is_none() && obligation.is_producer_running() {
-        if let Some(error) = &run.blocks[block.sequence].publish_error {
-            violations
-                .add(Rule::FailedPublish, format!("{name}: the publish call failed: {error}"));
-        }
+        // An isolated producer cannot catch up after a restart, and rightly refuses to sign.
         if obligation.exemption == Some(Exemption::NoConnectedNode) {
             let detail = format!("{name}: no running honest node is connected to the producer");
             violations.add(Rule::NoDueNode, detail);
+        } else if let Some(error) = &run.blocks[block.sequence].publish_error {
+            violations
+                .add(Rule::FailedPublish, format!("{name}: the publish call failed: {error}"));
         }
     }
     if obligation.exemption == Some(Exemption::ProducerDown) && is_publish_lost(run, obligation) {
