@@ -30,6 +30,9 @@ pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
 pub const EVIDENCE_ITEMS_MAX: usize = 1024;
 /// Beyond it, the oldest timeline is removed.
 pub const TIMELINES_MAX: usize = 512;
+/// Announcements of one peer's catch-up reply that wait for the schedule: half an hour of blocks.
+/// Those of lower heights are dropped, and requested again when the schedule arrives.
+pub const UNSCHEDULED_PER_PEER_MAX: usize = 1024;
 /// Items in one `SyncReply`. A longer answer is split into pages.
 pub const SYNC_PAGE_ITEMS_MAX: usize = 180;
 

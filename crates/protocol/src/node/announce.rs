@@ -43,7 +43,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Returns true if an announcement for `key` could change this node's state. It is checked
     /// before the signature, which costs far more.
-    fn is_admissible(&self, key: &CommitmentKey) -> bool {
+    pub(super) fn is_admissible(&self, key: &CommitmentKey) -> bool {
         self.ledger.entries.contains_key(key)
             || (self.ledger.is_scheduled(key)
                 && !self.ledger.is_finalized(key.height)
@@ -190,7 +190,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Records a verified proof. The first one per (signer, height) is spread and becomes evidence.
-    fn add_equivocation(&mut self, source: Option<Slot>, proof: Equivocation) {
+    pub(super) fn add_equivocation(&mut self, source: Option<Slot>, proof: Equivocation) {
         let key = proof.get_key();
         let is_first = self.ledger.list_siblings(&key).all(|entry| entry.equivocation.is_none());
         let entry = self.ledger.entries.entry(key).or_default();

@@ -3,7 +3,7 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `validator`, `query` | the validator's calls; states and delivery |
-//! | `announce`, `sync` | which commitments are accepted; reconciliation and catch-up |
+//! | `announce`, `sync`, `unscheduled` | which commitments are accepted; reconciliation and catch-up |
 //! | `topology`, `connection` | whom to dial; which connections to keep |
 //! | `fetch`, `cache` | which witnesses to transfer; which bodies to keep in memory |
 //! | `status` | heartbeats, offers and padding |
@@ -27,6 +27,7 @@ mod status;
 mod stripes;
 mod sync;
 mod topology;
+mod unscheduled;
 mod uplink;
 mod validator;
 

@@ -28,6 +28,7 @@ pub(super) struct CatchUp {
     pub is_ready: bool,
     /// Stored bodies whose commitments are not on record, until catch-up ends.
     pub unclaimed_bodies: BTreeSet<CommitmentId>,
+    pub unscheduled: super::unscheduled::Unscheduled,
     /// The ready peers that have replied. Nodes that lost their disks together would otherwise
     /// confirm each other's ignorance; their replies only start the timeout.
     replied_peers: BTreeSet<witness_commitment::PublicKey>,
@@ -130,6 +131,9 @@ impl<S: ChunkScheme> Node<S> {
         let Some((first_height, last_height)) = self.peers[slot].sync.outstanding.take() else {
             return Ok(Usefulness::Useless);
         };
+        if !self.catch_up.is_ready {
+            self.hold_unscheduled(self.peers[slot].identity, reply);
+        }
         // Proofs come first: a node without a choice must not take a side that it knows is contested.
         for proof in &reply.equivocations {
             let usefulness = self.receive_equivocation(slot, proof)?;

@@ -29,6 +29,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.close_transfer(transfer_index, true);
             }
         }
+        self.release_unscheduled(now);
         if let Some(heights) = changed_heights {
             self.request_sync_from_all(heights);
         }

@@ -171,6 +171,36 @@ fn nodes_that_were_wiped_together_do_not_end_each_others_catch_up() {
     assert_eq!(network.get_accepted(1, &block), Some(block.get_commitment()));
 }
 
+/// Node 1 loses its disk and catches up under a schedule that lacks node 2's turn. It then gets
+/// that turn, and the other side of `block` before any peer can answer again.
+fn offer_conflict_after_late_schedule(network: &mut Network, block: &Block) {
+    network.crash_node(1);
+    network.hosts[1].wipe_disk();
+    network.restart_node(1);
+    assert_eq!(network.get_node(1).get_status().waiting_for, None);
+    network.schedule_producer([1], 2, 50..=60, 2);
+    network.inject_message(2, 1, &block.build_conflict().build_announce());
+    network.advance_time(1000);
+}
+
+#[test]
+fn wiped_node_keeps_its_side_although_its_first_schedule_is_old() {
+    for is_conflict_known in [false, true] {
+        let mut network = Network::start_line(3);
+        network.hosts[2].is_faulty = true;
+        network.schedule_producer(0..3, 2, 50..=60, 2);
+        let block = Block::new(2, 50, MIB);
+        network.assert_on_time(&block);
+        if is_conflict_known {
+            network.inject_message(2, 1, &block.build_conflict().build_announce());
+            network.advance_time(1000);
+        }
+        offer_conflict_after_late_schedule(&mut network, &block);
+        let expected = (!is_conflict_known).then(|| block.get_commitment());
+        assert_eq!(network.get_accepted(1, &block), expected);
+    }
+}
+
 #[test]
 fn full_disk_forwards_the_announcement_but_serves_and_delivers_nothing() {
     let mut network = Network::start_line(3);
