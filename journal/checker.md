@@ -1,0 +1,123 @@
+# The checker
+
+## Problem
+
+A promise counts only if a recorded history shows that it held. The checker has two ways to be
+useless: it can accept a broken relay, or reject a legal run so often that nobody reads it. Its
+rules were written from the promises before the protocol core existed, and were then tested from
+both sides. All figures are from one 32-core AMD EPYC machine that other builds kept at a load
+average of 45 or more, so real-process latencies here say little; byte counts are unaffected.
+
+## Decisions
+
+**History format.** Gzip-compressed JSON lines, flushed every second, instead of a binary format:
+`zcat` and `grep` read it, and the file of a killed runner is valid up to its last flush. Ten real
+relays and 90 blocks with a flooder took 104 KiB, about 7 KiB per node and 60 blocks. The first
+version had its own block and fault identifiers; indexes into the resolved scenario replaced them.
+
+**Who is due.** The promise leaves four cases open.
+
+| Case | Choice | Rejected |
+|---|---|---|
+| 20% of what, when faults follow each other | The most nodes faulty at one instant | All nodes faulty at some time in the 1.5 s, which exempts a rolling restart |
+| A producer that has just restarted | Its block's 1.5 s start 2 s after its return | Exempting the block, which checks nothing |
+| A producer that crashes in mid-block | Due if a running node held the witness before it returned | Always exempting it |
+| Slow links | Per node; the block only if the others' floor exceeds 1.5 s | Per block, where one throttled node exempts everybody |
+
+**The read decides, not the relay's claim to hold.** The claim is used only under a late header.
+
+**The probing peer compares bytes, not only Merkle paths.** The path check is the relay's own code,
+so a defect in it would blind both.
+
+## Does it catch a broken relay?
+
+Each mutant was a few lines behind an environment variable in a scratch copy, run on 10 to 20 nodes.
+
+| Promise | Mutant | `local` | `sim` |
+|---|---|---|---|
+| P1 | `verify_chunk` accepts any root; 20% corrupt chunks | `wrong_bytes` | not reached: chunks are symbolic |
+| P1 | A conflicting commitment replaces the first | not seen | `changed_commitment`, with 60 ms links |
+| P1 | Proofs of equivocation are dropped; 20% wiped | `changed_commitment` | `changed_commitment` |
+| P1 | Delivery needs no header | `read_without_header` | `read_without_header` |
+| P2 | A slow peer is penalized | `honest_node_blamed` | `honest_node_blamed`, with 60 ms links |
+| P2 | A failed execution is blamed on a peer | `honest_node_blamed`, `missing_blame` | the same |
+| P2 | A corrupt chunk is discarded without blame | `missing_blame` | `missing_blame` |
+| P3 | An announcement without a header is dropped | `missed_deadline` | `missed_deadline` |
+| P3 | No repair by pull; 20% paused | `undelivered` | `undelivered`, with 60 ms links |
+| P4 | `verify_chunk` accepts any root; bits flipped on disk | `wrong_bytes_after_restart` | not reached |
+| P5 | No pause and no ban | `flood_cap_exceeded` (9.4 GB read) | the same |
+| P5 | A reconnect resets the budget | `flood_cap_exceeded` (70 MB) | the same |
+| P5 | A reconnect resets the budget and the counter | **missed** | `flood_cap_exceeded` |
+
+Without link delay a simulated block is over in milliseconds, and both sides of an equivocation
+arrive before either is accepted, so three mutants needed delay to show at all.
+
+The last row is a real limit. The checker adds up a counter that falls, but `local` samples it every
+2 s and sees only part of each connection. The flooder's own count does not help, because up to
+16 MiB per connection may sit in socket buffers: in 180 s a banned flooder wrote 1 MB/s to a relay
+that counted 11 KiB/s. Only `strace` measured reads independently (below).
+
+## False alarms, all the checker's own errors
+
+- The second side of an equivocation fails execution, so `invalid_witness` evidence is right.
+- A producer that restarts serves the true bytes of its "bogus" commitment. They match it.
+- An equivocating producer discards frames before its relay can charge them.
+- A wiped node whose only running neighbor is the equivocator cannot recall its choice.
+- A 1 Mbit/s link that still carries a 1 MB witness is too slow for the next, small one.
+- An isolated producer cannot catch up after a restart, and rightly refuses to sign.
+- "Then at most 64 KiB/s" was first measured from whatever the first minute had used. That rejected
+  9.5 MiB in 89 s while accepting 17 MiB, and no token bucket can satisfy it. The cap now applies to
+  every period of the run, which also stops a quiet time from saving up an allowance.
+
+## What it found
+
+1,400 random simulated scenarios and 107 on `local` and `netns`, from a generator that is separate
+from `witness-testnet sweep`, and two scripted flooders:
+
+| Promise | Finding | Fix |
+|---|---|---|
+| P1 | Nodes wiped together ended each other's catch-up, and one accepted the other side of an equivocation | Only ready peers count toward the three replies |
+| P5 | A frame cut short by a close was never charged | The driver reports bytes outside frames, which also covers TLS padding |
+| P5 | A banned peer's handshakes were limited only to 64 a second | 2 a second after the burst |
+| P5 | The driver ran 256 actions a round, but one read held thousands of requests. Their replies queued ahead of the pause: 312 MB read from one peer, 1.3 GiB resident | Two more actions per frame read |
+| none | `netns` changed a `tbf` in place, and a queued packet above the new burst blocked the link | The queue is replaced |
+
+P3 was violated in 31 of the 1,400 simulations, with the core as it was early on: request floods,
+throttled nodes, withholders, and sparse meshes over cold long links. Five real runs missed the
+deadline while the load average rose past 1,400, and passed on the same seeds at about 100.
+
+### Bytes that a real relay reads from a flooder
+
+The built-in flooder dials once a second, which hid the first two P5 defects. A scripted one that
+dials up to 64 times a second exposed them. Reads are the sum of the relay's `recvfrom` results
+under `strace`, on loopback, over 80 s before the fixes and 180 s after.
+
+| Flooder | Before: first minute, then | After |
+|---|---|---|
+| Sends 66,000 bytes of a frame and closes | 63.8 MiB, 229 KiB/s | 7.6 MiB, 32 KiB/s |
+| Sends malformed frames, is banned, keeps dialing | 18.7 MiB, 356 KiB/s | 3.9 MiB, 24 KiB/s |
+
+A first limit of 6 handshakes a second gave 62 KiB/s. It assumed 6 KiB per handshake, but rustls
+may read a whole 16 KiB record past the handshake's end.
+
+By the relay's own count, over 180 s: `flood_invalid` 2.6 MiB and then 11 KiB/s;
+`replay_announcements` 8.3 MiB and then 38 KiB/s.
+
+### Delivery while 20% of the nodes flood
+
+Simulated: the reference network scaled to 200 nodes, nine blocks of 60 MiB, flooding from the
+first publish, three seeds. Milliseconds until the last node; the target is at most 20% more.
+
+| Flooders | Median of each seed | Worst of each seed |
+|---|---|---|
+| none | 773, 805, 786 | 843, 815, 820 |
+| `flood_invalid` | 803, 793, 802 (+1%) | 983, 988, 983 (+19%) |
+| `flood_requests` | 843, 854, 845 (+8%) | 1006, 1011, 1073 (**+25%**) |
+| `replay_announcements` | 938, 951, 969 (**+21%**) | 1198, 1380, 1155 (**+51%**) |
+| `forge_announcements` | 1118, 1094, 1111 (**+41%**) | 1193, 1185, 1192 (**+44%**) |
+
+Every block met 1.5 s. Forgers cost the most although they send the least. An untested guess: they
+relay honestly between bans, so each ban is a failure in mid-block that only some members see.
+
+The same comparison on `netns` (10 nodes, 200 Mbit/s) was inconclusive: without any flooder the
+median varied from 1,068 to 1,562 ms with the machine's load.
