@@ -71,7 +71,7 @@ that counted 11 KiB/s. Only `strace` measured reads independently (below).
 
 ## What it found
 
-1,400 random simulated scenarios and 107 on `local` and `netns`, from a generator that is separate
+1,400 random simulated scenarios and 107 runs on `local` and `netns`, from a generator that is separate
 from `witness-testnet sweep`, and two scripted flooders:
 
 | Promise | Finding | Fix |
@@ -82,7 +82,7 @@ from `witness-testnet sweep`, and two scripted flooders:
 | P5 | The driver ran 256 actions a round, but one read held thousands of requests. Their replies queued ahead of the pause: 312 MB read from one peer, 1.3 GiB resident | Two more actions per frame read |
 | none | `netns` changed a `tbf` in place, and a queued packet above the new burst blocked the link | The queue is replaced |
 
-P3 was violated in 31 of the 1,400 simulations, with the core as it was early on: request floods,
+P3 failed in 31 of the 1,400 simulations, with the early core and slow-link rule: request floods,
 throttled nodes, withholders, and sparse meshes over cold long links. Five real runs missed the
 deadline while the load average rose past 1,400, and passed on the same seeds at about 100.
 
