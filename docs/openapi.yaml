@@ -130,7 +130,7 @@ paths:
           description: The witness is not available. The error has a state.
         "503":
           $ref: "#/components/responses/Error"
-          description: The relay is not ready, or has too many readers.
+          description: The relay is not ready.
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: publishWitness
