@@ -58,7 +58,13 @@ On the simulated reference network that changed nothing: 816 ms against 813 ms. 
 the second row were not measured apart.
 
 The rest was capacity. An idle relay with about 50 peers used 5 ms of CPU each second, so heartbeats
-alone took 5 cores, and blocks that overlap never recover.
+alone took the 5 cores that the run obtained, and blocks that overlap never recover. On an idle
+machine, with blocks 30 s apart and a backoff on replacement dials, all 4,000 reads succeeded in 2.5
+to 4.1 s, at 1.72 downloaded copies.
+
+The guess that the roster's 10 Gbit/s caused the rest was half right. With `claimed_uplink_mbit = 60`
+and blocks 12 s apart, duplicates fell to 1.17 copies and CPU from 372 to 231 ms a block (which
+includes the idle time between blocks), but blocks took 4.3 to 5.8 s.
 
 ## The first long run
 
