@@ -71,3 +71,6 @@ includes the idle time between blocks), but blocks took 4.3 to 5.8 s.
 Thirty minutes of `scenarios/soak.toml`, before the throttle fix, broke no promise but P3, in 2 of
 809 blocks with a deadline. One was the blocked link above. The other coincided with the first
 1,000-process run on the same machine. Resident memory stayed between 54 and 57 MiB.
+
+The second run had no violation (`docs/testnet.md`), but its download ratio was 1.40 against the
+first run's 1.14. At minute 11 it was still 1.13; the cause of the later rise was not isolated.
