@@ -73,4 +73,7 @@ Thirty minutes of `scenarios/soak.toml`, before the throttle fix, broke no promi
 1,000-process run on the same machine. Resident memory stayed between 54 and 57 MiB.
 
 The second run had no violation (`docs/testnet.md`), but its download ratio was 1.40 against the
-first run's 1.14. At minute 11 it was still 1.13; the cause of the later rise was not isolated.
+first run's 1.14. The median node downloaded 1.0 to 1.1 copies in each of the first ten minutes, and
+1.1 to 2.0 in each later one. The rise began around the time that two 1,000-process runs loaded the
+machine, and it outlasted them by 15 minutes. It came long before the last four adversaries. The
+cause was not isolated.
