@@ -51,6 +51,9 @@ offense: a commitment ID fixes the length, and a node forwards only what it has 
   an honest peer that fetches many bodies again.
 - **Duties are not authenticated.** A peer that gives one duty to a whole cell makes honest members send
   each other duplicates and charge each other's useless budget. That is no blame, but it can pause reads.
+- Suspected and not reproduced: a `Decline` fails a duty and forgets the push, so a distant peer that
+  alternates it with offers might draw one chunk repeatedly (`repeat_duty`). In a 48-node rule test such a
+  peer got at most 2 chunks from any parent, so the code is unchanged.
 - A stalled offer makes a node fetch an evicted body for its peer, up to 90 MiB/s between live blocks.
 - Each peer that stops reading can pin about 1 MiB of control frames. With 128 unplanned connections and a
   full memory cache, that is near 512 MiB by calculation. It was not measured.
@@ -66,7 +69,8 @@ offense: a commitment ID fixes the length, and a node forwards only what it has 
 |---|---|
 | The flood cap applies to every period: 16 MiB, plus 64 KiB for each second beyond 60 | The same total as the promise, and it also catches a flood that starts late. Unused allowance carries over, as in any token bucket. It trusts the relay's count; the flooder's own count is excused 16 MiB per connection |
 | A wiped node may switch sides if every neighbor but the producer had an outage within 2 s | Looser than P1's wording, but no design can do better without an honest neighbor. It is stated in the promises |
-| `undelivered` needs a running holder at the end; otherwise `missed_deadline` | Both fail a run. **The random sweep does not fail on `missed_deadline`**, so it does not enforce P3's deadline |
+| `undelivered` needs a running holder at the end; otherwise `missed_deadline` | Both fail a run. **The random sweep fails on `missed_deadline` only with `--deadline`**, so by default it does not enforce P3's deadline |
 | A slow downlink's backlog makes a node not due | Within "links too slow for the bytes" |
 | The witness of a bogus commitment may be delivered; an equivocator may get `invalid_witness` | Not looser: the bytes must still equal the signed ones |
+| An isolated producer's failed publish is only `no_due_node` | Not looser: the run still fails, and such a producer must refuse to sign |
 | `producer_down`: no honest node held the whole witness (unchanged) | **Looser** than "never uploads one full copy": a copy that was spread over several nodes and never assembled is excused |
