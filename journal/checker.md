@@ -121,3 +121,14 @@ relay honestly between bans, so each ban is a failure in mid-block that only som
 
 The same comparison on `netns` (10 nodes, 200 Mbit/s) was inconclusive: without any flooder the
 median varied from 1,068 to 1,562 ms with the machine's load.
+
+## Open: a replaced producer that turns hostile
+
+`witness-testnet sweep --count 10000 --seed 70000` fails one scenario, seed 77926, with a P1 and a P2 report.
+Node 5 is replaced by a failover and later floods, signing with its own producer key. Node 0's schedule is
+12 s late and still names node 5, so it accepts that commitment, and then records that node 5 signed two.
+Its reads end with `header_mismatch`, and the checker reports no wrong bytes delivered or served.
+
+The relay followed the schedule that it had. The history does not name the signer of a commitment, so the
+checker compares it with the successor's. The check is unchanged and the seed still fails; the history should
+carry the signer.
