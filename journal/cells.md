@@ -39,6 +39,8 @@ So duplicates need their own allowance, and a hostile member can multiply them, 
 
 Wrong guess: that the least loaded member is the best delegate. Reports are 30 ms old and a duty takes
 17 ms, so reacting to them made arrivals irregular and left uplinks idle. A margin of 12 ms gave 703 to 714.
+The 705 to 741 row also counted a blocked socket as 10 ms of queueing; that was dropped, because without it a
+later run gave 647 to 660 against 660 to 673. Pacing at 96% of the link, not 94%, gained nothing (662 to 671).
 One mistake on the way: members stopped sending offers to the declining producer, which then demoted them
 all (up to 1,280).
 

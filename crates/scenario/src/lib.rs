@@ -16,6 +16,7 @@ mod network;
 mod plan;
 mod random;
 mod readers;
+mod roster;
 mod selection;
 mod validation;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use witness_checker::derive_probe_key;
 use witness_commitment::{ChainId, Hash, PublicKey, SecretKey};
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
-use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster, RosterNode};
+use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster};
 use witness_scenario::{CHAIN_ID, Node, Plan};
 
 use crate::calibration::{
@@ -62,7 +62,8 @@ impl Setup {
             plan,
         };
         if setup.plan.is_managed() {
-            let roster = setup.build_roster();
+            let roster =
+                setup.plan.build_roster(&setup.identities, &setup.producer_keys, format_address);
             roster.validate()?;
             setup.roster = Some(Arc::new(roster));
         }
@@ -154,30 +155,5 @@ impl Setup {
                 loss_rate: link.loss_percent / 100.0,
             }
         })
-    }
-
-    fn build_roster(&self) -> Roster {
-        let build_entry = |node: &Node| RosterNode {
-            identity: self.identities[node.index],
-            address: format_address(node.index),
-            region: self.plan.regions[node.region_index].clone(),
-            uplink_mbit: node.roster_uplink_mbit,
-            producers: (self.plan.list_roster_producers(node.index).into_iter())
-                .map(|producer| self.producer_keys[producer])
-                .collect(),
-            private_peer_count: node.private_peers.len() as u32,
-        };
-        Roster {
-            version: 1,
-            max_witness_mib: self.plan.scenario.relay.max_witness_mib,
-            nodes: self
-                .plan
-                .nodes
-                .iter()
-                .filter(|node| !node.is_private)
-                .map(build_entry)
-                .collect(),
-            ..Roster::default()
-        }
     }
 }

@@ -145,8 +145,7 @@ impl<S: ChunkScheme> Node<S> {
             if delegate.is_none() || self.can_export(now, transfer_index, &exports) {
                 for slot in exports.into_iter().flatten() {
                     let duty = Duty { root_cell: Some(root_cell), ..Duty::default() };
-                    let push = self.assign_duty(now, slot, index, duty);
-                    self.transfers[transfer_index].queue_push(push);
+                    self.queue_duty(now, transfer_index, slot, index, duty);
                 }
                 duty.is_exported = true;
                 self.transfers[transfer_index].export_count += 1;
@@ -155,8 +154,7 @@ impl<S: ChunkScheme> Node<S> {
         if let Some(slot) = delegate {
             self.counters.duties_delegated += 1;
             duty.delegation_count += 1;
-            let push = self.assign_duty(now, slot, index, duty);
-            self.transfers[transfer_index].queue_push(push);
+            self.queue_duty(now, transfer_index, slot, index, duty);
         } else {
             self.distribute_chunk(now, transfer_index, index);
         }
@@ -278,6 +276,18 @@ impl<S: ChunkScheme> Node<S> {
                 transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
             }
         }
+    }
+
+    fn queue_duty(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+        duty: Duty,
+    ) {
+        let push = self.assign_duty(now, slot, index, duty);
+        self.transfers[transfer_index].queue_push(push);
     }
 
     fn assign_duty(&mut self, now: Timestamp, slot: Slot, index: u32, duty: Duty) -> Push {
@@ -434,8 +444,7 @@ impl<S: ChunkScheme> Node<S> {
         {
             let duty =
                 Duty { root_cell: self.transfers[transfer_index].root_cell, ..Duty::default() };
-            let push = self.assign_duty(now, slot, index, duty);
-            self.transfers[transfer_index].queue_push(push);
+            self.queue_duty(now, transfer_index, slot, index, duty);
         }
     }
 

@@ -9,7 +9,6 @@ use anyhow::{Context, Error, Result, ensure};
 use procfs::{Current, Meminfo};
 use witness_checker::derive_probe_key;
 use witness_commitment::{PublicKey, SecretKey};
-use witness_protocol::{Roster, RosterNode};
 use witness_relay::Config;
 use witness_relay::config::PeerAddress;
 use witness_relay::keys::{read_or_create_token_file, write_key_file};
@@ -112,7 +111,10 @@ impl ConfigInputs<'_> {
     /// runner can continue on the same `work_directory` after a power loss.
     pub fn write_files(&self) -> Result<Vec<NodeFiles>> {
         if self.plan.is_managed() {
-            fs::write(self.get_roster_path(), toml::to_string(&self.build_roster())?)?;
+            let get_address = |index: usize| self.layout.endpoints[index].peer_address.to_string();
+            let roster =
+                self.plan.build_roster(&self.keys.identities, &self.keys.producers, get_address);
+            fs::write(self.get_roster_path(), toml::to_string(&roster)?)?;
         }
         let local_nodes = &self.plan.nodes[self.layout.get_local_nodes()];
         local_nodes.iter().map(|node| self.write_node_files(node)).collect()
@@ -120,32 +122,6 @@ impl ConfigInputs<'_> {
 
     fn get_roster_path(&self) -> PathBuf {
         self.work_directory.join("roster.toml")
-    }
-
-    fn build_roster(&self) -> Roster {
-        let build_entry = |node: &Node| {
-            let producers = self.plan.list_roster_producers(node.index).into_iter();
-            RosterNode {
-                identity: self.keys.identities[node.index],
-                address: self.layout.endpoints[node.index].peer_address.to_string(),
-                region: self.plan.regions[node.region_index].clone(),
-                uplink_mbit: node.roster_uplink_mbit,
-                producers: producers.map(|index| self.keys.producers[index]).collect(),
-                private_peer_count: node.private_peers.len() as u32,
-            }
-        };
-        Roster {
-            version: 1,
-            max_witness_mib: self.plan.scenario.relay.max_witness_mib,
-            nodes: self
-                .plan
-                .nodes
-                .iter()
-                .filter(|node| !node.is_private)
-                .map(build_entry)
-                .collect(),
-            ..Roster::default()
-        }
     }
 
     fn write_node_files(&self, node: &Node) -> Result<NodeFiles> {
