@@ -15,7 +15,7 @@ average of 45 or more, so real-process latencies here say little; byte counts ar
 relays and 90 blocks with a flooder took 104 KiB, about 7 KiB per node and 60 blocks. The first
 version had its own block and fault identifiers; indexes into the resolved scenario replaced them.
 
-**Who is due.** The promise leaves four cases open.
+**Who is due.** The promise leaves four cases open. The second reading below revised the last three.
 
 | Case | Choice | Rejected |
 |---|---|---|
@@ -122,13 +122,56 @@ relay honestly between bans, so each ban is a failure in mid-block that only som
 The same comparison on `netns` (10 nodes, 200 Mbit/s) was inconclusive: without any flooder the
 median varied from 1,068 to 1,562 ms with the machine's load.
 
-## Open: a replaced producer that turns hostile
+## A replaced producer that turns hostile
 
-`witness-testnet sweep --count 10000 --seed 70000` fails one scenario, seed 77926, with a P1 and a P2 report.
-Node 5 is replaced by a failover and later floods, signing with its own producer key. Node 0's schedule is
-12 s late and still names node 5, so it accepts that commitment, and then records that node 5 signed two.
-Its reads end with `header_mismatch`, and the checker reports no wrong bytes delivered or served.
+`witness-testnet sweep --count 10000 --seed 70000` failed one scenario, seed 77926, with a P1 and a P2 report.
+Node 5 is replaced by a failover and later floods, signing its successor's blocks with its own producer key. Node
+0's schedule is 12 s late and still names node 5, so it accepts one such commitment at 7,278 ms and has two by
+7,293 ms. Its reads end with `header_mismatch`. It accepts the successor's five commitments 8 ms after the new
+schedule, and delivers them within 82 ms.
 
-The relay followed the schedule that it had. The history does not name the signer of a commitment, so the
-checker compares it with the successor's. The check is unchanged and the seed still fails; the history should
-carry the signer.
+**The check was wrong, not the relay.** A relay checks the signer against its schedule, never the header, and keys
+its state by signer so that a replaced producer cannot occupy its successor's block. Two signatures for one block
+are an equivocation whoever is scheduled elsewhere. The history had neither the signer nor the signatures.
+
+| Option | Verdict |
+|---|---|
+| Stop the adversary from signing with a key that was ever scheduled | Rejected: removes a real attack from the tests |
+| Skip nodes whose schedule is late | Rejected: they are the likeliest to accept a wrong commitment |
+| Record the signer and height, and verify each proof | Chosen |
+
+A commitment of another signer now passes only if that signer is a forging adversary and the node's own schedule
+named it at most 250 ms earlier. Returning or serving its bytes, or replacing it, is still a violation. Two things
+that used to pass now fail: the published root under another key or height, and equivocation evidence without two
+valid signatures.
+
+## Second reading of the exemptions
+
+Each was compared with the promise's wording. Simulated.
+
+| Exemption | Was | Is |
+|---|---|---|
+| `producer_down` | No single node held the witness, which excuses a network that fails to assemble the uploaded stripes | The chunks that connected running nodes received are no full copy |
+| Its `lost_publish` rule | One node got the witness in the end | Every waiting node did |
+| A producer that has just restarted | Up to 2 s more | None: the 2 s concern who must receive, and the list of uncovered blocks is closed |
+| `too_many_faults` | Throttled nodes counted toward the 20% | They only stop being due themselves |
+| `links_too_slow` | One node behind slow uplinks exempted the block | Only that node. Path delay and the total uplink still bind for the block |
+| `descheduled` | | Unchanged: a replaced signer's commitments must not be served, so they cannot be owed |
+
+Of 1,500 random scenarios (`--seed 200000`) one became late: 200379, with throttled and trickling nodes. I expected
+the restarted producer to need its extra time, and it does not. With 150 nodes, 60 MiB and `crash_after_publish` at
+100 to 2,100 ms (22 runs), the first block after the restart took 740 to 966 ms, also when the process had started
+only milliseconds before. A crash at 560 ms is exempt and one at 600 ms is on time. The interrupted block itself
+arrives after 2.8 to 10.8 s.
+
+## Second reading of two changed tests
+
+**The 2 s for a returning node (`tests/chain.py`)** is the promise's own figure, counted from before the process is
+spawned. But the test had two gaps. Its validator began to read only when the relay was ready, so a relay that
+needed 10 s would have passed; it now begins when the API responds. Reads within the 2 s had no deadline; they now
+have 1.5 s from the end of it.
+
+**Two processes with one identity.** The requirement is one stable connection or a clear error, and not that the
+first process wins a tie. Both process tests assert the error and a delivery, so the change was right. Stability
+was asserted only by the core test, which despite its name accepted either survivor and never started the two
+together. It now requires the first one's connection to last, and a second test covers the tie.

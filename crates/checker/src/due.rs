@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use witness_commitment::CHUNK_LEN;
 use witness_scenario::{Block, Plan, ProducerFault, RECOVERY_MS};
 
 use crate::NodeIndex;
-use crate::run::{NEVER_US, Run, has_overlap};
+use crate::run::{BlockTimeline, NEVER_US, Run, Upload, has_overlap};
 
 /// Every due node holds the witness this long after the publish call starts.
 pub const DEADLINE_US: i64 = 1_500_000;
@@ -31,7 +32,7 @@ const BACKLOG_BLOCK_COUNT: usize = 16;
 pub enum Exemption {
     /// The producer equivocated, flooded commitments or served less than one valid copy.
     FaultyProducer,
-    /// The producer failed before any running honest node held a full copy.
+    /// The producer failed before it had uploaded one full copy to running honest nodes.
     ProducerDown,
     /// A new schedule version replaced the producer before the deadline.
     Descheduled,
@@ -61,16 +62,11 @@ pub(crate) struct Obligation<'a> {
 
 impl<'a> Obligation<'a> {
     pub fn compute(run: &'a Run<'a>, block: &'a Block, publish_us: i64) -> Self {
-        // Like any node, a producer that has just returned is held to nothing for 2 s.
-        let producer_outages = run.nodes[block.producer].outages.iter();
-        let start_us = (producer_outages.filter(|outage| outage.end <= publish_us))
-            .map(|outage| outage.end + RECOVERY_US)
-            .fold(publish_us, i64::max);
         let mut obligation = Self {
             run,
             block,
             publish_us,
-            deadline_us: start_us + DEADLINE_US,
+            deadline_us: publish_us + DEADLINE_US,
             exemption: None,
             receivers: Vec::new(),
             floor_ms: 0.0,
@@ -157,8 +153,9 @@ impl<'a> Obligation<'a> {
                     && self.find_late_schedule_us(node).is_none()
             })
             .collect();
-        let is_usable: Vec<bool> =
+        let mut is_usable: Vec<bool> =
             (node_indexes).map(|node| is_running[node] && !self.is_too_slow(&plan, node)).collect();
+        self.unmark_nodes_behind_slow_uplinks(&plan, &mut is_usable);
 
         let sources = self.list_sources(&is_running);
         let connected = self.list_connected(&sources, &is_running);
@@ -177,7 +174,7 @@ impl<'a> Obligation<'a> {
             Some(Exemption::NoConnectedNode)
         } else if due.is_empty() || framed_floor_ms * 1e3 > DEADLINE_US as f64 {
             Some(Exemption::LinksTooSlow)
-        } else if self.count_faulty_nodes(&plan) * 100 > plan.nodes.len() * FAULTY_PERCENT_MAX {
+        } else if self.count_faulty_nodes() * 100 > plan.nodes.len() * FAULTY_PERCENT_MAX {
             Some(Exemption::TooManyFaults)
         } else {
             None
@@ -224,19 +221,47 @@ impl<'a> Obligation<'a> {
         idle_us + delay_us > (self.block.publish_ms * 1000 + DEADLINE_US) as f64
     }
 
-    /// Returns the producer. If it failed in mid-block, returns the running nodes that held the
-    /// witness before it came back, which proves that it had uploaded a full copy.
+    /// Slow links on the way to a node lift the deadline for that node, not for the block.
+    fn unmark_nodes_behind_slow_uplinks(&self, plan: &Plan, is_usable: &mut [bool]) {
+        let producer = self.block.producer;
+        let is_forwarding = self.mark_nodes(&self.list_connected(&[producer], is_usable));
+        let bit_count = add_framing(self.block.witness_len) as f64 * 8.0;
+        for (node, mbit) in plan.list_bottlenecks_mbit(producer, &is_forwarding).iter().enumerate()
+        {
+            let delay_us = plan.get_link(producer, node).rtt_ms * 1e3 / 2.0;
+            is_usable[node] &=
+                mbit.is_none_or(|it| bit_count / it + delay_us <= DEADLINE_US as f64);
+        }
+    }
+
+    /// Returns the producer. If it failed in mid-block, returns the running nodes that had a full
+    /// copy before it came back, alone or together with the nodes that are joined to them.
     fn list_sources(&self, is_running: &[bool]) -> Vec<NodeIndex> {
         let outages = &self.run.nodes[self.block.producer].outages;
         let outages = outages.iter().filter(|outage| has_overlap(outage, &self.get_window()));
         let Some(return_us) = outages.map(|outage| outage.end).min() else {
             return vec![self.block.producer];
         };
-        let deliveries = &self.run.blocks[self.block.sequence].deliveries;
-        (0..deliveries.len())
-            .filter(|&node| deliveries[node].held_us.is_some_and(|held_us| held_us < return_us))
-            .filter(|&node| is_running[node])
-            .collect()
+        let BlockTimeline { deliveries, uploads, .. } = &self.run.blocks[self.block.sequence];
+        let is_holder = |node: NodeIndex| deliveries[node].held_us.is_some_and(|it| it < return_us);
+        let mut is_unvisited = is_running.to_vec();
+        is_unvisited[self.block.producer] = false;
+        let mut sources = Vec::new();
+        while let Some(node) = is_unvisited.iter().position(|&is_unvisited| is_unvisited) {
+            let component = self.list_connected(&[node], &is_unvisited);
+            component.iter().for_each(|&member| is_unvisited[member] = false);
+            let uploads: Vec<&Upload> = (uploads.iter())
+                .filter(|it| {
+                    it.time_us < return_us && component.binary_search(&it.receiver).is_ok()
+                })
+                .collect();
+            let chunk_indexes: BTreeSet<u32> = uploads.iter().map(|it| it.chunk_index).collect();
+            if chunk_indexes.len() as u64 == self.block.witness_len.div_ceil(CHUNK_LEN as u64) {
+                sources.extend(uploads.iter().map(|upload| upload.receiver));
+            }
+            sources.extend(component.into_iter().filter(|&member| is_holder(member)));
+        }
+        sources
     }
 
     /// Returns the marked nodes that are joined to `sources` by marked nodes, ascending and
@@ -271,20 +296,18 @@ impl<'a> Obligation<'a> {
         is_marked
     }
 
-    /// Returns the most nodes that were faulty at one time before the deadline. A node that is
-    /// throttled below what the witness needs counts as cut off.
-    fn count_faulty_nodes(&self, plan: &Plan) -> usize {
+    /// Returns the most nodes that were faulty at one time before the deadline. A slow link is no
+    /// fault: it lifts the deadline only for the nodes that depend on it.
+    fn count_faulty_nodes(&self) -> usize {
         let window = self.get_window();
         let list_periods = |node: NodeIndex| -> Vec<Range<i64>> {
-            let timeline = &self.run.nodes[node];
-            let throttles = timeline.throttles.iter().filter(|_| self.is_too_slow(plan, node));
-            (timeline.outages.iter().chain(throttles.map(|(period, _)| period)).cloned())
+            (self.run.nodes[node].outages.iter().cloned())
                 .chain(self.find_late_schedule_us(node).map(|end_us| window.start..end_us))
                 .filter(|period| has_overlap(period, &window))
                 .collect()
         };
         let faulty_nodes: Vec<_> =
-            (0..plan.nodes.len()).map(list_periods).filter(|it| !it.is_empty()).collect();
+            (0..self.run.nodes.len()).map(list_periods).filter(|it| !it.is_empty()).collect();
         let count_at = |time_us: i64| {
             let contains_time = |period: &Range<i64>| period.contains(&time_us);
             faulty_nodes.iter().filter(|periods| periods.iter().any(contains_time)).count()

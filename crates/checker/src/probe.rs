@@ -176,7 +176,7 @@ impl<S: ChunkScheme> Probe<S> {
         let build_event = |transfer: &Transfer| {
             let block = self.task.blocks[transfer.block_position].sequence;
             let &Transfer { commitment, matching_count, mismatching_count, .. } = transfer;
-            let content = Content { len: commitment.witness_len, root: commitment.witness_root.0 };
+            let content = Content::from(&commitment);
             Event::ChunksServed { block, content, matching_count, mismatching_count }
         };
         let served =

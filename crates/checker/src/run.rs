@@ -47,6 +47,16 @@ pub(crate) struct BlockTimeline {
     pub publish_error: Option<String>,
     /// By node index.
     pub deliveries: Vec<Delivery>,
+    /// The `ChunkUploaded` records.
+    pub uploads: Vec<Upload>,
+}
+
+/// A chunk that `receiver` got from the block's producer.
+#[derive(Clone, Copy)]
+pub(crate) struct Upload {
+    pub time_us: i64,
+    pub receiver: NodeIndex,
+    pub chunk_index: u32,
 }
 
 /// The first time of each step of one block at one node.
@@ -66,6 +76,13 @@ pub(crate) fn has_overlap(first: &Range<i64>, second: &Range<i64>) -> bool {
 impl NodeTimeline {
     pub fn is_adversary_at(&self, time_us: i64) -> bool {
         self.adversary.is_some_and(|(_, start_us)| start_us <= time_us)
+    }
+
+    /// Whether the node is an adversary that signs commitments for the blocks of other producers.
+    pub fn is_forger_at(&self, time_us: i64) -> bool {
+        use Adversary::{FloodInvalid, ForgeAnnouncements};
+        matches!(self.adversary, Some((FloodInvalid | ForgeAnnouncements, _)))
+            && self.is_adversary_at(time_us)
     }
 
     pub fn has_outage_during(&self, period: &Range<i64>) -> bool {
@@ -137,6 +154,21 @@ impl<'a> Run<'a> {
         update.map(|update| update.version)
     }
 
+    /// Returns the producer of `height` in the schedule that `node` had been given at `time_us`.
+    pub fn find_local_producer(
+        &self,
+        node: NodeIndex,
+        height: u64,
+        time_us: i64,
+    ) -> Option<NodeIndex> {
+        let schedules_us = &self.nodes[node].schedules_us;
+        let update = self.plan.schedule_updates.iter().rfind(|update| {
+            (update.first_height..=update.last_height).contains(&height)
+                && schedules_us.get(&update.version).is_some_and(|&it| it <= time_us)
+        });
+        update.map(|update| update.producer)
+    }
+
     fn index_nodes(&mut self) {
         let mut kills_us = BTreeMap::new();
         let mut disruptions: BTreeMap<(NodeIndex, usize), Range<i64>> = BTreeMap::new();
@@ -193,6 +225,13 @@ impl<'a> Run<'a> {
                 Event::HeaderSubmitted { block } => {
                     self.blocks[block].deliveries[node].header_us.get_or_insert(time_us);
                 }
+                Event::ChunkUploaded { block, chunk_index } => {
+                    self.blocks[block].uploads.push(Upload {
+                        time_us,
+                        receiver: node,
+                        chunk_index,
+                    });
+                }
                 Event::WitnessHeld { block } => {
                     self.blocks[block].deliveries[node].held_us.get_or_insert(time_us);
                 }
@@ -228,9 +267,12 @@ fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
         | Event::WitnessHeld { block }
         | Event::WitnessRead { block, .. }
         | Event::ReadFailed { block, .. }
-        | Event::CommitmentRead { block, .. }
+        | Event::ChunkUploaded { block, .. }
         | Event::VerdictSubmitted { block, .. }
         | Event::ChunksServed { block, .. } => validate_block(Some(block)),
+        Event::CommitmentRead { block, signer, .. } => {
+            validate_node(signer).and(validate_block(Some(block)))
+        }
         Event::EvidenceListed { offender, block, .. } => {
             validate_node(offender).and(validate_block(block))
         }

@@ -28,7 +28,7 @@ fn generate_events() -> Vec<(i64, Event)> {
             Event::HeaderSubmitted { block },
             Event::WitnessHeld { block },
             Event::WitnessRead { block, client: Client::Validator, content },
-            Event::CommitmentRead { block, content },
+            Event::CommitmentRead { block, height: block as u64 + 1, signer: Some(7), content },
             Event::VerdictSubmitted { block, is_valid: true },
             Event::ChunksServed { block, content, matching_count: 2, mismatching_count: 0 },
             Event::TrafficSampled(Traffic {

@@ -24,28 +24,41 @@ impl Plan {
     /// Returns the block's floor if only the nodes marked in `is_running` forward and receive.
     /// Nodes that the producer cannot reach through those do not count.
     pub fn get_floor_ms_among(&self, block: &Block, is_running: &[bool]) -> f64 {
-        let routes = if self.is_managed() {
-            self.find_managed_routes(block.producer, is_running)
-        } else {
-            self.find_fixed_routes(block.producer, is_running)
-        };
         let get_transfer_ms = |rate_mbit: f64| block.witness_len as f64 * 8.0 / (rate_mbit * 1e3);
-
         let mut floor_ms: f64 = 0.0;
         let mut receiver_count = 0.0;
         let mut total_uplink_mbit = self.get_uplink_mbit(block.producer);
-        for (node, route) in self.nodes.iter().zip(routes) {
-            let Some(route) = route.filter(|_| node.index != block.producer) else { continue };
-            let mut rate_mbit = route.rate_mbit.min(self.get_downlink_mbit(node.index));
-            if node.is_private || !self.is_managed() {
-                let servers = node.list_neighbors().filter(|&peer| is_running[peer]);
-                rate_mbit = rate_mbit.min(servers.map(|peer| self.get_uplink_mbit(peer)).sum());
-            }
-            floor_ms = floor_ms.max(get_transfer_ms(rate_mbit) + route.delay_ms);
+        for (node, route) in self.find_routes(block.producer, is_running).into_iter().enumerate() {
+            let Some(route) = route.filter(|_| node != block.producer) else { continue };
+            floor_ms = floor_ms.max(get_transfer_ms(route.rate_mbit) + route.delay_ms);
             receiver_count += 1.0;
-            total_uplink_mbit += self.get_uplink_mbit(node.index);
+            total_uplink_mbit += self.get_uplink_mbit(node);
         }
         floor_ms.max(get_transfer_ms(total_uplink_mbit) * receiver_count)
+    }
+
+    /// Returns the highest rate at which each node can receive from `producer` through the nodes
+    /// marked in `is_running`: `None` without a path, and infinite if no link is capped.
+    pub fn list_bottlenecks_mbit(&self, producer: usize, is_running: &[bool]) -> Vec<Option<f64>> {
+        let routes = self.find_routes(producer, is_running).into_iter();
+        routes.map(|route| route.map(|route| route.rate_mbit)).collect()
+    }
+
+    fn find_routes(&self, producer: usize, is_running: &[bool]) -> Vec<Option<Route>> {
+        let mut routes = if self.is_managed() {
+            self.find_managed_routes(producer, is_running)
+        } else {
+            self.find_fixed_routes(producer, is_running)
+        };
+        for (node, route) in self.nodes.iter().zip(&mut routes) {
+            let Some(Route { rate_mbit, .. }) = route else { continue };
+            *rate_mbit = rate_mbit.min(self.get_downlink_mbit(node.index));
+            if node.is_private || !self.is_managed() {
+                let servers = node.list_neighbors().filter(|&peer| is_running[peer]);
+                *rate_mbit = rate_mbit.min(servers.map(|peer| self.get_uplink_mbit(peer)).sum());
+            }
+        }
+        routes
     }
 
     fn get_uplink_mbit(&self, node: usize) -> f64 {

@@ -1,19 +1,20 @@
 //! What all nodes of a run share: the plan, keys, the roster and the mapping of times.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use witness_checker::derive_probe_key;
-use witness_commitment::{ChainId, Hash, PublicKey, SecretKey};
+use witness_commitment::{ChainId, Commitment, CommitmentId, Hash, PublicKey, SecretKey};
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster};
-use witness_scenario::{CHAIN_ID, Node, Plan};
+use witness_scenario::{Block, CHAIN_ID, Node, Plan, ProducerFault};
 
 use crate::calibration::{
     DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, MESH_SOCKET_BUFFER_BYTES,
     SOCKET_BUFFER_BYTES, STARTUP_DURATION,
 };
 use crate::network::{Attachment, Path, Paths, TcpSettings};
+use crate::symbolic::derive_root;
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, from_milliseconds};
 use crate::{Options, SimulationError};
 
@@ -24,6 +25,8 @@ pub struct Setup {
     pub producer_keys: Vec<PublicKey>,
     pub probe_identity: PublicKey,
     pub options: Options,
+    /// The sequence and commitment of each block that a crash of its producer may interrupt.
+    pub interrupted_blocks: BTreeMap<CommitmentId, (usize, Commitment)>,
     /// The node of each identity and producer key.
     key_owners: HashMap<PublicKey, usize>,
     block_sequences: HashMap<Hash, usize>,
@@ -49,6 +52,7 @@ impl Setup {
             chain_id: CHAIN_ID.parse().expect("CHAIN_ID has a valid length"),
             probe_identity: derive_probe_key(&plan).get_public_key(),
             options,
+            interrupted_blocks: BTreeMap::new(),
             key_owners: key_owners.into_iter().flatten().collect(),
             identities,
             producer_keys,
@@ -61,6 +65,14 @@ impl Setup {
             origin: STARTUP_DURATION + plan.get_start_ms().unsigned_abs() * MILLISECOND,
             plan,
         };
+        let is_crashing =
+            |block: &&Block| matches!(block.fault, Some(ProducerFault::CrashAfterPublish { .. }));
+        let crashing: BTreeSet<usize> =
+            setup.plan.blocks.iter().filter(is_crashing).map(|block| block.producer).collect();
+        for block in setup.plan.blocks.iter().filter(|block| crashing.contains(&block.producer)) {
+            let commitment = setup.build_commitment(block);
+            setup.interrupted_blocks.insert(commitment.compute_id(), (block.sequence, commitment));
+        }
         if setup.plan.is_managed() {
             let roster =
                 setup.plan.build_roster(&setup.identities, &setup.producer_keys, format_address);
@@ -90,6 +102,17 @@ impl Setup {
     pub fn get_block_id(&self, sequence: usize) -> BlockId {
         let block = &self.plan.blocks[sequence];
         BlockId { height: block.height, block_hash: Hash(block.block_hash) }
+    }
+
+    /// Returns what the producer of `block` signs when it is honest.
+    pub fn build_commitment(&self, block: &Block) -> Commitment {
+        Commitment {
+            height: block.height,
+            block_hash: Hash(block.block_hash),
+            witness_len: block.witness_len,
+            witness_root: derive_root(block.witness_seed),
+            producer: self.producer_keys[block.producer],
+        }
     }
 
     pub fn get_memory_cache_bytes(&self) -> u64 {

@@ -19,15 +19,15 @@ pub(crate) fn check_blame(run: &Run, violations: &mut Violations) {
 
 fn check_honest_nodes_unblamed(run: &Run, violations: &mut Violations) {
     for &Record { time_us, node, ref event } in run.records {
-        let (accused, evidence_kind, block) = match event {
-            Event::EvidenceListed { kind, offender, block } => {
-                (*offender, Some(kind.as_str()), *block)
+        let (accused, evidence_kind, block, is_proof) = match event {
+            Event::EvidenceListed { kind, offender, block, is_proof } => {
+                (*offender, Some(kind.as_str()), *block, *is_proof)
             }
-            Event::PeerPenalized { peer, .. } => (*peer, None, None),
+            Event::PeerPenalized { peer, .. } => (*peer, None, None, false),
             _ => continue,
         };
-        let is_justified = accused
-            .is_some_and(|accused| is_blame_justified(run, accused, evidence_kind, block, time_us));
+        let is_justified = (is_proof || evidence_kind != Some("equivocation"))
+            && accused.is_some_and(|it| is_blame_justified(run, it, evidence_kind, block, time_us));
         if !is_justified && !run.nodes[node].is_adversary_at(time_us) {
             let accused = accused
                 .map_or("an identity outside the scenario".to_owned(), |it| format!("node {it}"));
@@ -49,8 +49,16 @@ fn is_blame_justified(
     block: Option<BlockSequence>,
     time_us: i64,
 ) -> bool {
-    let is_producer_offense = matches!(evidence_kind, Some("invalid_witness" | "equivocation"));
-    if !is_producer_offense && run.nodes[accused].is_adversary_at(time_us) {
+    let is_adversary_offense = match evidence_kind {
+        Some("invalid_witness") => false,
+        // A forger signs many roots for the blocks of other producers, and none for its own.
+        Some("equivocation") => {
+            run.nodes[accused].is_forger_at(time_us)
+                && block.is_some_and(|block| run.plan.blocks[block].producer != accused)
+        }
+        _ => run.nodes[accused].is_adversary_at(time_us),
+    };
+    if is_adversary_offense {
         return true;
     }
     let mut faults = (run.plan.blocks.iter())
@@ -76,7 +84,7 @@ fn is_blame_justified(
 fn check_invalid_witnesses_blamed(run: &Run, violations: &mut Violations) {
     let blamed: BTreeSet<_> = (run.records.iter())
         .filter_map(|record| match &record.event {
-            Event::EvidenceListed { kind, offender, block } if kind == "invalid_witness" => {
+            Event::EvidenceListed { kind, offender, block, .. } if kind == "invalid_witness" => {
                 Some((record.node, *offender, *block))
             }
             _ => None,

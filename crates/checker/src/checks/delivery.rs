@@ -31,9 +31,11 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
                 .add(Rule::FailedPublish, format!("{name}: the publish call failed: {error}"));
         }
     }
-    if obligation.exemption == Some(Exemption::ProducerDown) && is_publish_lost(run, obligation) {
+    if obligation.exemption == Some(Exemption::ProducerDown)
+        && let Some(node) = find_node_without_publish(run, obligation)
+    {
         let detail = format!(
-            "{name}: the publish call succeeded, but no node got the witness after the producer's restart"
+            "{name}: the publish call succeeded, but node {node} never got the witness after the producer's restart"
         );
         violations.add(Rule::LostPublish, detail);
     }
@@ -55,23 +57,27 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
 }
 
 /// An acknowledged witness is on the producer's disk, so it spreads once the producer is back.
-fn is_publish_lost(run: &Run, obligation: &Obligation) -> bool {
+/// Returns a node that waited for it beside a holder, and never got it.
+fn find_node_without_publish(run: &Run, obligation: &Obligation) -> Option<NodeIndex> {
     let (timeline, producer) = (&run.blocks[obligation.block.sequence], obligation.block.producer);
     let mut starts_us = run.nodes[producer].process_starts_us.iter().copied();
-    let Some(restart_us) = starts_us.find(|&start_us| start_us > obligation.publish_us) else {
-        return false;
-    };
+    let restart_us = starts_us.find(|&start_us| start_us > obligation.publish_us)?;
     let deadline_us = restart_us + RECOVERY_US + DEADLINE_US;
+    let is_held = |node: NodeIndex| node != producer && timeline.deliveries[node].held_us.is_some();
+    let is_held_anywhere = (0..run.nodes.len()).any(is_held);
+    let has_source = |node: NodeIndex| match is_held_anywhere {
+        true => obligation.is_fetchable_at_end(node),
+        false => run.plan.can_connect(producer, node),
+    };
     let is_waiting = |&node: &NodeIndex| {
-        run.plan.can_connect(producer, node)
+        !is_held(node)
+            && has_source(node)
             && timeline.deliveries[node].header_us.is_some_and(|header_us| header_us <= restart_us)
             && obligation.is_readable_until(node, deadline_us)
     };
-    timeline.is_acknowledged
-        && run.nodes[producer].is_observed_during(&(restart_us..deadline_us))
-        && obligation.receivers.iter().any(is_waiting)
-        && (0..run.nodes.len())
-            .all(|node| node == producer || timeline.deliveries[node].held_us.is_none())
+    let is_on_disk = timeline.is_acknowledged
+        && run.nodes[producer].is_observed_during(&(restart_us..deadline_us));
+    obligation.receivers.iter().copied().find(is_waiting).filter(|_| is_on_disk)
 }
 
 fn check_due(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {
@@ -110,7 +116,7 @@ fn check_late_schedule(run: &Run, obligation: &Obligation, node: NodeIndex) -> O
 }
 
 fn describe_misses(obligation: &Obligation, rule: Rule, misses: &[Miss]) -> String {
-    let deadline_ms = convert_to_ms(obligation.deadline_us - obligation.publish_us);
+    let deadline_ms = convert_to_ms(DEADLINE_US);
     let due_count = obligation.receivers.len();
     let problem = match rule {
         Rule::MissedDeadline => format!("of {due_count} due nodes missed {deadline_ms:.0} ms"),

@@ -6,20 +6,24 @@ use std::ops::Range;
 use witness_scenario::ProducerFault;
 
 use crate::due::RECOVERY_US;
-use crate::run::Run;
+use crate::run::{Run, has_overlap};
 use crate::violation::{Violations, convert_to_ms};
 use crate::{BlockSequence, Content, Event, NodeIndex, Record, Rule};
+
+/// A commitment that a node has reserved is accepted within this time, unless an outage intervenes.
+const ACCEPTANCE_DELAY_US_MAX: i64 = 250_000;
 
 pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
     // Only a block with two signed commitments needs each node's choice remembered. The choice
     // binds across every restart: a node with an old or empty disk must catch up first.
     let mut choices = BTreeMap::new();
+    let mut forged_choices = BTreeMap::new();
     for record in run.records {
         let &Record { time_us, node, ref event } = record;
         let (block, content, action) = match *event {
             Event::WitnessRead { block, content, .. } => (block, content, "returned"),
             Event::ChunksServed { block, content, .. } => (block, content, "served chunks of"),
-            Event::CommitmentRead { block, content } => (block, content, "accepted"),
+            Event::CommitmentRead { block, content, .. } => (block, content, "accepted"),
             _ => continue,
         };
         if !is_honest_for_block(run, record, block) {
@@ -31,7 +35,25 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
             violations.add(rule, format!("{subject}, {problem}"));
         };
         let timeline = &run.blocks[block];
-        if let Some((rule, problem)) = find_mismatch(run, record, block, content) {
+        let planned = &run.plan.blocks[block];
+        if let Event::CommitmentRead { height, signer, .. } = *event
+            && (height, signer) != (planned.height, Some(planned.producer))
+        {
+            if !signer.is_some_and(|signer| is_scheduled_forger(run, record, height, signer)) {
+                let signer = signer.map_or("an unknown key".to_owned(), |it| format!("node {it}"));
+                let problem = format!("under a signature of {signer} for height {height}");
+                add_violation(Rule::UnsignedCommitment, problem);
+                continue;
+            }
+            // Peers with the newer schedule never saw this choice, and cannot restore it.
+            let loss_count =
+                run.nodes[node].disk_losses_us.iter().filter(|&&it| it <= time_us).count();
+            let key = (node, block, height, signer, loss_count);
+            let choice = *forged_choices.entry(key).or_insert(content);
+            if choice != content {
+                add_violation(Rule::ChangedCommitment, format!("after it had accepted {choice}"));
+            }
+        } else if let Some((rule, problem)) = find_mismatch(run, record, block, content) {
             add_violation(rule, problem);
         } else if timeline.contents.len() > 1 {
             let (choice, chosen_us) = *choices.entry((node, block)).or_insert((content, time_us));
@@ -40,11 +62,27 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
             }
         }
         let has_header = timeline.deliveries[node].header_us.is_some_and(|it| it <= time_us);
-        let is_producer = node == run.plan.blocks[block].producer;
+        let is_producer = node == planned.producer;
         if matches!(event, Event::WitnessRead { .. }) && !has_header && !is_producer {
             add_violation(Rule::ReadWithoutHeader, "before it had the header".to_owned());
         }
     }
+}
+
+/// Whether `signer` signs for other producers' blocks, and was still the producer of `height` in
+/// the node's own schedule when the node can have reserved the commitment of `record`.
+fn is_scheduled_forger(run: &Run, record: &Record, height: u64, signer: NodeIndex) -> bool {
+    let earliest_us = record.time_us - ACCEPTANCE_DELAY_US_MAX;
+    // A pause or a full disk postpones the write.
+    let outages = run.nodes[record.node].outages.iter();
+    let earliest_us = (outages
+        .filter(|outage| has_overlap(outage, &(earliest_us..record.time_us))))
+    .map(|outage| outage.start - ACCEPTANCE_DELAY_US_MAX)
+    .fold(earliest_us, i64::min);
+    let is_scheduled =
+        |time_us| run.find_local_producer(record.node, height, time_us) == Some(signer);
+    run.nodes[signer].is_forger_at(record.time_us)
+        && (is_scheduled(earliest_us) || is_scheduled(record.time_us))
 }
 
 /// Whether the node lost its disk within `period` while no neighbor but the equivocating producer

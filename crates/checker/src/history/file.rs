@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Record;
 
 /// The version of the file format that this crate writes and reads.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const FILE_PREFIX: &str = "history-";
 const FILE_SUFFIX: &str = ".jsonl.gz";
 /// A killed runner loses at most this much history. Each flush costs about 30 bytes.

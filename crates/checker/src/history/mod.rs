@@ -2,6 +2,7 @@
 
 mod file;
 mod merge;
+mod observation;
 mod record;
 
 pub use file::{HistoryError, HistoryWriter, Manifest};

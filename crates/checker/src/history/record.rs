@@ -71,8 +71,17 @@ pub enum Event {
     WitnessRead { block: BlockSequence, client: Client, content: Content },
     /// A read ended without the witness. `reason` is the relay's `state` or the transport error.
     ReadFailed { block: BlockSequence, client: Client, reason: String },
-    /// The relay returned `content` as its accepted commitment for the block.
-    CommitmentRead { block: BlockSequence, content: Content },
+    /// The relay accepted a commitment to `content` for the block's hash at `height`. `signer` is
+    /// the node that owns the signing key, and `None` if no node of the scenario does.
+    CommitmentRead {
+        block: BlockSequence,
+        height: u64,
+        signer: Option<NodeIndex>,
+        content: Content,
+    },
+    /// This node received a valid chunk from the block's producer. Only the simulator sees chunks,
+    /// and it records those of a producer that is planned to crash.
+    ChunkUploaded { block: BlockSequence, chunk_index: u32 },
     /// The validator reported the result of executing the witness, and the relay accepted the call.
     VerdictSubmitted { block: BlockSequence, is_valid: bool },
     /// This node served chunks under a commitment to `content`, and each was compared with the
@@ -88,7 +97,13 @@ pub enum Event {
 
     /// An item of the relay's evidence list; each is recorded once. `offender` is the node that
     /// owns the blamed identity or producer key, and `None` if no node of the scenario does.
-    EvidenceListed { kind: String, offender: Option<NodeIndex>, block: Option<BlockSequence> },
+    /// `is_proof`: the item has two conflicting commitments, each with the offender's signature.
+    EvidenceListed {
+        kind: String,
+        offender: Option<NodeIndex>,
+        block: Option<BlockSequence>,
+        is_proof: bool,
+    },
     /// The relay's `penalty_count` for `peer` rose to this value. `None` is the probing peer.
     PeerPenalized { peer: Option<NodeIndex>, penalty_count: u64 },
     /// Sampled about once per block on real processes, and at least before a kill and at the end.

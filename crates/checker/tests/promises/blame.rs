@@ -5,7 +5,8 @@ use witness_checker::*;
 use crate::fixture::*;
 
 fn build_evidence(kind: &str, offender: usize, block: usize) -> Event {
-    Event::EvidenceListed { kind: kind.into(), offender: Some(offender), block: Some(block) }
+    let (offender, block, is_proof) = (Some(offender), Some(block), kind == "equivocation");
+    Event::EvidenceListed { kind: kind.into(), offender, block, is_proof }
 }
 
 fn build_penalty(peer: usize) -> Event {
@@ -64,6 +65,28 @@ fn producer_is_blamed_only_for_the_kind_and_block_of_its_fault() {
     }
     let failover = build_producer_fault("failover", "after_ms = 600");
     assert_eq!(count_honest_penalties(&failover, 9000, build_penalty(0)), 1);
+}
+
+#[test]
+fn equivocation_evidence_needs_two_valid_signatures_of_a_node_that_signs_conflicts() {
+    let build_unproven = |offender| Event::EvidenceListed {
+        kind: "equivocation".into(),
+        offender: Some(offender),
+        block: Some(1),
+        is_proof: false,
+    };
+    let proof = build_evidence("equivocation", 3, 1);
+    for kind in ["forge_announcements", "flood_invalid"] {
+        let forger = build_adversary(kind, &[3], 3000);
+        assert_eq!(count_honest_penalties(&forger, 3000, proof.clone()), 0);
+        assert_eq!(count_honest_penalties(&forger, 2999, proof.clone()), 1);
+        assert_eq!(count_honest_penalties(&forger, 3000, build_unproven(3)), 1);
+        assert_eq!(count_honest_penalties(&forger, 3000, build_evidence("equivocation", 0, 1)), 1);
+    }
+    let replayer = build_adversary("replay_announcements", &[3], 0);
+    assert_eq!(count_honest_penalties(&replayer, 3000, proof), 1);
+    let equivocator = build_producer_fault("equivocate", "");
+    assert_eq!(count_honest_penalties(&equivocator, 3000, build_unproven(0)), 1);
 }
 
 #[test]

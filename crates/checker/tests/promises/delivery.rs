@@ -107,6 +107,20 @@ fn throttled_node_is_due_while_its_link_can_carry_the_witness() {
 }
 
 #[test]
+fn slow_links_lift_the_deadline_only_for_the_nodes_that_depend_on_them() {
+    let throttle = build_fault("throttle", &[1, 2, 3, 4], "mbit = 10");
+    assert_eq!(Fixture::new(&throttle).list_due_counts(), [5; 4]);
+
+    // Node 6 can receive in time, but cannot forward to nodes 7 to 9.
+    let group = |node_count, uplink_mbit| {
+        format!("{{ region = 'eu', node_count = {node_count}, uplink_mbit = {uplink_mbit} }}")
+    };
+    let groups = [group(6, 1000), group(1, 10), group(3, 1000)].join(", ");
+    let fixture = Fixture::with_groups(&groups, "topology.kind = 'line'");
+    assert_eq!(fixture.list_due_counts(), [6; 4]);
+}
+
+#[test]
 fn late_header_needs_the_witness_held_on_time_and_read_within_250_ms() {
     let sections = build_fault("delay_headers", &[3], "delay_ms = 5000");
     let mut fixture = Fixture::new(&sections);
@@ -171,11 +185,42 @@ fn crashed_producer_owes_the_block_once_a_full_copy_has_left_it() {
     fixture.remove_delivery(1, 1);
     fixture.assert_rules(&[]);
 
-    // The next block's deadline counts from 2 s after the producer's return.
-    fixture.move_read(6800, 3, 2);
+    // The restart does not postpone the next block's deadline.
+    fixture.move_read(5500, 3, 2);
     fixture.assert_rules(&[]);
-    fixture.move_read(6801, 3, 2);
+    fixture.move_read(5501, 3, 2);
     fixture.assert_rules(&[Rule::MissedDeadline]);
+}
+
+/// Block 1's producer crashes 300 ms after its publish call, and no node ever holds the witness.
+/// Its 320 chunks went to the `receivers` in turn, the last one at `last_upload_ms`.
+fn build_interrupted_upload(sections: &str, receivers: &[usize], last_upload_ms: i64) -> Fixture {
+    let crash = build_producer_fault("crash_after_publish", "after_ms = 300");
+    let mut fixture = Fixture::new(&format!("{sections}{crash}"));
+    fixture.add(2300, 0, Event::ProcessKilled);
+    fixture.add(3300, 0, Event::ProcessStarted);
+    (1..10).for_each(|node| fixture.remove_delivery(node, 1));
+    for (chunk_index, &node) in (0..320).zip(receivers.iter().cycle()) {
+        let time_ms = if chunk_index == 319 { last_upload_ms } else { 2200 };
+        fixture.add(time_ms, node, Event::ChunkUploaded { block: 1, chunk_index });
+    }
+    fixture
+}
+
+#[test]
+fn full_copy_may_be_spread_over_connected_running_nodes() {
+    let fixture = build_interrupted_upload("", &[1, 2, 3], 2310);
+    assert_eq!(fixture.list_due_counts(), [9; 4]);
+    fixture.assert_rules(&[Rule::Undelivered]);
+
+    let get_exemption = |fixture: Fixture| fixture.check().blocks[1].exemption;
+    let expected = Some(Exemption::ProducerDown);
+    assert_eq!(get_exemption(build_interrupted_upload("", &[1, 2, 3], 3300)), expected);
+    let pause = build_fault("pause", &[2], "at_ms = 2250");
+    assert_eq!(get_exemption(build_interrupted_upload(&pause, &[1, 2, 3], 2310)), expected);
+    assert_eq!(get_exemption(build_interrupted_upload(&pause, &[1, 3], 2310)), None);
+    let line = format!("topology.kind = 'line'\n{pause}");
+    assert_eq!(get_exemption(build_interrupted_upload(&line, &[1, 3], 2310)), expected);
 }
 
 #[test]
@@ -186,7 +231,9 @@ fn acknowledged_publish_survives_the_producers_crash() {
     fixture.add(3300, 0, Event::ProcessStarted);
     (1..10).for_each(|node| fixture.remove_delivery(node, 1));
     fixture.assert_rules(&[Rule::LostPublish]);
-    fixture.add_read(9000, 4, 1);
+    (1..9).for_each(|node| fixture.add_read(9000, node, 1));
+    fixture.assert_rules(&[Rule::LostPublish]);
+    fixture.add_read(9000, 9, 1);
     fixture.assert_rules(&[]);
 }
 

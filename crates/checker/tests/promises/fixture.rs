@@ -18,9 +18,15 @@ impl Fixture {
     /// Ten nodes at 1 Gbit/s; node 0 publishes 20 MiB at 0, 2, 4 and 6 s. `sections` is appended
     /// to the scenario. Its disruptions are recorded, but do not affect any delivery.
     pub fn new(sections: &str) -> Self {
+        let group = "{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }";
+        Self::with_groups(group, sections)
+    }
+
+    /// Like [`Fixture::new`], with these inline tables as the scenario's `groups`.
+    pub fn with_groups(groups: &str, sections: &str) -> Self {
         let scenario_toml = format!(
             "chain = {{ block_count = 4, producer_indexes = [0], witness_kib = [20480] }}
-             groups = [{{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+             groups = [{groups}]
              {sections}"
         );
         let plan = Plan::parse(&scenario_toml).unwrap();

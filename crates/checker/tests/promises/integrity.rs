@@ -8,6 +8,11 @@ fn build_probe(content: Content, mismatching_count: u32) -> Event {
     Event::ChunksServed { block: 1, content, matching_count: 1, mismatching_count }
 }
 
+/// Node 0 produces block 1, whose height is 2.
+fn build_commitment(content: Content) -> Event {
+    Event::CommitmentRead { block: 1, height: 2, signer: Some(0), content }
+}
+
 fn build_read(content: Content) -> Event {
     Event::WitnessRead { block: 1, client: Client::Reader, content }
 }
@@ -49,10 +54,73 @@ fn adversary_may_serve_wrong_bytes_only_once_it_has_started() {
 #[test]
 fn accepted_commitment_must_be_the_signed_one() {
     let mut fixture = Fixture::new("");
-    fixture.add(3000, 3, Event::CommitmentRead { block: 1, content: fixture.get_content(1) });
+    fixture.add(3000, 3, build_commitment(fixture.get_content(1)));
     fixture.assert_rules(&[]);
-    fixture.add(3000, 4, Event::CommitmentRead { block: 1, content: OTHER_CONTENT });
+    fixture.add(3000, 4, build_commitment(OTHER_CONTENT));
     fixture.assert_rules(&[Rule::UnsignedCommitment]);
+}
+
+#[test]
+fn published_content_under_another_signer_or_height_is_unsigned() {
+    for (height, signer) in [(2, Some(4)), (2, None), (3, Some(0))] {
+        let mut fixture = Fixture::new(&build_adversary("forge_announcements", &[4], 0));
+        let content = fixture.get_content(1);
+        fixture.add(3000, 3, Event::CommitmentRead { block: 1, height, signer, content });
+        fixture.assert_rules(&[Rule::UnsignedCommitment]);
+    }
+}
+
+/// Node 0 is replaced at height 2, which node 3 learns at 12.3 s and the others at 2.3 s. At 8 s
+/// node 0 becomes the adversary `kind`.
+fn build_replaced_producer(kind: &str) -> Fixture {
+    let sections = [
+        build_producer_fault("failover", "after_ms = 600"),
+        build_fault("delay_schedule", &[3], "at_ms = 0, delay_ms = 10000"),
+        // An `indexes` list cannot name a producer, so the selection is empty and the start is added.
+        format!("[[adversaries]]\nkind = '{kind}'\nnodes.fraction = 0.0\nat_ms = 8000\n"),
+    ];
+    let mut fixture = Fixture::new(&sections.concat());
+    fixture.add(8000, 0, Event::DisruptionStarted { disruption_index: 1 });
+    fixture
+}
+
+/// Node 0's commitment for its successor's block.
+fn build_forgery(content: Content) -> Event {
+    Event::CommitmentRead { block: 2, height: 2, signer: Some(0), content }
+}
+
+#[test]
+fn replaced_producers_commitment_is_accepted_only_under_a_schedule_that_still_names_it() {
+    for (kind, time_ms, node, expected) in [
+        ("flood_invalid", 9000, 3, &[][..]),
+        ("forge_announcements", 12_549, 3, &[]),
+        ("forge_announcements", 12_550, 3, &[Rule::UnsignedCommitment]),
+        ("forge_announcements", 7999, 3, &[Rule::UnsignedCommitment]),
+        ("forge_announcements", 9000, 4, &[Rule::UnsignedCommitment]),
+        ("withhold", 9000, 3, &[Rule::UnsignedCommitment]),
+    ] {
+        let mut fixture = build_replaced_producer(kind);
+        fixture.add(time_ms, node, build_forgery(OTHER_CONTENT));
+        fixture.assert_rules(expected);
+    }
+}
+
+#[test]
+fn replaced_producers_commitment_is_never_changed_returned_or_served() {
+    let content = OTHER_CONTENT;
+    for (event, expected) in [
+        (build_forgery(Content { len: 2, ..content }), Rule::ChangedCommitment),
+        (Event::WitnessRead { block: 2, client: Client::Reader, content }, Rule::WrongBytes),
+        (
+            Event::ChunksServed { block: 2, content, matching_count: 1, mismatching_count: 0 },
+            Rule::WrongBytes,
+        ),
+    ] {
+        let mut fixture = build_replaced_producer("flood_invalid");
+        fixture.add(9000, 3, build_forgery(content));
+        fixture.add(9500, 3, event);
+        fixture.assert_rules(&[expected]);
+    }
 }
 
 #[test]
@@ -63,7 +131,7 @@ fn nodes_may_differ_in_an_equivocation_but_none_may_switch_even_after_a_wipe() {
     fixture.remove_read(4, 1);
     fixture.add(2500, 4, build_read(OTHER_CONTENT));
     fixture.assert_rules(&[]);
-    fixture.add(9500, 3, Event::CommitmentRead { block: 1, content: OTHER_CONTENT });
+    fixture.add(9500, 3, build_commitment(OTHER_CONTENT));
     fixture.assert_rules(&[Rule::ChangedCommitment]);
 }
 

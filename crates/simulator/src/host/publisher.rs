@@ -1,7 +1,7 @@
 //! The publish call: upload, hashing, the signing record, and the body's write.
 
 use witness_checker::{Content, Event as HistoryEvent};
-use witness_commitment::{Commitment, Hash, SecretKey};
+use witness_commitment::{Commitment, SecretKey};
 use witness_protocol::{Event, PublishError};
 use witness_scenario::ProducerFault;
 
@@ -66,14 +66,7 @@ impl Host {
             return;
         }
         let (setup, Some(relay)) = (&self.setup, &mut self.relay) else { return };
-        let planned = &setup.plan.blocks[block];
-        let commitment = Commitment {
-            height: planned.height,
-            block_hash: Hash(planned.block_hash),
-            witness_len: planned.witness_len,
-            witness_root: derive_root(planned.witness_seed),
-            producer: setup.producer_keys[context.node],
-        };
+        let commitment = setup.build_commitment(&setup.plan.blocks[block]);
         let secret_key = SecretKey::from_bytes(setup.plan.nodes[context.node].producer_secret);
         let announcement = commitment.sign(&setup.chain_id, &secret_key);
         // The signing record makes the producer's choice durable before the commitment store does.

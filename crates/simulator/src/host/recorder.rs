@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use witness_checker::{Content, Event, Record, Traffic};
 use witness_commitment::{Commitment, CommitmentId};
-use witness_protocol::{Counters, Evidence, Offense, StoredState, Timeline};
+use witness_protocol::{ChunkScheme, Counters, Evidence, StoredState, Timeline};
 
 use super::relay::Relay;
 use super::{Context, Host};
 use crate::setup::Setup;
-use crate::symbolic::Chunk;
+use crate::symbolic::{Chunk, SymbolicChunks};
 use crate::time::Nanos;
 
 const TRACE_LINE_LEN_MAX: usize = 600;
@@ -50,10 +50,6 @@ pub struct Recorder {
     peer_samples: BTreeMap<usize, (u64, u64)>,
     /// The sum of the counters that a peer sample depends on, at the last sample.
     sampled_total: u64,
-}
-
-fn get_content(commitment: &Commitment) -> Content {
-    Content { len: commitment.witness_len, root: commitment.witness_root.0 }
 }
 
 impl Recorder {
@@ -115,7 +111,8 @@ impl Recorder {
 
     pub(super) fn record_acceptance(&mut self, now: Nanos, commitment: Commitment) {
         if let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) {
-            self.record(now, Event::CommitmentRead { block, content: get_content(&commitment) });
+            let signer = self.setup.find_key_owner(&commitment.producer);
+            self.record(now, Event::from_commitment(block, &commitment, signer));
         }
     }
 
@@ -135,20 +132,24 @@ impl Recorder {
     }
 
     pub(super) fn record_evidence(&mut self, now: Nanos, evidence: &Evidence) {
-        let announcement = match &evidence.offense {
-            Offense::InvalidChunk { commitment, .. }
-            | Offense::InvalidSignature { commitment }
-            | Offense::InvalidWitness { commitment } => Some(commitment),
-            Offense::Equivocation(equivocation) => Some(&equivocation.first),
-            Offense::MalformedFrame { .. } | Offense::UnrequestedBytes { .. } => None,
-        };
-        let event = Event::EvidenceListed {
-            kind: evidence.offense.get_kind().to_owned(),
-            offender: self.setup.find_key_owner(&evidence.offender),
-            block: announcement
-                .and_then(|it| self.setup.find_block_sequence(&it.commitment.block_hash)),
-        };
-        self.record(now, event);
+        let offender = self.setup.find_key_owner(&evidence.offender);
+        self.record(now, Event::from_evidence(&self.setup.plan, evidence, offender));
+    }
+
+    /// Records a chunk from `get_sender()` if that node produced its block and is planned to crash.
+    pub(super) fn record_upload(
+        &mut self,
+        now: Nanos,
+        id: &CommitmentId,
+        chunk: &Chunk,
+        get_sender: impl FnOnce() -> Option<usize>,
+    ) {
+        let Some((block, commitment)) = self.setup.interrupted_blocks.get(id) else { return };
+        let planned = &self.setup.plan.blocks[*block];
+        if get_sender() == Some(planned.producer) && chunk.matches_commitment(commitment) {
+            let chunk_index = SymbolicChunks::get_index(chunk);
+            self.record(now, Event::ChunkUploaded { block: *block, chunk_index });
+        }
     }
 
     fn get_served(&mut self, id: CommitmentId) -> &mut ServedChunks {
@@ -169,7 +170,7 @@ impl Recorder {
                 None => self.setup.plan.blocks.iter().position(|it| it.height == id.height),
             };
             let content =
-                commitment.as_ref().map_or(Content { len: 0, root: [0; 32] }, get_content);
+                commitment.as_ref().map_or(Content { len: 0, root: [0; 32] }, Content::from);
             if let (Some(time), Some(block)) = (first_sent_at, block) {
                 self.record(
                     time,

@@ -182,6 +182,9 @@ impl Host {
         let to_id = |socket: SocketId| ConnectionId(socket.0);
         let event = match notification {
             Notification::Message(socket, message) => {
+                if let Message::Chunk { id, chunk, .. } = &*message {
+                    self.recorder.record_upload(now, id, chunk, || self.stack.find_peer(socket));
+                }
                 Event::Message { connection: to_id(socket), message: Arc::unwrap_or_clone(message) }
             }
             Notification::Connected { socket, peer, is_outbound } => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use witness_checker::{Event, Traffic};
-use witness_client::types::{Evidence, Offense, PeerInfo, PublicKey};
+use witness_client::types::{Evidence, PeerInfo, PublicKey};
 
 use super::relay::Relay;
 use super::run::Run;
@@ -33,7 +33,7 @@ pub struct Sampler {
 #[derive(Default)]
 struct Recorded {
     held_blocks: BTreeSet<usize>,
-    evidence: BTreeSet<(&'static str, Option<usize>, Option<usize>)>,
+    evidence: Vec<Event>,
     process: RecordedForProcess,
 }
 
@@ -132,21 +132,11 @@ impl RecordedForProcess {
 impl Recorded {
     fn record_evidence(&mut self, run: &Run, relay: &Relay, evidence: &Evidence) {
         self.process.last_evidence_id = self.process.last_evidence_id.max(evidence.id);
-        let announcement = match &evidence.offense {
-            Offense::InvalidChunk { commitment, .. }
-            | Offense::InvalidSignature { commitment }
-            | Offense::InvalidWitness { commitment } => Some(commitment),
-            Offense::Equivocation(equivocation) => Some(&equivocation.first),
-            Offense::MalformedFrame { .. } | Offense::UnrequestedBytes { .. } => None,
-        };
-        let block = announcement.and_then(|announcement| {
-            let block_hash = announcement.commitment.block_hash.0;
-            run.testnet.plan.blocks.iter().position(|block| block.block_hash == block_hash)
-        });
         let offender = run.testnet.keys.find_owner(&evidence.offender);
-        let kind = evidence.offense.get_kind();
-        if self.evidence.insert((kind, offender, block)) {
-            relay.record(Event::EvidenceListed { kind: kind.to_owned(), offender, block });
+        let event = Event::from_evidence(&run.testnet.plan, evidence, offender);
+        if !self.evidence.contains(&event) {
+            self.evidence.push(event.clone());
+            relay.record(event);
         }
     }
 

@@ -16,7 +16,7 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
-use witness_checker::{Client, Content, Event};
+use witness_checker::{Client, Event};
 use witness_client::types::{Hash, Verdict};
 use witness_scenario::{Block, ScheduleUpdate};
 
@@ -178,8 +178,8 @@ impl Validator<'_> {
         let call = self.relay.client.get_commitment(block.height, Hash(block.block_hash));
         if let Ok(body) = call.await {
             let commitment = body.announcement.commitment;
-            let content = Content { len: commitment.witness_len, root: commitment.witness_root.0 };
-            self.relay.record(Event::CommitmentRead { block: block.sequence, content });
+            let signer = self.run.testnet.keys.find_owner(&commitment.producer);
+            self.relay.record(Event::from_commitment(block.sequence, &commitment, signer));
         }
     }
 
