@@ -11,7 +11,8 @@ from relay import TIMEOUT_S, Relay, build_header, format_block, wait_until
 KIB = 1 << 10
 MIB = 1 << 20
 DEADLINE_S = 1.5
-# A node that returns is due this long after its start.
+# A node that returns is due this long after its start. A block from before that moment has
+# its deadline counted from there.
 RETURN_GRACE_S = 2.0
 
 
@@ -55,7 +56,8 @@ FULL_SCALE = Scale(
 class Read:
     relay: Relay
     height: int
-    is_due: bool
+    # From the start of the publish call until the node is due; 0 unless it has just returned.
+    grace_s: float
     # From the start of the publish call to the last byte.
     latency_s: Future[float]
 
@@ -96,8 +98,11 @@ class Chain:
         assert is_equal, f"{relay.directory.name} delivered other bytes at height {height}"
 
     def add_validator(self, relay: Relay) -> None:
+        """Call this as soon as the API responds, so that the time to get ready is measured too."""
         with self._lock:
             self.validators.append(relay)
+        if self.scale.is_full_size:
+            assert time.monotonic() <= relay.start_time + RETURN_GRACE_S, "a due block was not read"
 
     def remove_validator(self, relay: Relay) -> None:
         """Return when the validator of `relay` has finished the reads that it has begun."""
@@ -125,7 +130,7 @@ class Chain:
         for publish in self._publishes:
             publish.result()
         reads = sorted(self.reads, key=lambda read: read.latency_s.result())
-        due_reads = [read for read in reads if read.is_due]
+        due_reads = [read for read in reads if read.grace_s == 0]
         median, worst = due_reads[len(due_reads) // 2], due_reads[-1]
         print(f"\n{self.height} blocks, {len(due_reads)} due reads of {len(reads)}")
         for name, read in (("median", median), ("worst", worst), ("worst of all", reads[-1])):
@@ -133,8 +138,9 @@ class Chain:
         for relay in self.validators:
             assert relay.call("GET", "/v1/evidence").parse_json() == []
         if self.scale.is_full_size:
-            is_in_time = worst.latency_s.result() <= DEADLINE_S
-            assert is_in_time, worst.relay.run_cli("timeline", worst.height)
+            for read in reversed(reads):
+                is_in_time = read.latency_s.result() <= read.grace_s + DEADLINE_S
+                assert is_in_time, read.relay.run_cli("timeline", read.height)
 
     def _produce_blocks(self) -> None:
         due_time = time.monotonic()
@@ -147,9 +153,10 @@ class Chain:
                     self._executor.submit(publish, "PUT", path, self.get_witness(height))
                 )
                 for relay in self.validators:
-                    is_due = relay.start_time <= max(self._start_time, start_time - RETURN_GRACE_S)
+                    has_returned = relay.start_time > self._start_time
+                    grace_s = relay.start_time + RETURN_GRACE_S - start_time if has_returned else 0
                     latency_s = self._executor.submit(self._time_read, relay, height, start_time)
-                    self.reads.append(Read(relay, height, is_due, latency_s))
+                    self.reads.append(Read(relay, height, max(0.0, grace_s), latency_s))
                 self.height = height
             due_time += self.scale.block_interval_s
 

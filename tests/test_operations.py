@@ -30,8 +30,8 @@ def restart_relay(chain: Chain, relay: Relay) -> None:
     relay.stop()
     chain.wait_for_blocks(1)
     relay.start()
-    relay.wait_until_ready()
     chain.add_validator(relay)
+    relay.wait_until_ready()
 
 
 def is_connected(relay: Relay, identity: str) -> bool:
@@ -75,8 +75,8 @@ def test_roster_change_adds_and_removes_nodes_without_restart(
     joining.settings["network.roster_file"] = str(roster_file)
     joining.start()
     joining.call("PUT", "/v1/schedule", build_schedule(staying[0].producer))
-    joining.wait_until_ready()
     chain.add_validator(joining)
+    joining.wait_until_ready()
     chain.wait_for_height(effective_height)
     chain.remove_validator(leaving)
 
@@ -202,8 +202,8 @@ def test_returning_validator_fetches_missed_blocks_beside_live_ones(
     chain.wait_for_height(missed_heights[-1])
 
     returning_relay.start()
-    returning_relay.wait_until_ready()
     chain.add_validator(returning_relay)
+    returning_relay.wait_until_ready()
     start_time = time.monotonic()
     # The validator requests the next witness while it reads the current one.
     with ThreadPoolExecutor(max_workers=2) as executor:

@@ -30,22 +30,40 @@ fn connection_to_itself_is_closed_with_its_reason() {
     assert_eq!(network.list_connections(0, 0), []);
 }
 
+/// Starts node 3 with the identity of `original`, `delay_ms` after the others. Both dial node 1.
+fn start_with_shared_identity(original: usize, delay_ms: u64) -> Network {
+    let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2)]);
+    network.hosts[3].config.identity = get_identity(original);
+    network.hosts[3].add_peer(1);
+    (0..3).for_each(|node| network.start_node(node));
+    network.advance_time(delay_ms);
+    network.start_node(3);
+    network
+}
+
 #[test]
 fn second_process_with_the_same_identity_does_not_displace_the_first() {
     // The identities of nodes 0 and 2 lie on either side of node 1's, as tie-breaks compare them.
     for original in [0, 2] {
-        let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2)]);
-        network.hosts[3].config.identity = get_identity(original);
-        network.hosts[3].add_peer(1);
-        (0..3).for_each(|node| network.start_node(node));
-        network.advance_time(10_000);
-        network.start_node(3);
-        network.advance_time(10_000);
-        let survivor = if network.list_connections(1, 3).is_empty() { original } else { 3 };
+        let mut network = start_with_shared_identity(original, 10_000);
+        let connections = network.list_connections(1, original);
+        assert_one_stable_connection(&mut network, 1, original);
+        assert_eq!(network.list_connections(1, original), connections);
+        assert_eq!(network.list_connections(1, 3), []);
+        assert!(network.hosts[1].closes.contains(&(3, CloseReason::Duplicate)));
+    }
+}
+
+#[test]
+fn two_processes_that_start_together_with_one_identity_leave_one_stable_connection() {
+    for (original, delay_ms) in [(0, 0), (2, 0), (0, 1000), (2, 1000)] {
+        let mut network = start_with_shared_identity(original, delay_ms);
+        network.advance_time(2000);
+        let is_displaced = network.list_connections(1, original).is_empty();
+        let (survivor, other) = if is_displaced { (3, original) } else { (original, 3) };
         assert_one_stable_connection(&mut network, 1, survivor);
-        assert!(
-            network.hosts[1].closes.iter().any(|(_, reason)| *reason == CloseReason::Duplicate)
-        );
+        assert_eq!(network.list_connections(1, other), []);
+        assert!(network.hosts[1].closes.contains(&(other, CloseReason::Duplicate)));
     }
 }
 
