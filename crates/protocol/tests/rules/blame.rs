@@ -113,8 +113,14 @@ fn chunks_in_flight_at_a_failover_are_no_offense() {
     let mut network = Network::start_line(3);
     network.publish_block(&Block::new(PRODUCER, 1, 40 * MIB));
     network.advance_time(100);
+    network.record_messages(1);
     network.schedule_producer([1], 2, 1..=10, 2);
+    let count_read_bytes = |network: &Network| network.hosts[1].read_byte_counts[&PRODUCER];
+    let bytes_at_cancel = count_read_bytes(&network);
     network.advance_time(1000);
+    // Node 1 has cancelled the transfer, and whole chunks arrived afterwards.
+    assert!(network.hosts[1].count_sent(|sent| matches!(sent, Message::Decline { .. })) > 0);
+    assert!(count_read_bytes(&network) >= bytes_at_cancel + 128 * KIB as u64);
     network.schedule_producer([0, 2], 2, 1..=10, 2);
     network.assert_on_time(&Block::new(2, 1, 20 * MIB));
     network.assert_no_evidence();

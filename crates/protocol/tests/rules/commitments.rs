@@ -1,5 +1,6 @@
 //! P1: only the scheduled producer's single commitment is accepted.
 
+use witness_adversary::TamperScheme;
 use witness_commitment::{Announcement, Commitment, Hash, SecretKey};
 
 use crate::harness::*;
@@ -131,6 +132,31 @@ fn length_that_no_bytes_match_is_never_delivered_and_blames_no_relay() {
     assert!(network.get_node(3).get_counters().chunk_bytes_received > 0);
     assert!(network.list_offenses(1).contains(&("invalid_chunk", PRODUCER)));
     assert_eq!([network.list_offenses(2), network.list_offenses(3)], [[]; 2]);
+}
+
+#[test]
+fn single_leaf_that_no_bytes_match_is_never_delivered_and_blames_no_relay() {
+    let mut network = Network::start_line(4);
+    network.hosts[PRODUCER].is_faulty = true;
+    network.set_filter(PRODUCER, |_, message| {
+        if let Message::Chunk { id, chunk, .. } = message
+            && (id.height, chunk.index) == (1, 5)
+        {
+            *chunk = Blake3Chunks::corrupt_chunk(chunk.clone());
+        }
+        true
+    });
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.publish_block(&block);
+    network.advance_time(10_000);
+    for node in 1..4 {
+        assert!(!network.is_held(node, &block));
+        assert_eq!(network.get_state(node, &block), WitnessState::Unavailable, "node {node}");
+    }
+    assert!(network.get_node(3).get_counters().chunk_bytes_received > 0);
+    assert_eq!(network.list_offenses(1), [("invalid_chunk", PRODUCER)]);
+    assert_eq!([network.list_offenses(2), network.list_offenses(3)], [[]; 2]);
+    network.assert_on_time(&Block::new(PRODUCER, 2, MIB));
 }
 
 #[test]

@@ -58,6 +58,26 @@ fn lagging_schedule_blames_nobody_and_delivers_after_the_update() {
 }
 
 #[test]
+fn schedule_that_lags_across_a_rotation_blames_nobody_and_delivers_after_the_update() {
+    let mut network = Network::start_managed(8);
+    network.schedule_producer(0..8, 2, 20_000..=20_001, PRODUCER);
+    network.schedule_producer(0..7, 3, 20_002..=20_010, 3);
+    network.assert_on_time(&Block::new(PRODUCER, 20_001, MIB));
+    let blocks = [20_002, 20_003].map(|height| Block::new(3, height, 8 * MIB));
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(DEADLINE_MS);
+        assert!((0..7).all(|node| network.is_delivered(node, block)));
+        assert_eq!(network.get_state(7, block), WitnessState::AwaitingSchedule);
+    }
+
+    network.schedule_producer([7], 3, 20_002..=20_010, 3);
+    network.advance_time(DEADLINE_MS);
+    blocks.iter().for_each(|block| network.assert_delivered(block));
+    network.assert_no_evidence();
+}
+
+#[test]
 fn height_beyond_the_schedule_is_delivered_after_the_update() {
     let mut network = Network::start_line(3);
     network.schedule_producer([0], 2, 20_000..=20_010, PRODUCER);

@@ -108,6 +108,11 @@ fn producer_finds_other_peers_when_all_of_its_own_pause() {
 }
 
 #[test]
+fn producer_finds_other_peers_when_all_of_its_own_crash() {
+    isolate_producer(Network::crash_node).assert_on_time(&Block::new(PRODUCER, 1, MIB));
+}
+
+#[test]
 fn producer_finds_other_peers_when_all_of_its_own_withhold() {
     isolate_producer(|network, node| network.start_adversary(node, Adversary::Withhold))
         .assert_on_time(&Block::new(PRODUCER, 1, MIB));
@@ -194,6 +199,23 @@ fn peer_that_never_reads_delays_nobody() {
     network.advance_time(DEADLINE_MS - 15);
     network.assert_delivered(&block);
     network.assert_on_time(&Block::new(PRODUCER, 2, 40 * MIB));
+}
+
+#[test]
+fn peer_that_reads_slowly_delays_nobody() {
+    let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (1, 3)]).start();
+    network.hosts[2].is_faulty = true;
+    for height in 1..=3 {
+        let block = Block::new(PRODUCER, height, 40 * MIB);
+        network.publish_block(&block);
+        // Node 2 reads for 5 ms in every 100 ms.
+        for _ in 0..DEADLINE_MS / 100 {
+            network.pause_node(2, 95);
+            network.advance_time(100);
+        }
+        network.assert_delivered(&block);
+        assert!(!network.is_held(2, &block));
+    }
 }
 
 #[test]

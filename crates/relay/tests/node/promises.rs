@@ -1,5 +1,6 @@
 //! Promises P1, P2, P3 and P5 against a scripted peer. The storage tests cover P4.
 
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
@@ -151,7 +152,7 @@ async fn p3_routes_around_a_paused_and_a_crashed_node_and_both_catch_up() {
 }
 
 #[tokio::test]
-async fn p5_caps_a_flooder_across_reconnects() {
+async fn p5_caps_a_flooder_across_reconnects_from_other_ports_and_addresses() {
     let (network, peer) = start_with_peer().await;
     let block = Block::generate(1, WITNESS_LEN);
     let (announcement, chunks) = block.sign(&get_producer_key());
@@ -161,8 +162,9 @@ async fn p5_caps_a_flooder_across_reconnects() {
     network[1].assert_delivers(&block).await;
 
     let started_at = Instant::now();
-    for _ in 0..12 {
-        let mut connection = peer.dial_node(&network[1]).await;
+    for attempt in 0..12 {
+        let source = Ipv4Addr::new(127, 0, 0, 1 + attempt / 2);
+        let mut connection = peer.dial_node_from(&network[1], source).await;
         let flood = async { while connection.0.send_message(&message).await.is_ok() {} };
         // A flood that is paused instead of disconnected would never end.
         let _ = tokio::time::timeout(Duration::from_millis(300), flood).await;

@@ -1,5 +1,9 @@
 //! A scripted peer that speaks the real wire protocol.
 
+use std::net::Ipv4Addr;
+
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpSocket};
 use witness_commitment::{Announcement, PublicKey, RawChunk, SecretKey};
 use witness_protocol::Message;
 use witness_protocol::wire::PROTOCOL_VERSION;
@@ -32,6 +36,21 @@ impl TestPeer {
     pub async fn dial_node(&self, node: &TestNode) -> PeerConnection {
         let address = node.get_peer_address().address;
         PeerConnection(self.endpoint.dial(address.as_str(), node.identity).await.unwrap())
+    }
+
+    /// Like `dial_node`, through a proxy whose connection to `node` comes from `source`.
+    pub async fn dial_node_from(&self, node: &TestNode, source: Ipv4Addr) -> PeerConnection {
+        let listener = TcpListener::bind((source, 0)).await.unwrap();
+        let proxy_address = listener.local_addr().unwrap().to_string();
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((source, 0).into()).unwrap();
+        let target = node.get_peer_address().address.as_str().parse().unwrap();
+        let mut outbound = socket.connect(target).await.unwrap();
+        tokio::spawn(async move {
+            let (mut inbound, _) = listener.accept().await?;
+            copy_bidirectional(&mut inbound, &mut outbound).await
+        });
+        PeerConnection(self.endpoint.dial(&proxy_address, node.identity).await.unwrap())
     }
 
     /// Connects, and waits until the node accepts pushed chunks.
