@@ -48,7 +48,7 @@ enum PeerMessage {
         full_word_count: u8,
         words: Vec<u64>,
         root_cell: Option<u8>,
-        is_stalled: bool,
+        is_stalled: bool, inactive_members: u64,
     },
     Request(u8, Vec<u8>, Option<u32>),
     Chunk {
@@ -123,7 +123,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             duty_cost_us,
             have: None,
         }),
-        PeerMessage::Have { witness, full_word_count, words, root_cell, is_stalled } => {
+        PeerMessage::Have { witness, full_word_count, words, root_cell, is_stalled, inactive_members } => {
             let full_word_count = full_word_count as i8 as u32;
             let chunks = Arc::new(ChunkSummary { full_word_count, words: words.into() });
             let have = Have {
@@ -131,6 +131,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
                 chunks,
                 root_cell: root_cell.map(u16::from),
                 is_stalled,
+                inactive_members,
             };
             Message::Status(Status {
                 sent_at: now,

@@ -105,6 +105,8 @@ pub struct Have {
     pub root_cell: Option<u16>,
     /// No peer of the sender offers the remaining chunks.
     pub is_stalled: bool,
+    /// The members of the sender's cell that push nothing to it, one bit for each position.
+    pub inactive_members: u64,
 }
 
 /// Asks the receiver of a chunk to forward it to its cell and to the child cells. It is a hint:

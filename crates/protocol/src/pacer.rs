@@ -15,6 +15,10 @@ const BURST_US: u64 = 4 * MILLISECOND_US;
 const ADJUSTMENT_INTERVAL_US: u64 = 25 * MILLISECOND_US;
 /// A shorter burst fits into buffers at any rate, so its low delay proves nothing.
 const SATURATION_US: u64 = 150 * MILLISECOND_US;
+/// The first step above the configured rate is held until its queue would have been reported.
+const FIRST_PROBE_US: u64 = 90 * MILLISECOND_US;
+/// If a probe falls back to the configured rate, that rate is right, and the next probe waits.
+const PROBE_BACKOFF_US: u64 = 30 * SECOND_US;
 const RATE_MIN_BYTES_PER_S: u64 = 1_000_000;
 const RATE_MAX_BYTES_PER_S: u64 = 12_000_000_000;
 /// The queueing delays below which the rate rises and above which it falls. Scheduling noise on a
@@ -31,6 +35,9 @@ pub(crate) struct Pacer {
     /// Since when chunks have been sent back to back.
     busy_since: Timestamp,
     increase_count: u64,
+
+    /// The rate does not rise above the configured one before this time.
+    next_probe_at: Timestamp,
     /// The delay that the uplink adds beyond the core's own queue.
     pub queue_delay_us: u64,
 }
@@ -45,6 +52,7 @@ impl Pacer {
             next_adjustment_at: 0,
             busy_since: 0,
             increase_count: 0,
+            next_probe_at: 0,
             queue_delay_us: 0,
         }
     }
@@ -80,6 +88,10 @@ impl Pacer {
         self.next_send_at = start + (len as u64 * SECOND_US).div_ceil(self.bytes_per_s);
     }
 
+    pub fn allow_probe(&mut self) {
+        self.next_probe_at = 0;
+    }
+
     pub fn is_adjustment_due(&self, now: Timestamp) -> bool {
         now >= self.next_adjustment_at
     }
@@ -99,13 +111,29 @@ impl Pacer {
         let decrease = rate / if delay_us > 2 * BAND_BELOW_CONFIGURED_US.1 { 4 } else { 16 };
         self.bytes_per_s = if rate > configured && delay_us > BAND_ABOVE_CONFIGURED_US.1 {
             self.increase_count = 0;
+            if rate - decrease <= configured {
+                self.next_probe_at = now + PROBE_BACKOFF_US;
+                // At the link's own rate, the queue that the probe has built would never drain.
+                self.next_send_at =
+                    self.next_send_at.max(now) + delay_us.min(ADJUSTMENT_INTERVAL_US);
+            }
             (rate - decrease).max(configured)
         } else if delay_us > BAND_BELOW_CONFIGURED_US.1 {
             self.increase_count = 0;
             (rate - decrease).max(RATE_MIN_BYTES_PER_S)
-        } else if is_saturated && delay_us < BAND_ABOVE_CONFIGURED_US.0 {
+        } else if is_saturated
+            && delay_us < BAND_ABOVE_CONFIGURED_US.0
+            && (rate < configured || now >= self.next_probe_at)
+        {
             self.increase_count = (self.increase_count + 1).min(16);
-            let step_count = if is_behind { 32 } else { self.increase_count };
+            let step_count = match is_behind {
+                false => self.increase_count,
+                true if rate == configured => {
+                    self.next_probe_at = now + FIRST_PROBE_US;
+                    16
+                }
+                true => 32,
+            };
             (rate + rate * step_count / 128).min(RATE_MAX_BYTES_PER_S)
         } else if was_limiting && rate < configured && delay_us < BAND_BELOW_CONFIGURED_US.0 {
             (rate + rate / 32).min(configured)

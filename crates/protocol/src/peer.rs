@@ -7,7 +7,7 @@ use witness_commitment::PublicKey;
 
 use crate::delay::DelayEstimator;
 use crate::limits::*;
-use crate::node::Lateness;
+use crate::node::{Activity, Lateness};
 use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
 use crate::{ConnectionId, PeerRole, Timestamp};
@@ -90,6 +90,7 @@ pub(crate) struct Peer {
     /// When the duties that this node assigned to the peer would end if it had no others.
     pub assigned_until: Timestamp,
 
+    pub activity: Activity,
     pub lateness: Lateness,
 
     pub is_blocked: bool,
@@ -131,6 +132,7 @@ impl Peer {
             duty_cost_us: 0,
             queue_age_us: 0,
             assigned_until: 0,
+            activity: Activity::default(),
             lateness: Lateness::default(),
             is_blocked: false,
             is_subscriber: false,
@@ -148,8 +150,13 @@ impl Peer {
         now <= self.expected_by
     }
 
-    /// Returns true if the peer is live, and neither demoted nor flooding.
+    /// Returns true if the peer is trusted, and does its share of the forwarding.
     pub fn is_reliable(&self, now: Timestamp) -> bool {
+        self.is_trusted(now) && !self.activity.is_inactive
+    }
+
+    /// Returns true if the peer is live, and neither demoted nor flooding.
+    pub fn is_trusted(&self, now: Timestamp) -> bool {
         self.is_live(now) && !self.account.ranking.is_demoted(now) && !self.is_flooding(now)
     }
 

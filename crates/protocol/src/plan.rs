@@ -18,8 +18,8 @@ use crate::RosterNode;
 /// A duty takes `CELL_SIZE` chunk times (17 ms at 1 Gbit/s), and each child cell adds
 /// `1 / CELL_SIZE` to the upload of every member.
 const CELL_SIZE: usize = 32;
-/// A smaller region cannot feed child cells, so its nodes join the cells of the largest region.
-const REGION_SIZE_MIN: usize = 8;
+/// A smaller region cannot feed a child cell, so its nodes join the cells of the largest region.
+const REGION_SIZE_MIN: usize = 4;
 /// Links from each member into an adjacent cell. With 20% of the nodes down, 0.2% of the members
 /// lose all four.
 const LINKS_PER_MEMBER: usize = 4;
@@ -118,6 +118,11 @@ impl Plan {
         self.positions[node].0
     }
 
+    /// Returns the index of `node` among the members of its cell, which is below 64.
+    pub fn get_position(&self, node: usize) -> usize {
+        self.positions[node].1
+    }
+
     /// Returns the other members of the cell of `node`, and its links into adjacent cells.
     pub fn list_peers(&self, node: usize) -> Vec<usize> {
         let (cell_index, position) = self.positions[node];
@@ -133,7 +138,9 @@ impl Plan {
                     (local.max(remote), local.min(remote));
                 let first_position = large_position * small_len / large_len;
                 let distance = (small_position + small_len - first_position) % small_len;
-                (distance < LINKS_PER_MEMBER).then_some(others[other_position])
+                // Halving the links of a much larger cell keeps the other's connections few.
+                let link_count = LINKS_PER_MEMBER >> u32::from(large_len > 4 * small_len);
+                (distance < link_count).then_some(others[other_position])
             }));
         }
         peers

@@ -8,7 +8,7 @@ use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
-use crate::node::ArrivalRate;
+use crate::node::{ArrivalRate, Round};
 use crate::peer::Slot;
 use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp};
@@ -181,6 +181,7 @@ pub(crate) struct Transfer<V> {
     pub pending: [ChunkSet; 3],
     /// Chunks that this node requested on behalf of its cell.
     pub importing: ChunkSet,
+    pub round: Round,
 
     /// Indexed by slot.
     pub exchanges: Vec<Exchange>,
@@ -231,6 +232,7 @@ impl<V> Transfer<V> {
             summary: Some(summary),
             pending: Default::default(),
             importing: ChunkSet::default(),
+            round: Round::default(),
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
             duty_pushes: VecDeque::new(),
             member_pushes: VecDeque::new(),

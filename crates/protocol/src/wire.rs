@@ -13,7 +13,7 @@ use crate::{
     SyncReply,
 };
 
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 pub const FRAME_PREFIX_LEN: usize = 4;
 /// One chunk with its fields and the longest Merkle path.
 pub const FRAME_LEN_MAX: usize = CHUNK_LEN + 2048;
@@ -86,7 +86,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
                 + reply.announcements.len() * (ANNOUNCEMENT_LEN + 1)
         }
         Message::Status(status) => {
-            37 + status.have.as_ref().map_or(0, |have| ID_LEN + 7 + 8 * have.chunks.words.len())
+            37 + status.have.as_ref().map_or(0, |have| ID_LEN + 15 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
         Message::Chunk { chunk, .. } => ID_LEN + 11 + S::get_encoded_len(chunk),
@@ -216,6 +216,7 @@ fn put_status(output: &mut BytesMut, status: &Status) {
         put_id(output, &have.id);
         output.put_u16(have.root_cell.unwrap_or(NO_CELL));
         output.put_u8(have.is_stalled.into());
+        output.put_u64(have.inactive_members);
         output.put_u32(have.chunks.full_word_count);
         have.chunks.words.iter().for_each(|word| output.put_u64(*word));
     }
@@ -352,6 +353,7 @@ impl Reader {
             id: self.read_id()?,
             root_cell: self.read_cell()?,
             is_stalled: self.read_flag()?,
+            inactive_members: self.0.try_get_u64()?,
             chunks: Arc::new(ChunkSummary {
                 full_word_count: self.0.try_get_u32()?,
                 words: self.read_to_end(|reader| Ok(reader.0.try_get_u64()?))?.into(),

@@ -48,8 +48,14 @@ fn generate_cell() -> impl Strategy<Value = Option<u16>> {
 fn generate_status() -> impl Strategy<Value = Status> {
     let summary = (any::<u32>(), vec(any::<u64>(), 0..20))
         .prop_map(|(full_word_count, words)| ChunkSummary { full_word_count, words: words.into() });
-    let have = (generate_id(), summary.prop_map(Arc::new), generate_cell(), any::<bool>())
-        .prop_map(|(id, chunks, root_cell, is_stalled)| Have { id, chunks, root_cell, is_stalled });
+    let have = (generate_id(), summary.prop_map(Arc::new), generate_cell(), any::<(bool, u64)>())
+        .prop_map(|(id, chunks, root_cell, (is_stalled, inactive_members))| Have {
+            id,
+            chunks,
+            root_cell,
+            is_stalled,
+            inactive_members,
+        });
     (any::<(u64, Option<i64>, [u32; 5])>(), option::of(have)).prop_map(|(numbers, have)| {
         let (sent_at, min_delay_us, durations) = numbers;
         let [interval_us, queue_delay_us, queue_age_us, backlog_us, duty_cost_us] = durations;

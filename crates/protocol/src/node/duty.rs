@@ -190,13 +190,16 @@ impl<S: ChunkScheme> Node<S> {
         // A member that has pushed nothing although it has had turns may only feign idleness.
         let held_count = self.transfers[transfer_index].held_count as usize;
         let has_turn_passed = held_count > 2 * self.topology.live_member_count;
+        let round = index / (self.topology.live_member_count as u32 + 1);
         let mut members: Vec<_> = (self.peers.iter())
             .filter(|(slot, peer)| {
-                peer.is_cell_member() && peer.is_reliable(now) && !exchanges[*slot].has_declined
+                peer.is_cell_member() && peer.is_trusted(now) && !exchanges[*slot].has_declined
             })
             .map(|(slot, peer)| {
-                let is_available =
-                    peer.is_subscriber && !peer.is_blocked && exchanges[slot].needs_push(index);
+                let is_available = peer.is_subscriber
+                    && !peer.is_blocked
+                    && exchanges[slot].needs_push(index)
+                    && peer.activity.has_turn_in(round);
                 let mut finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
                 if has_turn_passed && exchanges[slot].useful_bytes == 0 {
                     finish_at = finish_at.max(own_finish_at + DELEGATION_JITTER_US);
@@ -211,12 +214,13 @@ impl<S: ChunkScheme> Node<S> {
             _ => *members.last()?,
         };
         let (finish_at, least_loaded) = (members.iter())
+            .filter(|(_, slot, _)| slot.is_none_or(|slot| !self.peers[slot].activity.is_inactive))
             .filter_map(|&(_, slot, finish_at)| {
                 Some((finish_at? + self.random.random_range(0..DELEGATION_JITTER_US), slot))
             })
             .min()?;
-        let is_holder_ready =
-            holder_finish_at.is_some_and(|at| at <= finish_at + DELEGATION_MARGIN_US);
+        let is_holder_ready = holder_finish_at
+            .is_some_and(|at| at <= finish_at + DELEGATION_MARGIN_US + self.cell_load.slack_us);
         if is_holder_ready { holder } else { least_loaded }
     }
 
@@ -261,7 +265,7 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &self.transfers[transfer_index];
         let is_usable = |slot: Slot| get_readiness(now, &self.peers[slot]) == Readiness::Ready;
         transfer.export_count * EXPORT_SHARE <= transfer.held_count + 3 * EXPORT_SHARE
-            && self.get_backlog_us() <= EXPORT_BACKLOG_US_MAX
+            && self.get_backlog_us() <= EXPORT_BACKLOG_US_MAX + self.cell_load.slack_us
             && exports.iter().all(|slot| slot.is_some_and(is_usable))
     }
 
@@ -318,7 +322,11 @@ impl<S: ChunkScheme> Node<S> {
             .filter(|(_, other)| other.cell == peer.cell && other.is_reliable(now));
         let lag_us =
             members.map(|(_, other)| other.busy_until.saturating_sub(now)).max().unwrap_or(0);
-        let deadline = now + timeout_us + load_us + lag_us.min(CONFIRMATION_LAG_US_MAX);
+        let deadline = now
+            + timeout_us
+            + self.cell_load.slack_us
+            + load_us
+            + lag_us.min(CONFIRMATION_LAG_US_MAX);
         let is_distant = !peer.is_cell_member() && peer.delay.get_rtt_us() >= DISTANT_RTT_US;
         let distant_cell = peer.cell.filter(|_| is_distant);
         transfer.duty_checks.push(DutyCheck {
@@ -362,7 +370,7 @@ impl<S: ChunkScheme> Node<S> {
             (peer.is_reliable(now) || !has_reliable)
                 && (peer.is_cell_member() || !has_cell)
                 && !peer.is_blocked
-                && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX
+                && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX + self.cell_load.slack_us
                 && exchanges[*slot].has_push_credit()
         });
         let slot = select_recipient(now, candidates)?;

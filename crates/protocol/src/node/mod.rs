@@ -9,9 +9,11 @@
 //! | `status` | heartbeats, offers and padding |
 //! | `receive`, `pull` | verifying chunks; requesting what is missing |
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
+//! | `activity` | which members do their share of the forwarding |
 //! | `routes`, `stripes`, `lateness` | stripe trees without a cell: building, forwarding, repair |
 //! | `blame` | offenses, budgets and bans |
 
+mod activity;
 mod announce;
 mod blame;
 mod cache;
@@ -37,6 +39,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
+pub(crate) use self::activity::{Activity, Round};
 pub(crate) use self::lateness::{ArrivalRate, Lateness};
 use crate::downlink::Downlink;
 use crate::ledger::Ledger;
@@ -86,7 +89,10 @@ pub struct Node<S: ChunkScheme> {
     transfers: Vec<Transfer<S::Verified>>,
     pacer: Pacer,
     downlink: Downlink,
+    cell_load: uplink::CellLoad,
     owes_padding: bool,
+
+    inactive_members: activity::MemberMask,
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,
 
@@ -118,7 +124,9 @@ impl<S: ChunkScheme> Node<S> {
             transfers: Vec::new(),
             pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
             downlink: Downlink::default(),
+            cell_load: uplink::CellLoad::default(),
             owes_padding: false,
+            inactive_members: 0,
             next_flooder_send_at: 0,
             next_tick_at: now,
             next_maintenance_at: now,

@@ -21,7 +21,7 @@ const OVERDUE_US: u64 = 45 * MILLISECOND_US;
 const UNPROVEN_OFFER_US: u64 = 30 * MILLISECOND_US;
 /// With a longer queue on the downlink, late pushes are on their way and repair would repeat them.
 const SATURATED_DOWNLINK_US: u64 = 25 * MILLISECOND_US;
-const LAG_PERCENTILE: usize = 60;
+const LAG_PERCENTILE: usize = 75;
 const CELL_LAG_US_MAX: u64 = 1500 * MILLISECOND_US;
 /// Each importer in turn gets this time, plus the round trip to the source.
 const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
@@ -123,7 +123,8 @@ impl<S: ChunkScheme> Node<S> {
         if waits && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US {
             return;
         }
-        let overdue_us = waits.then(|| OVERDUE_US + self.get_cell_lag_us(now));
+        let overdue_us =
+            waits.then(|| OVERDUE_US + self.cell_load.slack_us + self.get_cell_lag_us(now));
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
         let mut nearest_rtt_us = u64::MAX;

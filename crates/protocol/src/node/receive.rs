@@ -84,6 +84,9 @@ impl<S: ChunkScheme> Node<S> {
             if was_requested {
                 self.record_repair(transfer_index, slot, index);
             }
+            if self.peers[slot].is_cell_member() && duty.is_none() {
+                self.record_member_chunk(now, transfer_index, slot, index);
+            }
             self.add_chunk(now, transfer_index, index, chunk);
             self.forward_chunk(now, transfer_index, index, duty);
         }

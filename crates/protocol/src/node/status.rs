@@ -98,8 +98,11 @@ impl<S: ChunkScheme> Node<S> {
     /// Sends one `Status` per transfer that has news for the peer, or one without a `Have`.
     fn send_status_with_backlog(&mut self, now: Timestamp, slot: Slot, backlog_us: u64) {
         let mut interval_us = self.get_status_interval_us(slot);
-        let deferred = self.transfers.first().and_then(|t| t.exchanges[slot].deferred.front());
-        let queue_age_us = deferred.map_or(0, |push| now - push.queued_at).max(backlog_us);
+        let oldest_pushes = (self.transfers.first().into_iter()).flat_map(|transfer| {
+            [transfer.exchanges[slot].deferred.front(), transfer.member_pushes.front()]
+        });
+        let queue_age_us =
+            oldest_pushes.flatten().map(|push| now - push.queued_at).fold(backlog_us, u64::max);
         let duty_cost_us = self.get_duty_cost_us();
         let peer = &mut self.peers[slot];
         if peer.get_silence_us(now) > IDLE_INTERVAL_US {
@@ -135,6 +138,7 @@ impl<S: ChunkScheme> Node<S> {
                     chunks: transfer.get_offered_chunks(),
                     root_cell: transfer.root_cell,
                     is_stalled: transfer.is_stalled,
+                    inactive_members: self.inactive_members,
                 });
                 self.send(slot, Message::Status(Status { have, ..status.clone() }));
             }
@@ -169,6 +173,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn receive_have(&mut self, now: Timestamp, slot: Slot, have: Have) -> Outcome {
+        self.record_activity_report(now, slot, have.inactive_members);
         let transfer_index = self.find_transfer(&have.id).or_else(|| {
             let (_, announcement) = self.ledger.get_choice(self.ledger.keys.get(&have.id)?)?;
             let chunk_count = announcement.commitment.get_chunk_count();

@@ -26,11 +26,27 @@ const FLOODING_US: u64 = 5 * SECOND_US;
 const SAMPLE_MEMBER_COUNT_MIN: usize = 4;
 /// The uplink's queue is measured until this long after the last chunk.
 const DELAY_SAMPLE_AGE_US: u64 = 60 * MILLISECOND_US;
+/// A full uplink blocks some sockets long before it delays the heartbeats on the others. If it
+/// blocks more than this share, the queue counts as at least that long.
+const BLOCKED_PERCENT: usize = 30;
+const BLOCKED_DELAY_US: u64 = 10 * MILLISECOND_US;
 /// Beyond these, the configured rate may be far too low, and the pacer probes in large steps.
 const BEHIND_BACKLOG_US: u64 = 80 * MILLISECOND_US;
 const ORIGIN_SEND_US_MAX: u64 = 700 * MILLISECOND_US;
 /// Waking this much after the pacer allows it halves the number of timeouts.
 const SEND_BATCH_US: u64 = MILLISECOND_US / 2;
+
+/// The margins of `duty` and `pull` are sized for a duty that takes this long.
+const TYPICAL_DUTY_COST_US: u64 = 20 * MILLISECOND_US;
+
+/// What most live members have in common, so that a few slow or dishonest ones do not change it.
+#[derive(Debug, Default)]
+pub(super) struct CellLoad {
+    /// Pushes that wait for a socket. If most members have them, they wait for the uplink.
+    deferred_count: usize,
+    /// How much longer than typical a duty takes. It is added to each margin.
+    pub slack_us: u64,
+}
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn receive_request(
@@ -99,10 +115,29 @@ impl<S: ChunkScheme> Node<S> {
             });
             let private_count: usize =
                 private.map(|slot| transfer.exchanges[*slot].servable.len()).sum();
+
             transfer.duty_pushes.len() + transfer.member_pushes.len() + private_count
         });
-        self.pacer.get_send_time_us(counts.sum::<usize>() + self.count_stripe_backlog())
-            + self.pacer.queue_delay_us
+        self.pacer.get_send_time_us(
+            counts.sum::<usize>() + self.cell_load.deferred_count + self.count_stripe_backlog(),
+        ) + self.pacer.queue_delay_us
+    }
+
+    fn measure_cell_load(&self, now: Timestamp) -> CellLoad {
+        let members =
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+        let count_deferred = |slot: Slot| {
+            self.transfers.first().map_or(0, |first| first.exchanges[slot].deferred.len() as u64)
+        };
+        let (deferred_counts, duty_costs_us): (Vec<_>, Vec<_>) =
+            members.map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
+        CellLoad {
+            deferred_count: deferred_counts.len()
+                * get_quantile(deferred_counts, 50).unwrap_or(0) as usize,
+            slack_us: get_quantile(duty_costs_us, 50)
+                .unwrap_or(0)
+                .saturating_sub(TYPICAL_DUTY_COST_US),
+        }
     }
 
     /// Feeds the pacer the delay that most receivers share, which is the uplink's own.
@@ -112,12 +147,16 @@ impl<S: ChunkScheme> Node<S> {
         }
         let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
         self.topology.live_member_count = live.clone().filter(|peer| peer.is_cell_member()).count();
+        self.cell_load = self.measure_cell_load(now);
         let is_sending = live
             .clone()
             .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
         // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
         let has_cell = self.topology.live_member_count >= SAMPLE_MEMBER_COUNT_MIN;
         let samples = live.filter(|peer| is_sending && (peer.is_cell_member() || !has_cell));
+        let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
+        let is_blocked =
+            has_cell && blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT;
         let delays = samples.map(|peer| peer.delay.outbound_queue_us).collect();
         // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
         let percent = if self.topology.membership.is_none() {
@@ -127,13 +166,17 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             50
         };
-        let delay_us = get_quantile(delays, percent);
+        let delay_us = get_quantile(delays, percent)
+            .map(|delay_us| delay_us.max(u64::from(is_blocked) * BLOCKED_DELAY_US));
         let unsent = self
             .transfers
             .iter()
             .filter_map(|t| Some(t.chunk_count - t.origin.as_ref()?.next_index));
         let is_origin_slow =
             self.pacer.get_send_time_us(unsent.sum::<u32>() as usize) > ORIGIN_SEND_US_MAX;
+        if is_origin_slow {
+            self.pacer.allow_probe();
+        }
         let is_behind = is_origin_slow || self.get_backlog_us() > BEHIND_BACKLOG_US;
         self.pacer.adjust_rate(now, delay_us, is_behind);
     }

@@ -1,0 +1,104 @@
+//! Which members of a cell do their share of the forwarding.
+//!
+//! Members take turns, so in one round, as many chunks as the cell has members, each of them pushes
+//! one chunk to this node. A member that misses most of its turns is inactive, whatever load it
+//! claims, and all members see that at about the same time. It keeps a turn in ever fewer rounds, at
+//! last only in the first of each witness, where a lost chunk has the most time for repair.
+//!
+//! Peers outside the cell get no pushes from its members, and rely on the majority of their reports.
+
+use super::{Node, TransferIndex};
+use crate::peer::{Peer, Slot};
+use crate::{ChunkScheme, Timestamp};
+
+/// A member that has missed more turns is inactive. Each further one halves its share of turns.
+const ACTIVE_MISS_COUNT_MAX: u32 = 3;
+const MISS_COUNT_MAX: u32 = 8;
+/// A chunk makes up for this many missed turns, so a member stays active while it takes half of them.
+const TURNS_PER_CHUNK: u32 = 2;
+
+/// One bit for each position in a cell.
+pub(crate) type MemberMask = u64;
+
+/// The current round of one transfer.
+#[derive(Debug, Default)]
+pub(crate) struct Round {
+    index: u32,
+    chunk_count: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Activity {
+    missed_turn_count: u32,
+    /// The members of its own cell that the peer reports as inactive.
+    reported_mask: MemberMask,
+    pub is_inactive: bool,
+}
+
+impl Activity {
+    /// Returns true if the member gets its turn in `round` of a witness.
+    pub fn has_turn_in(&self, round: u32) -> bool {
+        round.is_multiple_of(1 << self.missed_turn_count.saturating_sub(ACTIVE_MISS_COUNT_MAX))
+    }
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Records that the member in `slot` has sent the new chunk `index`.
+    pub(super) fn record_member_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+    ) {
+        let activity = &mut self.peers[slot].activity;
+        activity.missed_turn_count = activity.missed_turn_count.saturating_sub(TURNS_PER_CHUNK);
+        // Once the last chunk has entered the cell there are no more turns, and no more rounds.
+        let round_len = self.topology.live_member_count as u32 + 1;
+        let round = &mut self.transfers[transfer_index].round;
+        round.chunk_count += 1;
+        if round.chunk_count < round_len || index / round_len <= round.index {
+            return;
+        }
+        let ended_index =
+            std::mem::replace(round, Round { index: index / round_len, chunk_count: 0 }).index;
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_cell_member() && peer.is_live(now))
+        {
+            let activity = &mut peer.activity;
+            let count = activity.missed_turn_count + u32::from(activity.has_turn_in(ended_index));
+            activity.missed_turn_count = count.min(MISS_COUNT_MAX);
+            activity.is_inactive = count > ACTIVE_MISS_COUNT_MAX;
+        }
+        let members = self.peers.iter().filter(|(_, peer)| peer.is_cell_member());
+        let inactive = members.filter(|(_, peer)| peer.activity.is_inactive);
+        self.inactive_members = inactive.fold(0, |mask, (_, peer)| mask | self.get_bit(peer));
+    }
+
+    /// Applies the report of the peer in `slot` about its own cell.
+    pub(super) fn record_activity_report(&mut self, now: Timestamp, slot: Slot, mask: MemberMask) {
+        let peer = &mut self.peers[slot];
+        let (cell, is_member) = (peer.cell, peer.is_cell_member());
+        let is_origin = self.transfers.iter().any(|transfer| transfer.origin.is_some());
+        if std::mem::replace(&mut peer.activity.reported_mask, mask) == mask
+            || cell.is_none()
+            || (is_member && !is_origin)
+        {
+            return;
+        }
+        let reporters =
+            self.peers.iter().filter(|(_, peer)| peer.cell == cell && peer.is_live(now));
+        let reports: Vec<_> = reporters
+            .map(|(slot, peer)| (slot, self.get_bit(peer), peer.activity.reported_mask))
+            .collect();
+        for &(slot, bit, _) in &reports {
+            let count = reports.iter().filter(|(_, _, mask)| mask & bit != 0).count();
+            self.peers[slot].activity.is_inactive = count * 2 >= reports.len();
+        }
+    }
+
+    fn get_bit(&self, peer: &Peer) -> MemberMask {
+        let position = (self.topology.membership.as_ref())
+            .and_then(|own| Some(own.plan.get_position(own.plan.find_node(&peer.identity)?)));
+        position.map_or(0, |position| 1 << position)
+    }
+}
