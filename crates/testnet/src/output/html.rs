@@ -9,6 +9,10 @@ use super::chart::{Axis, Chart};
 use super::text::{BLOCK_COLUMNS, format_block_cells, format_key_number};
 use super::{format_latency, format_optional};
 
+const BLOCK_LEGEND: &str = "<p>Times run from the publish call. Due nodes are those to which the \
+    deadline applies. Floor: the physical minimum. 2/3 and last: until that many due nodes had read \
+    the witness. Held: until the last due relay had it, with or without the header.</p>";
+
 const DEADLINE_MS: f64 = DEADLINE_US as f64 / 1e3;
 const LISTED_NODE_COUNT_MAX: usize = 12;
 
@@ -29,7 +33,11 @@ pub fn render_page(plan: &Plan, history: &History, report: &Report) -> String {
         ("Faults and adversaries", render_faults(plan, &disrupted_nodes)),
         ("Who blamed whom", render_blame(plan, history, &disrupted_nodes)),
         ("Resources of the largest honest relay", render_resources(report)),
-        ("Blocks", render_table(BLOCK_COLUMNS, report.blocks.iter().map(format_block_cells))),
+        (
+            "Blocks",
+            render_table(BLOCK_COLUMNS, report.blocks.iter().map(format_block_cells))
+                + BLOCK_LEGEND,
+        ),
     ];
     let sections = sections.map(|(title, body)| format!("<h2>{title}</h2>\n{body}\n")).concat();
     let verdict = match report.violations.len() {
@@ -186,7 +194,7 @@ fn render_faults(plan: &Plan, disrupted_nodes: &[BTreeSet<usize>]) -> String {
         let name = format!("{} in block {}", block.fault?.get_name(), block.index);
         Some([name, format_seconds(block.publish_ms), String::new(), block.producer.to_string()])
     });
-    render_table(["kind", "from s", "until s", "nodes"], disruptions.chain(producer_faults))
+    render_table(["kind", "from s", "until s", "node indexes"], disruptions.chain(producer_faults))
 }
 
 fn render_blame(plan: &Plan, history: &History, disrupted_nodes: &[BTreeSet<usize>]) -> String {
