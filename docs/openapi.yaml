@@ -519,6 +519,7 @@ components:
         chunk_bytes_sent: { $ref: "#/components/schemas/Unsigned" }
         invalid_bytes_received: { $ref: "#/components/schemas/Unsigned" }
         useless_bytes_received: { $ref: "#/components/schemas/Unsigned" }
+        dial_error: { type: [string, "null"], description: Why the last dial of a disconnected peer failed. }
 
     Status:
       type: object
@@ -532,6 +533,7 @@ components:
         waiting_for: { enum: [schedule, peers, null] }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         header_height: { $ref: "#/components/schemas/OptionalUnsigned" }
+        tip_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         schedule_last_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
         connected_peer_count: { $ref: "#/components/schemas/Unsigned" }
@@ -559,6 +561,15 @@ components:
         completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         read_started_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         read_completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        pauses:
+          description: Times during which the relay's own process did not run.
+          type: array
+          items:
+            type: object
+            required: [started_at, duration_us]
+            properties:
+              started_at: { $ref: "#/components/schemas/Unsigned" }
+              duration_us: { $ref: "#/components/schemas/Unsigned" }
         sources:
           type: array
           items:

@@ -59,6 +59,16 @@ pub struct TimelineBody {
     pub read_started_at: Option<Timestamp>,
     /// When the last byte was first written to a client.
     pub read_completed_at: Option<Timestamp>,
+    /// The relay's own pauses while it waited for this block.
+    #[serde(default)]
+    pub pauses: Vec<Pause>,
+}
+
+/// A time during which the relay's process did not run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pause {
+    pub started_at: Timestamp,
+    pub duration_us: u64,
 }
 
 /// The body of `PUT /v1/finalized`.
@@ -97,6 +107,8 @@ pub struct Status {
     pub finalized_height: Option<u64>,
     /// The highest header that the validator has posted since the start.
     pub header_height: Option<u64>,
+    /// The chain's height, from headers or, where none are posted, from completed witnesses.
+    pub tip_height: Option<u64>,
     pub schedule_last_height: Option<u64>,
     pub roster_version: Option<u64>,
     pub connected_peer_count: usize,

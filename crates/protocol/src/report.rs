@@ -78,6 +78,8 @@ pub struct NodeStatus {
     pub finalized_height: Option<u64>,
     /// The highest header that the validator has supplied since the start.
     pub header_height: Option<u64>,
+    /// The chain's height, from headers or, where none are supplied, from completed witnesses.
+    pub tip_height: Option<u64>,
     pub schedule_last_height: Option<u64>,
     pub roster_version: Option<u64>,
     pub connected_peer_count: usize,
@@ -116,6 +118,8 @@ pub struct PeerInfo {
     pub chunk_bytes_sent: u64,
     pub invalid_bytes_received: u64,
     pub useless_bytes_received: u64,
+    /// Why the last dial of a disconnected peer failed. Only the driver knows it, and sets it.
+    pub dial_error: Option<String>,
 }
 
 /// When each step of one block happened at this node, on the driver's clock.

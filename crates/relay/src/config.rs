@@ -10,6 +10,7 @@ use witness_protocol::Roster;
 use witness_protocol::limits::WITNESS_MIB_MAX;
 
 pub use crate::address::{Address, PeerAddress};
+use crate::data_directory::check_chain_marker;
 use crate::keys::read_key_file;
 use crate::text_file::{get_parent_directory, read_toml};
 
@@ -165,8 +166,9 @@ impl Config {
         Ok(config)
     }
 
-    /// Reads and validates the keys and the roster. Changes nothing on disk.
+    /// Reads and validates the keys, the roster and the data directory's chain. Changes nothing on disk.
     pub fn read_files(&self) -> Result<ConfigFiles> {
+        check_chain_marker(&self.data_directory, &self.chain_id)?;
         let identity_key = read_key_file(&self.identity_key_file).context("identity_key_file")?;
         let producer_keys = self.producer_key_files.iter().map(|path| read_key_file(path));
         let producer_keys =
@@ -202,6 +204,16 @@ impl Config {
             network.private_peers.is_empty() || network.listen_address.is_some(),
             "network.private_peers needs network.listen_address: private peers are never dialed"
         );
+        let listeners = [
+            network.listen_address.as_ref(),
+            Some(&self.api.listen_address),
+            self.metrics.listen_address.as_ref(),
+        ];
+        // With port 0, the kernel picks a free port for each listener.
+        let addresses = listeners.into_iter().flatten().map(Address::as_str);
+        if let Some(address) = find_duplicate(addresses.filter(|text| !text.ends_with(":0"))) {
+            bail!("two of network, api and metrics have the listen_address {address}");
+        }
         crate::logging::parse_filter(&self.log.filter)?;
         Ok(())
     }

@@ -4,6 +4,8 @@ mod address;
 mod api;
 mod buffer_pool;
 pub mod config;
+mod data_directory;
+mod dial_results;
 mod driver;
 mod engine_handle;
 pub mod keys;

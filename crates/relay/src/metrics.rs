@@ -30,9 +30,11 @@ const EVIDENCE_KINDS: [&str; 6] = [
 pub struct Metrics {
     registry: Registry,
     download_duration: Histogram,
+    read_duration: Histogram,
     publish_duration: Histogram,
     fsync_duration: Histogram,
     witness_timeouts: IntCounter,
+    pauses: IntCounter,
     storage_errors: IntCounter,
     evidence: IntCounterVec,
     api_responses: IntCounterVec,
@@ -73,6 +75,11 @@ impl Default for Metrics {
                 "Time from a witness's announcement to its last verified chunk.",
                 &TRANSFER_BUCKETS,
             ),
+            read_duration: histogram(
+                "witness_read_seconds",
+                "Time from a block's header or first request, whichever is later, to the last byte of its first read.",
+                &TRANSFER_BUCKETS,
+            ),
             publish_duration: histogram(
                 "witness_publish_seconds",
                 "Duration of successful publish calls.",
@@ -85,8 +92,9 @@ impl Default for Metrics {
             ),
             witness_timeouts: counter(
                 "witness_timeouts_total",
-                "Waits for a witness that reached their timeout_ms.",
+                "Reads that reached their timeout_ms, before or during the response.",
             ),
+            pauses: counter("pauses_total", "Times that the relay did not run for 250 ms or more."),
             storage_errors: counter("storage_errors_total", "Failed writes to the disk."),
             api_responses: labeled_counter(
                 "api_responses_total",
@@ -105,6 +113,15 @@ impl Metrics {
         self.download_duration.observe(duration.as_secs_f64());
     }
 
+    /// Records how long the validator waited for a witness whose header it had posted.
+    pub fn record_read(&self, duration: Duration) {
+        self.read_duration.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_pause(&self) {
+        self.pauses.inc();
+    }
+
     pub fn record_publish(&self, duration: Duration) {
         self.publish_duration.observe(duration.as_secs_f64());
     }
@@ -113,7 +130,7 @@ impl Metrics {
         self.fsync_duration.observe(duration.as_secs_f64());
     }
 
-    /// Records a read with a `timeout_ms` above 0 that ended without the witness.
+    /// Records a read that waited and ended without the whole witness.
     pub fn record_witness_timeout(&self) {
         self.witness_timeouts.inc();
     }
@@ -158,6 +175,7 @@ impl Snapshot {
             ("connected_peers", "Connected peers.", Some(status.connected_peer_count as u64)),
             ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),
             ("header_height", "Highest header that the validator has posted.", status.header_height),
+            ("tip_height", "Height of the chain, from headers or, without them, from completed witnesses.", status.tip_height),
             ("finalized_height", "Finalized height.", status.finalized_height),
             ("schedule_last_height", "Last height that the schedule covers.", status.schedule_last_height),
             ("roster_version", "Highest roster version.", status.roster_version),

@@ -21,11 +21,12 @@ use tracing::{info, warn};
 use witness_commitment::PublicKey;
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::wire::PROTOCOL_VERSION;
-use witness_protocol::{Blake3Chunks, Engine, Node, NodeConfig, PeerAddress};
+use witness_protocol::{Blake3Chunks, Engine, Node, NodeConfig, PeerAddress, WaitingFor};
 
 use crate::api::{self, EventLog, Waiters};
 use crate::buffer_pool::grow_pool_ahead;
 use crate::config::{Config, ConfigFiles};
+use crate::data_directory::write_chain_marker;
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
 use crate::metrics::Metrics;
@@ -36,6 +37,10 @@ use crate::transport::{Connector, Endpoint};
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The time from the start to the first warning that the node is not ready, and between repeats.
+const NOT_READY_DELAY: Duration = Duration::from_secs(5);
+const NOT_READY_INTERVAL: Duration = Duration::from_secs(60);
 
 const BLOCKING_THREADS_MAX: usize = 64;
 
@@ -88,6 +93,7 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
         tokio::spawn(relay.connector.clone().accept_peers(listener));
     }
     api::start_servers(&config, relay.clone())?;
+    tokio::spawn(warn_until_ready(relay.clone()));
 
     let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
     let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
@@ -128,6 +134,18 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
     })
 }
 
+/// A sentry has no validator to receive a 503, so the log must say why it forwards nothing.
+async fn warn_until_ready(relay: Arc<Relay>) {
+    tokio::time::sleep(NOT_READY_DELAY).await;
+    while let Some(waiting_for) = relay.engine.query_node(|node| node.get_status().waiting_for) {
+        match waiting_for {
+            WaitingFor::Schedule => warn!("not ready: nothing is relayed until PUT /v1/schedule"),
+            WaitingFor::Peers => warn!("not ready: waiting for peers; see `witness-relay peers`"),
+        }
+        tokio::time::sleep(NOT_READY_INTERVAL).await;
+    }
+}
+
 /// Loads everything from disk and builds the core. Nothing runs yet.
 fn open_relay(
     config: &Config,
@@ -135,6 +153,7 @@ fn open_relay(
 ) -> Result<(Arc<Relay>, Driver, RecordStore)> {
     let files = config.read_files()?;
     let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
+    write_chain_marker(&config.data_directory, &config.chain_id)?;
     let body_directory = config.data_directory.join("bodies");
     let body_cache =
         BodyCache::open(&body_directory, u64::from(config.storage.disk_cache_mib) << 20)

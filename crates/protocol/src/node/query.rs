@@ -139,6 +139,7 @@ impl<S: ChunkScheme> Node<S> {
             waiting_for: (!self.catch_up.is_ready).then_some(missing),
             finalized_height: self.ledger.finalized_height,
             header_height: self.ledger.header_height,
+            tip_height: Some(self.ledger.tip_height).filter(|height| *height > 0),
             schedule_last_height,
             roster_version: self.get_roster().map(|roster| roster.version),
             connected_peer_count: self.peers.len(),
@@ -172,6 +173,7 @@ impl<S: ChunkScheme> Node<S> {
                 chunk_bytes_sent: account.chunk_bytes_sent,
                 invalid_bytes_received: account.invalid_bytes_received,
                 useless_bytes_received: account.useless_bytes_received,
+                dial_error: None,
             }
         };
         identities.into_iter().map(describe).collect()

@@ -53,7 +53,9 @@ impl ApiError {
 
     /// The 404 for a block in `state`. `subject` is `witness` or `commitment`.
     pub(super) fn not_available(subject: &str, state: WitnessState) -> Self {
-        let message = format!("the {subject} is not available: the state is {state}");
+        let cause = describe_state(state);
+        let message =
+            format!("the {subject} is not available: the state is {state}, because {cause}");
         let error = Self::new(StatusCode::NOT_FOUND, &format!("{subject}_not_available"), message);
         error.with_state(state).with_retryable(!state.is_terminal())
     }
@@ -71,6 +73,23 @@ impl ApiError {
     pub(super) fn with_signed(mut self, signed: bool) -> Self {
         self.body.signed = Some(signed);
         self
+    }
+}
+
+fn describe_state(state: WitnessState) -> &'static str {
+    match state {
+        WitnessState::AwaitingSchedule => "the schedule does not cover this height",
+        WitnessState::AwaitingCommitment => {
+            "no announcement of the scheduled producer has arrived for this height and block_hash"
+        }
+        WitnessState::AwaitingHeader => "POST /v1/headers has not named this block",
+        WitnessState::Downloading => "chunks are missing",
+        WitnessState::Available => "it arrived after the timeout",
+        WitnessState::Unavailable => "no peer has the missing chunks so far",
+        WitnessState::HeaderMismatch => "the header names another producer than the schedule",
+        WitnessState::Descheduled => "a newer schedule has replaced the block's signer",
+        WitnessState::Equivocated => "the producer signed two witnesses and neither is pinned",
+        WitnessState::Pruned => "the height is final and the witness is no longer held",
     }
 }
 

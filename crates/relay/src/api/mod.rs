@@ -7,6 +7,7 @@ mod error;
 mod events;
 mod extract;
 mod monitoring;
+mod pauses;
 mod publish;
 mod read;
 mod response_slots;
@@ -32,6 +33,7 @@ use witness_protocol::CommitmentKey;
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
 use self::monitoring::ReadTimes;
+use self::pauses::Pauses;
 use self::response_slots::ResponseSlots;
 use self::upload::UploadBudget;
 pub(crate) use self::waiters::{Interest, Waiters};
@@ -55,6 +57,7 @@ struct Api {
     response_slots: ResponseSlots,
     disk_read_slots: Semaphore,
     read_times: ReadTimes,
+    pauses: Pauses,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -69,7 +72,9 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         response_slots: ResponseSlots::default(),
         disk_read_slots: Semaphore::new(witness_body::DISK_READS_MAX),
         read_times: ReadTimes::default(),
+        pauses: Pauses::default(),
     });
+    tokio::spawn(pauses::detect_pauses(api.clone()));
     for (key, address, routes) in [
         ("api.listen_address", Some(&config.api.listen_address), build_api_routes()),
         ("metrics.listen_address", config.metrics.listen_address.as_ref(), build_health_routes()),

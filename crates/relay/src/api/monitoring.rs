@@ -1,6 +1,7 @@
 //! The calls through which an operator observes the node.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -44,14 +45,32 @@ impl ReadTimes {
         }
     }
 
-    pub(super) fn record_completion(&self, block: BlockId, now: Timestamp) {
-        if let Some(time) = self.0.lock().iter_mut().find(|time| time.block == block) {
-            time.completed_at.get_or_insert(now);
-        }
+    /// Returns the time of the first request, if this is the first complete read of `block`.
+    fn record_completion(&self, block: BlockId, now: Timestamp) -> Option<Timestamp> {
+        let mut times = self.0.lock();
+        let time =
+            times.iter_mut().find(|time| time.block == block && time.completed_at.is_none())?;
+        time.completed_at = Some(now);
+        Some(time.started_at)
     }
 
     fn find_time(&self, block: BlockId) -> Option<ReadTime> {
         self.0.lock().iter().find(|time| time.block == block).copied()
+    }
+}
+
+impl Api {
+    /// Records that the last byte of `block` was written to a client, and how long that took.
+    pub(super) fn record_read_completion(&self, block: BlockId) {
+        let now = self.relay.engine.clock.get_time();
+        let Some(started_at) = self.read_times.record_completion(block, now) else { return };
+        let timelines = self.relay.engine.query_node(|node| node.list_timelines(block.height));
+        let timeline = timelines.iter().find(|timeline| timeline.block_hash == block.block_hash);
+        // A request that precedes the header waits for the chain, not for the relay.
+        if let Some(header_at) = timeline.and_then(|timeline| timeline.header_at) {
+            let duration_us = now.saturating_sub(started_at.max(header_at));
+            self.relay.metrics.record_read(Duration::from_micros(duration_us));
+        }
     }
 }
 
@@ -94,6 +113,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
         header_height: status.header_height,
+        tip_height: status.tip_height,
         schedule_last_height: status.schedule_last_height,
         roster_version: status.roster_version,
         connected_peer_count: status.connected_peer_count,
@@ -112,24 +132,25 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
         }),
     );
     if status.connected_peer_count == 0 {
-        warnings.push(
-            "no peer is connected: check network.peers, the roster and the firewall".to_owned(),
-        );
+        warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
-    if let (Some(header_height), Some(last_height)) =
-        (status.header_height, status.schedule_last_height)
-        && last_height < header_height.saturating_add(SCHEDULE_LEAD_MIN)
+    if let (Some(tip_height), Some(last_height)) = (status.tip_height, status.schedule_last_height)
+        && last_height < tip_height.saturating_add(SCHEDULE_LEAD_MIN)
     {
         warnings.push(format!(
-            "the schedule ends at height {last_height}, and the newest header has height \
-             {header_height}: send the next turns with PUT /v1/schedule"
+            "the schedule ends at height {last_height}, and the chain has reached height \
+             {tip_height}: send the next turns with PUT /v1/schedule"
         ));
     }
     warnings
 }
 
 pub(super) async fn list_peers(State(api): ApiState) -> Json<Vec<PeerInfo>> {
-    Json(api.relay.engine.call_engine(|engine, now| engine.get_node().list_peers(now)))
+    let mut peers = api.relay.engine.call_engine(|engine, now| engine.get_node().list_peers(now));
+    for peer in peers.iter_mut().filter(|peer| !peer.connected) {
+        peer.dial_error = api.relay.connector.dial_results.describe_failure(&peer.identity);
+    }
+    Json(peers)
 }
 
 #[derive(Deserialize)]
@@ -156,11 +177,12 @@ pub(super) async fn list_timelines(
     let bodies = timelines.into_iter().map(|timeline| {
         let read_time =
             api.read_times.find_time(BlockId { height, block_hash: timeline.block_hash });
-        TimelineBody {
-            timeline,
-            read_started_at: read_time.map(|time| time.started_at),
-            read_completed_at: read_time.and_then(|time| time.completed_at),
-        }
+        let read_started_at = read_time.map(|time| time.started_at);
+        let read_completed_at = read_time.and_then(|time| time.completed_at);
+        let first_at = timeline.announced_at.min(timeline.header_at.unwrap_or(Timestamp::MAX));
+        let last_at = read_completed_at.or(timeline.completed_at).unwrap_or(Timestamp::MAX);
+        let pauses = api.pauses.list_overlapping(first_at..=last_at);
+        TimelineBody { timeline, read_started_at, read_completed_at, pauses }
     });
     Json(bodies.collect())
 }

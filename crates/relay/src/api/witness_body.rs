@@ -65,9 +65,7 @@ impl WitnessReader {
         let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
         self.next_index += 1;
         if self.next_index == chunk_count {
-            self.api
-                .read_times
-                .record_completion(self.block, self.api.relay.engine.clock.get_time());
+            self.api.record_read_completion(self.block);
         }
         Ok(Some(chunk.get_bytes().clone()))
     }
@@ -99,6 +97,9 @@ impl WitnessReader {
             }
             chunks => chunks,
         };
+        if chunks.as_ref().is_err_and(|state| !state.is_terminal()) {
+            api.relay.metrics.record_witness_timeout();
+        }
         if let Some(chunks) = chunks.map_err(|state| ApiError::not_available("witness", state))? {
             return Ok(chunks);
         }

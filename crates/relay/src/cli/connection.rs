@@ -34,9 +34,12 @@ impl ConnectionArguments {
         let (address, token_file) = match (self.api_address.clone(), self.token_file.clone()) {
             (Some(address), Some(token_file)) => (address, token_file),
             (address, token_file) => {
-                let api = Config::load(&self.config)
-                    .context("pass --config FILE, or both --api-address and --token-file")?
-                    .api;
+                let api = match Config::load(&self.config) {
+                    Err(error) if !self.config.is_file() => Err(error)
+                        .context("pass --config FILE, or both --api-address and --token-file"),
+                    result => result,
+                }?
+                .api;
                 let address = address.unwrap_or_else(|| api.listen_address.to_string());
                 (address, token_file.unwrap_or(api.token_file))
             }

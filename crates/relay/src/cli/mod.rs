@@ -7,6 +7,7 @@ mod key;
 mod node;
 mod output;
 mod roster;
+mod schedule;
 mod status;
 mod timeline;
 mod transfer;
@@ -61,6 +62,9 @@ enum Command {
     /// Show or replace the roster of a running relay
     #[command(subcommand)]
     Roster(roster::RosterCommand),
+    /// Show or extend the producer schedule of a running relay
+    #[command(subcommand)]
+    Schedule(schedule::ScheduleCommand),
     /// Print a shell's completion script
     Completions {
         /// The shell
@@ -75,7 +79,11 @@ pub fn run_command_line() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let _ = writeln!(io::stderr(), "error: {error:#}");
+    if let Some(Error::Connection(_)) = error.downcast_ref() {
+        let _ = writeln!(io::stderr(), "Check that the relay runs, with this api.listen_address.");
+    }
     ExitCode::from(match error.downcast_ref() {
+        _ if error.is::<timeline::MissingTimeline>() => 4,
         Some(Error::Connection(_) | Error::Timeout(_)) => 3,
         Some(Error::Api { status: 404 | 503, .. }) => 4,
         Some(Error::Api { .. }) => 5,
@@ -96,6 +104,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Timeline(arguments) => block_on(timeline::show_timelines(arguments)),
         Command::Evidence(command) => block_on(evidence::run_evidence_command(command)),
         Command::Roster(command) => block_on(roster::run_roster_command(command)),
+        Command::Schedule(command) => block_on(schedule::run_schedule_command(command)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "witness-relay", &mut script);

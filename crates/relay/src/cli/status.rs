@@ -14,8 +14,19 @@ pub async fn show_status(arguments: ConnectionArguments) -> Result<()> {
 
 pub async fn show_peers(arguments: ConnectionArguments) -> Result<()> {
     let peers = arguments.create_client()?.list_peers().await?;
+    arguments.print_result(&peers, |peers| format_peers(peers))
+}
+
+fn format_peers(peers: &[PeerInfo]) -> String {
     let header = ["IDENTITY", "ROLE", "STATE", "RTT", "RECEIVED", "SENT", "PENALTIES"];
-    arguments.print_result(&peers, |peers| format_table(&header, peers.iter().map(format_peer)))
+    let table = format_table(&header, peers.iter().map(format_peer));
+    let errors: Vec<_> = (peers.iter())
+        .filter_map(|peer| Some([format!("{:.16}", peer.identity), peer.dial_error.clone()?]))
+        .collect();
+    if errors.is_empty() {
+        return table;
+    }
+    format!("{table}\n\n{}", format_table(&["IDENTITY", "LAST DIAL"], errors))
 }
 
 fn format_status(status: &Status) -> String {
@@ -33,6 +44,7 @@ fn format_status(status: &Status) -> String {
         ("ready", readiness),
         ("uptime", humantime::format_duration(Duration::from_secs(status.uptime_s)).to_string()),
         ("connected peers", status.connected_peer_count.to_string()),
+        ("chain height", format_optional(status.tip_height)),
         ("header height", format_optional(status.header_height)),
         ("finalized height", format_optional(status.finalized_height)),
         ("schedule ends at", format_optional(status.schedule_last_height)),

@@ -9,6 +9,9 @@ use witness_client::types::{Timeline, TimelineBody, Timestamp};
 use super::connection::ConnectionArguments;
 use super::output::{format_bytes, format_microseconds, format_optional, format_table};
 
+/// A wait of this length is explained even if the block was on time: a third of the deadline.
+const NOTABLE_WAIT_US: u64 = 500_000;
+
 #[derive(clap::Args)]
 pub struct TimelineArguments {
     /// The block's height. After a failover there are two blocks, and both are shown
@@ -17,11 +20,15 @@ pub struct TimelineArguments {
     connection: ConnectionArguments,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the relay has no recent announcement at height {0}")]
+pub struct MissingTimeline(u64);
+
 pub async fn show_timelines(
     TimelineArguments { height, connection }: TimelineArguments,
 ) -> Result<()> {
     let timelines = connection.create_client()?.get_timelines(height).await?;
-    ensure!(!timelines.is_empty(), "the relay has no recent announcement at height {height}");
+    ensure!(!timelines.is_empty(), MissingTimeline(height));
     connection.print_result(&timelines, |timelines| {
         timelines.iter().map(format_timeline).collect::<Vec<_>>().join("\n\n")
     })
@@ -74,8 +81,33 @@ fn format_timeline(body: &TimelineBody) -> String {
         });
         sections.push(format_table(&["STALLED PEER", "FROM", "DURATION"], rows));
     }
-    sections.push(describe_last_step(timeline));
+    let mut summary = vec![describe_last_step(timeline)];
+    summary.extend(describe_longer_wait(body));
+    summary.extend(body.pauses.iter().map(|pause| {
+        let duration = format_microseconds(pause.duration_us);
+        format!("This relay did not run for {duration}, from {}.", format_offset(pause.started_at))
+    }));
+    sections.push(summary.join("\n"));
     sections.join("\n\n")
+}
+
+/// Names the wait before the announcement or the one for the read, if it took longer than the
+/// steps between them and is long enough to matter.
+fn describe_longer_wait(body: &TimelineBody) -> Option<String> {
+    let timeline = &body.timeline;
+    let header_at = timeline.header_at?;
+    let readable_at = header_at.max(timeline.completed_at?).max(timeline.persisted_at?);
+    let announcement_wait_us = timeline.announced_at.saturating_sub(header_at);
+    let read_wait_us = body.read_completed_at.map_or(0, |time| time.saturating_sub(readable_at));
+    let wait_us = announcement_wait_us.max(read_wait_us);
+    let wait = format_microseconds(wait_us);
+    if wait_us < readable_at.saturating_sub(timeline.announced_at).max(NOTABLE_WAIT_US) {
+        None
+    } else if wait_us == announcement_wait_us {
+        Some(format!("The longest wait was for the announcement: {wait} after the header."))
+    } else {
+        Some(format!("The longest wait was for the validator's read: it completed {wait} later."))
+    }
 }
 
 /// Names the step that delivery waited for longest, or those for which it still waits.
@@ -92,19 +124,23 @@ fn describe_last_step(timeline: &Timeline) -> String {
             let delay = format_microseconds(time.saturating_sub(timeline.announced_at));
             format!("Readable {delay} after the announcement. The last step was {step}.")
         }
+        // A producer's validator has no reason to read its own witness.
+        _ if timeline.announced_by.is_none() && timeline.persisted_at.is_some() => {
+            "Published. The receivers' timelines show the transfer.".to_owned()
+        }
         _ => format!("Not readable: waiting for {}.", missing_steps.join(" and ")),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use witness_client::types::Pause;
     use witness_commitment::{Hash, PublicKey};
     use witness_protocol::{ChunkSource, Stall};
 
     use super::*;
 
-    #[test]
-    fn shows_early_header_stalled_peer_and_last_step() {
+    fn create_timeline() -> TimelineBody {
         let (slow_peer, fast_peer) = (PublicKey([0xaa; 32]), PublicKey([0xbb; 32]));
         let timeline = Timeline {
             height: 7,
@@ -123,7 +159,39 @@ mod tests {
             ],
             stalls: vec![Stall { peer: slow_peer, started_at: 1_100_000, duration_us: 150_000 }],
         };
-        let body = TimelineBody { timeline, read_started_at: None, read_completed_at: None };
+        TimelineBody { timeline, read_started_at: None, read_completed_at: None, pauses: vec![] }
+    }
+
+    #[track_caller]
+    fn assert_last_line(edit_timeline: impl FnOnce(&mut TimelineBody), expected: &str) {
+        let mut body = create_timeline();
+        edit_timeline(&mut body);
+        assert_eq!(format_timeline(&body).lines().last(), Some(expected));
+    }
+
+    #[test]
+    fn names_the_cause_outside_the_download() {
+        assert_last_line(
+            |body| body.timeline.header_at = Some(100_000),
+            "The longest wait was for the announcement: 900.0 ms after the header.",
+        );
+        assert_last_line(
+            |body| body.read_completed_at = Some(3_400_000),
+            "The longest wait was for the validator's read: it completed 2000.0 ms later.",
+        );
+        assert_last_line(
+            |body| body.pauses.push(Pause { started_at: 0, duration_us: 1_000_000 }),
+            "This relay did not run for 1000.0 ms, from -1000.0 ms.",
+        );
+        assert_last_line(
+            |body| (body.timeline.announced_by, body.timeline.header_at) = (None, None),
+            "Published. The receivers' timelines show the transfer.",
+        );
+    }
+
+    #[test]
+    fn shows_early_header_stalled_peer_and_last_step() {
+        let body = create_timeline();
         let expected = "\
 STEP              TIME
 header            -50.0 ms

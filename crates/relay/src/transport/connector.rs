@@ -14,6 +14,7 @@ use witness_protocol::Event;
 
 use super::admission::HandshakeLimiter;
 use super::{Connection, Endpoint, HandshakeError, Session};
+use crate::dial_results::DialResults;
 use crate::driver::{Command, DriverHandle};
 use crate::engine_handle::EngineHandle;
 use crate::rate_limited_log::warn_about_peer;
@@ -24,6 +25,7 @@ const RESOLVE_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(crate) struct Connector {
     pub(crate) endpoint: Endpoint,
+    pub(crate) dial_results: DialResults,
     engine: Arc<EngineHandle>,
     driver: DriverHandle,
     runtime: tokio::runtime::Handle,
@@ -36,6 +38,7 @@ impl Connector {
     pub(crate) fn new(endpoint: Endpoint, engine: Arc<EngineHandle>, driver: DriverHandle) -> Self {
         Self {
             endpoint,
+            dial_results: DialResults::default(),
             engine,
             driver,
             runtime: tokio::runtime::Handle::current(),
@@ -49,6 +52,7 @@ impl Connector {
         let connector = self.clone();
         self.runtime.spawn(async move {
             let session = connector.endpoint.dial(&address, identity).await;
+            connector.dial_results.record_dial(identity, &address, session.as_ref().err());
             if let Err(error) = connector.hand_over_session(session, true).await {
                 log_handshake_error(&address, &error);
                 connector.engine.submit_event(Event::DialFailed { identity });
@@ -69,7 +73,8 @@ impl Connector {
             let task = tokio::spawn(async move {
                 let session = connector.endpoint.accept(stream).await;
                 if let Err(error) = connector.hand_over_session(session, false).await {
-                    log_handshake_error(&address.to_string(), &error);
+                    // Without the ephemeral port, the log recognizes a repeat.
+                    log_handshake_error(&address.ip().to_string(), &error);
                 }
             });
             let oldest =

@@ -116,6 +116,7 @@ fn config_check_names_the_cause_of_each_error() {
         ("producer_key_files = ['config.toml']", "config.toml is not a key file"),
         ("[api]\ntoken_file = 'config.toml'", "config.toml is not a token file"),
         ("[api]\ntoken_file = ''", "api.token_file is an empty path"),
+        ("[metrics]\nlisten_address = '127.0.0.1:7401'", "the listen_address 127.0.0.1:7401"),
         ("[log]\nfilter = 'verbose'", "log filter \"verbose\" is invalid"),
     ] {
         let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));

@@ -56,6 +56,7 @@ fn metrics_reference_is_current() {
             waiting_for: None,
             finalized_height: Some(1),
             header_height: Some(1),
+            tip_height: Some(1),
             schedule_last_height: Some(1),
             roster_version: Some(1),
             connected_peer_count: 1,

@@ -2,6 +2,7 @@
 
 mod api;
 mod connections;
+mod diagnosis;
 mod floods;
 mod promises;
 mod session;

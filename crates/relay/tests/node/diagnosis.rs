@@ -1,0 +1,130 @@
+//! What the command line, the metrics and the log tell an operator about a mistake or a late block.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use witness_commitment::{CHUNK_LEN, PublicKey};
+
+use crate::support::*;
+
+/// Runs a command against `node`, and returns its exit code and its output on both streams.
+fn run_command(node: &TestNode, arguments: &str) -> (i32, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+    command.env_clear().current_dir(&node.directory).args(arguments.split_whitespace());
+    let output = command.args(["--config", "relay.toml"]).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (output.status.code().unwrap(), text)
+}
+
+async fn wait_for_output(node: &TestNode, arguments: &str, expected: &str) {
+    let description = format!("`{arguments}` prints {expected:?}");
+    wait_until(&description, async || run_command(node, arguments).1.contains(expected)).await;
+}
+
+async fn wait_for_metric(node: &TestNode, expected: &str) {
+    let line = format!("\nwitness_relay_{expected}\n");
+    wait_until(expected, async || node.client.get_metrics().await.unwrap().contains(&line)).await;
+}
+
+#[tokio::test]
+async fn peers_names_the_cause_of_each_failed_dial() {
+    let mut network = Network::create(4);
+    let mut peers = [1, 2, 3].map(|index| network[index].get_peer_address());
+    peers[2].identity = PublicKey([1; 32]);
+    network[0].config.network.peers = peers.to_vec();
+    // Node 1 is down, node 2 does not list node 0, and node 3 has another identity.
+    for index in [0, 2, 3] {
+        network[index].start().await;
+    }
+    let causes = ["Connection refused", "closed after the handshake", "the node at this address"];
+    for (peer, cause) in peers.iter().zip(causes) {
+        wait_for_output(&network[0], "peers", &format!("{}: {cause}", peer.address)).await;
+    }
+
+    network[1].config.network.peers = vec![network[0].get_peer_address()];
+    network[1].start().await;
+    wait_until("the peer is connected and has no dial_error", async || {
+        let infos = network[0].client.list_peers().await.unwrap();
+        let info = infos.iter().find(|info| info.identity == peers[0].identity).unwrap();
+        info.connected && info.dial_error.is_none()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn relay_without_headers_reports_a_missing_and_an_expiring_schedule() {
+    let mut network = Network::create_line(2);
+    network[1].start().await;
+    network[0].start_ready().await;
+    let sentry = &network[1];
+    sentry.wait_for_log("nothing is relayed until PUT /v1/schedule").await;
+
+    let mut schedule = make_schedule();
+    schedule.turns[0].last_height = 20;
+    let text = format!("\u{feff}{}\r\n", serde_json::to_string(&schedule).unwrap());
+    fs::write(sentry.directory.join("schedule.json"), text).unwrap();
+    assert_eq!(run_command(sentry, "schedule apply schedule.json").0, 0);
+    let expected = format!("1 to 20  {}", schedule.turns[0].producer);
+    assert!(run_command(sentry, "schedule show").1.contains(&expected));
+
+    assert_eq!(run_command(sentry, "timeline 5").0, 4);
+    sentry.wait_until_ready().await;
+    network[0].publish(&Block::generate(5, 10)).await.unwrap();
+    wait_for_output(sentry, "status", "ends at height 20, and the chain has reached height 5")
+        .await;
+    wait_for_metric(sentry, "tip_height 5").await;
+}
+
+#[tokio::test]
+async fn timeline_shows_a_pause_of_the_relay_itself() {
+    let network = Network::start_line(2).await;
+    let (receiver, block) = (&network[1], Block::generate(1, 10));
+    receiver.post_header(&block).await;
+    receiver.send_signal(Signal::STOP);
+    network[0].publish(&block).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(800)).await;
+    receiver.send_signal(Signal::CONT);
+    for _ in 0..2 {
+        receiver.assert_delivers(&block).await;
+    }
+    wait_for_output(receiver, "timeline 1", "This relay did not run for").await;
+    wait_for_metric(receiver, "witness_read_seconds_count 1").await;
+    assert!(!receiver.client.get_metrics().await.unwrap().contains("pauses_total 0"));
+}
+
+#[tokio::test]
+async fn aborted_stream_counts_as_a_timeout() {
+    let mut network = Network::start_line(1).await;
+    let (node, block) = (&mut network[0], Block::generate(1, 40 * CHUNK_LEN));
+    node.publish(&block).await.unwrap();
+    node.stop().await;
+    // The end of the only copy is damaged, so the response begins and cannot complete.
+    let path = node.wait_for_body_file(&block).await;
+    let mut content = fs::read(&path).unwrap();
+    content[30 * CHUNK_LEN] ^= 1;
+    fs::write(path, content).unwrap();
+    node.start_ready().await;
+    node.post_header(&block).await;
+    let stream = node.client.stream_witness(1, block.hash, Duration::ZERO).await.unwrap();
+    assert!(stream.read_all().await.is_err());
+    wait_for_metric(node, "witness_timeouts_total 1").await;
+}
+
+#[tokio::test]
+async fn refuses_the_data_directory_of_another_chain() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    node.stop().await;
+    node.config.chain_id = "test-2".parse().unwrap();
+    node.spawn_process();
+    assert!(!node.wait_for_exit().await.success());
+    let expected = "was used with another chain_id than \"test-2\"";
+    assert!(node.read_log().contains(expected));
+    assert!(run_command(node, "config check").1.contains(expected));
+
+    node.config.chain_id = get_chain_id();
+    fs::write(node.get_data_directory().join("chain-notes.txt"), "").unwrap();
+    node.start_ready().await;
+}
