@@ -15,15 +15,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Run `witness-relay status`."
 
-      # One late download adds at least 1. The margin absorbs differences in extrapolation.
+      # One late block adds at least 1. The margin absorbs differences in extrapolation.
+      # A late announcement is followed by a fast download, so only the read shows it.
       - alert: WitnessLate
         expr: >-
           increase(witness_relay_witness_download_seconds_count[5m])
           - ignoring (le) increase(witness_relay_witness_download_seconds_bucket{le="1.5"}[5m])
           > 0.5
+          or
+          increase(witness_relay_witness_read_seconds_count[5m])
+          - ignoring (le) increase(witness_relay_witness_read_seconds_bucket{le="1.5"}[5m])
+          > 0.5
         labels: { severity: warning }
         annotations:
-          summary: "A download took over 1.5 s at {{ $labels.instance }}. Run `witness-relay timeline HEIGHT`."
+          summary: "A download or a read took over 1.5 s at {{ $labels.instance }}. Run `witness-relay timeline HEIGHT`."
+
+      - alert: WitnessRelayPaused
+        expr: increase(witness_relay_pauses_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} did not run for 250 ms or more."
 
       - alert: WitnessMissing
         expr: increase(witness_relay_witness_timeouts_total[5m]) > 0
@@ -44,7 +55,7 @@ groups:
           summary: "A signed witness failed execution at {{ $labels.instance }}."
 
       - alert: WitnessScheduleRunningOut
-        expr: witness_relay_schedule_last_height - witness_relay_header_height < 30
+        expr: witness_relay_schedule_last_height - witness_relay_tip_height < 30
         for: 30s
         labels: { severity: critical }
         annotations:

@@ -15,15 +15,21 @@ tests:
       - { series: 'witness_relay_witness_download_seconds_bucket{instance="healthy", le="1.5"}', values: "0+30x5" }
       - { series: 'witness_relay_witness_download_seconds_count{instance="faulty"}', values: "0+30x5" }
       - { series: 'witness_relay_witness_download_seconds_bucket{instance="faulty", le="1.5"}', values: "0 30 59+30x3" }
+      - { series: 'witness_relay_witness_read_seconds_count{instance="healthy"}', values: "0+30x5" }
+      - { series: 'witness_relay_witness_read_seconds_bucket{instance="healthy", le="1.5"}', values: "0+30x5" }
+      - { series: 'witness_relay_witness_read_seconds_count{instance="late-read"}', values: "0+30x5" }
+      - { series: 'witness_relay_witness_read_seconds_bucket{instance="late-read", le="1.5"}', values: "0 30 59+30x3" }
+      - { series: 'witness_relay_pauses_total{instance="healthy"}', values: "3x5" }
+      - { series: 'witness_relay_pauses_total{instance="faulty"}', values: "0 0 1x3" }
       - { series: 'witness_relay_witness_timeouts_total{instance="healthy"}', values: "3x5" }
       - { series: 'witness_relay_witness_timeouts_total{instance="faulty"}', values: "0 0 1x3" }
       - { series: 'witness_relay_evidence_total{instance="healthy", kind="invalid_chunk"}', values: "0+1x5" }
       - { series: 'witness_relay_evidence_total{instance="faulty", kind="equivocation"}', values: "0 0 1x3" }
       - { series: 'witness_relay_evidence_total{instance="faulty", kind="invalid_witness"}', values: "0 0 1x3" }
       - { series: 'witness_relay_schedule_last_height{instance="healthy"}', values: "40+30x5" }
-      - { series: 'witness_relay_header_height{instance="healthy"}', values: "0+30x5" }
+      - { series: 'witness_relay_tip_height{instance="healthy"}', values: "0+30x5" }
       - { series: 'witness_relay_schedule_last_height{instance="faulty"}', values: "120x5" }
-      - { series: 'witness_relay_header_height{instance="faulty"}', values: "0+30x5" }
+      - { series: 'witness_relay_tip_height{instance="faulty"}', values: "0+30x5" }
       - { series: 'witness_relay_connected_peers{instance="healthy"}', values: "2x5" }
       - { series: 'witness_relay_connected_peers{instance="faulty"}', values: "1x5" }
       - { series: 'witness_relay_disk_available_bytes{instance="healthy"}', values: "3000000000x5" }
@@ -37,6 +43,8 @@ tests:
           - { labels: '{alertname="WitnessRelayDown", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayNotReady", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessLate", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessLate", instance="late-read"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayPaused", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessMissing", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessEquivocation", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessInvalid", instance="faulty"}', value: 1 }

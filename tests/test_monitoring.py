@@ -75,6 +75,8 @@ def test_prometheus_answers_every_panel_and_fires_alerts(
             for target in panel["targets"]:
                 expression = target["expr"].replace("$instance", ".*")
                 wait_for_series(expression.replace("$__rate_interval", "1m"))
+                # With a range query, a stat keeps showing the last value of a relay that is down.
+                assert target.get("instant", False) == (panel["type"] == "stat"), panel["title"]
 
         faulty.call("POST", f"/v1/witnesses/{format_block(1)}/verdict", {"result": "invalid"})
         faulty.send_request("GET", f"/v1/witnesses/{format_block(999_999)}?timeout_ms=1")
