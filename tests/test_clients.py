@@ -75,7 +75,7 @@ def test_commands_publish_read_and_diagnose_a_witness(network: Network) -> None:
         (["get", *block, "--output", output_file, "--timeout-ms", 0], 4),
         (["publish", *block, witness_file], 5),
         (["status", "--token-file", producer.directory / "api.token"], 5),
-        (["timeline", 2], 1),
+        (["timeline", 2], 4),
     ]:
         with pytest.raises(subprocess.CalledProcessError) as failure:
             relay.run_cli(*arguments)
