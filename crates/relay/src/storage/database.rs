@@ -122,7 +122,7 @@ impl Database {
             return Ok(handle);
         }
         if !self.path.try_exists()? {
-            self.lock_file.set_len(0)?;
+            self.create_file()?;
         }
         let handle = redb::Builder::new()
             .set_cache_size(CACHE_BYTES)
@@ -140,6 +140,18 @@ impl Database {
         }
         self.sequence = sequence;
         Ok(handle)
+    }
+
+    /// Creates an empty database under another name first. redb writes its magic number last, so
+    /// an interrupted creation at `path` would look like damage at every later start.
+    fn create_file(&self) -> Result<(), DatabaseError> {
+        // The sequence number of a removed database must not outlive it.
+        self.lock_file.set_len(0)?;
+        self.lock_file.sync_data()?;
+        let partial_path = self.path.with_added_extension("partial");
+        File::create(&partial_path)?;
+        redb::Database::create(&partial_path).map_err(redb::Error::from)?;
+        Ok(std::fs::rename(&partial_path, &self.path)?)
     }
 
     /// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
@@ -256,6 +268,16 @@ mod tests {
             }
         }
         assert!(damaged_count > 20, "only {damaged_count} flips hit live data");
+    }
+
+    #[test]
+    fn repeats_an_interrupted_creation() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.redb");
+        let partial_path = path.with_added_extension("partial");
+        fs::write(&partial_path, vec![0; 1 << 20]).unwrap();
+        assert_eq!(load_rows(&path).unwrap(), Rows::new());
+        assert!(path.exists() && !partial_path.exists());
     }
 
     #[test]
