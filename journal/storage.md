@@ -1,6 +1,6 @@
 # Storage
 
-All figures are from one machine: a virtual machine with 32 cores (AMD EPYC), ext4 on a virtio disk, shared
+Except for the power losses, all figures are from one machine: a virtual machine with 32 cores (AMD EPYC), ext4 on a virtio disk, shared
 with other jobs.
 
 ## Problem
@@ -73,3 +73,36 @@ A response's status is sent before its last chunk is read. Verifying only while 
 file into a 200 that breaks off. So a plain read verifies the whole file first and again while sending, which
 hashes a cold body twice. A streamed read skips the first pass. In both cases a response that meets damage
 continues with chunks from peers.
+
+## Real power losses
+
+SIGKILL keeps the page cache, so it says nothing about fsync. Seven virtual machines (1 or 2 AMD EPYC cores,
+Linux 7.3, ext4 on a loop device) had their programs killed and their unsynced writes dropped at random
+moments, 2 to 18 s apart. `docs/storage.md` has the procedure and the counts for six of them: nothing was lost
+in 200 power losses of a host, 168 of them with all hosts at once, and 3,057 acknowledged publishes.
+
+Two things would have hidden a loss. Peers restore commitments and bodies within a second, so the relay is
+checked without any. And a 409 can come from the commitment store, so the signing record is checked by a relay
+whose data directory is empty. It must refuse every height that was acknowledged or that any node accepted.
+
+To show that the checks can fail, `LD_PRELOAD` made `fsync` and `fdatasync` return at once for one kind of file:
+
+| Not synced | Power losses | Result |
+|---|---|---|
+| Bodies | 3 | 109 of 109 witnesses lost; commitments and signatures intact |
+| `state.redb`, on two hosts | 3 each | the store was set aside every time; 625 commitments, the schedule and finality lost |
+| The signing record, from its creation | 3 | the relay refused to start |
+| The signing record, after its creation | 18 | other bytes were signed in 326 of 353 probes |
+
+The seventh machine created stores in a loop, and found a bug. redb writes a new file's header, syncs, and only
+then writes the magic number. After a power loss in between, it takes the file for foreign. For `state.redb`
+that is a false warning, but a producer refused to start until someone deleted its signing record, which is
+the one file that operators are told to keep. A database is now created under another name and renamed.
+
+| First starts in a loop | Power losses | Left unable to start |
+|---|---|---|
+| In place, uncapped disk | 17 | 0 |
+| In place, 100 operations a second | 4 | 1, and at all 9 later starts |
+| **Renamed**, 100 operations a second | 72 | 0 |
+
+The window is two fsyncs, which is why only the slow disk showed it.

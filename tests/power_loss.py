@@ -187,8 +187,8 @@ class Host:
         """
         heights = [event["height"] for event in events if event["kind"] == "publishing"]
         with tempfile.TemporaryDirectory() as copy:
-            for path in self.directory.glob("producer.key.signed-*"):
-                shutil.copy(path, copy)
+            for record_file in self.directory.glob("producer.key.signed-*"):
+                shutil.copy(record_file, copy)
             with self.run_relay(Path(copy), has_peers=False):
                 self.put_schedule()
                 for height in heights[-20:]:
