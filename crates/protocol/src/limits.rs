@@ -56,15 +56,19 @@ pub const INITIAL_CREDIT_CHUNKS: u32 = 32;
 /// buffers below 16 MiB. At half the burst the subscription is withdrawn; at zero, reads pause.
 pub const USELESS_BURST_BYTES: u64 = 6 * MIB;
 pub const USELESS_BYTES_PER_S: u64 = 40 * KIB;
-/// Heartbeats and repeated announcements, about four times an honest peer's peak. The excess is
-/// useless.
+/// Heartbeats, repeated announcements, and offers and requests that move no live witness: about four
+/// times an honest peer's peak. The excess is useless.
 pub const CONTROL_BURST_BYTES: u64 = 256 * KIB;
 pub const CONTROL_BYTES_PER_S: u64 = 16 * KIB;
-/// Offers and requests that are news. A peer can make the same ones news again, by a `Decline` or
-/// a reconnect, so the total is bounded too: at twice what a 10 Gbit/s transfer needs. The excess
-/// is useless.
-pub const PROGRESS_BURST_BYTES: u64 = 2 * MIB;
-pub const PROGRESS_BYTES_PER_S: u64 = 512 * KIB;
+/// All frames other than chunks and padding that carry nothing new. At zero, the peer is a flooder.
+pub const CONTROL_PEAK_BURST_BYTES: u64 = 512 * KIB;
+pub const CONTROL_PEAK_BYTES_PER_S: u64 = 512 * KIB;
+/// Requested chunks that a peer can save up by being served. Further requests are control traffic.
+pub const REQUEST_ALLOWANCE_CHUNKS_MAX: usize = 1024;
+/// Duplicates of chunks whose duty came from one peer. At zero, all members hand each duty of
+/// that peer on to the same member.
+pub const SHARED_DUTY_BURST_CHUNKS: u64 = 16;
+pub const SHARED_DUTY_CHUNKS_PER_S: u64 = 1;
 /// The routes that a node sends to one peer: half of the control budget. At zero, changes wait.
 pub const ROUTE_BURST_BYTES: u64 = CONTROL_BURST_BYTES / 2;
 pub const ROUTE_BYTES_PER_S: u64 = CONTROL_BYTES_PER_S / 2;

@@ -20,7 +20,9 @@ pub(crate) type Slot = usize;
 pub(crate) struct Account {
     pub useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     pub control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
-    pub progress: TokenBucket<PROGRESS_BURST_BYTES, PROGRESS_BYTES_PER_S>,
+    pub control_peak: TokenBucket<CONTROL_PEAK_BURST_BYTES, CONTROL_PEAK_BYTES_PER_S>,
+    /// Duplicates that this node received of chunks whose duty came from the peer.
+    pub shared_duties: TokenBucket<SHARED_DUTY_BURST_CHUNKS, SHARED_DUTY_CHUNKS_PER_S>,
     pub invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
     pub sync: TokenBucket<SYNC_BURST_BYTES, SYNC_BYTES_PER_S>,
     pub repeats: TokenBucket<REPEAT_BURST_BYTES, REPEAT_BYTES_PER_S>,
@@ -30,8 +32,10 @@ pub(crate) struct Account {
     pub routes: TokenBucket<ROUTE_BURST_BYTES, ROUTE_BYTES_PER_S>,
     /// Pushed duplicates that are not counted as useless. Useful chunks earn it.
     pub duplicate_allowance_bytes: u64,
+    /// Requested chunks that are not counted as routine. Each reply earns one.
+    pub request_allowance_chunks: usize,
     pub ranking: Ranking,
-    /// The peer has sent requests that no relay sends, and counts as a flooder until this time.
+    /// Until then the peer gets no pushes and no duties, and only spare time of the uplink.
     pub flooding_until: Timestamp,
     pub banned_until: Timestamp,
     pub ban_level: u32,
@@ -41,6 +45,12 @@ pub(crate) struct Account {
     pub chunk_bytes_sent: u64,
     pub invalid_bytes_received: u64,
     pub useless_bytes_received: u64,
+}
+
+impl Account {
+    pub fn mark_flooding(&mut self, until: Timestamp) {
+        self.flooding_until = self.flooding_until.max(until);
+    }
 }
 
 /// This node's subscription at the peer.

@@ -1,10 +1,10 @@
 //! The state of moving one witness between this node and its peers.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
@@ -102,6 +102,8 @@ pub(crate) struct Exchange {
     /// The `Transfer::get_have_version` that the peer last received.
     pub sent_version: Option<u32>,
     pub has_declined: bool,
+    /// A `Decline` or a reconnect erased this state, so what looks new may be a repetition.
+    pub was_reset: bool,
     /// The peer offered chunks that the producer's relay had not sent yet.
     pub has_false_offer: bool,
     /// The peer served an invalid chunk. Nothing more is exchanged with it.
@@ -196,6 +198,8 @@ pub(crate) struct Transfer<V> {
     /// Chunks that this node gave to the child cells.
     pub export_count: u32,
     pub loads: Vec<Load<V>>,
+    /// By chunk index: who gave this node the duty.
+    pub duty_givers: BTreeMap<u32, PublicKey>,
     pub duty_checks: Vec<DutyCheck>,
     /// Duties whose recipients have failed, to be given again.
     pub failed_duties: Vec<DutyCheck>,
@@ -241,6 +245,7 @@ impl<V> Transfer<V> {
             pushes_since_reply: 0,
             export_count: 0,
             loads: Vec::new(),
+            duty_givers: BTreeMap::new(),
             duty_checks: Vec::new(),
             failed_duties: Vec::new(),
             origin: None,
@@ -321,6 +326,7 @@ impl<V> Transfer<V> {
             is_corrupt: old.is_corrupt,
             has_false_offer: old.has_false_offer,
             useful_bytes: old.useful_bytes,
+            was_reset: true,
             ever_requested: old.ever_requested,
             request_count: old.request_count,
             served_count: old.served_count,

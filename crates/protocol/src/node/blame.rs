@@ -2,6 +2,8 @@
 //!
 //! Every frame ends in `account_for_frame`. Only an [`Offense`] can lead to a disconnection.
 //! Useless traffic, which an honest peer can cause, loses its credit and is then read more slowly.
+//! A flooder is left out of live blocks altogether: pushing to a peer that forwards nothing would
+//! put its download on the other members' uplinks.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +11,7 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 
 use super::Node;
 use crate::limits::{EVIDENCE_ITEMS_MAX, SECOND_US};
-use crate::peer::{Slot, Subscription};
+use crate::peer::{Account, Slot, Subscription};
 use crate::{Action, ChunkScheme, CloseReason, Evidence, Message, Offense, Record, Timestamp};
 
 /// The first ban. Each further one doubles, up to `BAN_LEVEL_MAX` times.
@@ -22,17 +24,24 @@ const WITHDRAWAL_PERCENT: u64 = 50;
 const RENEWAL_PERCENT: u64 = 40;
 /// Pauses last this much longer than the debt, so that they are not renewed for every frame.
 const PAUSE_MARGIN_US: u64 = SECOND_US / 4;
+/// A peer counts as a flooder for this long after a flood frame or a pause of its reads.
+const FLOODING_US: u64 = 5 * SECOND_US;
+/// The same after an offense, of which a peer can afford only one in 8 s.
+const OFFENDING_US: u64 = 30 * SECOND_US;
+/// A flood frame costs this many times its length. Flooders then cannot fill the downlink with their
+/// bursts, and a single such frame, which a race can cause, is harmless.
+const FLOOD_COST_FACTOR: u64 = 16;
 
 /// The value of a frame that is no offense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Usefulness {
     /// New or requested. The amount is bounded by what this node asked for.
     Useful,
-    /// A new offer or request. The peer decides the amount.
-    Progress,
     /// Carries nothing new, but every peer sends some: heartbeats, repeated announcements.
     Routine,
     Useless,
+    /// Useless, and sent by no relay. It marks its sender as a flooder.
+    Flood,
 }
 
 pub(super) type Outcome = Result<Usefulness, Box<Offense>>;
@@ -54,11 +63,30 @@ impl<S: ChunkScheme> Node<S> {
         match outcome {
             Ok(Usefulness::Useful) => {}
             Ok(Usefulness::Routine) if account.control.try_charge(now, len) => {}
-            Ok(Usefulness::Progress) if account.progress.try_charge(now, len) => {}
-            Ok(Usefulness::Progress | Usefulness::Routine | Usefulness::Useless) => {
-                self.charge_useless(now, slot, len)
+            Ok(Usefulness::Routine | Usefulness::Useless) => self.charge_useless(now, slot, len),
+            Ok(Usefulness::Flood) => {
+                account.mark_flooding(now + FLOODING_US);
+                account.useless.charge(now, len * (FLOOD_COST_FACTOR - 1));
+                self.charge_useless(now, slot, len);
             }
             Err(offense) => self.record_offense(now, slot, len, *offense),
+        }
+    }
+
+    /// Marks a peer whose control frames carry nothing new at a rate that no relay reaches. That
+    /// takes it out of a block long before its useless budget is empty.
+    pub(super) fn measure_control_rate(&mut self, now: Timestamp, slot: Slot, len: u64) {
+        let account = &mut self.peers[slot].account;
+        if !account.control_peak.try_charge(now, len) {
+            account.mark_flooding(now + FLOODING_US);
+        }
+    }
+
+    /// Returns the account of an identity, connected or not.
+    pub(super) fn find_account_mut(&mut self, identity: &PublicKey) -> Option<&mut Account> {
+        match self.peers.find_identity(identity) {
+            Some(slot) => Some(&mut self.peers[slot].account),
+            None => self.accounts.get_mut(identity),
         }
     }
 
@@ -88,6 +116,9 @@ impl<S: ChunkScheme> Node<S> {
         if debt_end > now.max(peer.reads_paused_until) {
             let until = debt_end + PAUSE_MARGIN_US;
             peer.reads_paused_until = until;
+            if peer.account.useless.get_debt_end() > now {
+                peer.account.mark_flooding(until + FLOODING_US);
+            }
             self.actions.push_back(Action::PauseReads { connection: peer.connection, until });
         }
         match (peer.subscription, peer.account.useless.get_used_percent(now)) {
@@ -111,6 +142,10 @@ impl<S: ChunkScheme> Node<S> {
         account.useless.charge(now, len);
         account.invalid.charge(now, len.max(CHUNK_LEN as u64));
         account.ranking.demote_for_misbehavior(now);
+        // A producer's relay sends invalid chunks for a bogus commitment, and stays a validator.
+        if !matches!(offense, Offense::InvalidChunk { .. }) {
+            account.mark_flooding(now + OFFENDING_US);
+        }
         self.counters.penalties += 1;
         self.counters.invalid_bytes_received += len;
         let is_over_budget = account.invalid.get_debt_end() > now;

@@ -13,7 +13,7 @@ pub(super) const REPLACEMENT_SILENCE_US: u64 = 500 * MILLISECOND_US;
 const IDLE_TIMEOUT_US: u64 = 30 * SECOND_US;
 /// Connections in opposite directions that complete within this time are simultaneous.
 const SIMULTANEOUS_US: u64 = 2 * SECOND_US;
-/// What an inbound handshake costs its peer, so that reconnecting is not free.
+/// What a handshake costs the peer, which can cause one by dialing or by closing.
 const HANDSHAKE_COST_BYTES: u64 = 8 * KIB;
 
 impl<S: ChunkScheme> Node<S> {
@@ -34,9 +34,7 @@ impl<S: ChunkScheme> Node<S> {
             self.close_connection(slot, CloseReason::Replaced);
         }
         let mut account = self.accounts.remove(&identity).unwrap_or_default();
-        if !is_outbound {
-            account.useless.charge(now, HANDSHAKE_COST_BYTES);
-        }
+        account.useless.charge(now, HANDSHAKE_COST_BYTES);
         let mut peer = Peer::new(now, connection, identity, is_outbound, account);
         (peer.role, peer.cell) = self.get_role(&identity);
         peer.subscription = Subscription::Withdrawn;
@@ -50,6 +48,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.fetcher.is_corrupt_server(&transfer.get_key(), &identity);
             // A restarted peer may have the body on disk, so pushes wait for its first offer.
             transfer.exchanges[slot].has_declined = true;
+            transfer.exchanges[slot].was_reset = true;
             // A chunk must follow its announcement on the same connection.
             if transfer.is_live() || !transfer.is_complete() {
                 let announcement = Box::new(*transfer.announcement);

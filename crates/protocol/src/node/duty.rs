@@ -113,7 +113,10 @@ impl<S: ChunkScheme> Node<S> {
     ) -> impl Iterator<Item = (Slot, &Peer)> + Clone {
         let exchanges = &self.transfers[transfer_index].exchanges;
         self.peers.iter().filter(move |(slot, peer)| {
-            peer.is_subscriber && peer.is_live(now) && exchanges[*slot].needs_push(index)
+            peer.is_subscriber
+                && peer.is_live(now)
+                && !peer.is_flooding(now)
+                && exchanges[*slot].needs_push(index)
         })
     }
 
@@ -276,13 +279,17 @@ impl<S: ChunkScheme> Node<S> {
         let slot_count = self.peers.get_slot_count();
         let first_slot = self.random.random_range(0..slot_count);
         for slot in (first_slot..slot_count).chain(0..first_slot) {
-            if self.peers.get(slot).is_some_and(Peer::is_cell_member) {
+            if self
+                .peers
+                .get(slot)
+                .is_some_and(|peer| peer.is_cell_member() && !peer.is_flooding(now))
+            {
                 transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
             }
         }
     }
 
-    fn queue_duty(
+    pub(super) fn queue_duty(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,

@@ -231,14 +231,19 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Handles a `Have` for a body that this node neither holds nor is downloading.
-    pub(super) fn reconsider_fetch(&mut self, now: Timestamp, have: &Have) {
+    ///
+    /// A stalled peer makes this node fetch the body on its behalf. A flooder does not: it is stalled
+    /// on every block for as long as it floods, and would keep all of them circulating.
+    pub(super) fn reconsider_fetch(&mut self, now: Timestamp, slot: Slot, have: &Have) {
         let Some((key, entry)) = self.ledger.find_entry_mut(&have.id) else { return };
         if let Some(fetch) = self.fetcher.queue.get_mut(&key) {
             let held = self.cache.get(&have.id).map(|body| body.chunks.iter().flatten().count());
             if have.chunks.count_chunks() > held.unwrap_or(0) as u64 {
                 fetch.retry_at = fetch.retry_at.min(fetch.attempted_at + CLOSE_US + RETRY_US);
             }
-        } else if have.is_stalled && entry.proxied_at.is_none_or(|at| now > at + PROXY_INTERVAL_US)
+        } else if have.is_stalled
+            && !self.peers[slot].is_flooding(now)
+            && entry.proxied_at.is_none_or(|at| now > at + PROXY_INTERVAL_US)
         {
             entry.proxied_at = Some(now);
             self.fetcher.queue.insert(key, Fetch { is_proxy: true, ..Fetch::default() });

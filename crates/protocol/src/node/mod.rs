@@ -10,8 +10,9 @@
 //! | `receive`, `pull` | verifying chunks; requesting what is missing |
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
 //! | `activity` | which members do their share of the forwarding |
+//! | `shared_duty` | a peer that gives one duty to many members |
 //! | `routes`, `stripes`, `lateness` | stripe trees without a cell: building, forwarding, repair |
-//! | `blame` | offenses, budgets and bans |
+//! | `blame` | offenses, budgets, bans and flooders |
 
 mod activity;
 mod announce;
@@ -25,6 +26,7 @@ mod pull;
 mod query;
 mod receive;
 mod routes;
+mod shared_duty;
 mod status;
 mod stripes;
 mod sync;
@@ -162,6 +164,7 @@ impl<S: ChunkScheme> Node<S> {
         let len = get_frame_len::<S>(&message) as u64;
         let peer = &mut self.peers[slot];
         peer.expected_by = peer.expected_by.max(now + status::HEARTBEAT_GRACE_US);
+        let is_control = !message.is_bulk();
         let outcome = match message {
             Message::Subscribe => {
                 peer.is_subscriber = true;
@@ -196,6 +199,9 @@ impl<S: ChunkScheme> Node<S> {
             Message::PaddingRequest { len } => Ok(self.receive_padding_request(now, slot, len)),
             Message::Padding { len } => self.receive_padding(slot, len),
         };
+        if is_control && !matches!(outcome, Ok(blame::Usefulness::Useful)) {
+            self.measure_control_rate(now, slot, len);
+        }
         self.account_for_frame(now, slot, len, outcome);
     }
 

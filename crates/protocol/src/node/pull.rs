@@ -61,7 +61,7 @@ pub(super) fn is_credible(now: Timestamp, peer: &Peer, exchange: &Exchange) -> b
 }
 
 /// The position of a member in the order of importers of a chunk: rendezvous hashing.
-fn score_importer(identity: &PublicKey, index: u32) -> u64 {
+pub(super) fn score_importer(identity: &PublicKey, index: u32) -> u64 {
     let prefix = *identity.0.first_chunk().expect("a key has 32 bytes");
     let mixed = (u64::from_le_bytes(prefix) ^ u64::from(index)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)

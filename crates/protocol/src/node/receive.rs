@@ -56,7 +56,8 @@ impl<S: ChunkScheme> Node<S> {
             self.downlink.record_push(now);
         }
         let is_repeated = !exchange.exchanged.insert(index);
-        let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1 && !is_repeated;
+        let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1
+            && !(is_repeated || exchange.was_reset);
         exchange.arrival_rate.record_chunk();
         if was_requested && transfer.is_live() && peer.cell.is_some() && !peer.is_cell_member() {
             self.record_import(now, transfer_index, slot, index);
@@ -67,9 +68,13 @@ impl<S: ChunkScheme> Node<S> {
         if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;
             if !was_requested && !is_subscribed {
-                match allowance.checked_sub(len).filter(|_| !is_repeated) {
-                    Some(rest) => *allowance = rest,
-                    None => return Ok(Usefulness::Useless),
+                let rest = allowance.checked_sub(len).filter(|_| !is_repeated);
+                *allowance = rest.unwrap_or(*allowance);
+                if duty.is_none() {
+                    self.charge_shared_duty(now, transfer_index, index);
+                }
+                if rest.is_none() {
+                    return Ok(Usefulness::Useless);
                 }
             }
         } else {
@@ -88,6 +93,8 @@ impl<S: ChunkScheme> Node<S> {
                 self.record_member_chunk(now, transfer_index, slot, index);
             }
             self.add_chunk(now, transfer_index, index, chunk);
+            let duty =
+                duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
             self.forward_chunk(now, transfer_index, index, duty);
         }
         if was_requested {

@@ -71,8 +71,8 @@ impl<S: ChunkScheme> Node<S> {
             // An offer is urgent if it is the first or last one, or if the peer depends on offers.
             let is_urgent = |transfer: &Transfer<S::Verified>| {
                 let is_first = transfer.exchanges[slot].sent_version.is_none();
-                (is_first || peer.cell.is_none() || transfer.is_complete())
-                    && Self::has_news(transfer, slot)
+                let is_awaited = peer.cell.is_none() && transfer.is_live() && peer.is_live(now);
+                (is_first || is_awaited || transfer.is_complete()) && Self::has_news(transfer, slot)
             };
             if now >= peer.status_due_at || self.transfers.iter().any(is_urgent) {
                 let backlog_us = *backlog_us.get_or_insert_with(|| self.get_backlog_us());
@@ -181,7 +181,7 @@ impl<S: ChunkScheme> Node<S> {
             is_needed.then(|| self.open_upload(now, slot, have.id))?
         });
         let Some(transfer_index) = transfer_index else {
-            self.reconsider_fetch(now, &have);
+            self.reconsider_fetch(now, slot, &have);
             return Ok(Usefulness::Routine);
         };
         let transfer = &mut self.transfers[transfer_index];
@@ -190,6 +190,8 @@ impl<S: ChunkScheme> Node<S> {
             return Err(build_malformed(format!("an offer exceeds chunk_count {chunk_count}")));
         }
         let is_first = transfer.exchanges[slot].summary.is_none();
+        // A peer can make its offers new again by a reset, or by reopening stored bodies.
+        let is_live_exchange = transfer.is_live() && !transfer.exchanges[slot].was_reset;
         let is_news = self.record_offers(now, transfer_index, slot, have);
         let transfer = &mut self.transfers[transfer_index];
         if is_first && transfer.held_count > 0 {
@@ -200,7 +202,7 @@ impl<S: ChunkScheme> Node<S> {
         if is_news && !self.waits_for_pushes(transfer_index) {
             self.request_chunks(now, transfer_index);
         }
-        Ok(if is_news && !is_first { Usefulness::Progress } else { Usefulness::Routine })
+        Ok(if is_news && is_live_exchange { Usefulness::Useful } else { Usefulness::Routine })
     }
 
     /// Returns true if the peer holds more chunks than before.

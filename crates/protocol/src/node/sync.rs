@@ -49,6 +49,10 @@ impl<S: ChunkScheme> Node<S> {
         if !self.ledger.schedule.get_turns().is_empty() {
             self.request_sync(slot, (first_height, u64::MAX));
         }
+        if self.catch_up.is_ready {
+            // A peer could otherwise repeat the recent announcements free of charge by reconnecting.
+            self.peers[slot].sync.repeat_allowance = 0;
+        }
     }
 
     pub(super) fn request_sync_from_all(&mut self, heights: (u64, u64)) {
@@ -129,7 +133,7 @@ impl<S: ChunkScheme> Node<S> {
         reply: &SyncReply,
     ) -> Outcome {
         let Some((first_height, last_height)) = self.peers[slot].sync.outstanding.take() else {
-            return Ok(Usefulness::Useless);
+            return Ok(Usefulness::Flood);
         };
         if !self.catch_up.is_ready {
             self.hold_unscheduled(self.peers[slot].identity, reply);

@@ -11,7 +11,8 @@ use super::pull::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
 use crate::limits::{
-    DISK_READS_MAX, FLOODER_UPLINK_PERCENT, LOADED_CHUNKS_MAX, MILLISECOND_US, SECOND_US,
+    DISK_READS_MAX, FLOODER_UPLINK_PERCENT, LOADED_CHUNKS_MAX, MILLISECOND_US,
+    REQUEST_ALLOWANCE_CHUNKS_MAX,
 };
 use crate::peer::Slot;
 use crate::transfer::{Load, Push};
@@ -21,7 +22,8 @@ use crate::*;
 /// `1 / MODEST_SHARE` of the witness, and for any other.
 const PUSHES_PER_REPLY: [u32; 3] = [0, 2, 9];
 const MODEST_SHARE: u32 = 12;
-const FLOODING_US: u64 = 5 * SECOND_US;
+/// Flooders wait this long after the last chunk of a live block, which other nodes still download.
+const FLOODER_DELAY_US: u64 = 500 * MILLISECOND_US;
 /// With this many members, they alone measure the uplink's queue: their reports are the freshest.
 const SAMPLE_MEMBER_COUNT_MIN: usize = 4;
 /// The uplink's queue is measured until this long after the last chunk.
@@ -77,10 +79,8 @@ impl<S: ChunkScheme> Node<S> {
         let exchange = &mut transfer.exchanges[slot];
         exchange.has_declined = false;
         // A relay keeps a window of requests, and never repeats one that is still parked.
-        if indexes.len() > WINDOW_CHUNKS_MAX || indexes.iter().any(|i| exchange.parked.contains(*i))
-        {
-            self.peers[slot].account.flooding_until = now + FLOODING_US;
-        }
+        let is_flood = indexes.len() > WINDOW_CHUNKS_MAX
+            || indexes.iter().any(|index| exchange.parked.contains(*index));
         let mut is_all_new = !indexes.is_empty();
         for &index in indexes {
             let is_new = exchange.ever_requested.insert(index);
@@ -100,7 +100,16 @@ impl<S: ChunkScheme> Node<S> {
                 exchange.servable.push_back(index);
             }
         }
-        Ok(if is_all_new { Usefulness::Progress } else { Usefulness::Useless })
+        let allowance = &mut self.peers[slot].account.request_allowance_chunks;
+        Ok(match allowance.checked_sub(indexes.len()) {
+            _ if is_flood => Usefulness::Flood,
+            _ if !is_all_new => Usefulness::Useless,
+            None => Usefulness::Routine,
+            Some(rest) => {
+                *allowance = rest;
+                Usefulness::Useful
+            }
+        })
     }
 
     /// Returns how long the uplink needs for what a new duty would wait behind.
@@ -291,7 +300,8 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn can_serve_flooders(&self, now: Timestamp) -> bool {
         now >= self.next_flooder_send_at
             && !self.transfers.first().is_some_and(|first| {
-                first.is_live() && (first.is_downloading() || first.origin.is_some())
+                first.is_live()
+                    && (first.origin.is_some() || now < first.progressed_at + FLOODER_DELAY_US)
             })
     }
 
@@ -357,7 +367,10 @@ impl<S: ChunkScheme> Node<S> {
         let index = S::get_index(&chunk);
         transfer.used_at = now;
         transfer.exchanges[slot].exchanged.insert(index);
-        transfer.exchanges[slot].parked.remove(index);
+        if transfer.exchanges[slot].parked.remove(index) {
+            let allowance = &mut peer.account.request_allowance_chunks;
+            *allowance = (*allowance + 1).min(REQUEST_ALLOWANCE_CHUNKS_MAX);
+        }
         let len = transfer.announcement.commitment.get_chunk_len(index).unwrap_or(0) as u64;
         if peer.is_flooding(now) {
             let send_time_us = self.pacer.get_send_time_us(1);

@@ -19,7 +19,7 @@ fn assert_flood_capped(adversary: Adversary) -> Network {
     network.start_adversary(2, adversary);
     let first_minute_bytes = measure_read_bytes(&mut network, 60);
     assert!(
-        (MIB as u64..=FIRST_MINUTE_BYTES_MAX).contains(&first_minute_bytes),
+        (256 * KIB as u64..=FIRST_MINUTE_BYTES_MAX).contains(&first_minute_bytes),
         "{first_minute_bytes}"
     );
     for minute_count in [1, 1, 8] {
@@ -158,24 +158,88 @@ fn memory_cache_stays_within_its_limit_under_incomplete_witnesses() {
     network.assert_on_time(&Block::new(PRODUCER, 13, 4 * MIB));
 }
 
-#[test]
-fn offers_that_restart_after_each_decline_are_bounded() {
-    let mut network = Network::start_line(3);
-    let block = Block::new(PRODUCER, 1, 4 * MIB);
-    network.assert_on_time(&block);
+/// Node 2 repeats `messages` for four minutes, and calls `interrupt` every 250 ms. Every byte that
+/// node 1 reads from it counts.
+fn assert_cycle_capped(
+    mut network: Network,
+    messages: &[RawMessage],
+    mut interrupt: impl FnMut(&mut Network),
+) {
+    network.hosts[2].is_faulty = true;
+    for (duration_s, byte_count_max) in
+        [(60, FIRST_MINUTE_BYTES_MAX), (180, 180 * SUSTAINED_BYTES_PER_S_MAX)]
+    {
+        network.hosts[1].read_byte_counts.clear();
+        for _ in 0..4 * duration_s {
+            network.repeat_messages(2, 1, messages, byte_count_max, 250);
+            interrupt(&mut network);
+        }
+        let read_bytes = network.hosts[1].read_byte_counts[&2];
+        assert!(
+            (1..=byte_count_max).contains(&read_bytes),
+            "read {read_bytes} bytes in {duration_s} s"
+        );
+    }
+}
+
+/// Returns offers of ever more chunks of `block`, and never of all.
+fn list_growing_offers(block: &Block) -> impl Iterator<Item = RawMessage> {
     let id = block.get_commitment_id();
-    let offers = (1..64).map(|chunk_count| {
+    (1..block.chunks.len() as u32).map(move |chunk_count| {
         let chunks = ChunkSummary::build_full(chunk_count).into();
         let have =
             Some(Have { id, chunks, root_cell: None, is_stalled: false, inactive_members: 0 });
         Message::Status(Status { have, ..Status::default() })
-    });
-    let messages: Vec<_> = offers.chain([Message::Decline { id }]).collect();
+    })
+}
+
+#[test]
+fn offers_that_restart_after_each_decline_are_capped() {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, 4 * MIB);
+    network.assert_on_time(&block);
+    let decline = Message::Decline { id: block.get_commitment_id() };
+    let messages: Vec<_> = list_growing_offers(&block).chain([decline]).collect();
+    assert_cycle_capped(network, &messages, |_| {});
+}
+
+#[test]
+fn offers_that_cycle_through_stored_bodies_are_capped() {
+    let mut network = Network::start_line(3);
+    let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, 4 * MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    let messages: Vec<_> = blocks.iter().flat_map(list_growing_offers).collect();
+    assert_cycle_capped(network, &messages, |_| {});
+}
+
+#[test]
+fn requests_that_cycle_through_stored_bodies_are_capped() {
+    let mut network = Network::start_line(3);
+    let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, 4 * MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    // Without heartbeats the peer is never served, so no request is worth its bytes.
     network.set_filter(2, |_, _| false);
-    network.hosts[1].read_byte_counts.clear();
-    network.repeat_messages(2, 1, &messages, FIRST_MINUTE_BYTES_MAX, 10_000);
-    let read_bytes = network.hosts[1].read_byte_counts[&2];
-    assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "read {read_bytes} bytes");
+    network.advance_time(1000);
+    let ids = blocks.iter().map(Block::get_commitment_id);
+    let messages: Vec<_> = ids
+        .flat_map(|id| (0..64).map(move |index| Message::Request { id, indexes: vec![index] }))
+        .collect();
+    assert_cycle_capped(network, &messages, |_| {});
+}
+
+#[test]
+fn sync_replies_that_repeat_after_each_reconnect_are_capped() {
+    let mut network = Network::start_line(3);
+    for height in 1..=250 {
+        network.publish_block(&Block::new(PRODUCER, height, KIB));
+        network.advance_time(50);
+    }
+    // Its own requests would exhaust another budget first.
+    network.set_filter(2, |_, message| !matches!(message, Message::SyncRequest { .. }));
+    assert_cycle_capped(network, &[], |network| {
+        network.crash_node(2);
+        network.start_node(2);
+    });
 }
 
 #[test]

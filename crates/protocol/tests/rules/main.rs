@@ -6,6 +6,7 @@ mod budgets;
 mod commitments;
 mod connections;
 mod early_announcements;
+mod floods;
 mod harness;
 mod restart;
 mod stripe_trees;

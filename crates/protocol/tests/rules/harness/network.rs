@@ -191,7 +191,8 @@ impl Network {
             if self.hosts[target].read_byte_counts.get(&sender) > Some(&byte_count_max) {
                 return;
             }
-            while let [inbound] = self.list_connections(target, sender)[..]
+            while !messages.is_empty()
+                && let [inbound] = self.list_connections(target, sender)[..]
                 && let [outbound] = self.list_connections(sender, target)[..]
                 && self.endpoints[&inbound].inbound_len < MIB / 4
             {
