@@ -8,6 +8,10 @@ use witness_checker::check_history;
 use witness_scenario::{Plan, Scenario};
 use witness_simulator::{Options, generate_scenario, simulate};
 
+/// As in `witness-testnet`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// The default is the sweep's random scenario for --seed, which is printed first.

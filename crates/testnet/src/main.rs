@@ -8,6 +8,7 @@ macro_rules! print_progress {
     }};
 }
 
+mod allocator;
 mod cli;
 mod demo;
 mod output;

@@ -20,6 +20,7 @@ use super::child::FloodReport;
 use super::disk::measure_directory_kib;
 use super::node_files::PublicKeys;
 use super::recorder::Recorder;
+use crate::allocator::SYSTEM_ALLOCATOR_VARIABLE;
 
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
@@ -88,6 +89,7 @@ impl Relay {
         // In its own process group, a relay does not receive the terminal's Ctrl-C.
         command.arg0("witness-testnet").arg("relay").args(&self.launch.arguments).process_group(0);
         command.stdin(get_control_pipe()).stdout(get_control_pipe()).stderr(log);
+        command.env(SYSTEM_ALLOCATOR_VARIABLE.to_str()?, "1");
 
         let mut slot = self.child.lock().await;
         let mut child = (Command::from(command).kill_on_drop(true).spawn())
