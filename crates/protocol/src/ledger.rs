@@ -10,6 +10,11 @@ use crate::{BlockId, CommitmentKey, Equivocation, Schedule, Timestamp};
 
 /// With no new header for this long, the tip follows completed bodies.
 const HEADER_STALE_US: u64 = 3 * SECOND_US;
+/// Completed bodies move the tip by at most this many heights in this time.
+const TIP_STEP_HEIGHTS: u64 = 3;
+const TIP_STEP_US: u64 = SECOND_US / 2;
+/// A tip that could have moved for this long and has not may be ahead of the chain.
+const TIP_STALE_US: u64 = 10 * SECOND_US;
 /// Heights above the tip that are admitted even if the ledger is full.
 const NEAR_HEIGHT_COUNT: u64 = 16;
 
@@ -125,14 +130,20 @@ impl Ledger {
         }
     }
 
-    /// Lets the tip follow the chain while the validator is down. The steps are small and spaced,
-    /// so a producer that announces future heights cannot move it far.
+    /// Lets the tip follow the chain while no headers arrive. Its rate is limited, so a producer that
+    /// announces future heights cannot move it far. Unused steps add up, which closes the gap after
+    /// an outage, and a stale tip may also move back.
     pub fn observe_completion(&mut self, now: Timestamp, height: u64) {
         let is_first = self.header_height.is_none() && self.tip_held_until == 0;
-        let is_next = height > self.tip_height && self.get_tip_distance(height) <= 2;
-        if is_first || (is_next && now >= self.tip_held_until) {
+        let can_move = now.checked_sub(self.tip_held_until).is_some_and(|idle_us| {
+            let is_stale = idle_us >= TIP_STALE_US && Some(height) > self.header_height;
+            (height > self.tip_height || is_stale)
+                && height.abs_diff(self.tip_height)
+                    <= TIP_STEP_HEIGHTS * (1 + idle_us / TIP_STEP_US)
+        });
+        if is_first || can_move {
             self.tip_height = height;
-            self.tip_held_until = now + SECOND_US / 2;
+            self.tip_held_until = now + TIP_STEP_US;
         }
     }
 }

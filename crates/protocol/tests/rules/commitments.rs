@@ -273,6 +273,20 @@ fn future_heights_do_not_delay_the_current_block() {
 }
 
 #[test]
+fn tip_of_a_node_without_headers_recovers_from_a_gap() {
+    let mut network = Network::start_line(2);
+    let mut publish_and_get_tip = |height| {
+        network.publish_witness(&Block::new(PRODUCER, height, 1));
+        network.advance_time(2000);
+        network.get_node(1).get_status().tip_height
+    };
+    assert_eq!(publish_and_get_tip(1), Some(1));
+    // One distant height may be a faulty producer's.
+    assert_eq!(publish_and_get_tip(20), Some(1));
+    assert_eq!((21..=30).map(publish_and_get_tip).max(), Some(Some(30)));
+}
+
+#[test]
 fn refuses_to_publish_at_a_finalized_or_unscheduled_height() {
     let mut network = Network::start_line(2);
     network.call_node(PRODUCER, |node, now| node.set_finalized_height(now, 5));
