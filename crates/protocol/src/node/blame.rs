@@ -31,6 +31,8 @@ const OFFENDING_US: u64 = 30 * SECOND_US;
 /// A flood frame costs this many times its length. Flooders then cannot fill the downlink with their
 /// bursts, and a single such frame, which a race can cause, is harmless.
 const FLOOD_COST_FACTOR: u64 = 16;
+/// The same for an offense: the second full frame bans, before its sender has taken much of a block.
+const OFFENSE_COST_FACTOR: u64 = 8;
 
 /// The value of a frame that is no offense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,12 +142,14 @@ impl<S: ChunkScheme> Node<S> {
         account.penalty_count += 1;
         account.invalid_bytes_received += len;
         account.useless.charge(now, len);
-        account.invalid.charge(now, len.max(CHUNK_LEN as u64));
         account.ranking.demote_for_misbehavior(now);
         // A producer's relay sends invalid chunks for a bogus commitment, and stays a validator.
+        let mut cost = len;
         if !matches!(offense, Offense::InvalidChunk { .. }) {
+            cost *= OFFENSE_COST_FACTOR;
             account.mark_flooding(now + OFFENDING_US);
         }
+        account.invalid.charge(now, cost.max(CHUNK_LEN as u64));
         self.counters.penalties += 1;
         self.counters.invalid_bytes_received += len;
         let is_over_budget = account.invalid.get_debt_end() > now;
