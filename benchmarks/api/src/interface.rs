@@ -1,0 +1,123 @@
+//! The ways to publish and read a witness. Each call returns its time, and then checks its answer.
+
+use std::fs;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::block::Block;
+use crate::network::{Relay, TIMEOUT, run_command};
+
+const WITNESS_FILE_NAME: &str = "witness.bin";
+
+#[derive(Clone, Copy)]
+pub enum Interface {
+    /// A new TCP connection and the least HTTP that the relay accepts, which times the server alone.
+    Http,
+    /// The `witness-client` crate, on its open connection.
+    Client,
+    /// A `witness-relay publish` or `get` process, with the witness in a file.
+    Cli,
+}
+
+impl Interface {
+    pub const ALL: [Self; 3] = [Self::Http, Self::Client, Self::Cli];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Http => "http",
+            Self::Client => "client",
+            Self::Cli => "cli",
+        }
+    }
+
+    pub async fn time_publish(self, relay: &Relay, block: &Block) -> Result<Duration> {
+        let Block { height, block_hash, witness } = block;
+        if let Self::Cli = self {
+            // Otherwise the relay's fsync could wait for this file.
+            write_durably(relay, witness)?;
+        }
+        let start = Instant::now();
+        match self {
+            Self::Http => drop(send_request(relay, "PUT", block, witness).await?),
+            Self::Client => {
+                relay.client.publish_witness(*height, *block_hash, witness.clone()).await?;
+            }
+            Self::Cli => run_cli(relay, "publish", block, &[WITNESS_FILE_NAME]).await?,
+        }
+        let elapsed = start.elapsed();
+        block.verify_commitment(&relay.client).await?;
+        Ok(elapsed)
+    }
+
+    /// `buffer` has the witness's length and mapped pages, as a validator's reused buffer does.
+    pub async fn time_read(
+        self,
+        relay: &Relay,
+        block: &Block,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Duration> {
+        let path = relay.directory.join(WITNESS_FILE_NAME);
+        let start = Instant::now();
+        match self {
+            Self::Http => {
+                send_request(relay, "GET", block, &[]).await?.read_exact(buffer).await?;
+            }
+            Self::Client => {
+                let call = relay.client.stream_witness(block.height, block.block_hash, TIMEOUT);
+                call.await?.read_into(buffer).await?;
+            }
+            Self::Cli => run_cli(relay, "get", block, &["--output", WITNESS_FILE_NAME]).await?,
+        }
+        let elapsed = start.elapsed();
+        if let Self::Cli = self {
+            *buffer = fs::read(&path)?;
+            fs::remove_file(&path)?;
+        }
+        block.verify_witness(buffer)?;
+        // The next read must not pass on these bytes.
+        buffer.fill(0);
+        Ok(elapsed)
+    }
+}
+
+/// Writes `bytes` to the witness file beside the relay's data. Returns the time, with the fsync.
+pub fn write_durably(relay: &Relay, bytes: &[u8]) -> Result<Duration> {
+    let mut file = fs::File::create(relay.directory.join(WITNESS_FILE_NAME))?;
+    let start = Instant::now();
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    Ok(start.elapsed())
+}
+
+async fn run_cli(relay: &Relay, name: &str, block: &Block, arguments: &[&str]) -> Result<()> {
+    let mut command = relay.build_command();
+    command.args([name, &block.height.to_string(), &block.block_hash.to_string()]);
+    command.args(["--api-address", &relay.api_address.to_string()]).args(arguments);
+    run_command(&mut command).await.map(drop)
+}
+
+/// Returns the connection at the start of a successful response's body.
+async fn send_request(
+    relay: &Relay,
+    method: &str,
+    block: &Block,
+    body: &[u8],
+) -> Result<BufReader<TcpStream>> {
+    let mut stream = TcpStream::connect(relay.api_address).await?;
+    stream.set_nodelay(true)?;
+    let (Block { height, block_hash, .. }, token, len) = (block, &relay.token, body.len());
+    let head = format!(
+        "{method} /v1/witnesses/{height}/{block_hash} HTTP/1.1\r\nHost: relay\r\n\
+         Authorization: Bearer {token}\r\nContent-Length: {len}\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await?;
+    stream.write_all(body).await?;
+    let (mut stream, mut head) = (BufReader::new(stream), String::new());
+    while stream.read_line(&mut head).await? > "\r\n".len() {}
+    ensure!(head.starts_with("HTTP/1.1 200"), "{method} at height {height} failed: {head}");
+    Ok(stream)
+}

@@ -1,0 +1,174 @@
+//! Relay processes in a line on loopback. The first one is the producer.
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+use witness_client::Client;
+use witness_client::types::{Header, PublicKey, ScheduleUpdate, Turn};
+
+use crate::block::Block;
+
+/// Only a failing run waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The rate to which the relays pace their uploads.
+const UPLINK_MBIT: u32 = 10_000;
+const DISK_CACHE_MIB: u32 = 1024;
+const MAX_WITNESS_MIB: u32 = 4096;
+
+pub struct Relay {
+    pub client: Client,
+    pub api_address: SocketAddr,
+    pub token: String,
+    pub directory: PathBuf,
+    binary: PathBuf,
+    process: Option<Child>,
+}
+
+impl Relay {
+    pub fn build_command(&self) -> Command {
+        build_command(&self.binary, &self.directory)
+    }
+
+    /// Starts the process, and returns when its API responds.
+    pub async fn start(&mut self) -> Result<()> {
+        let log_path = self.directory.join("relay.log");
+        let log = File::create(&log_path)?;
+        self.process = Some(self.build_command().arg("run").stderr(log).spawn()?);
+        wait_until(async || self.client.check_health().await)
+            .await
+            .with_context(|| fs::read_to_string(&log_path).unwrap_or_default())
+    }
+
+    pub async fn kill(&mut self) -> Result<()> {
+        Ok(self.process.take().context("the relay is not running")?.kill().await?)
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        wait_until(async || self.client.check_readiness().await).await
+    }
+}
+
+pub struct Network {
+    pub relays: Vec<Relay>,
+    producer: PublicKey,
+    last_height: u64,
+    /// Declared last, so that it is removed after the relays are killed.
+    _directory: TempDir,
+}
+
+impl Network {
+    /// Returns when all `node_count` relays are ready.
+    pub async fn start(binary: &Path, parent: &Path, node_count: usize) -> Result<Self> {
+        let root = tempfile::tempdir_in(parent)
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        let directories: Vec<_> =
+            (0..node_count).map(|index| root.path().join(format!("node-{index}"))).collect();
+        let run_in = async |directory: &Path, arguments: &[&str]| {
+            run_command(build_command(binary, directory).args(arguments)).await
+        };
+        let listeners = (0..2 * node_count).map(|_| TcpListener::bind("127.0.0.1:0"));
+        let addresses = (listeners.collect::<Result<Vec<_>, _>>()?.iter())
+            .map(TcpListener::local_addr)
+            .collect::<Result<Vec<_>, _>>()?;
+        let (peer_addresses, api_addresses) = addresses.split_at(node_count);
+
+        let mut peers = Vec::new();
+        for (directory, address) in directories.iter().zip(peer_addresses) {
+            fs::create_dir(directory)?;
+            run_in(directory, &["init", "--chain-id", "benchmark", "--producer"]).await?;
+            let identity = run_in(directory, &["key", "show", "identity.key"]).await?;
+            peers.push(format!("{identity}@{address}"));
+        }
+        let producer = run_in(&directories[0], &["key", "show", "producer.key"]).await?.parse()?;
+
+        let mut relays = Vec::new();
+        for (index, directory) in directories.into_iter().enumerate() {
+            let neighbors = [index.checked_sub(1), Some(index + 1)].into_iter().flatten();
+            let neighbors: Vec<_> = neighbors.filter_map(|index| peers.get(index)).collect();
+            let (peer_address, api_address) = (peer_addresses[index], api_addresses[index]);
+            let config = format!(
+                "chain_id = 'benchmark'
+                 data_directory = 'data'
+                 identity_key_file = 'identity.key'
+                 producer_key_files = ['producer.key']
+                 network.listen_address = '{peer_address}'
+                 network.peers = {neighbors:?}
+                 network.uplink_mbit = {UPLINK_MBIT}
+                 network.max_witness_mib = {MAX_WITNESS_MIB}
+                 storage.disk_cache_mib = {DISK_CACHE_MIB}
+                 api.listen_address = '{api_address}'"
+            );
+            fs::write(directory.join("config.toml"), config)?;
+            let token = fs::read_to_string(directory.join("api.token"))?.trim().to_owned();
+            let client = Client::new(&format!("http://{api_address}"), &token)?;
+            let binary = binary.to_owned();
+            relays.push(Relay { client, api_address, token, directory, binary, process: None });
+        }
+        let mut network = Self { relays, producer, last_height: 0, _directory: root };
+        for index in 0..node_count {
+            network.relays[index].start().await?;
+            network.put_schedule(index).await?;
+        }
+        for relay in &network.relays {
+            relay.wait_until_ready().await?;
+        }
+        Ok(network)
+    }
+
+    pub async fn put_schedule(&self, index: usize) -> Result<()> {
+        let turn = Turn { first_height: 1, last_height: u32::MAX.into(), producer: self.producer };
+        let schedule = ScheduleUpdate { version: 1, turns: vec![turn] };
+        Ok(self.relays[index].client.put_schedule(&schedule).await?)
+    }
+
+    pub async fn post_header(&self, index: usize, block: &Block) -> Result<()> {
+        let Block { height, block_hash, .. } = *block;
+        let header = Header { height, block_hash, producer: self.producer };
+        Ok(self.relays[index].client.post_headers(&[header]).await?)
+    }
+
+    /// Generates the next block. Each running relay gets its header, and finality for all before it.
+    pub async fn create_block(&mut self, witness_len: usize) -> Result<Block> {
+        let block = Block::generate(self.last_height + 1, witness_len);
+        for (index, relay) in self.relays.iter().enumerate() {
+            if relay.process.is_some() {
+                relay.client.put_finalized(self.last_height).await?;
+                self.post_header(index, &block).await?;
+            }
+        }
+        self.last_height = block.height;
+        Ok(block)
+    }
+}
+
+fn build_command(binary: &Path, directory: &Path) -> Command {
+    let mut command = Command::new(binary);
+    // A variable of the caller could name another relay's address.
+    command.env_clear().current_dir(directory).stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+/// Returns the standard output of a command that must succeed.
+pub async fn run_command(command: &mut Command) -> Result<String> {
+    let output = command.output().await.with_context(|| format!("cannot run {command:?}"))?;
+    let errors = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed: {errors}");
+    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+}
+
+async fn wait_until(check: impl AsyncFn() -> witness_client::Result<()>) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        match check().await {
+            Err(_) if start.elapsed() < TIMEOUT => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return Ok(result?),
+        }
+    }
+}
