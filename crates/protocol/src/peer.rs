@@ -7,7 +7,7 @@ use witness_commitment::PublicKey;
 
 use crate::delay::DelayEstimator;
 use crate::limits::*;
-use crate::node::{Activity, Lateness};
+use crate::node::{Activity, Lateness, WarmUp};
 use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
 use crate::{ConnectionId, PeerRole, Timestamp};
@@ -112,6 +112,7 @@ pub(crate) struct Peer {
     /// When the peer last requested chunks of a live transfer.
     pub requested_at: Option<Timestamp>,
     pub sync: SyncState,
+    pub warm_up: WarmUp,
     pub padding_credit_bytes: u32,
     pub padding_owed_bytes: u32,
 }
@@ -151,6 +152,7 @@ impl Peer {
             shortcut_until: 0,
             requested_at: None,
             sync: SyncState::default(),
+            warm_up: WarmUp::default(),
             padding_credit_bytes: 0,
             padding_owed_bytes: 0,
         }

@@ -113,6 +113,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Withdraws or renews the subscription, and pauses reads while a budget is in debt.
     pub(super) fn enforce_budgets(&mut self, now: Timestamp, slot: Slot) {
+        let accepts_pushes = self.accepts_pushes(slot);
         let peer = &mut self.peers[slot];
         let debt_end = peer.account.useless.get_debt_end().max(peer.account.sync.get_debt_end());
         if debt_end > now.max(peer.reads_paused_until) {
@@ -123,7 +124,10 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.actions.push_back(Action::PauseReads { connection: peer.connection, until });
         }
-        match (peer.subscription, peer.account.useless.get_used_percent(now)) {
+        // A node on a slow link withdraws as if the budget were used up.
+        let used_percent =
+            if accepts_pushes { peer.account.useless.get_used_percent(now) } else { 100 };
+        match (peer.subscription, used_percent) {
             (Subscription::Active, WITHDRAWAL_PERCENT..) => {
                 peer.subscription = Subscription::Withdrawing;
                 self.send(slot, Message::Unsubscribe);

@@ -13,7 +13,7 @@ use rand::Rng;
 use super::pull::is_credible;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
-use crate::limits::MILLISECOND_US;
+use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Peer, Slot};
 use crate::transfer::{DutyCheck, Push};
 use crate::{ChunkScheme, Duty, Timestamp};
@@ -188,7 +188,8 @@ impl<S: ChunkScheme> Node<S> {
         index: u32,
         duty: Duty,
     ) -> Option<Slot> {
-        let own_finish_at = now + self.get_backlog_us() + self.get_duty_cost_us();
+        let slow_link_us = if self.is_link_slow(now) { SECOND_US } else { 0 };
+        let own_finish_at = now + self.get_backlog_us() + self.get_duty_cost_us() + slow_link_us;
         let exchanges = &self.transfers[transfer_index].exchanges;
         // A member that has pushed nothing although it has had turns may only feign idleness.
         let held_count = self.transfers[transfer_index].held_count as usize;

@@ -6,8 +6,9 @@
 //! | `announce`, `sync`, `unscheduled` | which commitments are accepted; reconciliation and catch-up |
 //! | `topology`, `connection` | whom to dial; which connections to keep |
 //! | `fetch`, `cache` | which witnesses to transfer; which bodies to keep in memory |
-//! | `status` | heartbeats, offers and padding |
-//! | `receive`, `pull` | verifying chunks; requesting what is missing |
+//! | `status`, `padding` | heartbeats and offers; the warm-up of new connections |
+//! | `receive`, `pull`, `hedge` | verifying chunks; requesting what is missing |
+//! | `slow_link` | downloading without pushes, over a link of a few Mbit/s |
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
 //! | `activity` | which members do their share of the forwarding |
 //! | `shared_duty` | a peer that gives one duty to many members |
@@ -21,12 +22,15 @@ mod cache;
 mod connection;
 mod duty;
 mod fetch;
+mod hedge;
 mod lateness;
+mod padding;
 mod pull;
 mod query;
 mod receive;
 mod routes;
 mod shared_duty;
+mod slow_link;
 mod status;
 mod stripes;
 mod sync;
@@ -43,6 +47,7 @@ use witness_commitment::{CommitmentId, PublicKey};
 
 pub(crate) use self::activity::{Activity, Round};
 pub(crate) use self::lateness::{ArrivalRate, Lateness};
+pub(crate) use self::padding::WarmUp;
 use crate::downlink::Downlink;
 use crate::ledger::Ledger;
 use crate::limits::{MILLISECOND_US, SECOND_US};
@@ -92,6 +97,9 @@ pub struct Node<S: ChunkScheme> {
     pacer: Pacer,
     downlink: Downlink,
     cell_load: uplink::CellLoad,
+    /// Set while the downlink is too slow for pushes.
+    slow_link: Option<slow_link::SlowLink>,
+    congestion: slow_link::Congestion,
     owes_padding: bool,
 
     inactive_members: activity::MemberMask,
@@ -127,6 +135,8 @@ impl<S: ChunkScheme> Node<S> {
             pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
             downlink: Downlink::default(),
             cell_load: uplink::CellLoad::default(),
+            slow_link: None,
+            congestion: slow_link::Congestion::default(),
             owes_padding: false,
             inactive_members: 0,
             next_flooder_send_at: 0,
@@ -171,6 +181,7 @@ impl<S: ChunkScheme> Node<S> {
                 Ok(blame::Usefulness::Routine)
             }
             Message::Unsubscribe => {
+                peer.padding_owed_bytes = 0;
                 if std::mem::take(&mut peer.is_subscriber) {
                     self.send(slot, Message::UnsubscribeAck);
                 }
@@ -197,7 +208,7 @@ impl<S: ChunkScheme> Node<S> {
             Message::CloseRoutes { producer } => Ok(self.receive_close_routes(slot, &producer)),
             Message::Decline { id } => Ok(self.receive_decline(slot, id)),
             Message::PaddingRequest { len } => Ok(self.receive_padding_request(now, slot, len)),
-            Message::Padding { len } => self.receive_padding(slot, len),
+            Message::Padding { len } => self.receive_padding(now, slot, len),
         };
         if is_control && !matches!(outcome, Ok(blame::Usefulness::Useful)) {
             self.measure_control_rate(now, slot, len);
@@ -222,9 +233,11 @@ impl<S: ChunkScheme> Node<S> {
             self.measure_lateness(now, transfer_index);
             self.expire_requests(now, transfer_index);
             self.request_chunks(now, transfer_index);
+            self.hedge_requests(now, transfer_index);
         }
         self.adjust_pacer(now);
         self.measure_downlink(now);
+        self.update_slow_link(now);
         self.send_due_statuses(now);
         self.update_routes(now);
         let is_active = self.transfers.iter().any(|transfer| {

@@ -114,6 +114,7 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         if self.transfers[transfer_index].is_complete()
+            || self.is_link_slow(now)
             || self.is_preempted(transfer_index)
             || self.downlink.get_request_allowance(now) == 0
         {

@@ -55,6 +55,8 @@ impl<S: ChunkScheme> Node<S> {
         if !was_requested {
             self.downlink.record_push(now);
         }
+        // The sender holds the chunk, so its own request for it has ended.
+        exchange.parked.remove(index);
         let is_repeated = !exchange.exchanged.insert(index);
         let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1
             && !(is_repeated || exchange.was_reset);
@@ -95,11 +97,15 @@ impl<S: ChunkScheme> Node<S> {
             self.add_chunk(now, transfer_index, index, chunk);
             let duty =
                 duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
-            self.forward_chunk(now, transfer_index, index, duty);
+            // On a slow link the duty is overdue by now, and has been given to another member.
+            if self.accepts_pushes(slot) {
+                self.forward_chunk(now, transfer_index, index, duty);
+            }
         }
         if was_requested {
             self.finish_request(now, transfer_index, slot, index);
         }
+        self.record_slow_chunk(now, transfer_index, slot, index);
         Ok(Usefulness::Useful)
     }
 

@@ -1,4 +1,4 @@
-//! Heartbeats, offers and padding.
+//! Heartbeats and offers.
 //!
 //! Each heartbeat promises the next one, so silence is detected within the promised interval plus
 //! a grace period. The interval is short only towards peers that a live transfer depends on.
@@ -6,7 +6,7 @@
 use super::blame::{Outcome, Usefulness, build_malformed};
 use super::pull::SHORTCUT_US;
 use super::{Node, TransferIndex};
-use crate::limits::{MILLISECOND_US, PADDING_BYTES_MAX};
+use crate::limits::MILLISECOND_US;
 use crate::peer::Slot;
 use crate::transfer::{Offer, Transfer};
 use crate::*;
@@ -20,13 +20,7 @@ const PIGGYBACK_LEAD_US: u64 = 15 * MILLISECOND_US;
 /// Linux restarts slow start after 200 ms of idleness, which matters only on a long path.
 const IDLE_LONG_PATH_INTERVAL_US: u64 = 140 * MILLISECOND_US;
 const IDLE_INTERVAL_US: u64 = 400 * MILLISECOND_US;
-const LONG_PATH_RTT_US: u64 = 8 * MILLISECOND_US;
-/// The rate for which padding opens the congestion window: twice a cell member's share of 1 Gbit/s.
-const PADDING_BYTES_PER_MS: u64 = 8_000;
-/// Padding waits for this many confirmations of the round trip, because it is costly if wrong.
-const RTT_CONFIRMATION_COUNT: u32 = 3;
-/// Without a cell, a few connections share this.
-const MESH_PADDING_BYTES_PER_MS: u64 = 600_000;
+pub(super) const LONG_PATH_RTT_US: u64 = 8 * MILLISECOND_US;
 /// Caps the load that a peer can claim.
 const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
 
@@ -49,6 +43,8 @@ impl<S: ChunkScheme> Node<S> {
             let exchange = &transfer.exchanges[slot];
             let is_peer_busy = exchange.summary_count < transfer.chunk_count
                 && (exchange.summary.is_some() || transfer.origin.is_some());
+            // A peer without a subscription may have a slow link, and needs only the offers.
+            let is_peer_busy = is_peer_busy && peer.is_subscriber;
             let is_active = !transfer.is_stalled && (!transfer.is_complete() || is_peer_busy);
             let is_near = peer.is_cell_member()
                 || self.is_tree_neighbor(transfer.root_cell, peer.cell)
@@ -150,7 +146,6 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(super) fn receive_status(&mut self, now: Timestamp, slot: Slot, status: Status) -> Outcome {
         let peer = &mut self.peers[slot];
-        let was_confirmed = peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT;
         let is_first = peer.delay.get_min_delay_us().is_none();
         peer.delay.observe_status(now, &status);
         let limit_load = |load_us: u32| u64::from(load_us).min(LOAD_US_MAX);
@@ -158,9 +153,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.busy_until = now + limit_load(status.backlog_us);
         peer.duty_cost_us = limit_load(status.duty_cost_us);
         peer.queue_age_us = status.queue_age_us.into();
-        if !was_confirmed && peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT {
-            self.request_padding(now, slot);
-        }
+        self.request_padding(now, slot);
         if is_first {
             // The answer completes the peer's measurement of the round trip.
             self.send_status(now, slot);
@@ -252,42 +245,5 @@ impl<S: ChunkScheme> Node<S> {
             self.demote_peer(now, slot);
         }
         true
-    }
-
-    /// Asks for enough padding to take a new long path out of slow start before a block needs it.
-    fn request_padding(&mut self, now: Timestamp, slot: Slot) {
-        let peer = &mut self.peers[slot];
-        let rtt_us = peer.delay.get_rtt_us();
-        let is_mesh = self.topology.membership.is_none();
-        let mesh_bytes_per_ms = MESH_PADDING_BYTES_PER_MS / self.config.peers.len().max(2) as u64;
-        let bytes_per_ms = if is_mesh { mesh_bytes_per_ms } else { PADDING_BYTES_PER_MS };
-        let len = (rtt_us / MILLISECOND_US * bytes_per_ms).min(PADDING_BYTES_MAX.into());
-        if rtt_us >= LONG_PATH_RTT_US && peer.account.padding.try_charge(now, len) {
-            peer.padding_credit_bytes = peer.padding_credit_bytes.saturating_add(len as u32);
-            self.send(slot, Message::PaddingRequest { len: len as u32 });
-        }
-    }
-
-    pub(super) fn receive_padding_request(
-        &mut self,
-        now: Timestamp,
-        slot: Slot,
-        len: u32,
-    ) -> Usefulness {
-        let (peer, len) = (&mut self.peers[slot], len.min(PADDING_BYTES_MAX));
-        if !peer.account.repeats.try_charge(now, len.into()) {
-            return Usefulness::Useless;
-        }
-        peer.padding_owed_bytes = len;
-        self.owes_padding = true;
-        Usefulness::Routine
-    }
-
-    pub(super) fn receive_padding(&mut self, slot: Slot, len: u32) -> Outcome {
-        let credit = &mut self.peers[slot].padding_credit_bytes;
-        *credit = (credit.checked_sub(len))
-            .ok_or(Offense::UnrequestedBytes { byte_count: len.into() })?;
-        self.counters.padding_bytes_received += u64::from(len);
-        Ok(if len == 0 { Usefulness::Useless } else { Usefulness::Useful })
     }
 }

@@ -333,8 +333,11 @@ impl<S: ChunkScheme> Node<S> {
             }
             let peer = self.peers.find_identity(identity).map(|slot| &self.peers[slot]);
             let doubling_count = target.replacement_count.min(REPLACEMENT_DOUBLING_COUNT_MAX);
-            let congestion_factor =
-                if self.downlink.is_congested(now) { CONGESTED_SILENCE_FACTOR } else { 1 };
+            let congestion_factor = if self.downlink.is_congested(now) || self.slow_link.is_some() {
+                CONGESTED_SILENCE_FACTOR
+            } else {
+                1
+            };
             if let Some(peer) = peer
                 && peer.get_silence_us(now)
                     < (REPLACEMENT_SILENCE_US * congestion_factor) << doubling_count

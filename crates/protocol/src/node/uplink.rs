@@ -384,21 +384,6 @@ impl<S: ChunkScheme> Node<S> {
         self.actions.push_back(Action::Send { connection: peer.connection, message });
     }
 
-    fn send_padding(&mut self, now: Timestamp) {
-        let owed =
-            self.peers.iter_mut().filter(|peer| peer.padding_owed_bytes > 0 && !peer.is_blocked);
-        let Some(peer) = owed.max_by_key(|peer| peer.padding_owed_bytes) else {
-            self.owes_padding = false;
-            return;
-        };
-        let len = peer.padding_owed_bytes.min(CHUNK_LEN as u32);
-        peer.padding_owed_bytes -= len;
-        self.counters.padding_bytes_sent += u64::from(len);
-        self.pacer.record_send(now, len as usize);
-        let message = Message::Padding { len };
-        self.actions.push_back(Action::Send { connection: peer.connection, message });
-    }
-
     /// Verifies a chunk from the disk cache. A body with a damaged chunk is deleted.
     pub(super) fn finish_load(&mut self, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
         self.cache.disk_read_count = self.cache.disk_read_count.saturating_sub(1);

@@ -1,0 +1,112 @@
+//! Padding, which takes a new long path out of slow start before a block needs it.
+//!
+//! The receiver requests it in steps that double like the congestion window, each after the previous
+//! one has arrived. So little padding ever waits in a socket, where it would delay announcements and
+//! chunks. A slow step shows that the window has stopped growing, and ends the warm-up.
+
+use witness_commitment::CHUNK_LEN;
+
+use super::Node;
+use super::blame::{Outcome, Usefulness};
+use super::status::LONG_PATH_RTT_US;
+use crate::limits::{KIB, MILLISECOND_US, PADDING_BYTES_MAX};
+use crate::peer::Slot;
+use crate::*;
+
+/// The rate for which padding opens the congestion window: twice a cell member's share of 1 Gbit/s.
+const PADDING_BYTES_PER_MS: u64 = 8_000;
+/// Without a cell, a few connections share this.
+const MESH_PADDING_BYTES_PER_MS: u64 = 600_000;
+/// Beyond these bytes, padding waits for this many confirmations of the round trip, because it is
+/// costly if the path is short after all.
+const UNCONFIRMED_BYTES_MAX: u64 = 96 * KIB;
+const RTT_CONFIRMATION_COUNT: u32 = 3;
+/// TCP's initial congestion window.
+const FIRST_STEP_BYTES: u64 = 14 * KIB;
+/// A step is slow beyond this many round trips, which cover one retransmission, plus the margin.
+const STEP_RTT_COUNT_MAX: u64 = 3;
+const STEP_MARGIN_US: u64 = 100 * MILLISECOND_US;
+
+/// The padding that this node has requested on one connection.
+#[derive(Debug, Default)]
+pub(crate) struct WarmUp {
+    requested_bytes: u64,
+    /// When the current step becomes slow.
+    step_deadline: Timestamp,
+    is_finished: bool,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Requests the next step of padding, if one is due.
+    pub(super) fn request_padding(&mut self, now: Timestamp, slot: Slot) {
+        let peer = &mut self.peers[slot];
+        let (rtt_us, warm_up) = (peer.delay.get_rtt_us(), &mut peer.warm_up);
+        let is_confirmed = peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT;
+        if warm_up.is_finished
+            || peer.delay.measured_rtt_us.is_none()
+            || (!is_confirmed && warm_up.requested_bytes >= UNCONFIRMED_BYTES_MAX)
+            || self.slow_link.is_some()
+            || peer.padding_credit_bytes > 0
+            || self.transfers.iter().any(|it| it.is_live() && it.is_downloading())
+        {
+            return;
+        }
+        let is_mesh = self.topology.membership.is_none();
+        let mesh_bytes_per_ms = MESH_PADDING_BYTES_PER_MS / self.config.peers.len().max(2) as u64;
+        let bytes_per_ms = if is_mesh { mesh_bytes_per_ms } else { PADDING_BYTES_PER_MS };
+        let total_bytes = (rtt_us / MILLISECOND_US * bytes_per_ms).min(PADDING_BYTES_MAX.into());
+        let remaining_bytes = total_bytes.saturating_sub(warm_up.requested_bytes);
+        let len = remaining_bytes.min(warm_up.requested_bytes + FIRST_STEP_BYTES);
+        warm_up.is_finished =
+            len == 0 || rtt_us < LONG_PATH_RTT_US || !peer.account.padding.try_charge(now, len);
+        if !warm_up.is_finished {
+            warm_up.requested_bytes += len;
+            warm_up.step_deadline = now + STEP_RTT_COUNT_MAX * rtt_us + STEP_MARGIN_US;
+            peer.padding_credit_bytes = len as u32;
+            self.send(slot, Message::PaddingRequest { len: len as u32 });
+        }
+    }
+
+    pub(super) fn receive_padding(&mut self, now: Timestamp, slot: Slot, len: u32) -> Outcome {
+        let peer = &mut self.peers[slot];
+        peer.padding_credit_bytes = (peer.padding_credit_bytes.checked_sub(len))
+            .ok_or(Offense::UnrequestedBytes { byte_count: len.into() })?;
+        if len == 0 {
+            return Ok(Usefulness::Useless);
+        }
+        self.counters.padding_bytes_received += u64::from(len);
+        peer.warm_up.is_finished |= now > peer.warm_up.step_deadline;
+        self.request_padding(now, slot);
+        Ok(Usefulness::Useful)
+    }
+
+    pub(super) fn receive_padding_request(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        len: u32,
+    ) -> Usefulness {
+        let (peer, len) = (&mut self.peers[slot], len.min(PADDING_BYTES_MAX));
+        if !peer.account.repeats.try_charge(now, len.into()) {
+            return Usefulness::Useless;
+        }
+        peer.padding_owed_bytes = len;
+        self.owes_padding = true;
+        Usefulness::Routine
+    }
+
+    pub(super) fn send_padding(&mut self, now: Timestamp) {
+        let owed =
+            self.peers.iter_mut().filter(|peer| peer.padding_owed_bytes > 0 && !peer.is_blocked);
+        let Some(peer) = owed.max_by_key(|peer| peer.padding_owed_bytes) else {
+            self.owes_padding = false;
+            return;
+        };
+        let len = peer.padding_owed_bytes.min(CHUNK_LEN as u32);
+        peer.padding_owed_bytes -= len;
+        self.counters.padding_bytes_sent += u64::from(len);
+        self.pacer.record_send(now, len as usize);
+        let message = Message::Padding { len };
+        self.actions.push_back(Action::Send { connection: peer.connection, message });
+    }
+}

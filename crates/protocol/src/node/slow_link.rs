@@ -1,0 +1,275 @@
+//! Downloading over a link of a few Mbit/s.
+//!
+//! Dozens of peers push independently, and their socket buffers hold many seconds of such a link.
+//! Old blocks then delay new ones, heartbeats time out, and repair repeats what is already queued.
+//! So a node that finds its downlink this slow unsubscribes, which also ends its duties, and requests
+//! every chunk within one small window for all peers. One fast reply ends this mode.
+
+use witness_commitment::{CHUNK_LEN, CommitmentId};
+
+use super::{Node, TransferIndex};
+use crate::chunk_set::iterate_word;
+use crate::downlink::Downlink;
+use crate::limits::{MILLISECOND_US, SECOND_US};
+use crate::peer::{Slot, Subscription};
+use crate::{ChunkScheme, Message, Timestamp};
+
+/// A link is slow if one chunk takes longer: 40 Mbit/s.
+const SLOW_CHUNK_US: u64 = 13 * MILLISECOND_US;
+/// A heartbeat with a longer queueing delay has waited behind chunks.
+const QUEUE_US: u64 = 25 * MILLISECOND_US;
+/// A queue at a low rate for this long starts the mode. A pause this long ends a `Congestion`.
+const DETECTION_US: u64 = 60 * MILLISECOND_US;
+/// A longer silence is a failure of the peer, and says nothing about the link.
+const FAILED_SILENCE_US: u64 = 5 * SECOND_US;
+/// Pushes have drained once neither a push nor a queue has been seen for this long.
+const DRAIN_US: u64 = 150 * MILLISECOND_US;
+/// The window grows while replies wait less than the first time beyond the round trip, and shrinks
+/// beyond the second.
+const REPLY_WAIT_BAND_US: (u64, u64) = (120 * MILLISECOND_US, 200 * MILLISECOND_US);
+const WINDOW_CHUNKS_MIN: usize = 2;
+const INITIAL_WINDOW_CHUNKS: usize = 4;
+/// A larger window within `REPLY_WAIT_BAND_US` means that the link is not slow.
+const WINDOW_CHUNKS_MAX: usize = 32;
+/// A request expires after the round trip, twice the average wait, and this margin.
+const REQUEST_MARGIN_US: u64 = 200 * MILLISECOND_US;
+/// The mode ends if the link has had no queue for this long.
+const LIFETIME_US: u64 = 60 * SECOND_US;
+
+/// The latest period during which the downlink had a queue.
+#[derive(Debug, Default)]
+pub(super) struct Congestion {
+    started_at: Timestamp,
+    sampled_at: Timestamp,
+    /// The node's total at `started_at`.
+    received_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Request {
+    id: CommitmentId,
+    index: u32,
+    slot: Slot,
+    requested_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub(super) struct SlowLink {
+    started_at: Timestamp,
+    /// When a chunk last arrived outside the window.
+    pushed_at: Timestamp,
+    /// Unanswered and unexpired, of all transfers.
+    requests: Vec<Request>,
+    window: usize,
+    /// The moving average of the time that a reply takes beyond the round trip.
+    wait_us: u64,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns false if the peer in `slot` must not push to this node. A sentry keeps its private
+    /// peers' pushes, because a producer among them hands its chunks over that way.
+    pub(super) fn accepts_pushes(&self, slot: Slot) -> bool {
+        self.slow_link.is_none()
+            || (self.topology.membership.is_some() && self.peers[slot].cell.is_none())
+    }
+
+    /// Returns true if the downlink is slow, or has just begun to look so.
+    pub(super) fn is_link_slow(&self, now: Timestamp) -> bool {
+        self.slow_link.is_some()
+            || (self.congestion.sampled_at > 0
+                && now < self.congestion.sampled_at + DETECTION_US
+                && self.is_rate_low(now))
+    }
+
+    fn count_received_bytes(&self) -> u64 {
+        self.counters.chunk_bytes_received + self.counters.padding_bytes_received
+    }
+
+    /// Judges the rate since the congestion began. Its first chunk was partly received before.
+    fn is_rate_low(&self, now: Timestamp) -> bool {
+        let byte_count = self.count_received_bytes() - self.congestion.received_bytes;
+        (byte_count / CHUNK_LEN as u64).saturating_sub(1) * SLOW_CHUNK_US
+            <= now - self.congestion.started_at
+    }
+
+    /// Returns true if the heartbeats of most peers are delayed, which only this node's downlink
+    /// explains. A heartbeat behind a chunk may not have arrived at all.
+    fn has_downlink_queue(&self, now: Timestamp) -> bool {
+        let (mut peer_count, mut delayed_count, mut silent_count) = (0, 0, 0);
+        for (_, peer) in self.peers.iter() {
+            if peer.get_silence_us(now) < FAILED_SILENCE_US {
+                peer_count += 1;
+                delayed_count +=
+                    u32::from(peer.is_live(now) && peer.delay.inbound_queue_us > QUEUE_US);
+                silent_count += u32::from(!peer.is_live(now));
+            }
+        }
+        peer_count > 1 && delayed_count > 0 && (delayed_count + silent_count) * 3 >= peer_count * 2
+    }
+
+    pub(super) fn update_slow_link(&mut self, now: Timestamp) {
+        let has_queue =
+            self.transfers.iter().any(|it| !it.is_complete()) && self.has_downlink_queue(now);
+        if has_queue {
+            if now >= self.congestion.sampled_at + DETECTION_US {
+                let received_bytes = self.count_received_bytes();
+                self.congestion = Congestion { started_at: now, sampled_at: now, received_bytes };
+            }
+            self.congestion.sampled_at = now;
+        }
+        if self.slow_link.is_some() {
+            if now > self.congestion.sampled_at + LIFETIME_US {
+                self.end_slow_link(now);
+            }
+            self.fill_slow_window(now);
+        } else if has_queue
+            && now >= self.congestion.started_at + DETECTION_US
+            && self.is_rate_low(now)
+        {
+            self.start_slow_link(now);
+        }
+    }
+
+    fn start_slow_link(&mut self, now: Timestamp) {
+        // If most peers have unsubscribed too, no member would be left to perform duties.
+        let subscriber_count = self.peers.iter().filter(|(_, peer)| peer.is_subscriber).count();
+        if self.topology.membership.is_some() && subscriber_count * 2 <= self.peers.len() {
+            return;
+        }
+        self.slow_link = Some(SlowLink {
+            started_at: self.congestion.started_at,
+            pushed_at: now,
+            requests: Vec::new(),
+            window: INITIAL_WINDOW_CHUNKS,
+            wait_us: REPLY_WAIT_BAND_US.1,
+        });
+        self.peers.list_slots().into_iter().for_each(|slot| self.enforce_budgets(now, slot));
+    }
+
+    fn end_slow_link(&mut self, now: Timestamp) {
+        (self.slow_link, self.congestion) = Default::default();
+        self.downlink = Downlink::default();
+        self.peers.list_slots().into_iter().for_each(|slot| self.enforce_budgets(now, slot));
+    }
+
+    /// Adapts the window to a chunk that has arrived, and refills it.
+    pub(super) fn record_slow_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+    ) {
+        let Some(link) = &mut self.slow_link else { return };
+        let transfer = &self.transfers[transfer_index];
+        let is_full = link.requests.len() >= link.window;
+        let is_answered = |it: &Request| (it.id, it.index, it.slot) == (transfer.id, index, slot);
+        let Some(position) = link.requests.iter().position(is_answered) else {
+            link.pushed_at = now;
+            return self.fill_slow_window(now);
+        };
+        let duration_us = now - link.requests.remove(position).requested_at;
+        let wait_us = duration_us.saturating_sub(self.peers[slot].delay.get_rtt_us());
+        link.wait_us = (3 * link.wait_us + wait_us) / 4;
+        if wait_us > REPLY_WAIT_BAND_US.1 {
+            link.window = (link.window - 1).max(WINDOW_CHUNKS_MIN);
+        } else if wait_us < REPLY_WAIT_BAND_US.0 && is_full {
+            link.window += 1;
+        }
+        let is_whole_chunk = index + 1 < transfer.chunk_count;
+        if (is_whole_chunk && wait_us < SLOW_CHUNK_US * 3 / 4) || link.window > WINDOW_CHUNKS_MAX {
+            self.end_slow_link(now);
+        }
+        self.fill_slow_window(now);
+    }
+
+    fn expire_slow_requests(&mut self, now: Timestamp) {
+        let Some(link) = &mut self.slow_link else { return };
+        let mut late_slots = Vec::new();
+        link.requests.retain(|&Request { id, index, slot, requested_at }| {
+            let is_open = self.transfers.iter().any(|transfer| {
+                transfer.id == id
+                    && !transfer.held.contains(index)
+                    && transfer.exchanges[slot].requested.contains(index)
+            });
+            let timeout_us = 2 * link.wait_us + REQUEST_MARGIN_US;
+            let is_late =
+                is_open && now > requested_at + self.peers[slot].delay.get_rtt_us() + timeout_us;
+            late_slots.extend(is_late.then_some(slot));
+            is_open && !is_late
+        });
+        // Behind a queue, the link may be slower than any reply has shown yet.
+        if !late_slots.is_empty() && now < self.congestion.sampled_at + 2 * REQUEST_MARGIN_US {
+            link.wait_us = (link.wait_us * 2).min(FAILED_SILENCE_US);
+        }
+        late_slots.into_iter().for_each(|slot| self.demote_peer(now, slot));
+    }
+
+    /// Returns true while any missing chunk may still be on its way as a push.
+    fn is_draining(&self, now: Timestamp, link: &SlowLink) -> bool {
+        let is_unacknowledged = self.peers.iter().any(|(_, peer)| {
+            peer.subscription == Subscription::Withdrawing
+                && peer.expected_by + 2 * DRAIN_US > link.started_at
+        });
+        is_unacknowledged
+            && now < link.pushed_at.max(self.congestion.sampled_at) + DRAIN_US
+            && now < link.started_at + FAILED_SILENCE_US
+    }
+
+    /// Requests first for the blocks that can still be on time, then for the nearest to completion.
+    fn fill_slow_window(&mut self, now: Timestamp) {
+        self.expire_slow_requests(now);
+        let Some(link) = &self.slow_link else { return };
+        let window = if self.is_draining(now, link) { 0 } else { link.window };
+        let mut room = window.saturating_sub(link.requests.len());
+        // A low estimate: giving up on a block that is barely in time costs more than the reverse.
+        let chunk_us = link.wait_us / link.window as u64 * 3 / 4;
+        let mut order: Vec<_> = (self.transfers.iter().enumerate())
+            .filter(|(_, transfer)| !transfer.is_complete())
+            .map(|(transfer_index, transfer)| {
+                let missing_count = u64::from(transfer.chunk_count - transfer.held_count);
+                let is_late = now + missing_count * chunk_us > transfer.live_until;
+                (is_late, if is_late { missing_count } else { transfer.live_until }, transfer_index)
+            })
+            .collect();
+        order.sort_unstable();
+        for (_, _, transfer_index) in order {
+            if room == 0 {
+                // Waiting for the link is no stall.
+                self.transfers[transfer_index].progressed_at = now;
+            }
+            while room > 0 && self.request_slow_chunk(now, transfer_index) {
+                room -= 1;
+            }
+        }
+    }
+
+    /// Requests one chunk from the best peer that offers one. Returns false if none does.
+    fn request_slow_chunk(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        let Some(link) = &mut self.slow_link else { return false };
+        let transfer = &mut self.transfers[transfer_index];
+        let id = transfer.id;
+        let is_open = |index| link.requests.iter().any(|it| (it.id, it.index) == (id, index));
+        let candidates = self.peers.iter().filter_map(|(slot, peer)| {
+            let exchange = &transfer.exchanges[slot];
+            let mut offered = exchange.offers.iter().flat_map(|offer| {
+                let word = offer.word_index;
+                let excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
+                iterate_word(word, offer.bits & !excluded)
+            });
+            let index = offered.find(|index| !is_open(*index))?;
+            // A server's heartbeats wait behind its replies, so its silence means nothing.
+            let is_serving = link.requests.iter().any(|it| it.slot == slot);
+            let is_silent = !is_serving && peer.get_silence_us(now) > link.wait_us;
+            let is_demoted = peer.account.ranking.is_demoted(now);
+            let delay_us = peer.delay.get_rtt_us() + peer.queue_age_us;
+            Some(((is_silent, is_demoted, !peer.is_subscriber, delay_us), slot, index))
+        });
+        let Some((_, slot, index)) = candidates.min() else { return false };
+        transfer.exchanges[slot].requested.insert(index);
+        link.requests.push(Request { id, index, slot, requested_at: now });
+        self.counters.chunks_requested += 1;
+        self.send(slot, Message::Request { id, indexes: vec![index] });
+        true
+    }
+}
