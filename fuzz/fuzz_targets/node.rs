@@ -47,15 +47,16 @@ enum PeerMessage {
         witness: u8,
         full_word_count: u8,
         words: Vec<u64>,
-        root_cell: Option<u8>,
-        is_stalled: bool, inactive_members: u64,
+        tree: Option<(u8, u8)>,
+        is_stalled: bool,
+        inactive_members: u64,
     },
     Request(u8, Vec<u8>, Option<u32>),
     Chunk {
         witness: u8,
         chunk: u8,
         index: Option<u32>,
-        duty: Option<(Option<u8>, u8, bool)>,
+        duty: Option<(Option<(u8, u8)>, u8, bool)>,
     },
     Decline(u8),
     PaddingRequest(u32),
@@ -123,13 +124,20 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             duty_cost_us,
             have: None,
         }),
-        PeerMessage::Have { witness, full_word_count, words, root_cell, is_stalled, inactive_members } => {
+        PeerMessage::Have {
+            witness,
+            full_word_count,
+            words,
+            tree,
+            is_stalled,
+            inactive_members,
+        } => {
             let full_word_count = full_word_count as i8 as u32;
             let chunks = Arc::new(ChunkSummary { full_word_count, words: words.into() });
             let have = Have {
                 id: get_id(witness),
                 chunks,
-                root_cell: root_cell.map(u16::from),
+                tree: tree.map(build_tree),
                 is_stalled,
                 inactive_members,
             };
@@ -148,9 +156,9 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
         PeerMessage::Chunk { witness, chunk, index, duty } => {
             let chunks = &FIXTURE.get_witness(witness).chunks;
             let chunk = chunks[usize::from(chunk).checked_rem(chunks.len())?].to_raw();
-            let duty = duty.map(|(cell, delegation_count, is_exported)| Duty {
+            let duty = duty.map(|(tree, delegation_count, is_exported)| Duty {
                 is_exported,
-                root_cell: cell.map(u16::from),
+                tree: tree.map(build_tree),
                 delegation_count,
             });
             let chunk = RawChunk { index: index.unwrap_or(chunk.index), ..chunk };
@@ -303,3 +311,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
     steps.into_iter().for_each(|step| apply_step(&mut driver, &mut connections, step));
     driver.check_queries();
 });
+
+fn build_tree((root_cell, leaf_cell): (u8, u8)) -> TreeId {
+    TreeId { root_cell: root_cell.into(), leaf_cell: leaf_cell.into() }
+}

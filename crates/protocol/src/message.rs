@@ -101,20 +101,28 @@ pub struct Status {
 pub struct Have {
     pub id: CommitmentId,
     pub chunks: Arc<ChunkSummary>,
-    /// The cell at which the sender saw this witness enter the network.
-    pub root_cell: Option<u16>,
+    /// The tree along which the sender gets this witness.
+    pub tree: Option<TreeId>,
     /// No peer of the sender offers the remaining chunks.
     pub is_stalled: bool,
     /// The members of the sender's cell that push nothing to it, one bit for each position.
     pub inactive_members: u64,
 }
 
+/// Names one tree of cells in the plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TreeId {
+    pub root_cell: u16,
+    /// This cell gets no children, unless it is the root.
+    pub leaf_cell: u16,
+}
+
 /// Asks the receiver of a chunk to forward it to its cell and to the child cells. It is a hint:
 /// ignoring it is no offense.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Duty {
-    /// The root of the cell tree. `None` makes the receiver's cell the root.
-    pub root_cell: Option<u16>,
+    /// `None` makes the receiver's cell the root, and the sender's cell a leaf.
+    pub tree: Option<TreeId>,
     /// How often the duty was handed on within the receiver's cell.
     pub delegation_count: u8,
     /// The child cells already have the chunk, so only the receiver's own cell remains.

@@ -107,10 +107,9 @@ pub(crate) struct Peer {
     pub is_subscriber: bool,
     pub subscription: Subscription,
     pub request_window: usize,
-    /// Until then the peer is the fastest known way into this node's cell, although it is off the tree.
-    pub shortcut_until: Timestamp,
-    /// When the peer last requested chunks of a live transfer.
-    pub requested_at: Option<Timestamp>,
+    /// When the peer last depended on this node's offers: it requested chunks of a live transfer, or
+    /// gave a duty as the producer's relay.
+    pub depended_at: Option<Timestamp>,
     pub sync: SyncState,
     pub warm_up: WarmUp,
     pub padding_credit_bytes: u32,
@@ -149,8 +148,7 @@ impl Peer {
             is_subscriber: false,
             subscription: Subscription::Active,
             request_window: 0,
-            shortcut_until: 0,
-            requested_at: None,
+            depended_at: None,
             sync: SyncState::default(),
             warm_up: WarmUp::default(),
             padding_credit_bytes: 0,

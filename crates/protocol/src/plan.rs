@@ -13,7 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::PublicKey;
 
-use crate::RosterNode;
+use crate::{RosterNode, TreeId};
 
 /// A duty takes `CELL_SIZE` chunk times (17 ms at 1 Gbit/s), and each child cell adds
 /// `1 / CELL_SIZE` to the upload of every member.
@@ -28,6 +28,8 @@ const LINKS_PER_MEMBER: usize = 4;
 /// typical values for a 60 MiB witness at 1 Gbit/s.
 const LOCAL_HOP_COST: usize = 9;
 const REMOTE_HOP_COST: usize = 100;
+/// A leaf cell gets a child only if no other path leads there.
+const LEAF_HOP_COST: usize = 100_000;
 const COPY_COST: usize = 535;
 const LOAD_COST_MAX: usize = 40;
 /// Bounds the cells visited in the search for one tree, which takes about 2 ms.
@@ -40,8 +42,8 @@ struct Cell {
     /// Roster indexes.
     members: Vec<usize>,
     neighbors: BTreeSet<u16>,
-    /// The parent of every cell in the tree that has this cell as its root.
-    tree: OnceLock<Vec<u16>>,
+    /// The trees that have this cell as their root, by `TreeId::leaf_cell`. Each is the parent of every cell.
+    trees: OnceLock<Vec<OnceLock<Vec<u16>>>>,
 }
 
 #[derive(Debug)]
@@ -85,8 +87,8 @@ impl Plan {
             for (position, &node) in members.iter().enumerate() {
                 self.positions[node] = (self.cells.len() as u16, position);
             }
-            let (neighbors, tree) = Default::default();
-            self.cells.push(Cell { region, members, neighbors, tree });
+            let (neighbors, trees) = Default::default();
+            self.cells.push(Cell { region, members, neighbors, trees });
         }
         let strides = match count {
             ..=32 => vec![1, count.isqrt()],
@@ -118,6 +120,19 @@ impl Plan {
         self.positions[node].0
     }
 
+    pub fn get_cell_count(&self) -> u16 {
+        self.cells.len() as u16
+    }
+
+    /// Returns roster indexes. A cell that is not in this plan has none.
+    pub fn list_members(&self, cell: u16) -> &[usize] {
+        self.cells.get(usize::from(cell)).map_or(&[], |cell| &cell.members)
+    }
+
+    pub fn is_same_region(&self, first: u16, second: u16) -> bool {
+        self.cells[usize::from(first)].region == self.cells[usize::from(second)].region
+    }
+
     /// Returns the index of `node` among the members of its cell, which is below 64.
     pub fn get_position(&self, node: usize) -> usize {
         self.positions[node].1
@@ -146,23 +161,28 @@ impl Plan {
         peers
     }
 
-    /// Returns the parent of every cell in the tree from `root`; the root is its own parent.
-    /// Returns `None` if `root` is no cell of this plan.
-    pub fn get_tree(&self, root: u16) -> Option<&[u16]> {
-        Some(self.cells.get(usize::from(root))?.tree.get_or_init(|| self.compute_tree(root)))
+    /// Returns the parent of every cell; the root is its own parent. Returns `None` if `id` names a
+    /// cell that is not in this plan.
+    pub fn get_tree(&self, id: TreeId) -> Option<&[u16]> {
+        let root = self.cells.get(usize::from(id.root_cell))?;
+        let trees = root.trees.get_or_init(|| vec![OnceLock::new(); self.cells.len()]);
+        Some(trees.get(usize::from(id.leaf_cell))?.get_or_init(|| self.compute_tree(id)))
     }
 
-    pub fn list_children(&self, root: u16, cell: u16) -> impl Iterator<Item = u16> {
-        let tree = self.get_tree(root);
+    pub fn list_children(&self, id: TreeId, cell: u16) -> impl Iterator<Item = u16> {
+        let tree = self.get_tree(id);
         (self.cells[usize::from(cell)].neighbors.iter().copied())
             .filter(move |child| tree.is_some_and(|tree| tree[usize::from(*child)] == cell))
     }
 
     /// Returns the best of several greedy trees. Every node draws the same ones.
-    fn compute_tree(&self, root: u16) -> Vec<u16> {
+    fn compute_tree(&self, id: TreeId) -> Vec<u16> {
+        let root = id.root_cell;
         let mut random = ChaCha8Rng::seed_from_u64(root.into());
-        let trees = (0..(SEARCH_CELL_COUNT / self.cells.len()).clamp(1, SEARCH_TREE_COUNT_MAX))
-            .map(|_| self.grow_tree(root, &mut random));
+        // Peers can name any pair of cells, so the search for those trees is short.
+        let budget = if id.leaf_cell == root { SEARCH_CELL_COUNT } else { SEARCH_CELL_COUNT / 16 };
+        let trees = (0..(budget / self.cells.len()).clamp(1, SEARCH_TREE_COUNT_MAX))
+            .map(|_| self.grow_tree(id, &mut random));
         let best = trees.min_by_key(|edges| self.estimate_finish_times(edges)).unwrap_or_default();
         let mut parents = vec![root; self.cells.len()];
         best.into_iter().for_each(|(parent, child)| parents[child] = parent as u16);
@@ -176,13 +196,13 @@ impl Plan {
 
     /// Runs Dijkstra's algorithm with random noise, and with edges that become dearer as their tail
     /// gains children. Returns the (parent, child) edges, each after the edge to its parent.
-    fn grow_tree(&self, root: u16, random: &mut ChaCha8Rng) -> Vec<(usize, usize)> {
+    fn grow_tree(&self, id: TreeId, random: &mut ChaCha8Rng) -> Vec<(usize, usize)> {
+        let (root, leaf) = (usize::from(id.root_cell), usize::from(id.leaf_cell));
         let mut tree = Vec::new();
         let mut arrivals = vec![None; self.cells.len()];
         let mut child_counts = vec![0usize; self.cells.len()];
         // Each candidate holds its cost, and the child count of its parent that the cost includes.
-        let mut candidates =
-            BinaryHeap::from([Reverse((0, 0, usize::from(root), usize::from(root)))]);
+        let mut candidates = BinaryHeap::from([Reverse((0, 0, root, root))]);
         while let Some(Reverse((cost, counted, parent, child))) = candidates.pop() {
             if arrivals[child].is_some() {
                 continue;
@@ -201,7 +221,8 @@ impl Plan {
             }
             for next in self.cells[child].neighbors.iter().map(|next| usize::from(*next)) {
                 let noise = random.next_u32() as usize % (3 * LOCAL_HOP_COST);
-                let cost = arrival + self.get_hop_cost(child, next) + noise;
+                let penalty = if child == leaf && leaf != root { LEAF_HOP_COST } else { 0 };
+                let cost = arrival + self.get_hop_cost(child, next) + noise + penalty;
                 candidates.push(Reverse((cost, 0, child, next)));
             }
         }

@@ -8,10 +8,10 @@ use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
-use crate::node::{ArrivalRate, Round};
+use crate::node::{ArrivalRate, Origin, Round};
 use crate::peer::Slot;
 use crate::route_table::StripeMask;
-use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp};
+use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp, TreeId};
 
 /// A download without a new chunk for this long is stalled.
 const STALL_US: u64 = 600 * MILLISECOND_US;
@@ -81,22 +81,13 @@ pub(crate) struct Load<V> {
     pub chunk: Option<V>,
 }
 
-/// The state of the producer's relay, which gives each chunk to one peer as a duty.
-#[derive(Debug, Default)]
-pub(crate) struct Origin {
-    /// The chunks below this index were sent at least once.
-    pub next_index: u32,
-    pub retries: VecDeque<u32>,
-    pub attempt_counts: Vec<u8>,
-    pub sent_at: Timestamp,
-}
-
 /// The state of one transfer with one peer.
 #[derive(Debug, Default)]
 pub(crate) struct Exchange {
     /// The peer's latest `Have`.
     pub summary: Option<Arc<ChunkSummary>>,
     pub summary_count: u32,
+    pub tree: Option<TreeId>,
     /// Chunks that were sent to the peer or received from it.
     pub exchanged: ChunkSet,
     /// The `Transfer::get_have_version` that the peer last received.
@@ -163,7 +154,7 @@ pub(crate) struct Transfer<V> {
     pub is_accepted: bool,
     /// The peer for whose sake alone this transfer exists.
     pub opened_for: Option<Slot>,
-    pub root_cell: Option<u16>,
+    pub tree: Option<TreeId>,
     /// When a chunk last arrived, or the download was last held back on purpose.
     pub progressed_at: Timestamp,
     /// When a peer last needed something.
@@ -224,7 +215,7 @@ impl<V> Transfer<V> {
             live_until: 0,
             is_accepted: false,
             opened_for: None,
-            root_cell: None,
+            tree: None,
             progressed_at: now,
             used_at: now,
             opened_at: now,

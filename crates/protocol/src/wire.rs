@@ -10,7 +10,7 @@ use witness_commitment::{Announcement, CHUNK_LEN, CommitmentId, PublicKey, RawCh
 
 use crate::{
     ChunkScheme, ChunkSummary, Duty, Equivocation, Have, Message, Route, RoutePath, Routes, Status,
-    SyncReply,
+    SyncReply, TreeId,
 };
 
 pub const PROTOCOL_VERSION: u16 = 2;
@@ -86,10 +86,10 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
                 + reply.announcements.len() * (ANNOUNCEMENT_LEN + 1)
         }
         Message::Status(status) => {
-            37 + status.have.as_ref().map_or(0, |have| ID_LEN + 15 + 8 * have.chunks.words.len())
+            37 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
-        Message::Chunk { chunk, .. } => ID_LEN + 11 + S::get_encoded_len(chunk),
+        Message::Chunk { chunk, .. } => ID_LEN + 13 + S::get_encoded_len(chunk),
         Message::Decline { .. } => ID_LEN,
         Message::Routes(routes) => {
             KEY_LEN
@@ -156,7 +156,7 @@ pub fn encode_message(message: &Message<RawChunk>, output: &mut BytesMut) -> Byt
             output.put_u8(CHUNK);
             put_id(output, id);
             output.put_u8(duty.is_some().into());
-            output.put_u16(duty.and_then(|duty| duty.root_cell).unwrap_or(NO_CELL));
+            put_tree(output, duty.and_then(|duty| duty.tree));
             output.put_u8(duty.map_or(0, |duty| duty.delegation_count));
             output.put_u8(duty.is_some_and(|duty| duty.is_exported).into());
             output.put_u32(chunk.index);
@@ -214,12 +214,17 @@ fn put_status(output: &mut BytesMut, status: &Status) {
     output.put_u32(status.duty_cost_us);
     if let Some(have) = &status.have {
         put_id(output, &have.id);
-        output.put_u16(have.root_cell.unwrap_or(NO_CELL));
+        put_tree(output, have.tree);
         output.put_u8(have.is_stalled.into());
         output.put_u64(have.inactive_members);
         output.put_u32(have.chunks.full_word_count);
         have.chunks.words.iter().for_each(|word| output.put_u64(*word));
     }
+}
+
+fn put_tree(output: &mut BytesMut, tree: Option<TreeId>) {
+    output.put_u16(tree.map_or(NO_CELL, |tree| tree.root_cell));
+    output.put_u16(tree.map_or(NO_CELL, |tree| tree.leaf_cell));
 }
 
 fn put_routes(output: &mut BytesMut, routes: &Routes) {
@@ -312,8 +317,9 @@ impl Reader {
         Ok(CommitmentId { height: self.0.try_get_u64()?, digest: self.read_array()? })
     }
 
-    fn read_cell(&mut self) -> Result<Option<u16>, DecodeError> {
-        Ok(Some(self.0.try_get_u16()?).filter(|cell| *cell != NO_CELL))
+    fn read_tree(&mut self) -> Result<Option<TreeId>, DecodeError> {
+        let tree = TreeId { root_cell: self.0.try_get_u16()?, leaf_cell: self.0.try_get_u16()? };
+        Ok((tree.root_cell != NO_CELL).then_some(tree))
     }
 
     fn read_announcement(&mut self) -> Result<Announcement, DecodeError> {
@@ -351,7 +357,7 @@ impl Reader {
     fn read_have(&mut self) -> Result<Have, DecodeError> {
         Ok(Have {
             id: self.read_id()?,
-            root_cell: self.read_cell()?,
+            tree: self.read_tree()?,
             is_stalled: self.read_flag()?,
             inactive_members: self.0.try_get_u64()?,
             chunks: Arc::new(ChunkSummary {
@@ -379,7 +385,7 @@ impl Reader {
     fn read_chunk(&mut self) -> Result<Message<RawChunk>, DecodeError> {
         let id = self.read_id()?;
         let duty = self.read_flag()?.then_some(Duty {
-            root_cell: self.read_cell()?,
+            tree: self.read_tree()?,
             delegation_count: self.0.try_get_u8()?,
             is_exported: self.read_flag()?,
         });

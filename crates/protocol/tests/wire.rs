@@ -41,18 +41,21 @@ fn generate_equivocation() -> impl Strategy<Value = Equivocation> {
         .prop_map(|(first, second)| Equivocation { first, second })
 }
 
-fn generate_cell() -> impl Strategy<Value = Option<u16>> {
-    option::of(0..u16::MAX)
+fn generate_tree() -> impl Strategy<Value = Option<TreeId>> {
+    option::of(
+        (0..u16::MAX, any::<u16>())
+            .prop_map(|(root_cell, leaf_cell)| TreeId { root_cell, leaf_cell }),
+    )
 }
 
 fn generate_status() -> impl Strategy<Value = Status> {
     let summary = (any::<u32>(), vec(any::<u64>(), 0..20))
         .prop_map(|(full_word_count, words)| ChunkSummary { full_word_count, words: words.into() });
-    let have = (generate_id(), summary.prop_map(Arc::new), generate_cell(), any::<(bool, u64)>())
-        .prop_map(|(id, chunks, root_cell, (is_stalled, inactive_members))| Have {
+    let have = (generate_id(), summary.prop_map(Arc::new), generate_tree(), any::<(bool, u64)>())
+        .prop_map(|(id, chunks, tree, (is_stalled, inactive_members))| Have {
             id,
             chunks,
-            root_cell,
+            tree,
             is_stalled,
             inactive_members,
         });
@@ -73,8 +76,8 @@ fn generate_status() -> impl Strategy<Value = Status> {
 }
 
 fn generate_chunk() -> impl Strategy<Value = RawMessage> {
-    let duty = (generate_cell(), any::<u8>()).prop_map(|(root_cell, delegation_count)| Duty {
-        root_cell,
+    let duty = (generate_tree(), any::<u8>()).prop_map(|(tree, delegation_count)| Duty {
+        tree,
         delegation_count,
         is_exported: delegation_count % 2 == 1,
     });

@@ -6,17 +6,18 @@
 //! it balances the cell around failed members and uneven links without any agreement.
 //!
 //! Whoever gives a duty checks that other members come to hold the chunk, and demotes the recipient
-//! if they do not. The producer's relay then gives the chunk again; elsewhere `pull` repairs it.
+//! if they do not. `origin` then gives the chunk again; elsewhere `pull` repairs it.
 
 use rand::Rng;
 
+use super::origin::ATTEMPT_COUNT_MAX;
 use super::pull::is_credible;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Peer, Slot};
 use crate::transfer::{DutyCheck, Push};
-use crate::{ChunkScheme, Duty, Timestamp};
+use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 
 /// A member whose uplink is further behind leaves the export to its delegate as well.
 const EXPORT_BACKLOG_US_MAX: u64 = 60 * MILLISECOND_US;
@@ -32,18 +33,9 @@ const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
 /// The time for a duty to show in other members' offers, beyond the round trip and reported load.
 const CONFIRMATION_US: u64 = 120 * MILLISECOND_US;
 const CONFIRMATION_LAG_US_MAX: u64 = 200 * MILLISECOND_US;
-/// The producer's relay gives no duty to a peer whose uplink is further behind.
-const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
 /// From this round trip on, giving a failed duty again is faster than an import.
 const DISTANT_RTT_US: u64 = 40 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
-const ATTEMPT_COUNT_MAX: u8 = 4;
-/// With fewer reliable members, the producer's relay also feeds peers outside its cell.
-const ENTRY_MEMBER_COUNT_MIN: usize = 4;
-/// With fewer reliable peers than this, it dials more.
-const ENTRY_PEER_COUNT_MIN: usize = 12;
-/// If it can send nothing for this long, it offers the body and serves requests instead.
-const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 
 /// Returns when `peer` would finish one more duty.
 fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
@@ -73,7 +65,7 @@ fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
 
 /// Returns the best recipient of a duty. Ties go to the one that was chosen least recently. No
 /// claimed load counts as lower than the median, or a peer that feigns idleness would get every duty.
-fn select_recipient<'a>(
+pub(super) fn select_recipient<'a>(
     now: Timestamp,
     peers: impl Iterator<Item = (Slot, &'a Peer)> + Clone,
 ) -> Option<Slot> {
@@ -90,12 +82,11 @@ fn select_recipient<'a>(
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if a peer in `cell` is in the parent or a child of this node's cell. A peer
     /// outside the plan, or an unknown root, counts as true.
-    pub(super) fn is_tree_neighbor(&self, root_cell: Option<u16>, cell: Option<u16>) -> bool {
-        let (Some(own), Some(root), Some(cell)) = (&self.topology.membership, root_cell, cell)
-        else {
+    pub(super) fn is_tree_neighbor(&self, tree: Option<TreeId>, cell: Option<u16>) -> bool {
+        let (Some(own), Some(tree), Some(cell)) = (&self.topology.membership, tree, cell) else {
             return true;
         };
-        own.plan.get_tree(root).is_none_or(|parents| {
+        own.plan.get_tree(tree).is_none_or(|parents| {
             parents[usize::from(cell)] == own.cell || parents[usize::from(own.cell)] == cell
         })
     }
@@ -105,7 +96,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Iterates over the peers to which the chunk can be pushed.
-    fn list_recipients(
+    pub(super) fn list_recipients(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -125,29 +116,41 @@ impl<S: ChunkScheme> Node<S> {
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
+        source: Slot,
         index: u32,
         duty: Option<Duty>,
     ) {
         let Some(own_cell) = self.topology.membership.as_ref().map(|own| own.cell) else { return };
-        let transfer = &mut self.transfers[transfer_index];
-        let was_imported = transfer.importing.remove(index);
-        let import = Duty { root_cell: transfer.root_cell, ..Duty::default() };
-        let is_first_copy = || !self.is_offered_in_cell(now, transfer_index, index);
-        let Some(duty) = duty.or_else(|| (was_imported && is_first_copy()).then_some(import))
-        else {
-            return;
+        let was_imported = self.transfers[transfer_index].importing.remove(index);
+        let duty = match duty {
+            Some(duty) => {
+                if duty.delegation_count == 0 {
+                    self.feeder.record_duty();
+                }
+                if duty.tree.is_none() {
+                    self.peers[source].depended_at = Some(now);
+                }
+                duty
+            }
+            None if was_imported && !self.is_offered_in_cell(now, transfer_index, index) => {
+                self.record_import(transfer_index, source);
+                Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() }
+            }
+            None => return,
         };
-        let root_cell = duty.root_cell.unwrap_or(own_cell);
-        self.transfers[transfer_index].root_cell = Some(root_cell);
+        // The producer's relay gives duties outside its own cell only if that one cannot forward.
+        let leaf_cell = self.peers[source].cell.unwrap_or(own_cell);
+        let tree = duty.tree.unwrap_or(TreeId { root_cell: own_cell, leaf_cell });
+        self.transfers[transfer_index].tree = Some(tree);
         let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX;
-        let mut duty = Duty { root_cell: Some(root_cell), ..duty };
+        let mut duty = Duty { tree: Some(tree), ..duty };
         let delegate =
             can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
         if !duty.is_exported {
-            let exports = self.select_exports(now, transfer_index, index, root_cell);
+            let exports = self.select_exports(now, transfer_index, index, tree);
             if delegate.is_none() || self.can_export(now, transfer_index, &exports) {
                 for slot in exports.into_iter().flatten() {
-                    let duty = Duty { root_cell: Some(root_cell), ..Duty::default() };
+                    let duty = Duty { tree: Some(tree), ..Duty::default() };
                     self.queue_duty(now, transfer_index, slot, index, duty);
                 }
                 duty.is_exported = true;
@@ -234,10 +237,10 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         transfer_index: TransferIndex,
         index: u32,
-        root_cell: u16,
+        tree: TreeId,
     ) -> Vec<Option<Slot>> {
         let Some(own) = &self.topology.membership else { return Vec::new() };
-        let children = own.plan.list_children(root_cell, own.cell);
+        let children = own.plan.list_children(tree, own.cell);
         children.filter_map(|child| self.select_link(now, transfer_index, index, child)).collect()
     }
 
@@ -302,7 +305,13 @@ impl<S: ChunkScheme> Node<S> {
         self.transfers[transfer_index].queue_push(push);
     }
 
-    fn assign_duty(&mut self, now: Timestamp, slot: Slot, index: u32, duty: Duty) -> Push {
+    pub(super) fn assign_duty(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        index: u32,
+        duty: Duty,
+    ) -> Push {
         let peer = &mut self.peers[slot];
         let finish_at = peer.assigned_until.max(now) + peer.duty_cost_us.max(MILLISECOND_US);
         peer.assigned_until = finish_at.min(now + ASSIGNED_US_MAX);
@@ -321,7 +330,8 @@ impl<S: ChunkScheme> Node<S> {
         let load_us = (peer.busy_until.saturating_sub(now) + peer.delay.outbound_queue_us)
             .min(CONFIRMATION_US);
         // A duty that enters another cell is confirmed through the tree, by a less direct path.
-        let is_indirect = transfer.origin.is_some() && !peer.is_cell_member();
+        let is_indirect =
+            transfer.origin.is_some() && peer.cell != transfer.tree.map(|tree| tree.root_cell);
         let timeout_us = (CONFIRMATION_US + peer.delay.get_rtt_us()) << u32::from(is_indirect);
         // The recipient may delegate, so the most loaded member of its cell sets the pace.
         let members = self
@@ -345,57 +355,9 @@ impl<S: ChunkScheme> Node<S> {
         });
     }
 
-    /// Chooses the next chunk that the producer's relay sends, and its recipient.
-    pub(super) fn select_origin_push(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-    ) -> Option<Push> {
-        let index = loop {
-            let transfer = &self.transfers[transfer_index];
-            let origin = transfer.origin.as_ref()?;
-            if origin.next_index < transfer.chunk_count {
-                break origin.next_index;
-            }
-            let index = *origin.retries.front()?;
-            // Each earlier recipient may hold the chunk without passing it on.
-            let attempt_count = origin.attempt_counts[index as usize];
-            if attempt_count < ATTEMPT_COUNT_MAX
-                && self.count_holders(now, transfer_index, index, |_, _| true) <= attempt_count
-                && self.list_recipients(now, transfer_index, index).next().is_some()
-            {
-                break index;
-            }
-            self.transfers[transfer_index].origin.as_mut()?.retries.pop_front();
-        };
-        let recipients = self.list_recipients(now, transfer_index, index);
-        let reliable = recipients.clone().filter(|(_, peer)| peer.is_reliable(now));
-        let has_reliable = reliable.clone().next().is_some();
-        let has_cell =
-            reliable.filter(|(_, peer)| peer.is_cell_member()).count() >= ENTRY_MEMBER_COUNT_MIN;
-        let exchanges = &self.transfers[transfer_index].exchanges;
-        let candidates = recipients.filter(|(slot, peer)| {
-            (peer.is_reliable(now) || !has_reliable)
-                && (peer.is_cell_member() || !has_cell)
-                && !peer.is_blocked
-                && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX + self.cell_load.slack_us
-                && exchanges[*slot].has_push_credit()
-        });
-        let slot = select_recipient(now, candidates)?;
-        let origin = self.transfers[transfer_index].origin.as_mut()?;
-        if index == origin.next_index {
-            origin.next_index += 1;
-        } else {
-            origin.retries.pop_front();
-        }
-        origin.attempt_counts[index as usize] += 1;
-        origin.sent_at = now;
-        Some(self.assign_duty(now, slot, index, Duty::default()))
-    }
-
     /// Counts, up to `ATTEMPT_COUNT_MAX`, the live peers that pass `filter` and offer the chunk.
     /// Demoted ones count, or each mistaken demotion would cause further ones.
-    fn count_holders(
+    pub(super) fn count_holders(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -422,7 +384,9 @@ impl<S: ChunkScheme> Node<S> {
         for check @ DutyCheck { slot, index, .. } in due {
             let (cell, is_live) = (self.peers[slot].cell, self.peers[slot].is_live(now));
             let is_observer = |other_slot, other: &Peer| {
-                other_slot != slot && other.cell.is_some() && (is_origin || other.cell == cell)
+                other_slot != slot
+                    && other.cell.is_some()
+                    && if is_origin { self.is_entry_observer(other) } else { other.cell == cell }
             };
             // Outside the plan, a node's peers are not expected to be connected to each other.
             let is_observable = cell.is_some()
@@ -458,24 +422,8 @@ impl<S: ChunkScheme> Node<S> {
         } else if let Some(Some(slot)) =
             distant_cell.and_then(|cell| self.select_link(now, transfer_index, index, cell))
         {
-            let duty =
-                Duty { root_cell: self.transfers[transfer_index].root_cell, ..Duty::default() };
+            let duty = Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() };
             self.queue_duty(now, transfer_index, slot, index, duty);
         }
-    }
-
-    /// Dials more peers if too few forward, and ends the producer's role once all is handed over.
-    fn check_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        let reliable_count = self.peers.iter().filter(|(_, peer)| peer.is_reliable(now)).count();
-        if reliable_count < ENTRY_PEER_COUNT_MIN {
-            self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
-        }
-        let transfer = &mut self.transfers[transfer_index];
-        transfer.used_at = now;
-        let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
-        transfer.origin.take_if(|origin| {
-            let is_sent = origin.next_index == transfer.chunk_count && origin.retries.is_empty();
-            (is_sent && is_settled) || now > origin.sent_at + ORIGIN_TIMEOUT_US
-        });
     }
 }

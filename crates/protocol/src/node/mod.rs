@@ -10,6 +10,7 @@
 //! | `receive`, `pull`, `hedge` | verifying chunks; requesting what is missing |
 //! | `slow_link` | downloading without pushes, over a link of a few Mbit/s |
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
+//! | `origin`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
 //! | `activity` | which members do their share of the forwarding |
 //! | `shared_duty` | a peer that gives one duty to many members |
 //! | `routes`, `stripes`, `lateness` | stripe trees without a cell: building, forwarding, repair |
@@ -21,9 +22,11 @@ mod blame;
 mod cache;
 mod connection;
 mod duty;
+mod feeder;
 mod fetch;
 mod hedge;
 mod lateness;
+mod origin;
 mod padding;
 mod pull;
 mod query;
@@ -47,6 +50,7 @@ use witness_commitment::{CommitmentId, PublicKey};
 
 pub(crate) use self::activity::{Activity, Round};
 pub(crate) use self::lateness::{ArrivalRate, Lateness};
+pub(crate) use self::origin::Origin;
 pub(crate) use self::padding::WarmUp;
 use crate::downlink::Downlink;
 use crate::ledger::Ledger;
@@ -101,7 +105,8 @@ pub struct Node<S: ChunkScheme> {
     slow_link: Option<slow_link::SlowLink>,
     congestion: slow_link::Congestion,
     owes_padding: bool,
-
+    feeder: feeder::Feeder,
+    relocation: Option<origin::Relocation>,
     inactive_members: activity::MemberMask,
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,
@@ -138,6 +143,8 @@ impl<S: ChunkScheme> Node<S> {
             slow_link: None,
             congestion: slow_link::Congestion::default(),
             owes_padding: false,
+            feeder: feeder::Feeder::default(),
+            relocation: None,
             inactive_members: 0,
             next_flooder_send_at: 0,
             next_tick_at: now,
@@ -234,6 +241,7 @@ impl<S: ChunkScheme> Node<S> {
             self.expire_requests(now, transfer_index);
             self.request_chunks(now, transfer_index);
             self.hedge_requests(now, transfer_index);
+            self.request_ahead(now, transfer_index);
         }
         self.adjust_pacer(now);
         self.measure_downlink(now);

@@ -39,8 +39,6 @@ pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
 const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
-/// A shortcut, and the frequent offers that it needs, last into the next block.
-pub(super) const SHORTCUT_US: u64 = 2500 * MILLISECOND_US;
 const STALLS_PER_TIMELINE_MAX: usize = 16;
 
 fn get_window(peer: &Peer) -> usize {
@@ -68,13 +66,13 @@ pub(super) fn score_importer(identity: &PublicKey, index: u32) -> u64 {
 }
 
 /// What one pass over the offers needs to know about the other peers.
-struct Pass {
+pub(super) struct Pass {
     /// `None` if offers are requested at once.
     overdue_us: Option<u64>,
     /// Bitmaps of the chunks that reliable members offer, and that any reliable peer offers.
-    offered_in_cell: Vec<u64>,
+    pub offered_in_cell: Vec<u64>,
     offered_reliably: Vec<u64>,
-    reliable_members: Vec<PublicKey>,
+    pub reliable_members: Vec<PublicKey>,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -136,7 +134,7 @@ impl<S: ChunkScheme> Node<S> {
                 .is_some()
             {}
             let is_due = offers.front().is_some_and(|o| {
-                now >= o.offered_at + overdue_us.unwrap_or(0) || now < peer.shortcut_until
+                now >= o.offered_at + overdue_us.unwrap_or(0) || self.feeder.is_feeding(peer)
             });
             if is_due
                 && peer.is_reliable(now)
@@ -166,7 +164,7 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn prepare_pass(
+    pub(super) fn prepare_pass(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -209,7 +207,7 @@ impl<S: ChunkScheme> Node<S> {
         pass: &Pass,
     ) {
         let is_tree_neighbor =
-            self.is_tree_neighbor(self.transfers[transfer_index].root_cell, self.peers[slot].cell);
+            self.is_tree_neighbor(self.transfers[transfer_index].tree, self.peers[slot].cell);
         let stripe_waits = self.get_stripe_waits(transfer_index, slot);
         let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
         let exchange = &mut transfer.exchanges[slot];
@@ -227,9 +225,9 @@ impl<S: ChunkScheme> Node<S> {
         let wait_us = pass.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
         let window_room = get_window(peer).saturating_sub(exchange.open_requests.len());
         let mut count_max = window_room.min(self.downlink.get_request_allowance(now));
-        // The first importer does not wait at a shortcut. The others keep their turns.
-        let is_shortcut = now < peer.shortcut_until && !is_last_resort;
-        let first_wait_us = if is_shortcut { 0 } else { wait_us };
+        // The first importer does not wait at the feeder. The others keep their turns.
+        let is_feeder = self.feeder.is_feeding(peer) && !is_last_resort;
+        let first_wait_us = if is_feeder { 0 } else { wait_us };
         if pass.overdue_us.is_some() && peer.is_cell_member() {
             count_max = count_max.min(REPAIR_BATCH_CHUNKS);
         }
@@ -250,6 +248,9 @@ impl<S: ChunkScheme> Node<S> {
             }
             if is_import {
                 excluded |= pass.offered_in_cell[word];
+            }
+            if now < offer.offered_at + wait_us {
+                excluded |= transfer.importing.get_word(word);
             }
             let turn = (now - offer.offered_at).saturating_sub(wait_us) / (IMPORT_TURN_US + rtt_us);
             for index in iterate_word(word, offer.bits & !excluded) {
@@ -287,27 +288,6 @@ impl<S: ChunkScheme> Node<S> {
             self.downlink.record_requests(now, indexes.len());
             let id = transfer.id;
             self.send(slot, Message::Request { id, indexes });
-        }
-    }
-
-    /// Notes whether an import from `slot` was the first copy in this node's cell. If the tree's
-    /// path into the cell has failed, every import is, and waiting for a push only adds delay.
-    pub(super) fn record_import(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        slot: Slot,
-        index: u32,
-    ) {
-        let transfer = &self.transfers[transfer_index];
-        let is_first_copy = transfer.importing.contains(index)
-            && !transfer.held.contains(index)
-            && !self.is_offered_in_cell(now, transfer_index, index);
-        let is_shortcut =
-            is_first_copy && !self.is_tree_neighbor(transfer.root_cell, self.peers[slot].cell);
-        let cell = self.peers[slot].cell;
-        for peer in self.peers.iter_mut().filter(|peer| peer.cell == cell) {
-            peer.shortcut_until = if is_shortcut { now + SHORTCUT_US } else { 0 };
         }
     }
 

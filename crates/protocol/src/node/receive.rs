@@ -7,7 +7,7 @@ use super::{Node, TransferIndex};
 use crate::limits::MIB;
 use crate::peer::{Slot, Subscription};
 use crate::route_table::get_stripe;
-use crate::transfer::Origin;
+
 use crate::*;
 
 /// Two members sometimes import the same chunk, and both push it. A peer may send duplicates up to
@@ -61,11 +61,7 @@ impl<S: ChunkScheme> Node<S> {
         let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1
             && !(is_repeated || exchange.was_reset);
         exchange.arrival_rate.record_chunk();
-        if was_requested && transfer.is_live() && peer.cell.is_some() && !peer.is_cell_member() {
-            self.record_import(now, transfer_index, slot, index);
-        }
-        let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
-        let exchange = &mut transfer.exchanges[slot];
+
         let allowance = &mut peer.account.duplicate_allowance_bytes;
         if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;
@@ -99,7 +95,7 @@ impl<S: ChunkScheme> Node<S> {
                 duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
             // On a slow link the duty is overdue by now, and has been given to another member.
             if self.accepts_pushes(slot) {
-                self.forward_chunk(now, transfer_index, index, duty);
+                self.forward_chunk(now, transfer_index, slot, index, duty);
             }
         }
         if was_requested {
@@ -223,11 +219,8 @@ impl<S: ChunkScheme> Node<S> {
             body.insert_chunk(index, chunk);
         }
         let Some(transfer_index) = self.open_transfer(now, key, true) else { return };
-        let transfer = &mut self.transfers[transfer_index];
         if is_new {
-            let attempt_counts = vec![0; transfer.chunk_count as usize];
-            transfer.origin = Some(Origin { attempt_counts, sent_at: now, ..Origin::default() });
-            transfer.root_cell = self.topology.membership.as_ref().map(|own| own.cell);
+            self.start_origin(now, transfer_index);
         }
         self.complete_body(now, transfer_index);
         self.actions.push_back(Action::ChunksReadable(key.get_block()));

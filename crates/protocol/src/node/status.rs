@@ -4,7 +4,7 @@
 //! a grace period. The interval is short only towards peers that a live transfer depends on.
 
 use super::blame::{Outcome, Usefulness, build_malformed};
-use super::pull::SHORTCUT_US;
+
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::Slot;
@@ -15,6 +15,8 @@ pub(super) const HEARTBEAT_GRACE_US: u64 = 75 * MILLISECOND_US;
 /// During a live transfer: towards the cell and its tree neighbors, and towards other peers.
 const TREE_INTERVAL_US: u64 = 40 * MILLISECOND_US;
 const OTHER_INTERVAL_US: u64 = 100 * MILLISECOND_US;
+/// A peer that has depended on offers gets them at the shorter interval into the next block.
+const DEPENDENCE_US: u64 = 2500 * MILLISECOND_US;
 /// A heartbeat this close to being due shares a write with a chunk.
 const PIGGYBACK_LEAD_US: u64 = 15 * MILLISECOND_US;
 /// Linux restarts slow start after 200 ms of idleness, which matters only on a long path.
@@ -47,8 +49,8 @@ impl<S: ChunkScheme> Node<S> {
             let is_peer_busy = is_peer_busy && peer.is_subscriber;
             let is_active = !transfer.is_stalled && (!transfer.is_complete() || is_peer_busy);
             let is_near = peer.is_cell_member()
-                || self.is_tree_neighbor(transfer.root_cell, peer.cell)
-                || peer.requested_at.is_some_and(|at| peer.status_due_at < at + SHORTCUT_US);
+                || self.is_tree_neighbor(transfer.tree, peer.cell)
+                || peer.depended_at.is_some_and(|at| peer.status_due_at < at + DEPENDENCE_US);
             let is_near = transfer.is_live() && (is_near || transfer.origin.is_some());
             is_active.then_some(if is_near { TREE_INTERVAL_US } else { OTHER_INTERVAL_US })
         };
@@ -132,7 +134,7 @@ impl<S: ChunkScheme> Node<S> {
                 let have = Some(Have {
                     id: transfer.id,
                     chunks: transfer.get_offered_chunks(),
-                    root_cell: transfer.root_cell,
+                    tree: transfer.tree,
                     is_stalled: transfer.is_stalled,
                     inactive_members: self.inactive_members,
                 });
@@ -211,11 +213,12 @@ impl<S: ChunkScheme> Node<S> {
         if summary_count < transfer.chunk_count && !have.is_stalled {
             transfer.used_at = now;
         }
-        if self.peers[slot].is_cell_member() || transfer.root_cell.is_none() {
-            transfer.root_cell = transfer.root_cell.or(have.root_cell);
+        if self.peers[slot].is_cell_member() || transfer.tree.is_none() {
+            transfer.tree = transfer.tree.or(have.tree);
         }
         let (is_complete, exchange) = (transfer.is_complete(), &mut transfer.exchanges[slot]);
         exchange.has_declined = false;
+        exchange.tree = have.tree;
         // Offers only grow until a `Decline`, which bounds the queue of offers by the chunk count.
         if exchange.is_corrupt
             || (exchange.summary.is_some() && summary_count <= exchange.summary_count)

@@ -212,6 +212,8 @@ impl<S: ChunkScheme> Node<S> {
             let plan = roster.get_plan().clone();
             Some(Membership { cell: plan.get_cell(plan.find_node(&identity)?), plan })
         });
+        // Cell indexes belong to one plan.
+        (self.feeder, self.relocation) = Default::default();
         // Former peers stay for a while, because other nodes may still follow the former plan.
         for target in topology.targets.values_mut() {
             target.purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US / 4 };
@@ -255,6 +257,19 @@ impl<S: ChunkScheme> Node<S> {
             (0..count).for_each(|index| self.add_random_target(purpose, index % 2 == 1));
             self.dial_targets(now);
         }
+    }
+
+    /// Dials these nodes of the active roster, given by index.
+    pub(super) fn add_extra_nodes(&mut self, now: Timestamp, indexes: &[usize]) {
+        let Some(roster) = self.topology.active.clone() else { return };
+        let purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US };
+        for node in indexes.iter().map(|index| &roster.nodes[*index]) {
+            let target = self.topology.targets.get(&node.identity);
+            if target.is_none_or(|target| matches!(target.purpose, Purpose::Extra { .. })) {
+                self.topology.add_target(node.identity, &node.address, purpose);
+            }
+        }
+        self.dial_targets(now);
     }
 
     /// Sometimes dials a roster node that lists `producer`. That node cannot tell if all of its

@@ -74,7 +74,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         transfer.used_at = now;
         if transfer.is_live() {
-            self.peers[slot].requested_at = Some(now);
+            self.peers[slot].depended_at = Some(now);
         }
         let exchange = &mut transfer.exchanges[slot];
         exchange.has_declined = false;
@@ -161,8 +161,16 @@ impl<S: ChunkScheme> Node<S> {
             .clone()
             .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
         // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
-        let has_cell = self.topology.live_member_count >= SAMPLE_MEMBER_COUNT_MIN;
-        let samples = live.filter(|peer| is_sending && (peer.is_cell_member() || !has_cell));
+
+        let is_origin = self.transfers.iter().any(|transfer| transfer.origin.is_some());
+        let cell = if is_origin {
+            self.get_entry_cell()
+        } else {
+            self.topology.membership.as_ref().map(|own| own.cell)
+        };
+        let has_cell = cell.is_some()
+            && live.clone().filter(|peer| peer.cell == cell).count() >= SAMPLE_MEMBER_COUNT_MIN;
+        let samples = live.filter(|peer| is_sending && (peer.cell == cell || !has_cell));
         let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
         let is_blocked =
             has_cell && blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT;

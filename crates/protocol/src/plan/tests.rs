@@ -72,12 +72,14 @@ fn connection_count_does_not_grow_with_the_network() {
 fn every_tree_spans_all_cells_over_existing_links() {
     check_plans(|plan, peers, description| {
         let cell_count = plan.cells.len() as u16;
-        assert_eq!(plan.get_tree(cell_count), None);
-        for root in 0..cell_count {
+        assert_eq!(plan.get_tree(TreeId { root_cell: cell_count, leaf_cell: 0 }), None);
+        assert_eq!(plan.get_tree(TreeId { root_cell: 0, leaf_cell: cell_count }), None);
+        for (root, offset) in (0..cell_count).flat_map(|root| [(root, 0), (root, 1)]) {
+            let id = TreeId { root_cell: root, leaf_cell: (root + offset) % cell_count };
             let mut reached = vec![root];
             let mut next_index = 0;
             while let Some(&cell) = reached.get(next_index) {
-                reached.extend(plan.list_children(root, cell));
+                reached.extend(plan.list_children(id, cell));
                 next_index += 1;
             }
             reached.sort_unstable();

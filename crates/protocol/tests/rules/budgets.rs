@@ -59,7 +59,7 @@ fn flood_of_any_well_formed_message_is_capped() {
     let (id, unknown_id) = (block.get_commitment_id(), CommitmentId { height: 7, digest: [7; 24] });
     let build_status = |id, word_count| {
         let chunks = ChunkSummary { full_word_count: 0, words: vec![0; word_count].into() }.into();
-        let have = Have { id, chunks, root_cell: None, is_stalled: false, inactive_members: 0 };
+        let have = Have { id, chunks, tree: None, is_stalled: false, inactive_members: 0 };
         Message::Status(Status { have: Some(have), ..Status::default() })
     };
     let equivocation =
@@ -187,8 +187,7 @@ fn list_growing_offers(block: &Block) -> impl Iterator<Item = RawMessage> {
     let id = block.get_commitment_id();
     (1..block.chunks.len() as u32).map(move |chunk_count| {
         let chunks = ChunkSummary::build_full(chunk_count).into();
-        let have =
-            Some(Have { id, chunks, root_cell: None, is_stalled: false, inactive_members: 0 });
+        let have = Some(Have { id, chunks, tree: None, is_stalled: false, inactive_members: 0 });
         Message::Status(Status { have, ..Status::default() })
     })
 }

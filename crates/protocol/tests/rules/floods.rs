@@ -69,7 +69,7 @@ fn stalled_flooder_makes_nobody_fetch_an_evicted_body() {
         let have = Some(Have {
             id,
             chunks: Default::default(),
-            root_cell: None,
+            tree: None,
             is_stalled: true,
             inactive_members: 0,
         });
@@ -107,7 +107,11 @@ fn duty_given_to_every_member_multiplies_few_duplicates() {
     network.hosts[FLOODER].is_faulty = true;
     network.set_filter(FLOODER, |_, message| {
         if let Message::Chunk { duty, .. } = message {
-            *duty = Some(Duty { root_cell: Some(0), delegation_count: 2, is_exported: true });
+            *duty = Some(Duty {
+                tree: Some(TreeId { root_cell: 0, leaf_cell: 0 }),
+                delegation_count: 2,
+                is_exported: true,
+            });
         }
         true
     });

@@ -1,0 +1,261 @@
+//! How a witness enters the network.
+//!
+//! The producer's relay gives each chunk, as a duty, to one member of the entry cell, which is the
+//! root of the tree. That is its own cell, unless the members stop passing chunks on. The plan is
+//! public, so they and the links may all be hostile: the relay then dials the members of another
+//! cell, chosen only at that moment, and gives them everything that has not left the failed one.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+
+use super::duty::select_recipient;
+use super::{Node, TransferIndex};
+use crate::delay::get_quantile;
+use crate::limits::{MILLISECOND_US, SECOND_US};
+use crate::peer::{Peer, Slot};
+use crate::transfer::{Push, Transfer};
+use crate::{ChunkScheme, Duty, Timestamp, TreeId};
+
+/// No duty goes to a peer whose uplink is further behind.
+const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
+pub(super) const ATTEMPT_COUNT_MAX: u8 = 4;
+/// With fewer reliable members in the entry cell, any reliable peer gets duties.
+const ENTRY_MEMBER_COUNT_MIN: usize = 4;
+/// With fewer reliable peers than this, the relay dials more.
+const ENTRY_PEER_COUNT_MIN: usize = 12;
+/// If it can send nothing for this long, it offers the body and serves requests instead.
+const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
+/// The entry cell has failed if in this time, plus two round trips, its median member gains less
+/// than `1 / SPREAD_DIVISOR` of the chunks that it was given in the same time before.
+const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
+const SPREAD_DIVISOR: u32 = 4;
+const SPREAD_SAMPLE_CHUNKS_MIN: u32 = 16;
+/// Round trips from a dial until the member has subscribed.
+const CONNECT_RTT_COUNT: u64 = 6;
+/// After this time the relay tries its own cell again.
+const RELOCATION_US: u64 = 30 * SECOND_US;
+
+/// The state of the producer's relay for one witness.
+#[derive(Debug, Default)]
+pub(crate) struct Origin {
+    /// The chunks below this index were sent at least once.
+    pub next_index: u32,
+    pub retries: VecDeque<u32>,
+    pub attempt_counts: Vec<u8>,
+    pub sent_at: Timestamp,
+    /// One for each tick of the last two windows.
+    samples: VecDeque<SpreadSample>,
+}
+
+impl Origin {
+    pub fn new(now: Timestamp, chunk_count: u32) -> Self {
+        Self { attempt_counts: vec![0; chunk_count as usize], sent_at: now, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct SpreadSample {
+    sampled_at: Timestamp,
+    sent_count: u32,
+    /// The chunks that the median member of the entry cell offers.
+    offered_count: u32,
+}
+
+/// An entry cell other than the relay's own. It outlasts a witness.
+#[derive(Debug)]
+pub(super) struct Relocation {
+    cell: u16,
+    failed_cells: Vec<u16>,
+    /// When the members should be connected.
+    ready_at: Timestamp,
+    expires_at: Timestamp,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    pub(super) fn get_entry_cell(&self) -> Option<u16> {
+        let own = self.topology.membership.as_ref()?;
+        Some(self.relocation.as_ref().map_or(own.cell, |relocation| relocation.cell))
+    }
+
+    fn get_entry_tree(&self) -> Option<TreeId> {
+        Some(TreeId {
+            root_cell: self.get_entry_cell()?,
+            leaf_cell: self.topology.membership.as_ref()?.cell,
+        })
+    }
+
+    /// Returns false if a chunk that only `peer` holds must count as lost.
+    pub(super) fn is_entry_observer(&self, peer: &Peer) -> bool {
+        let failed_cells = self.relocation.as_ref().map_or(&[][..], |it| &it.failed_cells);
+        !peer.activity.is_inactive && !peer.cell.is_some_and(|cell| failed_cells.contains(&cell))
+    }
+
+    /// Starts to distribute a witness that this node's producer has signed.
+    pub(super) fn start_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        self.relocation.take_if(|relocation| now >= relocation.expires_at);
+        let tree = self.get_entry_tree();
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.origin = Some(Origin::new(now, transfer.chunk_count));
+        transfer.tree = tree;
+    }
+
+    /// Chooses the next chunk that the producer's relay sends, and its recipient.
+    pub(super) fn select_origin_push(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> Option<Push> {
+        let index = self.select_origin_chunk(now, transfer_index)?;
+        let entry_cell = self.get_entry_cell();
+        let is_member = |peer: &Peer| entry_cell.is_some() && peer.cell == entry_cell;
+        let is_usable = |peer: &Peer| peer.is_reliable(now) && self.is_entry_observer(peer);
+        let recipients = self.list_recipients(now, transfer_index, index);
+        let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
+        let has_usable = usable.clone().next().is_some();
+        let has_cell = usable.filter(|(_, peer)| is_member(peer)).count() >= ENTRY_MEMBER_COUNT_MIN;
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let candidates = recipients.filter(|(slot, peer)| {
+            (is_usable(peer) || !has_usable)
+                && (is_member(peer) || !has_cell)
+                && !peer.is_blocked
+                && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX + self.cell_load.slack_us
+                && exchanges[*slot].has_push_credit()
+        });
+        let slot = select_recipient(now, candidates)?;
+        let origin = self.transfers[transfer_index].origin.as_mut()?;
+        if index == origin.next_index {
+            origin.next_index += 1;
+        } else {
+            origin.retries.pop_front();
+        }
+        origin.attempt_counts[index as usize] += 1;
+        origin.sent_at = now;
+        Some(self.assign_duty(now, slot, index, Duty::default()))
+    }
+
+    /// Returns the first unsent chunk, or else the first retry that is still needed.
+    fn select_origin_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> Option<u32> {
+        loop {
+            let transfer = &self.transfers[transfer_index];
+            let origin = transfer.origin.as_ref()?;
+            if origin.next_index < transfer.chunk_count {
+                return Some(origin.next_index);
+            }
+            let index = *origin.retries.front()?;
+            // Each earlier recipient may hold the chunk without passing it on.
+            let attempt_count = origin.attempt_counts[index as usize];
+            let is_observer = |_: Slot, peer: &Peer| self.is_entry_observer(peer);
+            if attempt_count < ATTEMPT_COUNT_MAX
+                && self.count_holders(now, transfer_index, index, is_observer) <= attempt_count
+                && self.list_recipients(now, transfer_index, index).next().is_some()
+            {
+                return Some(index);
+            }
+            self.transfers[transfer_index].origin.as_mut()?.retries.pop_front();
+        }
+    }
+
+    /// Finds other recipients if too few forward, and ends the producer's role once all is handed over.
+    pub(super) fn check_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        if self.has_entry_failed(now, transfer_index) {
+            self.relocate_entry(now, transfer_index);
+        }
+        let reliable_count = self.peers.iter().filter(|(_, peer)| peer.is_reliable(now)).count();
+        if reliable_count < ENTRY_PEER_COUNT_MIN {
+            self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
+        }
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.used_at = now;
+        let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
+        transfer.origin.take_if(|origin| {
+            let is_sent = origin.next_index == transfer.chunk_count && origin.retries.is_empty();
+            (is_sent && is_settled) || now > origin.sent_at + ORIGIN_TIMEOUT_US
+        });
+    }
+
+    /// Returns true if two thirds of the entry cell have failed, or chunks do not spread in it.
+    fn has_entry_failed(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        let (Some(cell), Some(own)) = (self.get_entry_cell(), &self.topology.membership) else {
+            return false;
+        };
+        if self.relocation.as_ref().is_some_and(|relocation| now < relocation.ready_at) {
+            return false;
+        }
+        let members = self.peers.iter().filter(|(_, peer)| peer.cell == Some(cell));
+        let Transfer { exchanges, origin: Some(origin), .. } = &mut self.transfers[transfer_index]
+        else {
+            return false;
+        };
+        let members =
+            members.filter(|(slot, peer)| peer.is_live(now) && !exchanges[*slot].has_false_offer);
+        let active_count = members.clone().filter(|(_, peer)| !peer.activity.is_inactive).count();
+        if (active_count + 1) * 3 < own.plan.list_members(cell).len() {
+            return true;
+        }
+        let (offered_counts, rtts_us): (Vec<_>, Vec<_>) = members
+            .map(|(slot, peer)| (u64::from(exchanges[slot].summary_count), peer.delay.get_rtt_us()))
+            .unzip();
+        let rtt_us = get_quantile(rtts_us, 50).unwrap_or(0);
+        let window_us = SPREAD_WINDOW_US + 2 * (rtt_us + self.cell_load.slack_us);
+        let offered_count = get_quantile(offered_counts, 50).unwrap_or(0) as u32;
+        let samples = &mut origin.samples;
+        samples.push_back(SpreadSample {
+            sampled_at: now,
+            sent_count: origin.next_index,
+            offered_count,
+        });
+        while samples.pop_front_if(|sample| now > sample.sampled_at + 2 * window_us).is_some() {}
+        let middle = samples.iter().rfind(|sample| now >= sample.sampled_at + window_us);
+        middle.is_some_and(|middle| {
+            let sent_count = middle.sent_count - samples[0].sent_count;
+            sent_count >= SPREAD_SAMPLE_CHUNKS_MIN
+                && offered_count.saturating_sub(middle.offered_count) * SPREAD_DIVISOR < sent_count
+                && offered_count < middle.sent_count
+        })
+    }
+
+    /// Moves the entry to a random cell of the relay's region, or else to the nearest other one.
+    fn relocate_entry(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let (Some(failed_cell), Some(own)) = (self.get_entry_cell(), &self.topology.membership)
+        else {
+            return;
+        };
+        let (plan, own_cell) = (own.plan.clone(), own.cell);
+        let mut failed_cells =
+            self.relocation.as_ref().map_or(vec![], |it| it.failed_cells.clone());
+        failed_cells.push(failed_cell);
+        let candidates = (0..plan.get_cell_count()).filter(|cell| !failed_cells.contains(cell));
+        let ranked = candidates.filter_map(|cell| {
+            let peers = self.peers.iter().filter(|(_, peer)| {
+                peer.cell.is_some_and(|other| plan.is_same_region(other, cell))
+            });
+            let rtt_us = peers.map(|(_, peer)| peer.delay.get_rtt_us()).min();
+            let is_local = plan.is_same_region(cell, own_cell);
+            let rtt_us = rtt_us.or(is_local.then_some(0))?;
+            // Whatever has taken the members may have taken the links too.
+            let link_count = self.peers.iter().filter(|(_, peer)| peer.cell == Some(cell)).count();
+            Some((!is_local, rtt_us, (link_count, self.random.random::<u32>()), cell))
+        });
+        let Some((_, rtt_us, _, cell)) = ranked.min() else { return };
+        let ready_at = now + SPREAD_WINDOW_US / 2 + CONNECT_RTT_COUNT * rtt_us;
+        self.relocation =
+            Some(Relocation { cell, failed_cells, ready_at, expires_at: now + RELOCATION_US });
+        self.add_extra_nodes(now, plan.list_members(cell));
+        // The delays that lowered the rate may have been those of the failed cell's downlinks.
+        self.pacer.restore_rate();
+        let tree = self.get_entry_tree();
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.tree = tree;
+        transfer.duty_checks.clear();
+        let Some(origin) = &mut transfer.origin else { return };
+        origin.retries = (0..origin.next_index).collect();
+        origin.attempt_counts[..origin.next_index as usize].fill(1);
+        origin.sent_at = ready_at;
+        origin.samples.clear();
+    }
+}
