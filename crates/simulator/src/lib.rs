@@ -21,5 +21,5 @@ mod time;
 mod trial;
 
 pub use generator::generate_scenario;
-pub use run::{Options, Outcome, SimulationError, run_scenario, simulate};
+pub use run::{NodeLoad, Options, Outcome, SimulationError, run_scenario, simulate};
 pub use trial::{Trial, run_trial};

@@ -1,6 +1,7 @@
 //! Runs one scenario: builds the hosts, applies the disruptions, and collects the history.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use witness_checker::{History, Manifest};
 use witness_protocol::RosterError;
@@ -11,6 +12,7 @@ use crate::executor::Executor;
 use crate::host::Host;
 use crate::network::Partition;
 use crate::setup::Setup;
+use crate::time::Nanos;
 
 /// With fewer nodes per thread, synchronization costs more than the thread gains.
 const NODES_PER_THREAD_MIN: usize = 48;
@@ -40,6 +42,15 @@ pub struct Outcome {
     /// One line for each network event and each action of the traced node's core.
     pub trace: Vec<String>,
     pub event_count: u64,
+    /// Indexed by node.
+    pub loads: Vec<NodeLoad>,
+}
+
+pub struct NodeLoad {
+    /// The modeled CPU time from the first publish call on.
+    pub cpu_time: Duration,
+    /// At the end of the run.
+    pub connection_count: usize,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +95,8 @@ struct Run {
     /// The nodes of each disruption that has started.
     selections: Vec<Vec<usize>>,
     time_ms: i64,
+    /// The CPU time of each node before the first publish call.
+    startup_cpu_times: Vec<Nanos>,
     diagnostics: Option<Diagnostics>,
 }
 
@@ -100,7 +113,14 @@ impl Run {
         let mut executor = Executor::new(hosts, setup.build_paths(), thread_count);
         (0..node_count).for_each(|node| executor.update_process(node, Host::start));
         let diagnostics = options.has_diagnostics.then(Diagnostics::default);
-        Self { setup, executor, selections: Vec::new(), time_ms: i64::MIN, diagnostics }
+        Self {
+            setup,
+            executor,
+            selections: Vec::new(),
+            time_ms: i64::MIN,
+            startup_cpu_times: Vec::new(),
+            diagnostics,
+        }
     }
 
     fn list_nodes(&self) -> std::ops::Range<usize> {
@@ -219,6 +239,9 @@ impl Run {
 
     fn sample_counters(&mut self) {
         let hosts = self.list_nodes().map(|node| self.executor.get_process(node));
+        if self.startup_cpu_times.is_empty() {
+            self.startup_cpu_times = hosts.clone().map(Host::get_cpu_time).collect();
+        }
         if let Some(diagnostics) = &mut self.diagnostics {
             diagnostics.sample_counters(hosts);
         }
@@ -226,8 +249,15 @@ impl Run {
 
     fn finish(mut self, manifest: Manifest) -> Outcome {
         self.sample_counters();
-        for node in self.list_nodes() {
-            self.executor.update_process(node, |host, context| host.finish_run(context));
+        let mut loads = Vec::new();
+        for (node, startup_cpu_time) in self.startup_cpu_times.iter().enumerate() {
+            self.executor.update_process(node, |host, context| {
+                loads.push(NodeLoad {
+                    cpu_time: Duration::from_nanos(host.get_cpu_time() - startup_cpu_time),
+                    connection_count: host.list_connected_peers(context).len(),
+                });
+                host.finish_run(context);
+            });
         }
         let event_count = self.executor.count_events();
         let (mut records, mut timelines, mut trace) = (Vec::new(), Vec::new(), Vec::new());
@@ -240,7 +270,7 @@ impl Run {
         let diagnostics = (self.diagnostics).map(|diagnostics| {
             diagnostics.format(&self.setup, &self.selections, &history, &timelines)
         });
-        Outcome { history, diagnostics, trace, event_count }
+        Outcome { history, diagnostics, trace, event_count, loads }
     }
 }
 
