@@ -63,6 +63,9 @@ pub const CONTROL_BYTES_PER_S: u64 = 16 * KIB;
 /// All frames other than chunks and padding that carry nothing new. At zero, the peer is a flooder.
 pub const CONTROL_PEAK_BURST_BYTES: u64 = 512 * KIB;
 pub const CONTROL_PEAK_BYTES_PER_S: u64 = 512 * KIB;
+/// Requests for a chunk that is already parked, which cross a `Decline`. At zero, they are a flood.
+pub const PARKED_REPEAT_BURST_FRAMES: u64 = 16;
+pub const PARKED_REPEAT_FRAMES_PER_S: u64 = 4;
 /// Requested chunks that a peer can save up by being served. Further requests are control traffic.
 pub const REQUEST_ALLOWANCE_CHUNKS_MAX: usize = 1024;
 /// Duplicates of chunks whose duty came from one peer. At zero, all members hand each duty of

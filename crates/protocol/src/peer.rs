@@ -21,6 +21,7 @@ pub(crate) struct Account {
     pub useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     pub control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
     pub control_peak: TokenBucket<CONTROL_PEAK_BURST_BYTES, CONTROL_PEAK_BYTES_PER_S>,
+    pub parked_repeats: TokenBucket<PARKED_REPEAT_BURST_FRAMES, PARKED_REPEAT_FRAMES_PER_S>,
     /// Duplicates that this node received of chunks whose duty came from the peer.
     pub shared_duties: TokenBucket<SHARED_DUTY_BURST_CHUNKS, SHARED_DUTY_CHUNKS_PER_S>,
     pub invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,

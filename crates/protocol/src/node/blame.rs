@@ -28,8 +28,8 @@ const PAUSE_MARGIN_US: u64 = SECOND_US / 4;
 const FLOODING_US: u64 = 5 * SECOND_US;
 /// The same after an offense, of which a peer can afford only one in 8 s.
 const OFFENDING_US: u64 = 30 * SECOND_US;
-/// A flood frame costs this many times its length. Flooders then cannot fill the downlink with their
-/// bursts, and a single such frame, which a race can cause, is harmless.
+/// A flood frame costs this many times its length. The bursts of a dozen flooders would otherwise
+/// occupy the downlink for a whole block.
 const FLOOD_COST_FACTOR: u64 = 16;
 /// The same for an offense: the second full frame bans, before its sender has taken much of a block.
 const OFFENSE_COST_FACTOR: u64 = 8;

@@ -78,9 +78,10 @@ impl<S: ChunkScheme> Node<S> {
         }
         let exchange = &mut transfer.exchanges[slot];
         exchange.has_declined = false;
-        // A relay keeps a window of requests, and never repeats one that is still parked.
+        // A relay keeps a window of requests, and repeats a parked one only after a `Decline`.
         let is_flood = indexes.len() > WINDOW_CHUNKS_MAX
-            || indexes.iter().any(|index| exchange.parked.contains(*index));
+            || (indexes.iter().any(|index| exchange.parked.contains(*index))
+                && !self.peers[slot].account.parked_repeats.try_charge(now, 1));
         let mut is_all_new = !indexes.is_empty();
         for &index in indexes {
             let is_new = exchange.ever_requested.insert(index);

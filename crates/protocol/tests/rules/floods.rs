@@ -42,7 +42,7 @@ fn request_flooder_gets_no_chunk_before_the_honest_nodes_have_all() {
 }
 
 #[test]
-fn peer_that_repeats_one_request_is_served_again_after_5_s() {
+fn peer_that_sends_one_oversized_request_is_served_again_after_5_s() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);
     network.assert_on_time(&block);
@@ -51,6 +51,17 @@ fn peer_that_repeats_one_request_is_served_again_after_5_s() {
     network.advance_time(5100);
     let block = Block::new(PRODUCER, 2, 20 * MIB);
     network.publish_block(&block);
+    network.advance_time(400);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn peer_that_repeats_a_parked_request_once_is_no_flooder() {
+    let mut network = Network::start_line(2);
+    let block = Block::new(PRODUCER, 1, 20 * MIB);
+    network.publish_block(&block);
+    let request = Message::Request { id: block.get_commitment_id(), indexes: vec![319] };
+    (0..2).for_each(|_| network.inject_message(1, 0, &request));
     network.advance_time(400);
     network.assert_delivered(&block);
 }
