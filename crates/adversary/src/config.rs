@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use witness_commitment::{Hash, SecretKey};
-use witness_scenario::{Plan, ProducerFault};
+use witness_scenario::{Effect, Plan, ProducerFault};
 
 /// About 1 Gbit/s of the smallest flood messages.
 const DEFAULT_FLOOD_MESSAGES_PER_S: u64 = 500_000;
@@ -38,4 +38,32 @@ impl FaultConfig {
             .collect();
         Self { producer_faults, ..Self::new(producer_key) }
     }
+}
+
+/// Marks the nodes that may have to deviate from the protocol, and so need a [`crate::FaultyEngine`]
+/// from their start. If the adversaries are selected only during the run, that is every node.
+pub fn mark_faulty_nodes(plan: &Plan) -> Vec<bool> {
+    let mut is_faulty = vec![false; plan.nodes.len()];
+    let selections = plan.select_static_nodes();
+    for (index, disruption) in plan.disruptions.iter().enumerate() {
+        match (disruption.effect, &selections) {
+            (Effect::Fault(_), _) => {}
+            (Effect::Adversary(_), None) => is_faulty.fill(true),
+            (Effect::Adversary(_), Some(selections)) => {
+                selections[index].iter().for_each(|&node| is_faulty[node] = true);
+            }
+        }
+    }
+    for block in &plan.blocks {
+        is_faulty[block.producer] |= block.fault.is_some_and(|fault| match fault {
+            ProducerFault::BogusCommitment
+            | ProducerFault::Equivocate
+            | ProducerFault::WithholdWitness { .. }
+            | ProducerFault::FloodCommitments { .. } => true,
+            ProducerFault::InvalidWitness
+            | ProducerFault::Failover { .. }
+            | ProducerFault::CrashAfterPublish { .. } => false,
+        });
+    }
+    is_faulty
 }

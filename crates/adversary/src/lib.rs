@@ -14,7 +14,7 @@ mod handle;
 mod producer;
 mod scheme;
 
-pub use config::FaultConfig;
+pub use config::{FaultConfig, mark_faulty_nodes};
 pub use engine::FaultyEngine;
 pub use handle::{FaultHandle, FloodCount};
 pub use scheme::{TamperScheme, alter_witness};

@@ -12,6 +12,7 @@ mod disruption;
 mod error;
 mod file;
 mod floor;
+mod keys;
 mod network;
 mod plan;
 mod random;
@@ -24,6 +25,7 @@ pub use chain::{Block, PRODUCER_RESTART_DELAY_MS, ProducerFault, ScheduleUpdate}
 pub use disruption::{Adversary, Disruption, Effect, Fault};
 pub use error::ScenarioError;
 pub use file::*;
+pub use keys::PublicKeys;
 pub use network::{Link, Node};
 pub use plan::{CHAIN_ID, Plan, RECOVERY_MS};
 pub use readers::ReaderRequest;

@@ -1,25 +1,19 @@
 //! The roster of a managed topology, which every backend gives to its nodes.
 
-use witness_commitment::PublicKey;
 use witness_protocol::{Roster, RosterNode};
 
-use crate::{Node, Plan};
+use crate::{Node, Plan, PublicKeys};
 
 impl Plan {
-    /// Lists the public nodes. `identities`, `producer_keys` and `get_address` take a node index.
-    pub fn build_roster(
-        &self,
-        identities: &[PublicKey],
-        producer_keys: &[PublicKey],
-        get_address: impl Fn(usize) -> String,
-    ) -> Roster {
+    /// Lists the public nodes. `get_address` takes a node index.
+    pub fn build_roster(&self, keys: &PublicKeys, get_address: impl Fn(usize) -> String) -> Roster {
         let build_entry = |node: &Node| RosterNode {
-            identity: identities[node.index],
+            identity: keys.identities[node.index],
             address: get_address(node.index),
             region: self.regions[node.region_index].clone(),
             uplink_mbit: node.roster_uplink_mbit,
             producers: (self.list_roster_producers(node.index).into_iter())
-                .map(|producer| producer_keys[producer])
+                .map(|producer| keys.producers[producer])
                 .collect(),
             private_peer_count: node.private_peers.len() as u32,
         };

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
+use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
+
 use crate::error::require;
 use crate::{NodeSelection, Scenario, ScenarioError, TopologyKind, WitnessSizes};
 
@@ -10,7 +12,7 @@ const NODE_COUNT_MAX: usize = 100_000;
 const BLOCK_COUNT_MAX: usize = 1_000_000;
 /// Thirty days. Keeps every sum of times far from overflow.
 pub(crate) const TIME_MS_MAX: i64 = 30 * 24 * 3600 * 1000;
-const DEFAULT_MAX_WITNESS_MIB: u64 = 128;
+const DEFAULT_MAX_WITNESS_MIB: u64 = DEFAULT_MAX_WITNESS_BYTES >> 20;
 const SIZE_MIB_MAX: u64 = 1 << 24;
 
 /// Returns `value` if it lies in `min..=max`. NaN never does.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use witness_adversary::mark_faulty_nodes;
 use witness_checker::{History, Manifest};
 use witness_protocol::RosterError;
 use witness_scenario::{Effect, Fault, Observations, Plan, ScenarioError};
@@ -107,8 +108,8 @@ impl Run {
             let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             core_count.min(node_count / NODES_PER_THREAD_MIN)
         });
-        let hosts = (mark_possible_offenders(plan).into_iter().enumerate())
-            .map(|(node, can_misbehave)| Host::new(setup.clone(), node, can_misbehave))
+        let hosts = (mark_faulty_nodes(plan).into_iter().enumerate())
+            .map(|(node, is_faulty)| Host::new(setup.clone(), node, is_faulty))
             .collect();
         let mut executor = Executor::new(hosts, setup.build_paths(), thread_count);
         (0..node_count).for_each(|node| executor.update_process(node, Host::start));
@@ -272,23 +273,4 @@ impl Run {
         });
         Outcome { history, diagnostics, trace, event_count, loads }
     }
-}
-
-/// Marks the nodes that need the adversaries' wrapper, which must be there from their start.
-fn mark_possible_offenders(plan: &Plan) -> Vec<bool> {
-    let mut is_marked = vec![false; plan.nodes.len()];
-    for block in plan.blocks.iter().filter(|block| block.fault.is_some()) {
-        is_marked[block.producer] = true;
-    }
-    let selections = plan.select_static_nodes();
-    for (index, disruption) in plan.disruptions.iter().enumerate() {
-        match (disruption.effect, &selections) {
-            (Effect::Fault(_), _) => {}
-            (Effect::Adversary(_), None) => is_marked.fill(true),
-            (Effect::Adversary(_), Some(selections)) => {
-                selections[index].iter().for_each(|&node| is_marked[node] = true);
-            }
-        }
-    }
-    is_marked
 }

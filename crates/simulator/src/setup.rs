@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use witness_checker::derive_probe_key;
-use witness_commitment::{ChainId, Commitment, CommitmentId, Hash, PublicKey, SecretKey};
+use witness_commitment::{ChainId, Commitment, CommitmentId, Hash, PublicKey};
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster};
-use witness_scenario::{Block, CHAIN_ID, Node, Plan, ProducerFault};
+use witness_scenario::{Block, CHAIN_ID, Plan, ProducerFault, PublicKeys};
 
 use crate::calibration::{
     DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, MESH_SOCKET_BUFFER_BYTES,
@@ -21,14 +21,11 @@ use crate::{Options, SimulationError};
 pub struct Setup {
     pub plan: Plan,
     pub chain_id: ChainId,
-    pub identities: Vec<PublicKey>,
-    pub producer_keys: Vec<PublicKey>,
+    pub keys: PublicKeys,
     pub probe_identity: PublicKey,
     pub options: Options,
     /// The sequence and commitment of each block that a crash of its producer may interrupt.
     pub interrupted_blocks: BTreeMap<CommitmentId, (usize, Commitment)>,
-    /// The node of each identity and producer key.
-    key_owners: HashMap<PublicKey, usize>,
     block_sequences: HashMap<Hash, usize>,
     roster: Option<Arc<Roster>>,
     /// The virtual time of the first publish call.
@@ -41,21 +38,12 @@ fn format_address(node: usize) -> String {
 
 impl Setup {
     pub fn new(plan: Plan, options: Options) -> Result<Self, SimulationError> {
-        let derive_keys = |get_secret: fn(&Node) -> [u8; 32]| -> Vec<PublicKey> {
-            let secrets = plan.nodes.iter().map(get_secret);
-            secrets.map(|secret| SecretKey::from_bytes(secret).get_public_key()).collect()
-        };
-        let identities = derive_keys(|node| node.identity_secret);
-        let producer_keys = derive_keys(|node| node.producer_secret);
-        let key_owners = [&identities, &producer_keys].map(|keys| keys.iter().copied().zip(0..));
         let mut setup = Self {
             chain_id: CHAIN_ID.parse().expect("CHAIN_ID has a valid length"),
             probe_identity: derive_probe_key(&plan).get_public_key(),
             options,
             interrupted_blocks: BTreeMap::new(),
-            key_owners: key_owners.into_iter().flatten().collect(),
-            identities,
-            producer_keys,
+            keys: PublicKeys::derive(&plan),
             block_sequences: plan
                 .blocks
                 .iter()
@@ -74,8 +62,7 @@ impl Setup {
             setup.interrupted_blocks.insert(commitment.compute_id(), (block.sequence, commitment));
         }
         if setup.plan.is_managed() {
-            let roster =
-                setup.plan.build_roster(&setup.identities, &setup.producer_keys, format_address);
+            let roster = setup.plan.build_roster(&setup.keys, format_address);
             roster.validate()?;
             setup.roster = Some(Arc::new(roster));
         }
@@ -89,10 +76,6 @@ impl Setup {
 
     pub fn to_history_us(&self, time: Nanos) -> i64 {
         (time / MICROSECOND) as i64 - (self.origin / MICROSECOND) as i64
-    }
-
-    pub fn find_key_owner(&self, key: &PublicKey) -> Option<usize> {
-        self.key_owners.get(key).copied()
     }
 
     pub fn find_block_sequence(&self, block_hash: &Hash) -> Option<usize> {
@@ -111,7 +94,7 @@ impl Setup {
             block_hash: Hash(block.block_hash),
             witness_len: block.witness_len,
             witness_root: derive_root(block.witness_seed),
-            producer: self.producer_keys[block.producer],
+            producer: self.keys.producers[block.producer],
         }
     }
 
@@ -140,17 +123,17 @@ impl Setup {
         let (node, relay) = (&self.plan.nodes[index], &self.plan.scenario.relay);
         let roster = self.roster.clone().filter(|_| !node.is_private);
         let build_peer = |&peer: &usize| PeerAddress {
-            identity: self.identities[peer],
+            identity: self.keys.identities[peer],
             address: format_address(peer),
         };
         NodeConfig {
             chain_id: self.chain_id.clone(),
-            identity: self.identities[index],
-            producers: vec![self.producer_keys[index]],
+            identity: self.keys.identities[index],
+            producers: vec![self.keys.producers[index]],
             uplink_mbit: roster.is_none().then_some(node.roster_uplink_mbit),
             roster,
             peers: node.peers.iter().map(build_peer).collect(),
-            private_peers: (node.private_peers.iter().map(|&peer| self.identities[peer]))
+            private_peers: (node.private_peers.iter().map(|&peer| self.keys.identities[peer]))
                 .chain([self.probe_identity])
                 .collect(),
             memory_cache_bytes: self.get_memory_cache_bytes(),

@@ -1,14 +1,25 @@
-//! Converts the commitments and evidence that a relay returns into history events.
+//! Converts the commitments, evidence and counters that a relay returns into history events.
 
 use witness_commitment::{Commitment, PublicKey};
-use witness_protocol::{Equivocation, Evidence, Offense};
+use witness_protocol::{Counters, Equivocation, Evidence, Offense};
 use witness_scenario::{CHAIN_ID, Plan};
 
-use super::{BlockSequence, Content, Event, NodeIndex};
+use super::{BlockSequence, Content, Event, NodeIndex, Traffic};
 
 impl From<&Commitment> for Content {
     fn from(commitment: &Commitment) -> Self {
         Self { len: commitment.witness_len, root: commitment.witness_root.0 }
+    }
+}
+
+impl From<Counters> for Traffic {
+    fn from(counters: Counters) -> Self {
+        Self {
+            payload_received_bytes: counters.chunk_bytes_received,
+            payload_sent_bytes: counters.chunk_bytes_sent,
+            padding_received_bytes: counters.padding_bytes_received,
+            padding_sent_bytes: counters.padding_bytes_sent,
+        }
     }
 }
 

@@ -195,7 +195,7 @@ impl Host {
             self.disk.apply_change(now, Change::WriteBody(commitment));
             relay.handle_event(now, Event::BodyStored(commitment.compute_id()));
             // A producer's own witnesses are stored whatever the size of the cache.
-            let own_key = self.setup.producer_keys[context.node];
+            let own_key = self.setup.keys.producers[context.node];
             let is_own = |commitment: &Commitment| commitment.producer == own_key;
             for id in self.disk.list_evictions(self.setup.get_disk_cache_bytes(), is_own) {
                 self.disk.delete_body(now, id);

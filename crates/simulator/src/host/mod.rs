@@ -92,7 +92,7 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(setup: Arc<Setup>, node: usize, can_misbehave: bool) -> Self {
+    pub fn new(setup: Arc<Setup>, node: usize, is_faulty: bool) -> Self {
         Self {
             stack: Stack::new(setup.get_tcp_settings(), setup.plan.derive_seed("network", &[node])),
             relay: None,
@@ -100,7 +100,7 @@ impl Host {
             killed_at: None,
             progressed_at: 0,
             selections: Vec::new(),
-            fault_handle: can_misbehave.then(FaultHandle::default),
+            fault_handle: is_faulty.then(FaultHandle::default),
             is_adversary: false,
             interner: interner::Interner::default(),
             disk: disk::Disk::new(&setup),

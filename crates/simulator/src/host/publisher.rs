@@ -102,7 +102,7 @@ impl Host {
         };
         let error = match relay.engine.get_node().check_publish(self.setup.get_block_id(block)) {
             // With another producer, the schedule update that names this node has not arrived.
-            Ok(target) => return target.producer == self.setup.producer_keys[context.node],
+            Ok(target) => return target.producer == self.setup.keys.producers[context.node],
             Err(PublishError::NotReady | PublishError::Unscheduled { .. }) => return false,
             Err(error) => error,
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use witness_checker::{Content, Event, Record, Traffic};
+use witness_checker::{Content, Event, Record};
 use witness_commitment::{Commitment, CommitmentId};
 use witness_protocol::{ChunkScheme, Counters, Evidence, StoredState, Timeline};
 
@@ -111,7 +111,7 @@ impl Recorder {
 
     pub(super) fn record_acceptance(&mut self, now: Nanos, commitment: Commitment) {
         if let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) {
-            let signer = self.setup.find_key_owner(&commitment.producer);
+            let signer = self.setup.keys.find_owner(&commitment.producer);
             self.record(now, Event::from_commitment(block, &commitment, signer));
         }
     }
@@ -132,7 +132,7 @@ impl Recorder {
     }
 
     pub(super) fn record_evidence(&mut self, now: Nanos, evidence: &Evidence) {
-        let offender = self.setup.find_key_owner(&evidence.offender);
+        let offender = self.setup.keys.find_owner(&evidence.offender);
         self.record(now, Event::from_evidence(&self.setup.plan, evidence, offender));
     }
 
@@ -192,13 +192,13 @@ impl Host {
         let Some(relay) = &self.relay else { return Vec::new() };
         let peers = relay.engine.get_node().list_peers(relay.get_timestamp(context.now));
         let peers = peers.iter().filter(|peer| peer.connected);
-        peers.filter_map(|peer| self.setup.find_key_owner(&peer.identity)).collect()
+        peers.filter_map(|peer| self.setup.keys.find_owner(&peer.identity)).collect()
     }
 
     pub fn finish_run(&mut self, context: &Context) {
         self.retire_process(context.now);
         for (identity, count) in self.fault_handle.iter().flat_map(|it| it.list_flood_counts()) {
-            if let Some(target) = self.setup.find_key_owner(&identity) {
+            if let Some(target) = self.setup.keys.find_owner(&identity) {
                 let (byte_count, connection_count) = (count.byte_count, count.connection_count);
                 self.recorder
                     .record(context.now, Event::FloodSent { target, byte_count, connection_count });
@@ -220,13 +220,7 @@ impl Host {
     pub(super) fn record_traffic(&mut self, now: Nanos) {
         let Some(relay) = &self.relay else { return };
         let counters = relay.engine.get_node().get_counters();
-        let traffic = Traffic {
-            payload_received_bytes: counters.chunk_bytes_received,
-            payload_sent_bytes: counters.chunk_bytes_sent,
-            padding_received_bytes: counters.padding_bytes_received,
-            padding_sent_bytes: counters.padding_bytes_sent,
-        };
-        self.recorder.record(now, Event::TrafficSampled(traffic));
+        self.recorder.record(now, Event::TrafficSampled(counters.into()));
     }
 
     /// Records the penalties and the invalid or useless bytes that have changed since the last call.
@@ -240,7 +234,7 @@ impl Host {
             return;
         }
         for info in node.list_peers(relay.get_timestamp(now)) {
-            let Some(peer) = self.setup.find_key_owner(&info.identity) else { continue };
+            let Some(peer) = self.setup.keys.find_owner(&info.identity) else { continue };
             let penalty_count = info.penalty_count;
             let byte_count = info.invalid_bytes_received + info.useless_bytes_received;
             let previous = recorder.peer_samples.insert(peer, (penalty_count, byte_count));

@@ -188,11 +188,11 @@ impl Host {
                 Event::Message { connection: to_id(socket), message: Arc::unwrap_or_clone(message) }
             }
             Notification::Connected { socket, peer, is_outbound } => {
-                let identity = self.setup.identities[peer];
+                let identity = self.setup.keys.identities[peer];
                 Event::Connected { connection: to_id(socket), identity, is_outbound }
             }
             Notification::DialFailed { peer } => {
-                Event::DialFailed { identity: self.setup.identities[peer] }
+                Event::DialFailed { identity: self.setup.keys.identities[peer] }
             }
             Notification::Closed(socket) => Event::Disconnected { connection: to_id(socket) },
             Notification::SendBlocked(socket) => Event::SendBlocked { connection: to_id(socket) },
@@ -205,7 +205,7 @@ impl Host {
             | Event::Connected { connection, .. }
             | Event::SendBlocked { connection }
             | Event::SendUnblocked { connection } => self.stack.find_peer(SocketId(connection.0)),
-            Event::DialFailed { identity } => self.setup.find_key_owner(identity),
+            Event::DialFailed { identity } => self.setup.keys.find_owner(identity),
             _ => None,
         });
         relay.handle_event(now, event);
@@ -217,7 +217,7 @@ impl Host {
             Action::Send { connection, .. }
             | Action::Close { connection, .. }
             | Action::PauseReads { connection, .. } => self.stack.find_peer(SocketId(connection.0)),
-            Action::Dial { identity, .. } => self.setup.find_key_owner(identity),
+            Action::Dial { identity, .. } => self.setup.keys.find_owner(identity),
             _ => None,
         });
         match action {
@@ -240,7 +240,7 @@ impl Host {
                 };
                 self.stack.send(SocketId(connection.0), len, message.is_bulk(), message, context);
             }
-            Action::Dial { identity, .. } => match self.setup.find_key_owner(&identity) {
+            Action::Dial { identity, .. } => match self.setup.keys.find_owner(&identity) {
                 Some(peer) if peer != context.node => self.stack.dial(peer, context),
                 _ => relay.handle_event(now, Event::DialFailed { identity }),
             },

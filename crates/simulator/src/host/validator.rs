@@ -6,8 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use witness_checker::{Client, Event as HistoryEvent};
-use witness_commitment::Hash;
-use witness_protocol::{Header, ScheduleUpdate, Turn, Verdict};
+use witness_protocol::Verdict;
 use witness_scenario::{Block, ProducerFault, ReaderRequest};
 
 use super::publisher::Publish;
@@ -187,23 +186,15 @@ impl Host {
         let (now, setup, Some(relay)) = (context.now, &self.setup, &mut self.relay) else { return };
         match input {
             Input::Schedule(index) => {
-                let planned = &setup.plan.schedule_updates[index];
-                let (version, producer) = (planned.version, setup.producer_keys[planned.producer]);
-                let (first_height, last_height) = (planned.first_height, planned.last_height);
-                let update = ScheduleUpdate {
-                    version,
-                    turns: vec![Turn { first_height, last_height, producer }],
-                };
+                let update = setup.keys.build_schedule_update(&setup.plan.schedule_updates[index]);
+                let version = update.version;
                 if relay.call_node(now, |node, now| node.update_schedule(now, &update)).is_ok() {
                     self.recorder.record(now, HistoryEvent::ScheduleSubmitted { version });
                 }
                 self.advance_reads(None, context);
             }
             Input::Header(block) => {
-                let planned = &setup.plan.blocks[block];
-                let (height, block_hash) = (planned.height, Hash(planned.block_hash));
-                let header =
-                    Header { height, block_hash, producer: setup.producer_keys[planned.producer] };
+                let header = setup.keys.build_header(&setup.plan.blocks[block]);
                 relay.call_node(now, |node, now| node.add_header(now, header));
                 self.recorder.record(now, HistoryEvent::HeaderSubmitted { block });
                 if self.validator.unread_blocks.contains(&block) {

@@ -1,6 +1,5 @@
 //! Writes the keys, the roster and each relay's configuration.
 
-use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -8,11 +7,11 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 use procfs::{Current, Meminfo};
 use witness_checker::derive_probe_key;
-use witness_commitment::{PublicKey, SecretKey};
+use witness_commitment::SecretKey;
 use witness_relay::Config;
 use witness_relay::config::PeerAddress;
 use witness_relay::keys::{read_or_create_token_file, write_key_file};
-use witness_scenario::{CHAIN_ID, CongestionControl, Node, Plan};
+use witness_scenario::{CHAIN_ID, CongestionControl, Node, Plan, PublicKeys};
 
 use super::layout::Layout;
 
@@ -57,38 +56,6 @@ impl ConfigOverride {
     }
 }
 
-/// The public keys of all nodes, by node index.
-pub struct PublicKeys {
-    pub identities: Vec<PublicKey>,
-    pub producers: Vec<PublicKey>,
-    pub probe_identity: PublicKey,
-    owners: HashMap<PublicKey, usize>,
-}
-
-impl PublicKeys {
-    pub fn derive(plan: &Plan) -> Self {
-        let derive_keys = |get_secret: fn(&Node) -> [u8; 32]| -> Vec<PublicKey> {
-            let secrets = plan.nodes.iter().map(get_secret);
-            secrets.map(|secret| SecretKey::from_bytes(secret).get_public_key()).collect()
-        };
-        let identities = derive_keys(|node| node.identity_secret);
-        let producers = derive_keys(|node| node.producer_secret);
-        let owners = [&identities, &producers].map(|keys| keys.iter().copied().zip(0..));
-        let probe_identity = derive_probe_key(plan).get_public_key();
-        Self {
-            probe_identity,
-            owners: owners.into_iter().flatten().collect(),
-            identities,
-            producers,
-        }
-    }
-
-    /// Returns the node that has `key` as its identity or its producer key.
-    pub fn find_owner(&self, key: &PublicKey) -> Option<usize> {
-        self.owners.get(key).copied()
-    }
-}
-
 pub struct NodeFiles {
     pub config_file: PathBuf,
     pub data_directory: PathBuf,
@@ -112,8 +79,7 @@ impl ConfigInputs<'_> {
     pub fn write_files(&self) -> Result<Vec<NodeFiles>> {
         if self.plan.is_managed() {
             let get_address = |index: usize| self.layout.endpoints[index].peer_address.to_string();
-            let roster =
-                self.plan.build_roster(&self.keys.identities, &self.keys.producers, get_address);
+            let roster = self.plan.build_roster(self.keys, get_address);
             fs::write(self.get_roster_path(), toml::to_string(&roster)?)?;
         }
         let local_nodes = &self.plan.nodes[self.layout.get_local_nodes()];
@@ -178,8 +144,11 @@ impl ConfigInputs<'_> {
             address: layout.endpoints[index].peer_address.clone(),
         };
         network.peers = node.peers.iter().map(get_peer).collect();
-        network.private_peers = node.private_peers.iter().map(|&i| keys.identities[i]).collect();
-        network.private_peers.extend((!node.is_private).then_some(keys.probe_identity));
+        network.private_peers =
+            node.private_peers.iter().map(|&peer| keys.identities[peer]).collect();
+        network
+            .private_peers
+            .extend((!node.is_private).then(|| derive_probe_key(plan).get_public_key()));
         network.congestion_control = match plan.scenario.transport.congestion_control {
             CongestionControl::Auto => None,
             CongestionControl::Cubic => Some("cubic".to_owned()),

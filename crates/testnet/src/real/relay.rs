@@ -14,11 +14,10 @@ use tokio::process::{Child, ChildStdout, Command};
 use tokio::sync::{Mutex, watch};
 use witness_checker::{Event, Resources};
 use witness_client::Client;
-use witness_scenario::Adversary;
+use witness_scenario::{Adversary, PublicKeys};
 
 use super::child::FloodReport;
 use super::disk::measure_directory_kib;
-use super::node_files::PublicKeys;
 use super::recorder::Recorder;
 use crate::allocator::SYSTEM_ALLOCATOR_VARIABLE;
 

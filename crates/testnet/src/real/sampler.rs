@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use witness_checker::{Event, Traffic};
+use witness_checker::Event;
 use witness_client::types::{Evidence, PeerInfo, PublicKey};
 
 use super::relay::Relay;
@@ -89,12 +89,7 @@ impl Sampler {
             std::mem::replace(&mut recorded.process.sent_bytes, counters.chunk_bytes_sent);
         let added_bytes = counters.chunk_bytes_sent.saturating_sub(previous);
         self.served_bytes.fetch_add(added_bytes, Ordering::Relaxed);
-        relay.record(Event::TrafficSampled(Traffic {
-            payload_received_bytes: counters.chunk_bytes_received,
-            payload_sent_bytes: counters.chunk_bytes_sent,
-            padding_received_bytes: counters.padding_bytes_received,
-            padding_sent_bytes: counters.padding_bytes_sent,
-        }));
+        relay.record(Event::TrafficSampled(counters.into()));
         for peer in relay.client.list_peers().await? {
             recorded.process.record_peer(run, relay, &peer);
         }

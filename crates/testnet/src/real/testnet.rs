@@ -9,16 +9,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
+use witness_adversary::mark_faulty_nodes;
 use witness_checker::Event;
 use witness_client::Client;
-use witness_scenario::{Effect, Plan, ProducerFault};
+use witness_scenario::{Plan, PublicKeys};
 
 use super::layout::Layout;
 use super::netns::Namespaces;
-use super::node_files::{ConfigInputs, PublicKeys};
+use super::node_files::ConfigInputs;
 use super::recorder::Recorder;
 use super::relay::{Launch, Relay};
-use super::validator::build_schedule_update;
 use crate::cli::RunArguments;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -119,7 +119,7 @@ impl Testnet {
     }
 
     async fn wait_for_relay(&self, relay: &Relay) -> Result<()> {
-        let schedule = build_schedule_update(&self.plan.schedule_updates[0], &self.keys);
+        let schedule = self.keys.build_schedule_update(&self.plan.schedule_updates[0]);
         let mut last_error = None;
         let poll_readiness = async {
             let mut has_schedule = false;
@@ -144,32 +144,4 @@ impl Testnet {
             bail!("node {} is not ready after {READY_TIMEOUT:?}: {cause}", relay.index)
         })
     }
-}
-
-/// Marks the nodes that may have to deviate from the protocol. If the adversaries are selected
-/// only during the run, that is every node.
-fn mark_faulty_nodes(plan: &Plan) -> Vec<bool> {
-    let mut is_faulty = vec![false; plan.nodes.len()];
-    let selections = plan.select_static_nodes();
-    for (index, disruption) in plan.disruptions.iter().enumerate() {
-        match (disruption.effect, &selections) {
-            (Effect::Fault(_), _) => {}
-            (Effect::Adversary(_), None) => is_faulty.fill(true),
-            (Effect::Adversary(_), Some(selections)) => {
-                selections[index].iter().for_each(|&node| is_faulty[node] = true);
-            }
-        }
-    }
-    for block in &plan.blocks {
-        is_faulty[block.producer] |= block.fault.is_some_and(|fault| match fault {
-            ProducerFault::BogusCommitment
-            | ProducerFault::Equivocate
-            | ProducerFault::WithholdWitness { .. }
-            | ProducerFault::FloodCommitments { .. } => true,
-            ProducerFault::InvalidWitness
-            | ProducerFault::Failover { .. }
-            | ProducerFault::CrashAfterPublish { .. } => false,
-        });
-    }
-    is_faulty
 }

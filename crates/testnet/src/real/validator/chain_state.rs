@@ -8,19 +8,12 @@ use std::sync::MutexGuard;
 
 use tokio::time::{Instant, sleep};
 use witness_checker::Event;
-use witness_client::types::{self, Hash, Header, Turn};
+use witness_client::types::Header;
 use witness_scenario::{Block, ScheduleUpdate};
 
 use super::RETRY_DELAY;
-use crate::real::node_files::PublicKeys;
 use crate::real::relay::Relay;
 use crate::real::run::Run;
-
-pub fn build_schedule_update(update: &ScheduleUpdate, keys: &PublicKeys) -> types::ScheduleUpdate {
-    let &ScheduleUpdate { version, first_height, last_height, producer, .. } = update;
-    let turn = Turn { first_height, last_height, producer: keys.producers[producer] };
-    types::ScheduleUpdate { version, turns: vec![turn] }
-}
 
 pub struct ChainState<'a> {
     run: &'a Run,
@@ -74,10 +67,7 @@ impl<'a> ChainState<'a> {
 
         // Headers go first: they are not durable, so a full disk does not refuse them.
         if !missing.headers.is_empty() {
-            let build_header = |&sequence: &usize| {
-                let &Block { height, block_hash, producer, .. } = &plan.blocks[sequence];
-                Header { height, block_hash: Hash(block_hash), producer: keys.producers[producer] }
-            };
+            let build_header = |&sequence: &usize| keys.build_header(&plan.blocks[sequence]);
             let headers: Vec<Header> = missing.headers.iter().map(build_header).collect();
             let call_time = Instant::now();
             relay.client.post_headers(&headers).await?;
@@ -87,7 +77,7 @@ impl<'a> ChainState<'a> {
             submitted.headers.extend(missing.headers);
         }
         for version in missing.schedule_versions {
-            let update = build_schedule_update(&plan.schedule_updates[version as usize - 1], keys);
+            let update = keys.build_schedule_update(&plan.schedule_updates[version as usize - 1]);
             let call_time = Instant::now();
             relay.client.put_schedule(&update).await?;
             record_at(call_time, Event::ScheduleSubmitted { version });

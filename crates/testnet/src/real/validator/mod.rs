@@ -23,7 +23,6 @@ use witness_scenario::{Block, ScheduleUpdate};
 pub use self::buffer_pool::BufferPool;
 use self::buffer_pool::PooledBuffer;
 use self::chain_state::ChainState;
-pub use self::chain_state::build_schedule_update;
 pub use self::witness::is_published_chunk;
 use super::clock::to_duration;
 use super::relay::Relay;
