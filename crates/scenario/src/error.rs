@@ -1,3 +1,5 @@
+//! The error type of this crate.
+
 use std::path::PathBuf;
 
 /// Why a scenario cannot be used.
