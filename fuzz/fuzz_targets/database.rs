@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 
 use database::{Database, DatabaseError, Rows};
 use witness_fuzz::{Edit, apply_edits};
-use witness_relay::text_file;
+use witness_relay::files;
 
 struct Original {
     rows: Rows,

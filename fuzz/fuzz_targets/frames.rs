@@ -10,10 +10,6 @@ mod frame;
 use bytes::{Bytes, BytesMut};
 use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message, encode_message};
 
-/// `frame.rs` adds methods to this type, which this target does not call.
-struct Session {
-    stream: tokio::io::DuplexStream,
-}
 
 fn check_round_trip(body: Bytes) {
     let Ok(message) = decode_message(body.clone()) else { return };

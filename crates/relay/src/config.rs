@@ -11,8 +11,8 @@ use witness_protocol::limits::WITNESS_MIB_MAX;
 
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
+use crate::files::{get_parent_directory, read_toml};
 use crate::keys::read_key_file;
-use crate::text_file::{get_parent_directory, read_toml};
 
 /// The content of the configuration file. [`Config::load`] makes every path absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub(crate) fn check_chain_marker(directory: &Path, chain_id: &ChainId) -> Result
     let has_other_marker = entries.any(|entry| {
         let name = entry.file_name();
         let digits = name.to_str().and_then(|name| name.strip_prefix(MARKER_PREFIX));
-        digits.is_some_and(is_marker_hash) && name != *expected_name
+        digits.is_some_and(is_chain_digest) && name != *expected_name
     });
     ensure!(
         !has_other_marker,
@@ -38,11 +38,16 @@ pub(crate) fn write_chain_marker(directory: &Path, chain_id: &ChainId) -> Result
     }
 }
 
-fn format_marker_name(chain_id: &ChainId) -> String {
-    format!("{MARKER_PREFIX}{:.8}", blake3::hash(chain_id.as_str().as_bytes()).to_hex())
+/// Returns the 8 hexadecimal digits that stand for `chain_id` in file names.
+pub(crate) fn format_chain_digest(chain_id: &ChainId) -> String {
+    format!("{:.8}", blake3::hash(chain_id.as_str().as_bytes()).to_hex())
 }
 
-/// Tells a marker from an operator's file with the same prefix.
-fn is_marker_hash(digits: &str) -> bool {
+fn format_marker_name(chain_id: &ChainId) -> String {
+    format!("{MARKER_PREFIX}{}", format_chain_digest(chain_id))
+}
+
+/// Distinguishes a marker from an operator's file with the same prefix.
+fn is_chain_digest(digits: &str) -> bool {
     digits.len() == 8 && digits.bytes().all(|byte| byte.is_ascii_hexdigit())
 }

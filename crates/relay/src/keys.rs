@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use witness_commitment::SecretKey;
 
-use crate::text_file::{create_file, read_text};
+use crate::files::{create_file, read_text};
 
 const SECRET_FILE_MODE: u32 = 0o600;
 

@@ -5,9 +5,9 @@ mod api;
 mod buffer_pool;
 pub mod config;
 mod data_directory;
-mod dial_results;
 mod driver;
 mod engine_handle;
+pub mod files;
 pub mod keys;
 pub mod logging;
 pub mod metrics;
@@ -15,7 +15,6 @@ mod rate_limited_log;
 mod runtime;
 mod sockets;
 mod storage;
-pub mod text_file;
 pub mod transport;
 
 pub use config::Config;

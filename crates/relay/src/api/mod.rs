@@ -10,6 +10,7 @@ mod monitoring;
 mod pauses;
 mod publish;
 mod read;
+mod read_times;
 mod response_slots;
 mod server;
 mod upload;
@@ -32,8 +33,8 @@ use witness_protocol::CommitmentKey;
 
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
-use self::monitoring::ReadTimes;
 use self::pauses::Pauses;
+use self::read_times::ReadTimes;
 use self::response_slots::ResponseSlots;
 use self::upload::UploadBudget;
 pub(crate) use self::waiters::{Interest, Waiters};

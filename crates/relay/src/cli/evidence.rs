@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use witness_client::types::{Evidence, Offense};
-use witness_relay::text_file::read_text;
+use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
 use super::output::{format_bytes, format_table, print_line};

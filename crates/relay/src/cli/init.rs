@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use witness_commitment::{ChainId, PublicKey};
 use witness_relay::config::{Address, PeerAddress};
+use witness_relay::files::create_file;
 use witness_relay::keys::{generate_key_file, read_key_file, read_or_create_token_file};
-use witness_relay::text_file::create_file;
 
 use super::connection::DEFAULT_CONFIG_FILE;
 use super::output::{format_table, print_line};

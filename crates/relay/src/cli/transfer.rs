@@ -12,7 +12,7 @@ use tokio::io::AsyncRead;
 use tokio_util::io::ReaderStream;
 use witness_client::WitnessStream;
 use witness_client::types::{CommitmentBody, Hash};
-use witness_relay::text_file::get_parent_directory;
+use witness_relay::files::get_parent_directory;
 
 use super::connection::ConnectionArguments;
 use super::output::format_table;

@@ -13,7 +13,7 @@ use tracing::warn;
 use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
 
 use super::body_file::{BodyReader, get_file_len, write_body};
-use super::database::sync_parent_directory;
+use crate::files::sync_parent_directory;
 
 /// A producer's witnesses cannot be regenerated, so the cap does not evict those that are not final.
 /// This bounds them, so that stalled finality does not fill the disk: 68 blocks of 60 MiB.

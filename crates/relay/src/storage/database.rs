@@ -15,6 +15,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::commit_priority::run_commit;
+use crate::files::sync_parent_directory;
 
 /// Covers the tables, the encoding of records and the body files.
 pub(crate) const FORMAT_VERSION: u64 = 1;
@@ -161,11 +162,6 @@ impl Database {
         let [sequence, complement] = copy.map(u64::from_be_bytes);
         if is_read && sequence == !complement { sequence } else { 0 }
     }
-}
-
-/// Makes the creation or renaming of `path` durable.
-pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(crate::text_file::get_parent_directory(path))?.sync_all()
 }
 
 /// Returns the format version and the sequence number, which is 0 before the first commit.

@@ -14,8 +14,9 @@ use tracing::{error, info};
 use witness_commitment::CommitmentId;
 use witness_protocol::{CommitmentKey, Event, Record, StoredState};
 
-use super::database::{Changes, Database, DatabaseError, sync_parent_directory};
+use super::database::{Changes, Database, DatabaseError};
 use crate::engine_handle::EngineHandle;
+use crate::files::sync_parent_directory;
 use crate::metrics::Metrics;
 
 const FILE_NAME: &str = "state.redb";

@@ -12,6 +12,7 @@ use witness_commitment::{ChainId, Commitment, Hash, SecretKey, VerifiedAnnouncem
 use witness_protocol::{BlockId, CommitmentKey};
 
 use super::database::{Changes, Database, DatabaseError};
+use crate::data_directory::format_chain_digest;
 
 const FINALIZED_KEY: &str = "finalized";
 
@@ -49,8 +50,8 @@ impl Signer {
         secret_key: SecretKey,
         chain_id: &ChainId,
     ) -> anyhow::Result<Self> {
-        let chain_digest = blake3::hash(chain_id.as_str().as_bytes()).to_hex();
-        let path = key_file.with_added_extension(format!("signed-{}.redb", &chain_digest[..8]));
+        let path =
+            key_file.with_added_extension(format!("signed-{}.redb", format_chain_digest(chain_id)));
         let describe_file = || format!("cannot open the signing record {}", path.display());
         let mut database = Database::lock(path.clone()).with_context(describe_file)?;
         let mut state = SignedState::default();

@@ -13,8 +13,8 @@ use witness_commitment::PublicKey;
 use witness_protocol::Event;
 
 use super::admission::HandshakeLimiter;
+use super::dial_results::DialResults;
 use super::{Connection, Endpoint, HandshakeError, Session};
-use crate::dial_results::DialResults;
 use crate::driver::{Command, DriverHandle};
 use crate::engine_handle::EngineHandle;
 use crate::rate_limited_log::warn_about_peer;

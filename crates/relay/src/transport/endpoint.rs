@@ -16,7 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 
 use super::socket::{SocketOptions, get_rtt};
-use super::tls;
+use super::{Session, tls};
 use crate::sockets::resolve_address;
 
 /// Per resolved address. It equals the kernel's first SYN retransmission; the core dials again.
@@ -56,19 +56,6 @@ pub enum HandshakeError {
     )]
     #[allow(missing_docs, reason = "the message describes the fields")]
     Mismatch { identity: PublicKey, local: String, remote: String },
-}
-
-/// A connection whose peer has proved its identity and has the same protocol version and chain ID.
-#[derive(Debug)]
-pub struct Session {
-    /// The encrypted stream, on which frames follow.
-    pub stream: TlsStream<TcpStream>,
-    /// The peer's identity.
-    pub identity: PublicKey,
-    /// The peer's socket address.
-    pub address: SocketAddr,
-    /// The round-trip time during the handshake.
-    pub rtt: Duration,
 }
 
 /// One identity's TLS configuration and socket options.

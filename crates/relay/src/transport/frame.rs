@@ -1,17 +1,9 @@
 //! Cutting a byte stream into frames.
 
-use std::io;
+use bytes::{Buf, Bytes};
+use witness_protocol::wire::{DecodeError, FRAME_PREFIX_LEN, decode_frame_len};
 
-use bytes::{Buf, Bytes, BytesMut};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use witness_commitment::RawChunk;
-use witness_protocol::Message;
-use witness_protocol::wire::{
-    DecodeError, FRAME_PREFIX_LEN, decode_frame_len, decode_message, encode_message,
-};
-
-use super::Session;
-use crate::buffer_pool::{Buffer, PartialBuffer};
+use crate::buffer_pool::PartialBuffer;
 
 /// The bytes after a length prefix, or the error for a prefix that is out of range. After an error
 /// the stream has no further frame boundary.
@@ -41,26 +33,6 @@ impl FrameReader {
             }
         }
         self.frame.take_if(|frame| frame.fill_from(input)).map(|frame| Ok(frame.freeze()))
-    }
-}
-
-impl Session {
-    /// Writes one message and flushes it.
-    pub async fn send_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
-        let mut head = BytesMut::new();
-        let payload = encode_message(message, &mut head);
-        self.stream.write_all_buf(&mut head.chain(payload)).await?;
-        self.stream.flush().await
-    }
-
-    /// Reads the next message. Cancelling the call can lose part of a frame.
-    pub async fn receive_message(&mut self) -> io::Result<Message<RawChunk>> {
-        let to_io_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let mut prefix = [0; FRAME_PREFIX_LEN];
-        self.stream.read_exact(&mut prefix).await?;
-        let mut frame = Buffer::allocate(decode_frame_len(prefix).map_err(to_io_error)?);
-        self.stream.read_exact(&mut frame).await?;
-        decode_message(frame.freeze()).map_err(to_io_error)
     }
 }
 

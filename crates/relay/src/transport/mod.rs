@@ -6,13 +6,16 @@
 mod admission;
 mod connection;
 mod connector;
+mod dial_results;
 mod endpoint;
 mod frame;
 mod send_queue;
+mod session;
 mod socket;
 mod tls;
 
 pub(crate) use connection::Connection;
 pub(crate) use connector::Connector;
-pub use endpoint::{Endpoint, HandshakeError, Session};
+pub use endpoint::{Endpoint, HandshakeError};
 pub(crate) use frame::Frame;
+pub use session::Session;

@@ -1,7 +1,7 @@
-//! Reads the small text files that operators edit: configuration, roster, keys and token.
+//! File system operations: reading and creating small text files, and syncing a directory.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -27,13 +27,12 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// The file appears under its name only when it is complete, so a crash cannot leave an empty key.
 pub fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let create = || {
-        let directory = get_parent_directory(path);
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(path))?;
         file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path).map_err(|error| error.error)?;
-        File::open(directory)?.sync_all()
+        sync_parent_directory(path)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
 }
@@ -41,4 +40,9 @@ pub fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
 /// Returns the directory that contains `path`, which is `.` for a bare file name.
 pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Makes the creation or renaming of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(get_parent_directory(path))?.sync_all()
 }
