@@ -74,11 +74,6 @@ impl ProbeTask {
         Self::build(plan, node, restarted_ms + RECOVERY_MS / 2, killed_ms, RESTART_CHUNK_COUNT)
     }
 
-    /// The blocks that this probe asks for, in the order of publication.
-    pub fn get_blocks(&self) -> &[Block] {
-        &self.blocks
-    }
-
     fn build(
         plan: &Plan,
         node: NodeIndex,

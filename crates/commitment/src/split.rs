@@ -85,18 +85,6 @@ pub fn split_witness(witness: Bytes) -> (Hash, Vec<VerifiedChunk>) {
         .expect("the chunks are consecutive and only the last is short")
 }
 
-impl HashedChunk {
-    /// Returns the chunk's index in the witness.
-    pub fn get_index(&self) -> u32 {
-        self.index
-    }
-
-    /// Returns the witness bytes.
-    pub fn get_bytes(&self) -> &Bytes {
-        &self.bytes
-    }
-}
-
 impl fmt::Debug for HashedChunk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter

@@ -145,9 +145,9 @@ proptest! {
     #[test]
     fn assembles_chunks_in_any_order(seed: u64, len in 1..LEN_MAX) {
         let witness = generate_witness(seed, len);
-        let mut chunks: Vec<_> =
-            (0..).zip(witness.chunks(CHUNK_LEN)).map(|(index, bytes)| hash_chunk(index, witness.slice_ref(bytes))).collect();
-        chunks.sort_by_key(|chunk| chunk.get_bytes()[0]);
+        let mut pieces: Vec<_> = (0..).zip(witness.chunks(CHUNK_LEN)).collect();
+        pieces.sort_by_key(|(_, bytes)| bytes[0]);
+        let chunks = pieces.iter().map(|&(index, bytes)| hash_chunk(index, witness.slice_ref(bytes))).collect();
         prop_assert_eq!(assemble_witness(chunks), Ok(split_witness(witness)));
     }
 

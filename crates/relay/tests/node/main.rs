@@ -7,5 +7,4 @@ mod floods;
 mod promises;
 mod session;
 mod storage;
-#[path = "../support/mod.rs"]
 mod support;

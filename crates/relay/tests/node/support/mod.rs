@@ -2,8 +2,6 @@
 //!
 //! Timeouts here only end a test that would hang. No test asserts a speed.
 
-#![allow(dead_code, reason = "each test binary uses a part of this module")]
-
 pub mod http;
 pub mod peer;
 
@@ -251,11 +249,6 @@ impl TestNode {
         result.map_or_else(|error| error.state(), |commitment| Some(commitment.state))
     }
 
-    pub async fn wait_for_state(&self, block: &Block, expected: WitnessState) {
-        let description = format!("height {} is {expected}", block.height);
-        wait_until(&description, async || self.get_state(block).await == Some(expected)).await;
-    }
-
     /// Returns the kind and the offender of each evidence item.
     pub async fn list_offenses(&self) -> Vec<(&'static str, PublicKey)> {
         let evidence = self.client.list_evidence(0, 1000).await.unwrap();
@@ -335,7 +328,7 @@ impl Network {
         futures_util::future::join_all(self.nodes.iter_mut().map(TestNode::start_ready)).await;
     }
 
-    /// Expects that no running node has blamed anybody.
+    /// Expects that no running node has recorded an offense or a penalty.
     pub async fn assert_no_blame(&self) {
         for node in self.nodes.iter().filter(|node| node.process.is_some()) {
             assert_eq!(node.list_offenses().await, []);
