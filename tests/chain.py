@@ -125,7 +125,7 @@ class Chain:
         self._executor.shutdown()
 
     def stop_and_check(self) -> None:
-        """Assert that every read succeeded, at full size in time, and that nobody was blamed."""
+        """Assert that every read succeeded, at full size in time, and that no relay has evidence."""
         self.stop()
         for publish in self._publishes:
             publish.result()

@@ -10,7 +10,6 @@ mod frame;
 use bytes::{Bytes, BytesMut};
 use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message, encode_message};
 
-
 fn check_round_trip(body: Bytes) {
     let Ok(message) = decode_message(body.clone()) else { return };
     let mut frame = BytesMut::new();

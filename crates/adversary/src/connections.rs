@@ -13,7 +13,7 @@ pub(crate) struct Connection {
     pub identity: PublicKey,
     pub is_blocked: bool,
     pub flood_message_count: u64,
-    /// When the peer last served a chunk, or was last asked to forget what it had served.
+    /// When the peer last served a chunk, or was last asked to reset its record of what it had served.
     pub served_at: Timestamp,
 }
 

@@ -16,7 +16,7 @@ const ANNOUNCEMENT_COUNT_MAX: usize = 256;
 /// One replay in this many is a full frame of announcements.
 const REPLAY_BATCH_PERIOD: u64 = 8;
 const REQUEST_INDEX_COUNT_MAX: u32 = 2048;
-/// After this long without a chunk, a request flooder makes the peer forget what it has served.
+/// After this long without a chunk, a request flooder resets the peer's record of served chunks.
 const SERVING_RESET_US: u64 = 300_000;
 
 pub(crate) struct FloodSource {

@@ -54,11 +54,11 @@ impl ProbeTask {
         let probability = (PROBED_NODES_PER_BLOCK / plan.nodes.len() as f64).min(1.0);
         let mut tasks = Vec::new();
         for block in &plan.blocks {
-            let is_suspect = matches!(
+            let has_producer_fault = matches!(
                 block.fault,
                 Some(ProducerFault::Equivocate | ProducerFault::BogusCommitment)
             );
-            if rng.random_bool(probability) || is_suspect {
+            if rng.random_bool(probability) || has_producer_fault {
                 let delay_ms = rng.random_range(0..plan.scenario.chain.block_interval_ms.max(1));
                 let at_ms = block.publish_ms + delay_ms;
                 tasks.push(Self::build(plan, node, at_ms, at_ms, ROUTINE_CHUNK_COUNT));
@@ -70,7 +70,12 @@ impl ProbeTask {
 
     /// Returns the probe of a restarted node, for the witnesses that it stored before the kill.
     /// It comes halfway through the recovery time, when the node is not yet due for any block.
-    pub fn after_restart(plan: &Plan, node: NodeIndex, killed_ms: i64, restarted_ms: i64) -> Self {
+    pub fn build_after_restart(
+        plan: &Plan,
+        node: NodeIndex,
+        killed_ms: i64,
+        restarted_ms: i64,
+    ) -> Self {
         Self::build(plan, node, restarted_ms + RECOVERY_MS / 2, killed_ms, RESTART_CHUNK_COUNT)
     }
 
@@ -94,8 +99,8 @@ impl ProbeTask {
 
 /// The chunks asked for and received under one commitment.
 struct Transfer {
-    /// The position of its block in the task.
-    block_position: usize,
+    /// The index of its block in `ProbeTask::blocks`.
+    block_offset: usize,
     commitment: Commitment,
     pending_indexes: BTreeSet<u32>,
     matching_count: u32,
@@ -169,7 +174,7 @@ impl<S: ChunkScheme> Probe<S> {
     /// [`Event::ProbeFinished`].
     pub fn into_events(self) -> Vec<Event> {
         let build_event = |transfer: &Transfer| {
-            let block = self.task.blocks[transfer.block_position].sequence;
+            let block = self.task.blocks[transfer.block_offset].sequence;
             let &Transfer { commitment, matching_count, mismatching_count, .. } = transfer;
             let content = Content::from(&commitment);
             Event::ChunksServed { block, content, matching_count, mismatching_count }
@@ -182,7 +187,7 @@ impl<S: ChunkScheme> Probe<S> {
 
     /// Any signer and root is requested: whether it may be served is for the checker to say.
     fn request_chunks(&mut self, commitment: Commitment) -> Option<Message<S::Raw>> {
-        let block_position = self.task.blocks.iter().position(|block| {
+        let block_offset = self.task.blocks.iter().position(|block| {
             block.height == commitment.height && block.block_hash == commitment.block_hash.0
         })?;
         let id = Some(commitment.compute_id()).filter(|id| !self.transfers.contains_key(id))?;
@@ -192,7 +197,7 @@ impl<S: ChunkScheme> Probe<S> {
         let pending_indexes: BTreeSet<u32> = sample.iter().map(|index| index as u32).collect();
         let indexes = pending_indexes.iter().copied().collect();
         let transfer = Transfer {
-            block_position,
+            block_offset,
             commitment,
             pending_indexes,
             matching_count: 0,
@@ -207,7 +212,7 @@ impl<S: ChunkScheme> Probe<S> {
         let index = S::get_index(&chunk);
         transfer.pending_indexes.remove(&index);
         self.payload_bytes += transfer.commitment.get_chunk_len(index).unwrap_or(0) as u64;
-        let is_matching = (self.is_published)(&self.task.blocks[transfer.block_position], &chunk)
+        let is_matching = (self.is_published)(&self.task.blocks[transfer.block_offset], &chunk)
             && S::verify_chunk(&transfer.commitment, chunk).is_ok();
         transfer.matching_count += u32::from(is_matching);
         transfer.mismatching_count += u32::from(!is_matching);

@@ -12,7 +12,7 @@ const LISTED_PER_RULE_MAX: usize = 100;
 pub enum Promise {
     /// Only the committed bytes, and only one commitment per block.
     P1,
-    /// Blame reaches the culprit, and nobody else.
+    /// Evidence names the offender, and no other node.
     P2,
     /// Delivery within the deadline.
     P3,
@@ -89,7 +89,7 @@ pub(crate) struct Violations {
 }
 
 impl Violations {
-    pub fn add(&mut self, rule: Rule, detail: String) {
+    pub fn add_violation(&mut self, rule: Rule, detail: String) {
         let count = self.counts.entry(rule).or_default();
         *count += 1;
         if *count <= LISTED_PER_RULE_MAX {

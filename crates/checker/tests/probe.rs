@@ -30,7 +30,7 @@ fn sign_witness(byte: u8) -> (Announcement, Vec<VerifiedChunk>) {
 /// The published witness consists of sevens.
 fn start_probe() -> Probe<Blake3Chunks> {
     let is_published = |_: &Block, chunk: &RawChunk| chunk.bytes[0] == 7;
-    Probe::new(ProbeTask::after_restart(&build_plan(), 3, 100, 200), is_published)
+    Probe::new(ProbeTask::build_after_restart(&build_plan(), 3, 100, 200), is_published)
 }
 
 /// Serves a witness of `byte` after `alter_chunk`, and returns the matching and mismatching counts.

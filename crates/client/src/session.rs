@@ -82,7 +82,7 @@ impl Session {
         .await
     }
 
-    /// Declares finality, and forgets the headers and schedules that end at or below `height`.
+    /// Declares finality, and discards the headers and schedules that end at or below `height`.
     pub async fn put_finalized(&self, height: u64) -> Result<()> {
         let result = self.client.put_finalized(height).await;
         self.record_update(result, |state| {
@@ -147,7 +147,7 @@ impl Session {
         self.resend_state_if_stale().await
     }
 
-    /// Calls `call` with the remaining time until it succeeds, fails for good or `timeout` passes.
+    /// Calls `call` with the remaining time until it succeeds, fails permanently or `timeout` passes.
     async fn retry_call<T, F>(&self, timeout: Duration, call: impl Fn(Duration) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,

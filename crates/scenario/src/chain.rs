@@ -10,7 +10,7 @@ use crate::{Disruption, Node, ProducerFault, Scenario, ScenarioError, WitnessSiz
 /// One publish call.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Block {
-    /// The position in [`crate::Plan::blocks`].
+    /// The index in [`crate::Plan::blocks`].
     pub sequence: usize,
     /// The scenario's `block_index`. The two blocks of a failover share it.
     pub index: usize,

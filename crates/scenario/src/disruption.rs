@@ -11,7 +11,7 @@ use crate::{
 /// One `[[faults]]` or `[[adversaries]]` section. [`crate::Plan::select_nodes`] picks its nodes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Disruption {
-    /// The section's position in the file, such as `faults[2]`.
+    /// The section's name and index, such as `faults[2]`.
     pub key: String,
     pub effect: Effect,
     pub start_ms: i64,

@@ -184,16 +184,16 @@ fn build_regular_graph(
     members.shuffle(&mut rng);
 
     let normalize = |first: usize, second: usize| (first.min(second), first.max(second));
-    let connect = |position: usize, distance: usize| {
-        normalize(members[position], members[(position + distance) % count])
+    let connect = |index: usize, distance: usize| {
+        normalize(members[index], members[(index + distance) % count])
     };
     let mut chords: Vec<_> = (2..=degree / 2)
-        .flat_map(|distance| (0..count).map(move |position| connect(position, distance)))
+        .flat_map(|distance| (0..count).map(move |index| connect(index, distance)))
         .collect();
     if degree % 2 == 1 {
-        chords.extend((0..count / 2).map(|position| connect(position, count / 2)));
+        chords.extend((0..count / 2).map(|index| connect(index, count / 2)));
     }
-    let ring = (0..count).map(|position| connect(position, 1));
+    let ring = (0..count).map(|index| connect(index, 1));
     let mut edges: BTreeSet<_> = ring.chain(chords.iter().copied()).collect();
 
     for _ in 0..chords.len() * SWAPS_PER_EDGE {

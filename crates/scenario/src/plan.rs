@@ -104,8 +104,8 @@ impl Plan {
     }
 
     /// Returns the time until which the network must run, whatever has been delivered. It awaits late
-    /// headers and the ends of faults for at most `aftermath_ms_max` after the last publish.
-    pub fn get_end_ms(&self, aftermath_ms_max: i64) -> i64 {
+    /// headers and the ends of faults for at most `extension_ms_max` after the last publish.
+    pub fn get_end_ms(&self, extension_ms_max: i64) -> i64 {
         let last_publish_ms = self.get_last_publish_ms();
         let last_header_ms = last_publish_ms + self.scenario.chain.header_delay_ms.max;
         let changes_ms = self.disruptions.iter().map(|disruption| match disruption.effect {
@@ -115,7 +115,7 @@ impl Plan {
             _ => disruption.end_ms.unwrap_or(disruption.start_ms),
         });
         let observed_changes_ms = (changes_ms.chain([last_header_ms]))
-            .filter(|&change_ms| change_ms <= last_publish_ms + aftermath_ms_max);
+            .filter(|&change_ms| change_ms <= last_publish_ms + extension_ms_max);
         observed_changes_ms.fold(last_publish_ms, i64::max) + RECOVERY_MS
     }
 

@@ -76,13 +76,14 @@ impl Plan {
 
     /// Returns the producers whose block interval overlaps the disruption or the recovery from it.
     fn list_producers_during(&self, disruption: &Disruption) -> BTreeSet<usize> {
-        let aftereffect_ms = match disruption.effect {
+        let schedule_delay_ms = match disruption.effect {
             Effect::Fault(Fault::DelaySchedule { delay_ms }) => {
                 delay_ms.max(self.scenario.chain.schedule_lead_ms)
             }
             _ => 0,
         };
-        let end_ms = disruption.end_ms.map_or(i64::MAX, |end| end + aftereffect_ms + RECOVERY_MS);
+        let end_ms =
+            disruption.end_ms.map_or(i64::MAX, |end| end + schedule_delay_ms + RECOVERY_MS);
         let interval_ms = self.scenario.chain.block_interval_ms.max(RECOVERY_MS);
         let is_overlapping = |block: &&crate::Block| {
             let downtime_ms = match block.fault {

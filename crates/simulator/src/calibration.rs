@@ -84,7 +84,7 @@ pub const PROCESS_START_LATENCY: Nanos = 20 * MILLISECOND;
 pub const PERSIST_RETRY_INTERVAL: Nanos = 200 * MILLISECOND;
 /// The daemon writes a relayed body this long after it is complete.
 pub const BODY_WRITE_DELAY: Nanos = 400 * MILLISECOND;
-/// The probability that `crash_corrupt` damages the commitment store, which is then set aside.
+/// The probability that `crash_corrupt` damages the commitment store, which is then replaced.
 pub const STORE_DAMAGE_PROBABILITY: f64 = 0.5;
 
 // The daemon's defaults.

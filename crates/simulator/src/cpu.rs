@@ -12,7 +12,7 @@ pub struct Cpu {
 
 impl Cpu {
     /// Charges a task that starts at `now` and takes `cost`. Returns when it completes.
-    pub fn charge(&mut self, now: Nanos, cost: Nanos) -> Nanos {
+    pub fn charge_task(&mut self, now: Nanos, cost: Nanos) -> Nanos {
         self.busy_time += cost;
         self.idle_at = self.idle_at.max(now) + cost;
         self.idle_at

@@ -43,7 +43,7 @@ impl Diagnostics {
     }
 
     /// `timelines` is indexed by node.
-    pub fn format(
+    pub fn format_report(
         &self,
         setup: &Setup,
         selections: &[Vec<usize>],

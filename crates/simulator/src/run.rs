@@ -23,8 +23,8 @@ const DRAIN_TIMEOUT_MS: i64 = 15_000;
 const DRAIN_MS_MAX: i64 = 300_000;
 const DRAIN_STEP_MS: usize = 250;
 /// How long a run awaits late headers and the ends of faults, times its node count: an hour for ten nodes.
-const AFTERMATH_NODE_MS_MAX: i64 = 36_000_000;
-const AFTERMATH_MS_MIN: i64 = 30_000;
+const EXTENSION_NODE_MS_MAX: i64 = 36_000_000;
+const EXTENSION_MS_MIN: i64 = 30_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -132,9 +132,9 @@ impl Run {
     fn run_to_end(&mut self) {
         let setup = self.setup.clone();
         let plan = &setup.plan;
-        let aftermath_ms_max =
-            (AFTERMATH_NODE_MS_MAX / plan.nodes.len() as i64).max(AFTERMATH_MS_MIN);
-        let end_ms = plan.get_end_ms(aftermath_ms_max);
+        let extension_ms_max =
+            (EXTENSION_NODE_MS_MAX / plan.nodes.len() as i64).max(EXTENSION_MS_MIN);
+        let end_ms = plan.get_end_ms(extension_ms_max);
 
         let mut steps = vec![(0, Step::StartReaders)];
         steps.extend(plan.blocks.iter().map(|block| (block.publish_ms, Step::SampleCounters)));
@@ -144,7 +144,7 @@ impl Run {
             let fault_end_ms = disruption.end_ms.map(|it| it.max(disruption.start_ms + 1));
             steps.extend(fault_end_ms.map(|time_ms| (time_ms, Step::EndDisruption(index))));
         }
-        let last_ms = end_ms + DRAIN_MS_MAX.min(aftermath_ms_max);
+        let last_ms = end_ms + DRAIN_MS_MAX.min(extension_ms_max);
         let check_times_ms = (end_ms..last_ms).step_by(DRAIN_STEP_MS).chain([last_ms]);
         steps.extend(check_times_ms.map(|time_ms| (time_ms, Step::CheckEnd)));
         steps.sort_unstable();
@@ -269,7 +269,7 @@ impl Run {
         }
         let history = History::new(manifest, records);
         let diagnostics = (self.diagnostics).map(|diagnostics| {
-            diagnostics.format(&self.setup, &self.selections, &history, &timelines)
+            diagnostics.format_report(&self.setup, &self.selections, &history, &timelines)
         });
         Outcome { history, diagnostics, trace, event_count, loads }
     }

@@ -94,7 +94,7 @@ pub struct HostArguments {
     /// The Unix time of the first publish, in seconds. The same on every host.
     #[arg(long, value_name = "SECONDS", requires_all = ["host_index", "host_names"])]
     pub start_time: Option<u32>,
-    /// This host's position among the hosts, from 0.
+    /// This host's index among the hosts, from 0.
     #[arg(long, value_name = "INDEX", requires = "start_time")]
     pub host_index: Option<usize>,
     /// The name or address of every host, separated by commas.

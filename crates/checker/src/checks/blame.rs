@@ -8,8 +8,8 @@ use crate::run::{NEVER_US, Run};
 use crate::violation::{Violations, convert_to_ms};
 use crate::{BlockSequence, Event, NodeIndex, Record, Rule};
 
-/// Corrupting nodes that have served this much must have been noticed by someone.
-const CORRUPT_BYTES_NOTICED_MIN: u64 = 4 << 20;
+/// Corrupting nodes that have served this much must have been detected by a receiver.
+const CORRUPT_BYTES_DETECTED_MIN: u64 = 4 << 20;
 
 pub(crate) fn check_blame(run: &Run, violations: &mut Violations) {
     check_honest_nodes_unblamed(run, violations);
@@ -19,7 +19,7 @@ pub(crate) fn check_blame(run: &Run, violations: &mut Violations) {
 
 fn check_honest_nodes_unblamed(run: &Run, violations: &mut Violations) {
     for &Record { time_us, node, ref event } in run.records {
-        let (accused, evidence_kind, block, is_proof) = match event {
+        let (offender_node, evidence_kind, block, is_proof) = match event {
             Event::EvidenceListed { kind, offender, block, is_proof } => {
                 (*offender, Some(kind.as_str()), *block, *is_proof)
             }
@@ -27,24 +27,25 @@ fn check_honest_nodes_unblamed(run: &Run, violations: &mut Violations) {
             _ => continue,
         };
         let is_justified = (is_proof || evidence_kind != Some("equivocation"))
-            && accused.is_some_and(|it| is_blame_justified(run, it, evidence_kind, block, time_us));
+            && offender_node
+                .is_some_and(|it| is_blame_justified(run, it, evidence_kind, block, time_us));
         if !is_justified && !run.nodes[node].is_adversary_at(time_us) {
-            let accused = accused
+            let offender_node = offender_node
                 .map_or("an identity outside the scenario".to_owned(), |it| format!("node {it}"));
             let action = evidence_kind
                 .map_or("penalized".to_owned(), |kind| format!("listed {kind} evidence against"));
             let time_ms = convert_to_ms(time_us);
             let detail =
-                format!("node {node} {action} {accused} at {time_ms:.0} ms, without cause");
-            violations.add(Rule::HonestNodeBlamed, detail);
+                format!("node {node} {action} {offender_node} at {time_ms:.0} ms, without cause");
+            violations.add_violation(Rule::HonestNodeBlamed, detail);
         }
     }
 }
 
-/// Whether `accused` had by then done what it is blamed for. A penalty has no `evidence_kind`.
+/// Whether `offender_node` had by then done what it is blamed for. A penalty has no `evidence_kind`.
 fn is_blame_justified(
     run: &Run,
-    accused: NodeIndex,
+    offender_node: NodeIndex,
     evidence_kind: Option<&str>,
     block: Option<BlockSequence>,
     time_us: i64,
@@ -53,16 +54,16 @@ fn is_blame_justified(
         Some("invalid_witness") => false,
         // A forger signs many roots for the blocks of other producers, and none for its own.
         Some("equivocation") => {
-            run.nodes[accused].is_forger_at(time_us)
-                && block.is_some_and(|block| run.plan.blocks[block].producer != accused)
+            run.nodes[offender_node].is_forger_at(time_us)
+                && block.is_some_and(|block| run.plan.blocks[block].producer != offender_node)
         }
-        _ => run.nodes[accused].is_adversary_at(time_us),
+        _ => run.nodes[offender_node].is_adversary_at(time_us),
     };
     if is_adversary_offense {
         return true;
     }
     let mut faults = (run.plan.blocks.iter())
-        .filter(|it| it.producer == accused && block.is_none_or(|block| block == it.sequence))
+        .filter(|it| it.producer == offender_node && block.is_none_or(|block| block == it.sequence))
         .filter(|it| run.blocks[it.sequence].publish_us.is_some_and(|start| start <= time_us))
         .filter_map(|it| it.fault);
     faults.any(|fault| match fault {
@@ -72,7 +73,7 @@ fn is_blame_justified(
             matches!(evidence_kind, None | Some("equivocation" | "invalid_witness"))
         }
         ProducerFault::BogusCommitment => matches!(evidence_kind, None | Some("invalid_chunk")),
-        // Surplus announcements, silence and crashes are nothing that only a culprit could cause.
+        // Surplus announcements, silence and crashes are nothing that only an offender could cause.
         ProducerFault::WithholdWitness { .. }
         | ProducerFault::FloodCommitments { .. }
         | ProducerFault::Failover { .. }
@@ -92,13 +93,13 @@ fn check_invalid_witnesses_blamed(run: &Run, violations: &mut Violations) {
         .collect();
     for &Record { time_us, node, ref event } in run.records {
         let Event::VerdictSubmitted { block, is_valid: false } = *event else { continue };
-        // An outage may strike before the backend has listed the evidence.
-        let is_excused = run.nodes[node].has_outage_during(&(time_us..NEVER_US));
+        // An outage may begin before the backend has listed the evidence.
+        let has_outage = run.nodes[node].has_outage_during(&(time_us..NEVER_US));
         let producer = run.plan.blocks[block].producer;
-        if !is_excused && !blamed.contains(&(node, Some(producer), Some(block))) {
+        if !has_outage && !blamed.contains(&(node, Some(producer), Some(block))) {
             let name = run.describe_block(block);
             let detail = format!("{name}: node {node} has no evidence after an invalid verdict");
-            violations.add(Rule::MissingBlame, detail);
+            violations.add_violation(Rule::MissingBlame, detail);
         }
     }
 }
@@ -120,9 +121,9 @@ fn check_corrupt_chunks_blamed(run: &Run, violations: &mut Violations) {
     });
     if has_reliable_receivers && !is_blamed {
         let byte_count = count_adversary_payload_bytes(run);
-        if byte_count >= CORRUPT_BYTES_NOTICED_MIN {
+        if byte_count >= CORRUPT_BYTES_DETECTED_MIN {
             let detail = format!("corrupting nodes served {byte_count} bytes, and none is blamed");
-            violations.add(Rule::MissingBlame, detail);
+            violations.add_violation(Rule::MissingBlame, detail);
         }
     }
 }

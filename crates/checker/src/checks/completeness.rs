@@ -7,7 +7,7 @@ use crate::violation::{Violations, convert_to_ms};
 use crate::{Event, Rule};
 
 pub(crate) fn check_completeness(run: &Run, violations: &mut Violations) {
-    let mut add_gap = |detail| violations.add(Rule::IncompleteHistory, detail);
+    let mut add_gap = |detail| violations.add_violation(Rule::IncompleteHistory, detail);
     for (node, timeline) in run.nodes.iter().enumerate() {
         // A fault without an end may take the node's whole host, and the recorder with it.
         let is_down_at_end = timeline.adversary.is_none()
@@ -29,7 +29,7 @@ pub(crate) fn check_completeness(run: &Run, violations: &mut Violations) {
         if let Event::ProcessExited { status } = &record.event {
             let time_ms = convert_to_ms(record.time_us);
             let detail = format!("node {} exited at {time_ms:.0} ms: {status}", record.node);
-            violations.add(Rule::UnexpectedExit, detail);
+            violations.add_violation(Rule::UnexpectedExit, detail);
         }
     }
 }

@@ -25,10 +25,12 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
         // An isolated producer cannot catch up after a restart, and rightly refuses to sign.
         if obligation.exemption == Some(Exemption::NoConnectedNode) {
             let detail = format!("{name}: no running honest node is connected to the producer");
-            violations.add(Rule::NoDueNode, detail);
+            violations.add_violation(Rule::NoDueNode, detail);
         } else if let Some(error) = &run.blocks[block.sequence].publish_error {
-            violations
-                .add(Rule::FailedPublish, format!("{name}: the publish call failed: {error}"));
+            violations.add_violation(
+                Rule::FailedPublish,
+                format!("{name}: the publish call failed: {error}"),
+            );
         }
     }
     if obligation.exemption == Some(Exemption::ProducerDown)
@@ -37,7 +39,7 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
         let detail = format!(
             "{name}: the publish call succeeded, but node {node} never got the witness after the producer's restart"
         );
-        violations.add(Rule::LostPublish, detail);
+        violations.add_violation(Rule::LostPublish, detail);
     }
     if obligation.exemption.is_some() {
         return;
@@ -52,7 +54,8 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
     }
     for (rule, mut misses) in misses {
         misses.sort_by_key(|miss| std::cmp::Reverse(miss.time_us));
-        violations.add(rule, format!("{name}: {}", describe_misses(obligation, rule, &misses)));
+        violations
+            .add_violation(rule, format!("{name}: {}", describe_misses(obligation, rule, &misses)));
     }
 }
 

@@ -77,7 +77,9 @@ pub(crate) fn check_flooding(run: &Run, violations: &mut Violations) {
     let mut details = BTreeMap::new();
     check_bytes_read(run, &mut details);
     check_bytes_written(run, &mut details);
-    details.into_values().for_each(|detail| violations.add(Rule::FloodCapExceeded, detail));
+    details
+        .into_values()
+        .for_each(|detail| violations.add_violation(Rule::FloodCapExceeded, detail));
 }
 
 /// Checks the readers' own counts. `details` keeps one violation per reader and sender.

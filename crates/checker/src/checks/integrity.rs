@@ -32,7 +32,7 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
         let mut add_violation = |rule, problem: String| {
             let (name, time_ms) = (run.describe_block(block), convert_to_ms(time_us));
             let subject = format!("{name}: node {node} {action} {content} at {time_ms:.0} ms");
-            violations.add(rule, format!("{subject}, {problem}"));
+            violations.add_violation(rule, format!("{subject}, {problem}"));
         };
         let timeline = &run.blocks[block];
         let planned = &run.plan.blocks[block];

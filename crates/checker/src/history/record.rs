@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// The index of a node in the scenario.
 pub type NodeIndex = usize;
-/// The position of a block in `Plan::blocks`. The two blocks of a failover differ in it.
+/// The index of a block in `Plan::blocks`. The two blocks of a failover differ in it.
 pub type BlockSequence = usize;
 
 /// One observation about one node.

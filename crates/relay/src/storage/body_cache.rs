@@ -158,7 +158,7 @@ impl BodyCache {
     }
 
     /// Stores a whole body. An own body is durable on return; any other may be lost in a crash.
-    /// `handle_eviction` gets each body that is removed to make room.
+    /// `handle_eviction` gets each body that is evicted for it.
     pub(super) fn store_body(
         &self,
         commitment: &Commitment,
@@ -232,7 +232,7 @@ impl BodyCache {
     }
 
     /// Takes a body out of the index. Its file stays until [`Self::remove_file`], which can be slow.
-    pub(super) fn forget_body(&self, id: CommitmentId) -> Option<Entry> {
+    pub(super) fn remove_from_index(&self, id: CommitmentId) -> Option<Entry> {
         self.index.lock().remove_entry(id)
     }
 

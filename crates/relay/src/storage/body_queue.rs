@@ -84,7 +84,7 @@ impl BodyQueue {
     }
 
     pub(crate) fn queue_removal(&self, id: CommitmentId) {
-        let entry = self.cache.forget_body(id);
+        let entry = self.cache.remove_from_index(id);
         self.jobs.lock().removals.extend(entry);
         self.writer_has_work.notify_one();
     }

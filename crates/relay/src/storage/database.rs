@@ -110,7 +110,7 @@ impl Database {
     }
 
     /// Renames a damaged file, so that the next use creates an empty one. Returns the new path.
-    pub(crate) fn set_aside(&mut self) -> io::Result<PathBuf> {
+    pub(crate) fn quarantine_file(&mut self) -> io::Result<PathBuf> {
         self.handle = None;
         let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
         let new_path = self.path.with_added_extension(format!("damaged-{unix_ms}"));
@@ -277,14 +277,14 @@ mod tests {
     }
 
     #[test]
-    fn starts_empty_after_a_damaged_file_is_set_aside() {
+    fn starts_empty_after_quarantining_a_damaged_file() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("state.redb");
         commit_rows(&mut Database::lock(path.clone()).unwrap(), &make_rows(0..1));
         fs::write(&path, []).unwrap();
         let mut database = Database::lock(path).unwrap();
         assert!(matches!(database.load_rows(), Err(DatabaseError::Damaged(_))));
-        assert!(database.set_aside().unwrap().exists());
+        assert!(database.quarantine_file().unwrap().exists());
         assert_eq!(database.load_rows().unwrap(), Rows::new());
     }
 }

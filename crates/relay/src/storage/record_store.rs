@@ -108,7 +108,7 @@ pub(crate) struct RecordStore {
 }
 
 impl RecordStore {
-    /// Locks `data_directory` and loads the records. A damaged store is set aside for an empty one.
+    /// Locks `data_directory` and loads the records. A damaged store is quarantined and replaced.
     pub(crate) fn open(data_directory: &Path) -> anyhow::Result<(Self, StoredState)> {
         let describe_directory =
             || format!("cannot use data_directory {}", data_directory.display());
@@ -120,7 +120,7 @@ impl RecordStore {
         let mut damaged_path = None;
         let mut stored = load_state(&mut database);
         if let Err(cause @ DatabaseError::Damaged(_)) = &stored {
-            let new_path = database.set_aside().with_context(describe_directory)?;
+            let new_path = database.quarantine_file().with_context(describe_directory)?;
             error!(%cause, path = %new_path.display(), "the commitment store was set aside");
             damaged_path = Some(new_path);
             stored = load_state(&mut database);
@@ -154,9 +154,9 @@ impl RecordStore {
                 }
                 Err(error) => return Err(error).context("cannot write the commitment store"),
             };
-            let was_failing =
+            let previous_error =
                 std::mem::replace(&mut *queue.last_error.lock(), result.clone().err());
-            match (&result, was_failing) {
+            match (&result, previous_error) {
                 (Err(error), None) => error!("{error}; no commitment is accepted until it can"),
                 (Ok(()), Some(_)) => info!("the commitment store is writable again"),
                 _ => {}

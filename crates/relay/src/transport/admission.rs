@@ -19,7 +19,7 @@ const PENDING_UNKNOWN_MAX: usize = 128;
 const STARTED_PER_SOURCE_MAX: usize = 64;
 const STARTED_PER_NODE_MAX: usize = 8;
 const STARTED_UNKNOWN_MAX: usize = 256;
-/// How many of a source's started handshakes are forgotten per [`WINDOW`] and node there. One reads
+/// How many of a source's started handshakes expire per [`WINDOW`] and node there. One reads
 /// up to 22 KiB with the first TLS record, so a banned peer that keeps dialing stays below 64 KiB/s.
 const SUSTAINED_PER_NODE: usize = 2;
 const WINDOW: Duration = Duration::from_secs(1);
@@ -79,7 +79,7 @@ impl<Task> HandshakeLimiter<Task> {
         true
     }
 
-    /// Records an admitted handshake, and returns the one that must be aborted to make room for it.
+    /// Records an admitted handshake, and returns the one that must be aborted for it, if any.
     pub(crate) fn insert_task(
         &mut self,
         address: IpAddr,

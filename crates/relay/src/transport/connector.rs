@@ -53,7 +53,7 @@ impl Connector {
         self.runtime.spawn(async move {
             let session = connector.endpoint.dial(&address, identity).await;
             connector.dial_results.record_dial(identity, &address, session.as_ref().err());
-            if let Err(error) = connector.hand_over_session(session, true).await {
+            if let Err(error) = connector.send_session_to_driver(session, true).await {
                 log_handshake_error(&address, &error);
                 connector.engine.submit_event(Event::DialFailed { identity });
             }
@@ -72,7 +72,7 @@ impl Connector {
             let connector = self.clone();
             let task = tokio::spawn(async move {
                 let session = connector.endpoint.accept(stream).await;
-                if let Err(error) = connector.hand_over_session(session, false).await {
+                if let Err(error) = connector.send_session_to_driver(session, false).await {
                     // Without the ephemeral port, the log recognizes a repeat.
                     log_handshake_error(&address.ip().to_string(), &error);
                 }
@@ -106,7 +106,7 @@ impl Connector {
         }
     }
 
-    async fn hand_over_session(
+    async fn send_session_to_driver(
         &self,
         session: Result<Session, HandshakeError>,
         is_outbound: bool,

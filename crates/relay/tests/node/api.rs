@@ -34,7 +34,7 @@ async fn relays_a_witness_with_curl_and_its_root_is_the_blake3_hash() {
         .env("TOKEN", TOKEN)
         .env("PRODUCER", network[0].config.api.listen_address.as_str())
         .env("VALIDATOR", network[1].config.api.listen_address.as_str())
-        .env("SCHEDULE", json!(make_schedule()).to_string())
+        .env("SCHEDULE", json!(build_schedule()).to_string())
         .env("HEADER", json!(block.get_header()).to_string())
         .env("WITNESS", block.get_witness_path())
         .output()
@@ -84,7 +84,7 @@ async fn requires_the_token_only_under_v1() {
 async fn answers_bad_requests_with_a_json_error_that_names_the_cause() {
     let network = Network::start_line(1).await;
     let path = Block::generate(1, 1).get_witness_path();
-    let mut other_schedule = make_schedule();
+    let mut other_schedule = build_schedule();
     other_schedule.turns[0].producer = PublicKey([1; 32]);
     let other_schedule = json!(other_schedule).to_string();
     for (request_line, body, status, cause) in [
@@ -168,7 +168,7 @@ async fn takes_chain_state_before_it_is_ready_and_holds_witness_calls() {
     network[1].start().await;
     let (node, block) = (&network[1], Block::generate(5, 1000));
     assert_eq!(node.send_request("GET /readyz", "").await.json["waiting_for"], "schedule");
-    node.client.put_schedule(&make_schedule()).await.unwrap();
+    node.client.put_schedule(&build_schedule()).await.unwrap();
     node.client.put_finalized(2).await.unwrap();
     node.post_header(&block).await;
     assert_eq!(node.send_request("GET /readyz", "").await.json["waiting_for"], "peers");

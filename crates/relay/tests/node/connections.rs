@@ -59,7 +59,7 @@ async fn start_with_shared_identity(delay: Duration) -> Network {
     futures_util::future::join_all(network.nodes[..2].iter_mut().map(TestNode::start_ready)).await;
     tokio::time::sleep(delay).await;
     network[2].start().await;
-    network[2].client.put_schedule(&make_schedule()).await.unwrap();
+    network[2].client.put_schedule(&build_schedule()).await.unwrap();
     network[0].wait_for_log("two processes may share").await;
     network
 }
@@ -112,7 +112,7 @@ async fn sends_nothing_to_an_identity_that_is_not_admitted() {
 }
 
 #[tokio::test]
-async fn idle_sockets_and_garbage_do_not_lock_out_a_peer() {
+async fn accepts_a_peer_despite_idle_sockets_and_invalid_handshakes() {
     let mut network = Network::create(2);
     let (address, identity) = (network[0].get_peer_address(), network[1].identity);
     network[0].config.network.private_peers.push(identity);
@@ -127,7 +127,7 @@ async fn idle_sockets_and_garbage_do_not_lock_out_a_peer() {
         }
         streams.push(stream);
     }
-    network[0].client.put_schedule(&make_schedule()).await.unwrap();
+    network[0].client.put_schedule(&build_schedule()).await.unwrap();
     network[1].start_ready().await;
     network[0].wait_until_ready().await;
     assert_relays(&network, 1, 1).await;
@@ -171,7 +171,7 @@ async fn forms_a_managed_topology_from_a_roster_file() {
 }
 
 #[tokio::test]
-async fn a_peer_that_never_reads_delays_nobody() {
+async fn peer_that_never_reads_delays_no_other_peer() {
     let mut network = Network::create_line(2);
     let peer = TestPeer::admitted_by(&mut network[0]);
     network.start_all().await;

@@ -61,7 +61,7 @@ async fn relay_without_headers_reports_a_missing_and_an_expiring_schedule() {
     let sentry = &network[1];
     sentry.wait_for_log("nothing is relayed until PUT /v1/schedule").await;
 
-    let mut schedule = make_schedule();
+    let mut schedule = build_schedule();
     schedule.turns[0].last_height = 20;
     let text = format!("\u{feff}{}\r\n", serde_json::to_string(&schedule).unwrap());
     fs::write(sentry.directory.join("schedule.json"), text).unwrap();

@@ -19,7 +19,7 @@ async fn read_event(
 async fn restores_schedule_finality_and_headers_on_an_empty_relay() {
     let mut network = Network::start_line(2).await;
     let (session, block) = (Session::new(network[1].client.clone()), Block::generate(5, 100_000));
-    session.put_schedule(&make_schedule()).await.unwrap();
+    session.put_schedule(&build_schedule()).await.unwrap();
     session.post_headers(&[block.get_header()]).await.unwrap();
     network[0].publish(&block).await.unwrap();
 

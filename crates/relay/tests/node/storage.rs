@@ -174,7 +174,7 @@ async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
 }
 
 #[tokio::test]
-async fn sets_a_damaged_store_aside_and_catches_up_before_it_is_ready() {
+async fn quarantines_a_damaged_store_and_catches_up_before_it_is_ready() {
     let mut network = Network::start_line(2).await;
     let block = &store_blocks(&network, 1).await[0];
     network[1].kill().await;
@@ -190,7 +190,7 @@ async fn sets_a_damaged_store_aside_and_catches_up_before_it_is_ready() {
     network[1].start().await;
     let status = network[1].client.get_status().await.unwrap();
     assert!(status.warnings.iter().any(|warning| warning.contains("state.redb.damaged-")));
-    network[1].client.put_schedule(&make_schedule()).await.unwrap();
+    network[1].client.put_schedule(&build_schedule()).await.unwrap();
     assert_eq!(network[1].client.check_readiness().await.unwrap_err().status(), Some(503));
     network[0].start().await;
     network[1].wait_until_ready().await;

@@ -99,12 +99,12 @@ impl Disk {
         self.apply_change(now, Change::DeleteBody(id));
     }
 
-    pub fn wipe(&mut self, now: Nanos) {
+    pub fn wipe_contents(&mut self, now: Nanos) {
         self.apply_change(now, Change::Replace(Box::default()));
     }
 
     /// Damages one chunk of every body, and sometimes the commitment store.
-    pub fn corrupt(&mut self, now: Nanos, rng: &mut impl Rng) {
+    pub fn corrupt_contents(&mut self, now: Nanos, rng: &mut impl Rng) {
         let mut contents = self.contents.clone();
         for body in contents.bodies.values_mut() {
             body.damaged_index = Some(rng.random_range(0..body.commitment.get_chunk_count()));

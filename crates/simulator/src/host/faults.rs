@@ -15,7 +15,7 @@ impl Host {
         self.selections.push(if is_selected { vec![context.node] } else { Vec::new() });
         let effect = self.setup.plan.disruptions[disruption_index].effect;
         if is_selected {
-            self.recorder.record(now, HistoryEvent::DisruptionStarted { disruption_index });
+            self.recorder.record_event(now, HistoryEvent::DisruptionStarted { disruption_index });
             match effect {
                 Effect::Fault(fault) => self.start_fault(fault, context),
                 Effect::Adversary(adversary) => {
@@ -33,7 +33,7 @@ impl Host {
     }
 
     pub fn end_disruption(&mut self, disruption_index: usize, context: &mut Context) {
-        self.recorder.record(context.now, HistoryEvent::DisruptionEnded { disruption_index });
+        self.recorder.record_event(context.now, HistoryEvent::DisruptionEnded { disruption_index });
         match self.setup.plan.disruptions[disruption_index].effect {
             Effect::Fault(fault) if fault.is_crash() => {
                 context
@@ -79,8 +79,8 @@ impl Host {
             self.kill_process(context);
         }
         match fault {
-            Fault::CrashWipe => self.disk.wipe(now),
-            Fault::CrashCorrupt => self.disk.corrupt(now, &mut self.rng),
+            Fault::CrashWipe => self.disk.wipe_contents(now),
+            Fault::CrashCorrupt => self.disk.corrupt_contents(now, &mut self.rng),
             Fault::CrashRollback { rollback_ms } => {
                 self.disk
                     .roll_back(now, now.saturating_sub(rollback_ms.unsigned_abs() * MILLISECOND));

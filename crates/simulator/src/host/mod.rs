@@ -120,7 +120,8 @@ impl Host {
         }
         let capacity_mib =
             self.setup.get_memory_cache_bytes().max(self.setup.get_disk_cache_bytes()) >> 20;
-        self.recorder.record(context.now, witness_checker::Event::CacheConfigured { capacity_mib });
+        self.recorder
+            .record_event(context.now, witness_checker::Event::CacheConfigured { capacity_mib });
     }
 
     pub fn get_cpu_time(&self) -> Nanos {

@@ -82,7 +82,10 @@ impl Host {
             relay.prober.active.take_if(|_| connection.unwrap_or(current) == current)
         {
             relay.handle_event(now, Event::Disconnected { connection: current });
-            probe.into_events().into_iter().for_each(|event| self.recorder.record(now, event));
+            probe
+                .into_events()
+                .into_iter()
+                .for_each(|event| self.recorder.record_event(now, event));
         }
     }
 }

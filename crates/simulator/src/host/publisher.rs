@@ -26,7 +26,7 @@ impl Host {
             .then(|| derive_conflicting_root(&root));
         for root in [root].into_iter().chain(conflicting_root) {
             let content = Content { len: planned.witness_len, root: root.0 };
-            self.recorder.record(now, HistoryEvent::PublishStarted { block, content });
+            self.recorder.record_event(now, HistoryEvent::PublishStarted { block, content });
         }
         if let Some(ProducerFault::CrashAfterPublish { after_ms }) = planned.fault {
             context.schedule_event(
@@ -91,7 +91,7 @@ impl Host {
         for publish in self.validator.publishes.iter_mut().filter(|it| it.is_in_progress) {
             publish.is_in_progress = false;
             let (block, error) = (publish.block, Some("connection reset".to_owned()));
-            self.recorder.record(now, HistoryEvent::PublishFinished { block, error });
+            self.recorder.record_event(now, HistoryEvent::PublishFinished { block, error });
         }
     }
 
@@ -113,7 +113,7 @@ impl Host {
     fn end_publish(&mut self, block: usize, error: Option<String>, now: Nanos) {
         if let Some(index) = self.validator.publishes.iter().position(|it| it.block == block) {
             self.validator.publishes.remove(index);
-            self.recorder.record(now, HistoryEvent::PublishFinished { block, error });
+            self.recorder.record_event(now, HistoryEvent::PublishFinished { block, error });
         }
     }
 }

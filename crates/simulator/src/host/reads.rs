@@ -94,7 +94,8 @@ impl Host {
         let Some(index) = relay.reads.active.iter().position(|it| it.id == read_id) else { return };
         let Read { sequence: block, client, hasher, .. } = relay.reads.active.remove(index);
         let content = hasher.get_content();
-        self.recorder.record(context.now, HistoryEvent::WitnessRead { block, client, content });
+        self.recorder
+            .record_event(context.now, HistoryEvent::WitnessRead { block, client, content });
         if client == Client::Validator {
             self.start_execution(block, context);
         }
@@ -184,7 +185,9 @@ impl Host {
     }
 
     fn record_failed_read(&mut self, now: Nanos, block: usize, client: Client, reason: &str) {
-        self.recorder
-            .record(now, HistoryEvent::ReadFailed { block, client, reason: reason.to_owned() });
+        self.recorder.record_event(
+            now,
+            HistoryEvent::ReadFailed { block, client, reason: reason.to_owned() },
+        );
     }
 }

@@ -67,7 +67,7 @@ impl Recorder {
         }
     }
 
-    pub(super) fn record(&mut self, time: Nanos, event: Event) {
+    pub(super) fn record_event(&mut self, time: Nanos, event: Event) {
         self.records.push(Record {
             time_us: self.setup.to_history_us(time),
             node: self.node,
@@ -76,7 +76,7 @@ impl Recorder {
     }
 
     /// `get_peer` returns the other end of the connection that `item` concerns.
-    pub(super) fn trace(
+    pub(super) fn trace_item(
         &mut self,
         now: Nanos,
         item: &dyn Debug,
@@ -90,7 +90,7 @@ impl Recorder {
     }
 
     pub(super) fn record_start(&mut self, now: Nanos, stored: &StoredState) {
-        self.record(now, Event::ProcessStarted);
+        self.record_event(now, Event::ProcessStarted);
         (self.served, self.peer_samples, self.sampled_total) = Default::default();
         stored.commitments.values().for_each(|it| self.add_commitment(it.commitment));
     }
@@ -112,13 +112,13 @@ impl Recorder {
     pub(super) fn record_acceptance(&mut self, now: Nanos, commitment: Commitment) {
         if let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) {
             let signer = self.setup.keys.find_owner(&commitment.producer);
-            self.record(now, Event::from_commitment(block, &commitment, signer));
+            self.record_event(now, Event::from_commitment(block, &commitment, signer));
         }
     }
 
     pub(super) fn record_completion(&mut self, now: Nanos, commitment: &Commitment, relay: &Relay) {
         let Some(block) = self.setup.find_block_sequence(&commitment.block_hash) else { return };
-        self.record(now, Event::WitnessHeld { block });
+        self.record_event(now, Event::WitnessHeld { block });
         if self.setup.options.has_diagnostics {
             let clock_origin_us = self.setup.to_history_us(relay.started_at);
             let timelines = relay.engine.get_node().list_timelines(commitment.height).into_iter();
@@ -133,7 +133,7 @@ impl Recorder {
 
     pub(super) fn record_evidence(&mut self, now: Nanos, evidence: &Evidence) {
         let offender = self.setup.keys.find_owner(&evidence.offender);
-        self.record(now, Event::from_evidence(&self.setup.plan, evidence, offender));
+        self.record_event(now, Event::from_evidence(&self.setup.plan, evidence, offender));
     }
 
     /// Records a chunk from `get_sender()` if that node produced its block and is planned to crash.
@@ -148,7 +148,7 @@ impl Recorder {
         let planned = &self.setup.plan.blocks[*block];
         if get_sender() == Some(planned.producer) && chunk.matches_commitment(commitment) {
             let chunk_index = SymbolicChunks::get_index(chunk);
-            self.record(now, Event::ChunkUploaded { block: *block, chunk_index });
+            self.record_event(now, Event::ChunkUploaded { block: *block, chunk_index });
         }
     }
 
@@ -172,7 +172,7 @@ impl Recorder {
             let content =
                 commitment.as_ref().map_or(Content { len: 0, root: [0; 32] }, Content::from);
             if let (Some(time), Some(block)) = (first_sent_at, block) {
-                self.record(
+                self.record_event(
                     time,
                     Event::ChunksServed { block, content, matching_count, mismatching_count },
                 );
@@ -200,11 +200,13 @@ impl Host {
         for (identity, count) in self.fault_handle.iter().flat_map(|it| it.list_flood_counts()) {
             if let Some(target) = self.setup.keys.find_owner(&identity) {
                 let (byte_count, connection_count) = (count.byte_count, count.connection_count);
-                self.recorder
-                    .record(context.now, Event::FloodSent { target, byte_count, connection_count });
+                self.recorder.record_event(
+                    context.now,
+                    Event::FloodSent { target, byte_count, connection_count },
+                );
             }
         }
-        self.recorder.record(context.now, Event::RunFinished);
+        self.recorder.record_event(context.now, Event::RunFinished);
     }
 
     /// Takes the last samples of the relay process, and drops it.
@@ -220,7 +222,7 @@ impl Host {
     pub(super) fn record_traffic(&mut self, now: Nanos) {
         let Some(relay) = &self.relay else { return };
         let counters = relay.engine.get_node().get_counters();
-        self.recorder.record(now, Event::TrafficSampled(counters.into()));
+        self.recorder.record_event(now, Event::TrafficSampled(counters.into()));
     }
 
     /// Records the penalties and the invalid or useless bytes that have changed since the last call.
@@ -240,10 +242,11 @@ impl Host {
             let previous = recorder.peer_samples.insert(peer, (penalty_count, byte_count));
             let (previous_penalty_count, previous_byte_count) = previous.unwrap_or_default();
             if penalty_count > previous_penalty_count {
-                recorder.record(now, Event::PeerPenalized { peer: Some(peer), penalty_count });
+                recorder
+                    .record_event(now, Event::PeerPenalized { peer: Some(peer), penalty_count });
             }
             if byte_count != previous_byte_count {
-                recorder.record(now, Event::FloodRead { peer, byte_count });
+                recorder.record_event(now, Event::FloodRead { peer, byte_count });
             }
         }
     }

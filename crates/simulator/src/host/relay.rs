@@ -101,7 +101,7 @@ impl Host {
         if let Some(killed_at) = self.killed_at {
             let [killed_ms, now_ms] =
                 [killed_at, now].map(|it| self.setup.to_history_us(it) / 1000);
-            let task = ProbeTask::after_restart(&self.setup.plan, index, killed_ms, now_ms);
+            let task = ProbeTask::build_after_restart(&self.setup.plan, index, killed_ms, now_ms);
             self.schedule_probe(task, context);
         }
     }
@@ -112,7 +112,7 @@ impl Host {
         self.abort_publishes(context.now);
         self.retire_process(context.now);
         self.stack.kill_process(context);
-        self.recorder.record(context.now, HistoryEvent::ProcessKilled);
+        self.recorder.record_event(context.now, HistoryEvent::ProcessKilled);
     }
 
     pub(super) fn handle_relay_event(&mut self, event: RelayEvent, context: &mut Context) {
@@ -200,7 +200,7 @@ impl Host {
                 Event::SendUnblocked { connection: to_id(socket) }
             }
         };
-        self.recorder.trace(now, &event, || match &event {
+        self.recorder.trace_item(now, &event, || match &event {
             Event::Message { connection, .. }
             | Event::Connected { connection, .. }
             | Event::SendBlocked { connection }
@@ -213,7 +213,7 @@ impl Host {
 
     fn execute_action(&mut self, action: Action<SymbolicChunks>, context: &mut Context) {
         let (now, Some(relay)) = (context.now, &mut self.relay) else { return };
-        self.recorder.trace(now, &action, || match &action {
+        self.recorder.trace_item(now, &action, || match &action {
             Action::Send { connection, .. }
             | Action::Close { connection, .. }
             | Action::PauseReads { connection, .. } => self.stack.find_peer(SocketId(connection.0)),

@@ -1,4 +1,4 @@
-//! The validator stand-in: it gives its relay the schedule, headers, verdicts and finality.
+//! The mock validator: it gives its relay the schedule, headers, verdicts and finality.
 //!
 //! The validator outlives its relay. It keeps every call in a log, which it submits when the relay
 //! is running, and submits again to each new process.
@@ -189,14 +189,14 @@ impl Host {
                 let update = setup.keys.build_schedule_update(&setup.plan.schedule_updates[index]);
                 let version = update.version;
                 if relay.call_node(now, |node, now| node.update_schedule(now, &update)).is_ok() {
-                    self.recorder.record(now, HistoryEvent::ScheduleSubmitted { version });
+                    self.recorder.record_event(now, HistoryEvent::ScheduleSubmitted { version });
                 }
                 self.advance_reads(None, context);
             }
             Input::Header(block) => {
                 let header = setup.keys.build_header(&setup.plan.blocks[block]);
                 relay.call_node(now, |node, now| node.add_header(now, header));
-                self.recorder.record(now, HistoryEvent::HeaderSubmitted { block });
+                self.recorder.record_event(now, HistoryEvent::HeaderSubmitted { block });
                 if self.validator.unread_blocks.contains(&block) {
                     self.start_read(block, Client::Validator, context);
                 }
@@ -207,7 +207,8 @@ impl Host {
                 let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
                 let id = setup.get_block_id(block);
                 if relay.call_node(now, |node, now| node.submit_verdict(now, id, verdict)).is_ok() {
-                    self.recorder.record(now, HistoryEvent::VerdictSubmitted { block, is_valid });
+                    self.recorder
+                        .record_event(now, HistoryEvent::VerdictSubmitted { block, is_valid });
                 }
             }
             Input::Finality(height) => {

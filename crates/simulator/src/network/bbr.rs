@@ -72,7 +72,7 @@ impl Bbr {
     }
 
     /// Returns the window, after the daemon's periodic restart if it is due. A restart keeps the
-    /// window and forgets the estimate.
+    /// window and resets the estimate.
     pub fn get_window_bytes(&mut self, now: Nanos) -> u64 {
         if now >= self.restart_at {
             self.restart_at = now + BBR_RESTART_INTERVAL;

@@ -107,7 +107,7 @@ impl<M> Stack<M> {
         let receiver = &mut connection.receiver;
 
         let duration = paths.attachments[node].get_downlink_time(get_wire_len(segment.len));
-        let link_done_at = self.downlink.reserve(now, duration) + duration;
+        let link_done_at = self.downlink.reserve_time(now, duration) + duration;
         let mut received_at = link_done_at.max(segment.last_bit_at);
 
         let rtt = paths.get_base_rtt(node, peer);
@@ -125,7 +125,7 @@ impl<M> Stack<M> {
 
         let message_cost = if segment.payload.is_some() { MESSAGE_CPU } else { 0 };
         let cost = message_cost + compute_byte_cost(segment.len.into(), RECEIVE_CPU_PER_BYTE);
-        let ready_at = self.cpu.charge(now, cost).max(received_at + cost);
+        let ready_at = self.cpu.charge_task(now, cost).max(received_at + cost);
         let is_immediate = ready_at <= now + IMMEDIATE_READ_DELAY;
         receiver.push(
             if is_immediate { now } else { ready_at },

@@ -38,7 +38,7 @@ impl Link {
     }
 
     /// Occupies the link for `duration`, not before `earliest_start`. Returns the start.
-    pub fn reserve(&mut self, earliest_start: Nanos, duration: Nanos) -> Nanos {
+    pub fn reserve_time(&mut self, earliest_start: Nanos, duration: Nanos) -> Nanos {
         let start = self.idle_at.max(earliest_start);
         self.idle_at = start + duration;
         start

@@ -110,7 +110,7 @@ impl<M> Stack<M> {
             !context.paths.is_blocked(node, peer) && !context.paths.is_blocked(peer, node);
         connection.sender.handle_retransmission_timeout(context.now, is_open);
         if is_open {
-            // The acknowledgment of this probe replaces those that vanished.
+            // The acknowledgment of this probe replaces those that were dropped.
             self.emit_burst(socket, 0, true, context);
         }
         self.transmit(socket, false, context);
@@ -193,7 +193,7 @@ impl<M> Stack<M> {
         let message_cost = if burst.payload.is_some() { MESSAGE_CPU } else { 0 };
         let cost = message_cost + compute_byte_cost(len.into(), SEND_CPU_PER_BYTE);
         let duration = context.paths.attachments[node].get_uplink_time(get_wire_len(len));
-        let start = self.uplink.reserve(self.cpu.charge(now, cost), duration);
+        let start = self.uplink.reserve_time(self.cpu.charge_task(now, cost), duration);
 
         let path = context.paths.get_path(node, remote.node);
         let jitter = if path.jitter > 0 { self.rng.random_range(0..=path.jitter) } else { 0 };

@@ -88,7 +88,7 @@ impl Paths {
         self.get_path(source, destination).delay + self.get_path(destination, source).delay
     }
 
-    /// Returns whether every packet from `source` to `destination` vanishes.
+    /// Returns whether every packet from `source` to `destination` is dropped.
     pub fn is_blocked(&self, source: usize, destination: usize) -> bool {
         let outbound = self.attachments[source].partition;
         let inbound = self.attachments[destination].partition;

@@ -44,7 +44,7 @@ pub struct Sender<M> {
     window_end: u64,
     buffer_bytes: u64,
     /// Bytes after `sent_offset` that went into a blocked path and await the retransmission timeout.
-    vanished_len: u64,
+    dropped_len: u64,
     next_send_at: Nanos,
     base_rtt: Nanos,
     timeout_count: u32,
@@ -62,7 +62,7 @@ impl<M> Sender<M> {
             queued_offset: 0,
             window_end: settings.socket_buffer_bytes,
             buffer_bytes: settings.socket_buffer_bytes,
-            vanished_len: 0,
+            dropped_len: 0,
             next_send_at: 0,
             base_rtt,
             timeout_count: 0,
@@ -93,7 +93,7 @@ impl<M> Sender<M> {
     /// Moves queued bytes into the kernel, up to the unsent limit. A writer that was blocked resumes
     /// only below half of the limit.
     pub fn accept_writes(&mut self, was_blocked: bool) {
-        let transmitted_offset = self.sent_offset + self.vanished_len;
+        let transmitted_offset = self.sent_offset + self.dropped_len;
         let threshold = if was_blocked { UNSENT_LIMIT_BYTES / 2 } else { UNSENT_LIMIT_BYTES };
         if self.accepted_offset - transmitted_offset < threshold {
             // The kernel checks the limit before each socket buffer, so it overshoots by one.
@@ -180,13 +180,13 @@ impl<M> Sender<M> {
         if self.timeout_count == 0 {
             let room = self.controller.get_window_bytes(now).saturating_sub(self.get_in_flight());
             let len = room.min(self.buffer_bytes).min(self.accepted_offset - self.sent_offset);
-            self.vanished_len = self.vanished_len.max(len);
+            self.dropped_len = self.dropped_len.max(len);
         }
     }
 
     /// Returns whether only a retransmission timeout can resume the stream.
     pub fn is_awaiting_retransmission(&self) -> bool {
-        self.vanished_len > 0 || self.timeout_count > 0
+        self.dropped_len > 0 || self.timeout_count > 0
     }
 
     pub fn has_outstanding_data(&self) -> bool {
@@ -206,7 +206,7 @@ impl<M> Sender<M> {
         }
         self.timeout_count += 1;
         if is_path_open {
-            (self.timeout_count, self.vanished_len) = (0, 0);
+            (self.timeout_count, self.dropped_len) = (0, 0);
         }
     }
 

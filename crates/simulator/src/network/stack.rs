@@ -219,7 +219,7 @@ impl<M> Stack<M> {
     }
 
     /// Sends a packet without stream bytes, which arrives no sooner than `earliest_arrival`. It
-    /// vanishes on a blocked path, and takes no link time.
+    /// is dropped on a blocked path, and takes no link time.
     pub(super) fn send_packet<E: From<NetworkEvent<M>>>(
         &self,
         peer: usize,
@@ -286,7 +286,7 @@ impl<M> Stack<M> {
         step: u8,
         context: &mut Context<E>,
     ) {
-        self.cpu.charge(context.now, HANDSHAKE_CPU);
+        self.cpu.charge_task(context.now, HANDSHAKE_CPU);
         let payload = Payload::Handshake { step };
         self.send_payload(socket, HANDSHAKE_MESSAGE_BYTES, false, payload, context);
     }

@@ -254,7 +254,7 @@ fn socket_buffer_limits_the_rate_of_a_long_path() {
 }
 
 #[test]
-fn only_cubic_with_slow_start_after_idle_forgets_its_window() {
+fn only_cubic_with_slow_start_after_idle_resets_its_window() {
     let measure_after_idle = |conditions| {
         let mut network = Network::connect(conditions);
         network.measure_transfer(640);

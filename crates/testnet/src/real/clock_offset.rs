@@ -86,7 +86,7 @@ pub async fn measure_clock_offset(
         if uncertainty_us >= 0 && best.is_none_or(|best| uncertainty_us < best.uncertainty_us) {
             best = Some(Estimate { offset_us, uncertainty_us });
             let event = Event::ClockMeasured { offset_us, uncertainty_us };
-            recorder.record(layout.get_local_nodes().start, event);
+            recorder.record_event(layout.get_local_nodes().start, event);
         }
     }
 }

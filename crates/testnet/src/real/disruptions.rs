@@ -143,7 +143,7 @@ async fn disrupt_relay(run: &Run, relay: &Relay, disruption_index: usize) -> Res
     }
     run.clock.sleep_until(disruption.start_ms).await;
     let _fault_guard = relay.fault_lock.lock().await;
-    relay.record(Event::DisruptionStarted { disruption_index });
+    relay.record_event(Event::DisruptionStarted { disruption_index });
     let fault = match disruption.effect {
         Effect::Adversary(adversary) => return relay.start_adversary(adversary).await,
         Effect::Fault(fault) => fault,
@@ -167,23 +167,23 @@ async fn disrupt_relay(run: &Run, relay: &Relay, disruption_index: usize) -> Res
         _ if fault.is_crash() => relay.start_process().await?,
         _ => {}
     }
-    relay.record(Event::DisruptionEnded { disruption_index });
+    relay.record_event(Event::DisruptionEnded { disruption_index });
     Ok(())
 }
 
 fn get_snapshot_path(relay: &Relay, disruption_index: usize) -> PathBuf {
-    relay.launch.data_directory.with_file_name(format!("snapshot-{disruption_index}"))
+    relay.launch_options.data_directory.with_file_name(format!("snapshot-{disruption_index}"))
 }
 
 async fn take_snapshot(relay: &Relay, disruption_index: usize) -> Result<()> {
-    let source = relay.launch.data_directory.clone();
+    let source = relay.launch_options.data_directory.clone();
     let target = get_snapshot_path(relay, disruption_index);
     let copy = spawn_blocking(move || disk::copy_directory(&source, &target));
     copy.await?.with_context(|| format!("cannot copy the data directory of node {}", relay.index))
 }
 
 async fn damage_data(run: &Run, relay: &Relay, index: usize, fault: Fault) -> Result<()> {
-    let directory = relay.launch.data_directory.clone();
+    let directory = relay.launch_options.data_directory.clone();
     let snapshot = get_snapshot_path(relay, index);
     let seed = run.testnet.plan.derive_seed("flipped bits", &[index, relay.index]);
     let damage = move || match fault {

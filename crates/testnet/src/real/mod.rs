@@ -1,6 +1,6 @@
 //! The backends of real processes: `local`, `netns` and `hosts`.
 //!
-//! One runner process starts the relays of its host, plays their validators, applies their faults
+//! One runner process starts the relays of its host, runs their mock validators, applies their faults
 //! and records the history. The backends differ only in the [`Layout`] of addresses, in who
 //! applies link conditions, and in how the time of the first publish is chosen.
 

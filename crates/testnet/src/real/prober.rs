@@ -22,7 +22,7 @@ pub fn create_probe_endpoint(plan: &Plan) -> Result<Endpoint> {
 struct Prober<'a> {
     run: &'a Run,
     relay: &'a Relay,
-    /// A relay keeps one connection per identity, so probes take turns.
+    /// A relay keeps one connection per identity, so probes run one at a time.
     endpoint: Mutex<&'a Endpoint>,
 }
 
@@ -45,7 +45,12 @@ pub async fn run_probes(run: &Run, relay: &Relay, endpoint: &Endpoint) {
             relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
             let restarted_ms = run.clock.get_time_ms();
             prober
-                .run_task(ProbeTask::after_restart(plan, relay.index, killed_ms, restarted_ms))
+                .run_task(ProbeTask::build_after_restart(
+                    plan,
+                    relay.index,
+                    killed_ms,
+                    restarted_ms,
+                ))
                 .await;
         }
     };
@@ -61,7 +66,7 @@ impl Prober<'_> {
         let _ =
             timeout(to_duration(PROBE_TIMEOUT_MS), self.exchange_messages(&endpoint, &mut probe))
                 .await;
-        probe.into_events().into_iter().for_each(|event| self.relay.record(event));
+        probe.into_events().into_iter().for_each(|event| self.relay.record_event(event));
     }
 
     async fn exchange_messages(

@@ -22,7 +22,7 @@ struct State {
 }
 
 impl Recorder {
-    pub fn record(&self, node: usize, event: Event) {
+    pub fn record_event(&self, node: usize, event: Event) {
         self.record_at(Instant::now(), node, event);
     }
 

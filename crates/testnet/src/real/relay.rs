@@ -24,7 +24,7 @@ use crate::allocator::SYSTEM_ALLOCATOR_VARIABLE;
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
 /// How a relay is started.
-pub struct Launch {
+pub struct LaunchOptions {
     /// The arguments of the hidden `relay` subcommand.
     pub arguments: Vec<OsString>,
     /// Whether the process can be told to become an adversary.
@@ -43,7 +43,7 @@ pub struct Incarnation {
 pub struct Relay {
     pub index: usize,
     pub client: Client,
-    pub launch: Launch,
+    pub launch_options: LaunchOptions,
     /// Held from the start of a fault until its end, so that consecutive faults keep their order.
     pub fault_lock: Mutex<()>,
     incarnation: watch::Sender<Incarnation>,
@@ -56,16 +56,16 @@ impl Relay {
     pub fn new(
         index: usize,
         client: Client,
-        launch: Launch,
+        launch_options: LaunchOptions,
         recorder: Recorder,
         keys: Arc<PublicKeys>,
     ) -> Self {
         let (fault_lock, incarnation, child) = Default::default();
-        Self { index, client, launch, fault_lock, incarnation, child, recorder, keys }
+        Self { index, client, launch_options, fault_lock, incarnation, child, recorder, keys }
     }
 
-    pub fn record(&self, event: Event) {
-        self.recorder.record(self.index, event);
+    pub fn record_event(&self, event: Event) {
+        self.recorder.record_event(self.index, event);
     }
 
     pub fn get_incarnation(&self) -> Incarnation {
@@ -78,15 +78,19 @@ impl Relay {
     }
 
     pub async fn start_process(&self) -> Result<()> {
-        let log_path = &self.launch.log_file;
+        let log_path = &self.launch_options.log_file;
         let log = (File::options().create(true).append(true).open(log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let get_control_pipe =
-            || if self.launch.is_faulty { Stdio::piped() } else { Stdio::null() };
+            || if self.launch_options.is_faulty { Stdio::piped() } else { Stdio::null() };
         // This path stays valid if the program's file is rebuilt during the run.
         let mut command = std::process::Command::new("/proc/self/exe");
         // In its own process group, a relay does not receive the terminal's Ctrl-C.
-        command.arg0("witness-testnet").arg("relay").args(&self.launch.arguments).process_group(0);
+        command
+            .arg0("witness-testnet")
+            .arg("relay")
+            .args(&self.launch_options.arguments)
+            .process_group(0);
         command.stdin(get_control_pipe()).stdout(get_control_pipe()).stderr(log);
         command.env(SYSTEM_ALLOCATOR_VARIABLE.to_str()?, "1");
 
@@ -98,7 +102,7 @@ impl Relay {
             tokio::spawn(record_flood_reports(output, self.index, recorder, keys));
         }
         *slot = Some(child);
-        self.record(Event::ProcessStarted);
+        self.record_event(Event::ProcessStarted);
         self.incarnation.send_modify(|incarnation| {
             *incarnation =
                 Incarnation { start_count: incarnation.start_count + 1, is_running: true };
@@ -108,7 +112,7 @@ impl Relay {
 
     /// Kills the process as a fault.
     pub async fn crash_process(&self) {
-        self.record(Event::ProcessKilled);
+        self.record_event(Event::ProcessKilled);
         self.stop_process().await;
     }
 
@@ -131,11 +135,11 @@ impl Relay {
         let exit_status = slot.as_mut()?.try_wait().ok()??;
         *slot = None;
         self.incarnation.send_modify(|incarnation| incarnation.is_running = false);
-        let log = std::fs::read_to_string(&self.launch.log_file).unwrap_or_default();
+        let log = std::fs::read_to_string(&self.launch_options.log_file).unwrap_or_default();
         let lines: Vec<&str> = log.lines().collect();
         let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
         let status = format!("{exit_status}; its log ends with:\n{tail}");
-        self.record(Event::ProcessExited { status: status.clone() });
+        self.record_event(Event::ProcessExited { status: status.clone() });
         Some(status)
     }
 
@@ -170,7 +174,7 @@ impl Relay {
     /// Returns `None` if the process is not running.
     pub async fn measure_resources(&self) -> Option<Resources> {
         let process = self.with_pid(|pid| procfs::process::Process::new(pid.as_raw_pid())).await?;
-        let data_directory = self.launch.data_directory.clone();
+        let data_directory = self.launch_options.data_directory.clone();
         let measure = move || {
             let process = process.ok()?;
             let (times, status) = (process.stat().ok()?, process.status().ok()?);
@@ -198,7 +202,7 @@ async fn record_flood_reports(
             serde_json::from_str::<FloodReport>(&line)
             && let Some(target) = keys.find_owner(&identity)
         {
-            recorder.record(node, Event::FloodSent { target, byte_count, connection_count });
+            recorder.record_event(node, Event::FloodSent { target, byte_count, connection_count });
         }
     }
 }

@@ -23,9 +23,9 @@ use super::validator::{BufferPool, run_validator};
 use crate::cli::{Backend, RunArguments};
 
 /// Between the last node's readiness and the first event, for the remaining dials and warm-up.
-const SETTLING_MS: i64 = 3000;
+const STARTUP_MARGIN_MS: i64 = 3000;
 /// The run outlasts its last block by at most this much to see faults end and late headers come.
-const AFTERMATH_MS_MAX: i64 = 30_000;
+const EXTENSION_MS_MAX: i64 = 30_000;
 /// After that, one host waits at most this long for its outstanding reads.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// A host cannot see the reads of other hosts, so it serves them for this long in any case.
@@ -108,7 +108,7 @@ impl NodeState {
     }
 }
 
-/// Starts the relays and plays the scenario. The caller stops the relays.
+/// Starts the relays and runs the scenario. The caller stops the relays.
 pub async fn run_testnet(
     testnet: &Arc<Testnet>,
     backend: Backend,
@@ -122,11 +122,11 @@ pub async fn run_testnet(
         Some(start_time) => i64::from(start_time) * 1000,
         None => {
             testnet.wait_until_ready().await?;
-            get_unix_us() / 1000 + SETTLING_MS - plan.get_start_ms()
+            get_unix_us() / 1000 + STARTUP_MARGIN_MS - plan.get_start_ms()
         }
     };
     let clock = Clock::new(origin_unix_ms);
-    let end_ms = plan.get_end_ms(AFTERMATH_MS_MAX);
+    let end_ms = plan.get_end_ms(EXTENSION_MS_MAX);
     ensure!(clock.get_time_ms() < end_ms, "--start-time is in the past, and the run is over");
     let manifest = Manifest {
         scenario_toml: plan.scenario.to_toml()?,
@@ -154,7 +154,7 @@ pub async fn run_testnet(
     tasks.shutdown().await;
     let take_last_sample = async |relay| {
         run.get_node_state(relay).sampler.take_sample(&run, relay).await;
-        relay.record(Event::RunFinished);
+        relay.record_event(Event::RunFinished);
     };
     join_all(testnet.relays.iter().map(take_last_sample)).await;
     Ok(manifest)
@@ -189,11 +189,11 @@ fn create_run(
 }
 
 fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, shared_run: &Arc<Run>, backend: Backend) {
-    for position in 0..shared_run.testnet.relays.len() {
+    for local_index in 0..shared_run.testnet.relays.len() {
         let run = shared_run.clone();
         tasks.spawn(async move {
-            let relay = &run.testnet.relays[position];
-            let sampling = run.nodes[position].sampler.sample_periodically(&run, relay);
+            let relay = &run.testnet.relays[local_index];
+            let sampling = run.nodes[local_index].sampler.sample_periodically(&run, relay);
             tokio::select! {
                 Err(error) = run_validator(&run, relay) => Err(error),
                 () = sampling => Ok(()),

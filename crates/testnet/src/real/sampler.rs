@@ -25,21 +25,21 @@ const FLOOD_GROWTH_BYTES_MIN: u64 = 512 * 1024;
 
 #[derive(Default)]
 pub struct Sampler {
-    state: Mutex<Recorded>,
+    state: Mutex<NodeSamples>,
     served_bytes: AtomicU64,
 }
 
 /// What is already in the history.
 #[derive(Default)]
-struct Recorded {
+struct NodeSamples {
     held_blocks: BTreeSet<usize>,
     evidence: Vec<Event>,
-    process: RecordedForProcess,
+    process: ProcessSamples,
 }
 
 /// The part that starts again with each process. A wiped relay also reuses evidence IDs.
 #[derive(Default)]
-struct RecordedForProcess {
+struct ProcessSamples {
     start_count: u32,
     sent_bytes: u64,
     last_evidence_id: u64,
@@ -69,7 +69,7 @@ impl Sampler {
             print_progress!("warning: node {} exited: {status}", relay.index);
         }
         if let Some(resources) = relay.measure_resources().await {
-            relay.record(Event::ResourcesSampled(resources));
+            relay.record_event(Event::ResourcesSampled(resources));
         }
         if run.is_responsive(relay) {
             // A relay that is killed or paused meanwhile is sampled again when it returns.
@@ -81,7 +81,7 @@ impl Sampler {
         let recorded = &mut *self.state.lock().await;
         let start_count = relay.get_incarnation().start_count;
         if recorded.process.start_count != start_count {
-            recorded.process = RecordedForProcess { start_count, ..Default::default() };
+            recorded.process = ProcessSamples { start_count, ..Default::default() };
         }
 
         let counters = relay.client.get_status().await?.counters;
@@ -89,7 +89,7 @@ impl Sampler {
             std::mem::replace(&mut recorded.process.sent_bytes, counters.chunk_bytes_sent);
         let added_bytes = counters.chunk_bytes_sent.saturating_sub(previous);
         self.served_bytes.fetch_add(added_bytes, Ordering::Relaxed);
-        relay.record(Event::TrafficSampled(counters.into()));
+        relay.record_event(Event::TrafficSampled(counters.into()));
         for peer in relay.client.list_peers().await? {
             recorded.process.record_peer(run, relay, &peer);
         }
@@ -105,13 +105,13 @@ impl Sampler {
     }
 }
 
-impl RecordedForProcess {
+impl ProcessSamples {
     fn record_peer(&mut self, run: &Run, relay: &Relay, info: &PeerInfo) {
         let peer = run.testnet.keys.find_owner(&info.identity);
         let recorded_count = self.penalty_counts.entry(info.identity).or_default();
         if info.penalty_count > *recorded_count {
             *recorded_count = info.penalty_count;
-            relay.record(Event::PeerPenalized { peer, penalty_count: info.penalty_count });
+            relay.record_event(Event::PeerPenalized { peer, penalty_count: info.penalty_count });
         }
         let byte_count = info.invalid_bytes_received + info.useless_bytes_received;
         let recorded_bytes = self.flood_bytes.entry(info.identity).or_default();
@@ -119,19 +119,19 @@ impl RecordedForProcess {
             peer.filter(|_| byte_count.abs_diff(*recorded_bytes) >= FLOOD_GROWTH_BYTES_MIN)
         {
             *recorded_bytes = byte_count;
-            relay.record(Event::FloodRead { peer, byte_count });
+            relay.record_event(Event::FloodRead { peer, byte_count });
         }
     }
 }
 
-impl Recorded {
+impl NodeSamples {
     fn record_evidence(&mut self, run: &Run, relay: &Relay, evidence: &Evidence) {
         self.process.last_evidence_id = self.process.last_evidence_id.max(evidence.id);
         let offender = run.testnet.keys.find_owner(&evidence.offender);
         let event = Event::from_evidence(&run.testnet.plan, evidence, offender);
         if !self.evidence.contains(&event) {
             self.evidence.push(event.clone());
-            relay.record(event);
+            relay.record_event(event);
         }
     }
 

@@ -18,14 +18,14 @@ use super::layout::Layout;
 use super::netns::Namespaces;
 use super::node_files::ConfigInputs;
 use super::recorder::Recorder;
-use super::relay::{Launch, Relay};
+use super::relay::{LaunchOptions, Relay};
 use crate::cli::RunArguments;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// With more relays than cores, the runner would get the CPU share of one relay for each of its
 /// threads, although it does the work of every validator.
-const CROWDED_NICE_INCREMENT: i32 = 15;
+const OVERSUBSCRIBED_NICE_INCREMENT: i32 = 15;
 
 pub struct Testnet {
     pub plan: Plan,
@@ -58,8 +58,8 @@ impl Testnet {
         fs::write(&scenario_file, plan.scenario.to_toml()?)?;
 
         let is_faulty = mark_faulty_nodes(&plan);
-        let is_crowded = node_files.len() > std::thread::available_parallelism()?.get();
-        let nice_increment = if is_crowded { CROWDED_NICE_INCREMENT } else { 0 };
+        let is_oversubscribed = node_files.len() > std::thread::available_parallelism()?.get();
+        let nice_increment = if is_oversubscribed { OVERSUBSCRIBED_NICE_INCREMENT } else { 0 };
         let recorder = Recorder::default();
         let mut relays = Vec::new();
         for (index, files) in layout.get_local_nodes().zip(node_files) {
@@ -82,7 +82,7 @@ impl Testnet {
             if !files.data_directory.exists() {
                 fs::write(&log_file, "").with_context(|| log_file.display().to_string())?;
             }
-            let launch = Launch {
+            let launch_options = LaunchOptions {
                 arguments: options
                     .into_iter()
                     .flat_map(|(key, value)| [key.into(), value])
@@ -91,10 +91,10 @@ impl Testnet {
                 data_directory: files.data_directory,
                 log_file,
             };
-            recorder.record(index, Event::CacheConfigured { capacity_mib: files.cache_mib });
+            recorder.record_event(index, Event::CacheConfigured { capacity_mib: files.cache_mib });
             let api_address = layout.endpoints[index].api_address.to_string();
             let client = Client::new(&api_address, &files.api_token)?;
-            relays.push(Relay::new(index, client, launch, recorder.clone(), keys.clone()));
+            relays.push(Relay::new(index, client, launch_options, recorder.clone(), keys.clone()));
         }
         Ok(Self { plan, layout, namespaces, keys, recorder, relays })
     }

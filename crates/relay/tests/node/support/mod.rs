@@ -39,7 +39,7 @@ pub fn get_producer_key() -> SecretKey {
     SecretKey::from_bytes([0xaa; 32])
 }
 
-pub fn make_schedule() -> ScheduleUpdate {
+pub fn build_schedule() -> ScheduleUpdate {
     let producer = get_producer_key().get_public_key();
     ScheduleUpdate {
         version: 1,
@@ -153,7 +153,7 @@ impl TestNode {
     /// Starts the process, supplies the schedule, and waits until the node has caught up.
     pub async fn start_ready(&mut self) {
         self.start().await;
-        self.client.put_schedule(&make_schedule()).await.unwrap();
+        self.client.put_schedule(&build_schedule()).await.unwrap();
         self.wait_until_ready().await;
     }
 

@@ -1,6 +1,6 @@
 //! What the validator knows of the chain, and how much of that its relay has been given.
 //!
-//! [`witness_client::Session`] does the same for a real validator. The stand-in makes each call
+//! [`witness_client::Session`] does the same for a real validator. The mock validator makes each call
 //! itself, because the history must have the time of every call, the repeated ones included.
 
 use std::collections::BTreeSet;

@@ -1,4 +1,4 @@
-//! The validator stand-in. It reaches its relay only through the public API.
+//! The mock validator. It reaches its relay only through the public API.
 //!
 //! For each block it posts the header, reads the witness as a stream, "executes" it and posts the
 //! verdict. It publishes in its node's turns, and gives a restarted relay its state again.
@@ -48,7 +48,7 @@ struct Validator<'a> {
     catch_up_slots: Semaphore,
 }
 
-/// Plays the validator of `relay`. Returns only with an error.
+/// Runs the mock validator of `relay`. Returns only with an error.
 pub async fn run_validator(run: &Run, relay: &Relay) -> Result<()> {
     let plan = &run.testnet.plan;
     let chain = ChainState::new(run, relay);
@@ -127,7 +127,7 @@ impl Validator<'_> {
             if reason != last_reason {
                 last_reason.clone_from(&reason);
                 let (block, client) = (block.sequence, Client::Validator);
-                self.relay.record(Event::ReadFailed { block, client, reason });
+                self.relay.record_event(Event::ReadFailed { block, client, reason });
             }
             let is_terminal = error.state().is_some_and(|state| state.is_terminal());
             if !block.is_deliverable() && (is_terminal || header_time.elapsed() >= timeout) {
@@ -167,7 +167,7 @@ impl Validator<'_> {
         let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
         let call = self.relay.client.post_verdict(block.height, Hash(block.block_hash), verdict);
         if call.await.is_ok() {
-            self.relay.record(Event::VerdictSubmitted { block: block.sequence, is_valid });
+            self.relay.record_event(Event::VerdictSubmitted { block: block.sequence, is_valid });
         }
         self.read_commitment(block).await;
         Ok(())
@@ -178,7 +178,7 @@ impl Validator<'_> {
         if let Ok(body) = call.await {
             let commitment = body.announcement.commitment;
             let signer = self.run.testnet.keys.find_owner(&commitment.producer);
-            self.relay.record(Event::from_commitment(block.sequence, &commitment, signer));
+            self.relay.record_event(Event::from_commitment(block.sequence, &commitment, signer));
         }
     }
 

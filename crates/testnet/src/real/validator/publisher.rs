@@ -1,4 +1,4 @@
-//! The producer's side of the stand-in.
+//! The producer's side of the mock validator.
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use crate::real::run::Run;
 /// rate, which a slow core reaches. For 60 MiB that is after the previous block's deadline.
 const GENERATION_BYTES_PER_MS: u64 = 250_000;
 const GENERATION_LEAD_MS: i64 = 100;
-/// A real producer has no need to read its own witness. The stand-in does, to check it, but only
+/// A real producer has no need to read its own witness. The mock validator does, to check it, but only
 /// this long after the publish call starts, when its relay has finished uploading.
 const OWN_READ_DELAY_MS: i64 = 1200;
 /// A refused call is repeated for this long: the relay may lack the schedule or be catching up.
@@ -32,9 +32,8 @@ pub async fn publish_if_producer(
     chain: &ChainState<'_>,
     block: &Block,
 ) -> Result<()> {
-    let acknowledgement = Event::PublishFinished { block: block.sequence, error: None };
-    if block.producer != relay.index || run.has_previous_record(relay, |it| *it == acknowledgement)
-    {
+    let acknowledgment = Event::PublishFinished { block: block.sequence, error: None };
+    if block.producer != relay.index || run.has_previous_record(relay, |it| *it == acknowledgment) {
         return Ok(());
     }
     let lead_ms = GENERATION_LEAD_MS + (block.witness_len / GENERATION_BYTES_PER_MS) as i64;
@@ -66,7 +65,7 @@ pub async fn publish_if_producer(
             chain.submit_with_retries().await;
         };
         let error = result.err().map(|error| error.to_string());
-        relay.record(Event::PublishFinished { block: block.sequence, error });
+        relay.record_event(Event::PublishFinished { block: block.sequence, error });
         run.testnet.recorder.flush()
     };
     tokio::try_join!(publish, crash_if_planned(relay, block))?;

@@ -47,7 +47,7 @@ pub async fn read_witness_once(relay: &Relay, block: &Block) {
         Ok(Content { len: hasher.count(), root: hasher.finalize().into() })
     };
     let (block, client) = (block.sequence, Client::Reader);
-    relay.record(match read.await {
+    relay.record_event(match read.await {
         Ok(content) => Event::WitnessRead { block, client, content },
         Err(error) => Event::ReadFailed { block, client, reason: describe_failure(&error) },
     });

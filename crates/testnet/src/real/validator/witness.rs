@@ -1,7 +1,7 @@
 //! Witness bytes that can be checked without a copy of the original.
 //!
-//! A witness is pseudorandom bytes followed by a seal: the hash of those bytes and the block's
-//! hash. "Executing" it verifies the seal, so every byte counts, and a witness of another block
+//! A witness is pseudorandom bytes followed by a checksum: the hash of those bytes and the block's
+//! hash. "Executing" it verifies the checksum, so every byte counts, and a witness of another block
 //! fails too.
 
 use witness_adversary::alter_witness;
@@ -9,46 +9,46 @@ use witness_checker::Content;
 use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_scenario::{Block, ProducerFault};
 
-const SEAL_LEN: usize = blake3::OUT_LEN;
+const CHECKSUM_LEN: usize = blake3::OUT_LEN;
 
-/// Fills `bytes` with the block's witness. That of an `invalid_witness` block has a wrong seal.
+/// Fills `bytes` with the block's witness. That of an `invalid_witness` block has a wrong checksum.
 pub fn generate_witness(block: &Block, bytes: &mut [u8]) -> Content {
-    let (payload, seal) = bytes.split_at_mut(bytes.len() - SEAL_LEN);
+    let (payload, checksum) = bytes.split_at_mut(bytes.len() - CHECKSUM_LEN);
     blake3::Hasher::new_keyed(&block.witness_seed).finalize_xof().fill(payload);
     let mut hasher = blake3::Hasher::new();
-    seal.copy_from_slice(&compute_seal(block, hasher.update(payload)));
+    checksum.copy_from_slice(&compute_checksum(block, hasher.update(payload)));
     if block.fault == Some(ProducerFault::InvalidWitness) {
-        seal[0] ^= 1;
+        checksum[0] ^= 1;
     }
-    Content { root: hasher.update(seal).finalize().into(), len: bytes.len() as u64 }
+    Content { root: hasher.update(checksum).finalize().into(), len: bytes.len() as u64 }
 }
 
 /// Returns the length and BLAKE3 hash of `bytes`, and whether they are valid. Both sides of an
 /// equivocation are: its only offense is the second signature.
 pub fn execute_witness(block: &Block, bytes: &[u8]) -> (Content, bool) {
-    let (content, is_sealed) = hash_and_check_seal(block, bytes);
-    if is_sealed || block.fault != Some(ProducerFault::Equivocate) {
-        return (content, is_sealed);
+    let (content, is_valid) = hash_and_verify_checksum(block, bytes);
+    if is_valid || block.fault != Some(ProducerFault::Equivocate) {
+        return (content, is_valid);
     }
     let mut other_side = bytes.to_vec();
     alter_witness(&mut other_side);
-    (content, hash_and_check_seal(block, &other_side).1)
+    (content, hash_and_verify_checksum(block, &other_side).1)
 }
 
 /// Reads `bytes` once for both results.
-fn hash_and_check_seal(block: &Block, bytes: &[u8]) -> (Content, bool) {
-    let (payload, seal) = bytes.split_at(bytes.len().saturating_sub(SEAL_LEN));
+fn hash_and_verify_checksum(block: &Block, bytes: &[u8]) -> (Content, bool) {
+    let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_LEN));
     let mut hasher = blake3::Hasher::new();
-    let is_valid = compute_seal(block, hasher.update(payload)) == seal;
-    (Content { root: hasher.update(seal).finalize().into(), len: bytes.len() as u64 }, is_valid)
+    let is_valid = compute_checksum(block, hasher.update(payload)) == checksum;
+    (Content { root: hasher.update(checksum).finalize().into(), len: bytes.len() as u64 }, is_valid)
 }
 
-/// Whether the chunk's bytes are those of [`generate_witness`]. The seal is not compared, nor is
+/// Whether the chunk's bytes are those of [`generate_witness`]. The checksum is not compared, nor is
 /// the first byte, in which the two sides of an equivocation differ.
 pub fn is_published_chunk(block: &Block, chunk: &RawChunk) -> bool {
     let offset = u64::from(chunk.index) * CHUNK_LEN as u64;
     let payload_len =
-        block.witness_len.saturating_sub(offset + SEAL_LEN as u64).min(CHUNK_LEN as u64);
+        block.witness_len.saturating_sub(offset + CHECKSUM_LEN as u64).min(CHUNK_LEN as u64);
     let mut expected = vec![0; payload_len as usize];
     let mut generator = blake3::Hasher::new_keyed(&block.witness_seed).finalize_xof();
     generator.set_position(offset);
@@ -57,7 +57,7 @@ pub fn is_published_chunk(block: &Block, chunk: &RawChunk) -> bool {
     chunk.bytes.get(start..expected.len()) == expected.get(start..)
 }
 
-fn compute_seal(block: &Block, payload_hasher: &blake3::Hasher) -> [u8; SEAL_LEN] {
+fn compute_checksum(block: &Block, payload_hasher: &blake3::Hasher) -> [u8; CHECKSUM_LEN] {
     blake3::keyed_hash(&block.block_hash, payload_hasher.finalize().as_bytes()).into()
 }
 
