@@ -9,7 +9,7 @@ use crate::{Status, Timestamp};
 /// A minimum is forgotten after two windows, which bounds the error from clock drift.
 const WINDOW_US: u64 = 10 * SECOND_US;
 /// Caps the delays that a peer can claim, and so the timeouts that are derived from them.
-const DELAY_US_MAX: u64 = 500 * MILLISECOND_US;
+pub(crate) const DELAY_US_MAX: u64 = 500 * MILLISECOND_US;
 /// Assumed until the first measurement.
 const INITIAL_RTT_US: u64 = 100 * MILLISECOND_US;
 

@@ -88,6 +88,11 @@ impl Pacer {
         self.next_send_at = start + (len as u64 * SECOND_US).div_ceil(self.bytes_per_s);
     }
 
+    /// Starts again from the lowest rate.
+    pub fn minimize_rate(&mut self) {
+        self.bytes_per_s = RATE_MIN_BYTES_PER_S;
+    }
+
     /// Undoes a decrease below the configured rate.
     pub fn restore_rate(&mut self) {
         self.bytes_per_s = self.bytes_per_s.max(self.configured_bytes_per_s);

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use witness_commitment::PublicKey;
 
-use crate::delay::DelayEstimator;
+use crate::delay::{DELAY_US_MAX, DelayEstimator};
 use crate::limits::*;
 use crate::node::{Activity, Lateness, WarmUp};
 use crate::ranking::Ranking;
@@ -87,6 +87,8 @@ pub(crate) struct Peer {
 
     /// The peer is silent once this time has passed.
     pub expected_by: Timestamp,
+    /// Since when the peer has reported that it receives nothing from this node.
+    unheard_since: Option<Timestamp>,
     pub reads_paused_until: Timestamp,
     pub delay: DelayEstimator,
     pub status_sent_at: Timestamp,
@@ -134,6 +136,7 @@ impl Peer {
             cell: None,
             account,
             expected_by: now + SECOND_US / 2,
+            unheard_since: None,
             reads_paused_until: 0,
             delay: DelayEstimator::default(),
             status_sent_at: 0,
@@ -186,6 +189,26 @@ impl Peer {
     /// Returns how long a heartbeat is overdue, not counting time for which reads were paused.
     pub fn get_silence_us(&self, now: Timestamp) -> u64 {
         now.saturating_sub(self.expected_by.max(self.reads_paused_until))
+    }
+
+    /// Returns the `queue_delay_us` of a heartbeat to this peer. A long silence counts as a delay.
+    pub fn get_reported_delay_us(&self, now: Timestamp) -> u32 {
+        let silence_us = self.get_silence_us(now);
+        let delay_us =
+            if silence_us > DELAY_US_MAX { silence_us } else { self.delay.inbound_queue_us };
+        delay_us.try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn record_reported_delay(&mut self, now: Timestamp, queue_delay_us: u32) {
+        let is_unheard = u64::from(queue_delay_us) > DELAY_US_MAX;
+        self.unheard_since = is_unheard.then(|| self.unheard_since.unwrap_or(now));
+    }
+
+    /// Returns how long the connection has carried nothing in at least one direction. After a
+    /// partition the two directions recover separately, and only one end may be able to dial.
+    pub fn get_outage_us(&self, now: Timestamp) -> u64 {
+        let unheard_us = self.unheard_since.map_or(0, |since| now - since);
+        self.get_silence_us(now).max(unheard_us.saturating_sub(self.delay.get_rtt_us()))
     }
 
     /// Returns how long the peer's chunks currently take to arrive, beyond the path delay.

@@ -162,6 +162,8 @@ pub(crate) struct Transfer<V> {
     pub opened_at: Timestamp,
     /// When the parents of the stripes were last checked for lateness.
     pub checked_at: Timestamp,
+    /// When a cell member may hedge its requests again.
+    pub next_hedge_at: Timestamp,
     pub is_stalled: bool,
 
     pub held: ChunkSet,
@@ -220,6 +222,7 @@ impl<V> Transfer<V> {
             used_at: now,
             opened_at: now,
             checked_at: now,
+            next_hedge_at: 0,
             is_stalled: false,
             held,
             held_count: summary.count_chunks() as u32,

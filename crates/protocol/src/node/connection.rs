@@ -79,8 +79,17 @@ impl<S: ChunkScheme> Node<S> {
             let wins_tie = old.is_outbound != is_outbound
                 && now < old.connected_at + SIMULTANEOUS_US
                 && is_outbound == (self.config.identity < *identity);
-            let is_old_silent = old.get_silence_us(now) >= REPLACEMENT_SILENCE_US / 2;
-            return if wins_tie || is_old_silent { Ok(()) } else { Err(CloseReason::Duplicate) };
+            let is_old_silent = old.get_outage_us(now) >= REPLACEMENT_SILENCE_US / 2;
+            // A pause of either end causes a dial, which completes just as the old connection resumes.
+            let follows_pause = match is_outbound {
+                true => now > old.connected_at + SIMULTANEOUS_US,
+                false => self.topology.resumed_at.is_some_and(|at| now < at + SIMULTANEOUS_US),
+            };
+            return match () {
+                () if wins_tie || is_old_silent => Ok(()),
+                () if follows_pause => Err(CloseReason::Unneeded),
+                () => Err(CloseReason::Duplicate),
+            };
         }
         let is_unplanned = |role| role == PeerRole::Random;
         let unplanned_count = self.peers.iter().filter(|(_, peer)| is_unplanned(peer.role)).count();

@@ -83,10 +83,12 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn get_priority(&self, key: &CommitmentKey, is_live: bool) -> Priority {
+        // A publish call needs no header. Replies for the previous block must not precede its chunks.
+        let is_own = self.config.producers.contains(&key.producer);
         Priority {
             is_background: !is_live,
             tip_distance: self.ledger.get_tip_distance(key.height),
-            lacks_header: !self.ledger.has_header(key),
+            lacks_header: !self.ledger.has_header(key) && !is_own,
             height: Reverse(key.height),
         }
     }

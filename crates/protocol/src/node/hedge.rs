@@ -1,11 +1,15 @@
-//! Hedged requests, for a node without a cell whose download is slow and lacks few chunks.
+//! Hedged requests, for a live download that is slow and lacks few chunks.
 //!
 //! If a stripe tree is cut, repair by offer and request costs a wait and a round trip at every hop of
 //! the detour. All nodes behind the cut are idle meanwhile. So each of them parks its requests at its
 //! other peers, ahead of their offers, and the chunks then follow the fastest path that works.
+//!
+//! A cell member has too many peers for that. It asks one more of those that offer a chunk in each
+//! round, without the waits and turns of `pull`, which rest on what other members report.
 
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
+use crate::peer::Slot;
 use crate::{ChunkScheme, Message, Timestamp};
 
 /// With more missing chunks, the duplicates would cost more time than they save.
@@ -16,39 +20,91 @@ const AGE_US_MIN: u64 = 300 * MILLISECOND_US;
 /// missing chunks need more than the second.
 const IDLE_US_MAX: u64 = 150 * MILLISECOND_US;
 const REMAINING_US_MAX: u64 = 300 * MILLISECOND_US;
+/// A cell's own repair comes first, and has this time.
+const CELL_AGE_US_MIN: u64 = 400 * MILLISECOND_US;
+/// The next round follows after this time, plus half the round trip to the farthest server.
+const ROUND_US: u64 = 120 * MILLISECOND_US;
+/// Requests to one server in one round.
+const BATCH_CHUNKS: usize = 16;
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn hedge_requests(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        let transfer = &self.transfers[transfer_index];
-        let missing_count = u64::from(transfer.chunk_count - transfer.held_count);
-        let age_us = now - transfer.opened_at;
-        let is_slow = now > transfer.progressed_at + IDLE_US_MAX
-            || missing_count * age_us > u64::from(transfer.held_count) * REMAINING_US_MAX;
-        if self.topology.membership.is_some()
-            || !transfer.is_live()
-            || !(1..=MISSING_CHUNKS_MAX).contains(&missing_count)
-            || age_us < AGE_US_MIN
-            || !is_slow
-            || self.is_link_slow(now)
-            || self.is_preempted(transfer_index)
-        {
+        if !self.needs_hedging(now, transfer_index) {
             return;
         }
+        let transfer = &self.transfers[transfer_index];
         let missing: Vec<u32> =
             (0..transfer.chunk_count).filter(|index| !transfer.held.contains(*index)).collect();
-        for slot in self.peers.list_slots() {
+        // A peer without a transfer would decline.
+        let mut servers = self.peers.list_slots();
+        servers.retain(|slot| transfer.exchanges[*slot].summary.is_some());
+        if self.topology.membership.is_some() {
+            self.hedge_in_cell(now, transfer_index, servers, missing);
+        } else {
+            servers.into_iter().for_each(|slot| self.send_hedge(transfer_index, slot, &missing));
+        }
+    }
+
+    fn needs_hedging(&self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        let transfer = &self.transfers[transfer_index];
+        let held_count = u64::from(transfer.held_count);
+        let missing_count = u64::from(transfer.chunk_count) - held_count;
+        let age_us = now - transfer.opened_at;
+        let is_idle = now > transfer.progressed_at + IDLE_US_MAX;
+        let is_behind = missing_count * age_us > held_count * REMAINING_US_MAX;
+        let is_slow = match self.topology.membership {
+            Some(_) => age_us >= CELL_AGE_US_MIN && is_idle,
+            None => age_us >= AGE_US_MIN && (is_idle || is_behind),
+        };
+        is_slow
+            && transfer.is_live()
+            && now >= transfer.next_hedge_at
+            && (1..=MISSING_CHUNKS_MAX).contains(&missing_count)
+            && !self.is_link_slow(now)
+            && !self.downlink.is_congested(now)
+            && !self.is_preempted(transfer_index)
+    }
+
+    /// Requests each missing chunk from the best server that offers it and has not been asked.
+    fn hedge_in_cell(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        mut servers: Vec<Slot>,
+        mut missing: Vec<u32>,
+    ) {
+        servers.retain(|slot| self.peers[*slot].is_live(now));
+        servers.sort_by_key(|&slot| {
+            let peer = &self.peers[slot];
+            let exchange = &self.transfers[transfer_index].exchanges[slot];
+            let is_slow = exchange.is_unresponsive || !peer.is_subscriber;
+            let delay_us = peer.delay.get_rtt_us() + peer.delay.inbound_queue_us;
+            (is_slow, exchange.useful_bytes == 0, !peer.is_reliable(now), delay_us)
+        });
+        for slot in servers {
             let transfer = &mut self.transfers[transfer_index];
-            let exchange = &mut transfer.exchanges[slot];
-            if exchange.summary.is_none() || exchange.is_corrupt {
-                continue;
-            }
-            let indexes: Vec<u32> =
-                missing.iter().copied().filter(|index| exchange.requested.insert(*index)).collect();
+            let exchange = &transfer.exchanges[slot];
+            let is_available = |index: &mut u32| {
+                exchange.has_offered(*index) && !exchange.requested.contains(*index)
+            };
+            let indexes: Vec<_> = missing.extract_if(.., is_available).take(BATCH_CHUNKS).collect();
             if !indexes.is_empty() {
-                self.counters.chunks_requested += indexes.len() as u64;
-                let id = transfer.id;
-                self.send(slot, Message::Request { id, indexes });
+                let round_end = now + ROUND_US + self.peers[slot].delay.get_rtt_us() / 2;
+                transfer.next_hedge_at = transfer.next_hedge_at.max(round_end);
+                self.send_hedge(transfer_index, slot, &indexes);
             }
+        }
+    }
+
+    /// Requests those of `indexes` that the peer has not been asked for. The requests never expire.
+    fn send_hedge(&mut self, transfer_index: TransferIndex, slot: Slot, indexes: &[u32]) {
+        let transfer = &mut self.transfers[transfer_index];
+        let (id, requested) = (transfer.id, &mut transfer.exchanges[slot].requested);
+        let indexes: Vec<u32> =
+            indexes.iter().copied().filter(|it| requested.insert(*it)).collect();
+        if !indexes.is_empty() {
+            self.counters.chunks_requested += indexes.len() as u64;
+            self.send(slot, Message::Request { id, indexes });
         }
     }
 }

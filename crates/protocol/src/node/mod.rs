@@ -262,6 +262,7 @@ impl<S: ChunkScheme> Node<S> {
     fn detect_own_pause(&mut self, now: Timestamp) {
         if now > self.next_tick_at + OWN_PAUSE_US {
             self.next_tick_at = now + ACTIVE_TICK_US;
+            self.topology.resumed_at = Some(now);
             self.peers.iter_mut().for_each(|peer| peer.expected_by = now + OWN_PAUSE_US / 2);
             for transfer in &mut self.transfers {
                 transfer.duty_checks.clear();

@@ -40,9 +40,11 @@ impl<S: ChunkScheme> Node<S> {
     /// Requests the next step of padding, if one is due.
     pub(super) fn request_padding(&mut self, now: Timestamp, slot: Slot) {
         let peer = &mut self.peers[slot];
+        let is_flooding = peer.is_flooding(now);
         let (rtt_us, warm_up) = (peer.delay.get_rtt_us(), &mut peer.warm_up);
         let is_confirmed = peer.delay.confirmation_count >= RTT_CONFIRMATION_COUNT;
         if warm_up.is_finished
+            || is_flooding
             || peer.delay.measured_rtt_us.is_none()
             || (!is_confirmed && warm_up.requested_bytes >= UNCONFIRMED_BYTES_MAX)
             || self.slow_link.is_some()
@@ -90,7 +92,7 @@ impl<S: ChunkScheme> Node<S> {
         if !peer.account.repeats.try_charge(now, len.into()) {
             return Usefulness::Useless;
         }
-        peer.padding_owed_bytes = len;
+        peer.padding_owed_bytes = if self.slow_link.is_some() { 0 } else { len };
         self.owes_padding = true;
         Usefulness::Routine
     }

@@ -20,8 +20,10 @@ const SLOW_CHUNK_US: u64 = 13 * MILLISECOND_US;
 const QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// A queue at a low rate for this long starts the mode. A pause this long ends a `Congestion`.
 const DETECTION_US: u64 = 60 * MILLISECOND_US;
-/// A longer silence is a failure of the peer, and says nothing about the link.
-const FAILED_SILENCE_US: u64 = 5 * SECOND_US;
+/// A peer that fell silent this long before the congestion has failed, and says nothing about it.
+const FAILED_LEAD_US: u64 = 300 * MILLISECOND_US;
+/// Caps the wait for pushes to drain, and the expected wait for a reply.
+const WAIT_US_MAX: u64 = 5 * SECOND_US;
 /// Pushes have drained once neither a push nor a queue has been seen for this long.
 const DRAIN_US: u64 = 150 * MILLISECOND_US;
 /// The window grows while replies wait less than the first time beyond the round trip, and shrinks
@@ -95,9 +97,11 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns true if the heartbeats of most peers are delayed, which only this node's downlink
     /// explains. A heartbeat behind a chunk may not have arrived at all.
     fn has_downlink_queue(&self, now: Timestamp) -> bool {
+        let is_continued = now < self.congestion.sampled_at + DETECTION_US;
+        let started_at = if is_continued { self.congestion.started_at } else { now };
         let (mut peer_count, mut delayed_count, mut silent_count) = (0, 0, 0);
         for (_, peer) in self.peers.iter() {
-            if peer.get_silence_us(now) < FAILED_SILENCE_US {
+            if peer.expected_by + FAILED_LEAD_US > started_at {
                 peer_count += 1;
                 delayed_count +=
                     u32::from(peer.is_live(now) && peer.delay.inbound_queue_us > QUEUE_US);
@@ -136,6 +140,8 @@ impl<S: ChunkScheme> Node<S> {
         if self.topology.membership.is_some() && subscriber_count * 2 <= self.peers.len() {
             return;
         }
+        // The uplink is probably as slow, and only chunks that wait in the core have priorities.
+        self.pacer.minimize_rate();
         self.slow_link = Some(SlowLink {
             started_at: self.congestion.started_at,
             pushed_at: now,
@@ -149,6 +155,7 @@ impl<S: ChunkScheme> Node<S> {
     fn end_slow_link(&mut self, now: Timestamp) {
         (self.slow_link, self.congestion) = Default::default();
         self.downlink = Downlink::default();
+        self.pacer.restore_rate();
         self.peers.list_slots().into_iter().for_each(|slot| self.enforce_budgets(now, slot));
     }
 
@@ -200,7 +207,7 @@ impl<S: ChunkScheme> Node<S> {
         });
         // Behind a queue, the link may be slower than any reply has shown yet.
         if !late_slots.is_empty() && now < self.congestion.sampled_at + 2 * REQUEST_MARGIN_US {
-            link.wait_us = (link.wait_us * 2).min(FAILED_SILENCE_US);
+            link.wait_us = (link.wait_us * 2).min(WAIT_US_MAX);
         }
         late_slots.into_iter().for_each(|slot| self.demote_peer(now, slot));
     }
@@ -209,11 +216,11 @@ impl<S: ChunkScheme> Node<S> {
     fn is_draining(&self, now: Timestamp, link: &SlowLink) -> bool {
         let is_unacknowledged = self.peers.iter().any(|(_, peer)| {
             peer.subscription == Subscription::Withdrawing
-                && peer.expected_by + 2 * DRAIN_US > link.started_at
+                && peer.expected_by + FAILED_LEAD_US > link.started_at
         });
         is_unacknowledged
             && now < link.pushed_at.max(self.congestion.sampled_at) + DRAIN_US
-            && now < link.started_at + FAILED_SILENCE_US
+            && now < link.started_at + WAIT_US_MAX
     }
 
     /// Requests first for the blocks that can still be on time, then for the nearest to completion.

@@ -41,12 +41,16 @@ impl<S: ChunkScheme> Node<S> {
 
     fn get_status_interval_us(&self, slot: Slot) -> u64 {
         let peer = &self.peers[slot];
+        // The heartbeats of a whole cell can fill a slow link, whose node needs only the offers.
+        if peer.cell.is_some() && (self.slow_link.is_some() || !peer.is_subscriber) {
+            let is_offering = self.slow_link.is_none()
+                && self.transfers.iter().any(|it| it.is_live() && it.is_downloading());
+            return if is_offering { OTHER_INTERVAL_US } else { IDLE_INTERVAL_US };
+        }
         let get_active_interval_us = |transfer: &Transfer<S::Verified>| {
             let exchange = &transfer.exchanges[slot];
             let is_peer_busy = exchange.summary_count < transfer.chunk_count
                 && (exchange.summary.is_some() || transfer.origin.is_some());
-            // A peer without a subscription may have a slow link, and needs only the offers.
-            let is_peer_busy = is_peer_busy && peer.is_subscriber;
             let is_active = !transfer.is_stalled && (!transfer.is_complete() || is_peer_busy);
             let is_near = peer.is_cell_member()
                 || self.is_tree_neighbor(transfer.tree, peer.cell)
@@ -113,7 +117,7 @@ impl<S: ChunkScheme> Node<S> {
             sent_at: now,
             interval_us: (interval_us + tick_us) as u32,
             min_delay_us: peer.delay.get_min_delay_us(),
-            queue_delay_us: peer.delay.inbound_queue_us as u32,
+            queue_delay_us: peer.get_reported_delay_us(now),
             queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
             backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
@@ -150,6 +154,7 @@ impl<S: ChunkScheme> Node<S> {
         let peer = &mut self.peers[slot];
         let is_first = peer.delay.get_min_delay_us().is_none();
         peer.delay.observe_status(now, &status);
+        peer.record_reported_delay(now, status.queue_delay_us);
         let limit_load = |load_us: u32| u64::from(load_us).min(LOAD_US_MAX);
         peer.expected_by = now + limit_load(status.interval_us) + HEARTBEAT_GRACE_US;
         peer.busy_until = now + limit_load(status.backlog_us);

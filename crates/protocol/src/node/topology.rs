@@ -71,6 +71,8 @@ pub(super) struct Topology {
     pub membership: Option<Membership>,
     targets: BTreeMap<PublicKey, Target>,
     next_extra_dial_at: Timestamp,
+    /// When the latest pause of this process ended.
+    pub resumed_at: Option<Timestamp>,
     /// Some connected peer is outside the plan.
     pub has_swarm_peers: bool,
     pub live_member_count: usize,
@@ -354,7 +356,7 @@ impl<S: ChunkScheme> Node<S> {
                 1
             };
             if let Some(peer) = peer
-                && peer.get_silence_us(now)
+                && peer.get_outage_us(now)
                     < (REPLACEMENT_SILENCE_US * congestion_factor) << doubling_count
             {
                 if now > peer.connected_at + SECOND_US {

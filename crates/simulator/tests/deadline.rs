@@ -1,0 +1,127 @@
+//! One scenario for each cause of late blocks that the random sweep has found.
+
+use witness_checker::{Report, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
+/// Simulates the scenario, and asserts that it keeps every promise and that its blocks are due.
+fn check_scenario(scenario: &str) -> Report {
+    let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
+    let report = check_history(&history).unwrap();
+    assert_eq!(report.violations, []);
+    assert!(report.blocks.last().unwrap().due_node_count > 0);
+    report
+}
+
+#[test]
+fn padding_does_not_delay_blocks_on_a_lossy_path() {
+    check_scenario(
+        r#"
+        seed = 1
+        chain = { block_count = 3, witness_kib = [1] }
+        topology.kind = "line"
+        transport.congestion_control = "cubic"
+        groups = [
+            { region = "eu", node_count = 1 },
+            { region = "ap", node_count = 1 },
+            { region = "eu", node_count = 1 },
+            { region = "ap", node_count = 1 },
+        ]
+        links = [{ between = ["eu", "ap"], rtt_ms = 227, loss_percent = 0.1 }]
+        "#,
+    );
+}
+
+#[test]
+fn chunks_take_the_detour_around_a_node_that_serves_nothing() {
+    check_scenario(
+        r#"
+        seed = 3
+        chain = { block_count = 4, witness_kib = [512], rotation_block_count = 1 }
+        topology = { kind = "random", degree = 2 }
+        groups = [{ region = "eu", node_count = 8 }, { region = "us", node_count = 8 }]
+        links = [{ between = ["eu", "us"], rtt_ms = 93 }]
+        faults = [{ kind = "disk_full", at_ms = -100, nodes.indexes = [3] }]
+        "#,
+    );
+}
+
+#[test]
+fn member_without_a_disk_does_not_postpone_repair_in_a_small_cell() {
+    check_scenario(
+        r#"
+        seed = 1
+        chain = { block_count = 6, witness_kib = [700], rotation_block_count = 1 }
+        groups = [{ region = "eu", node_count = 8 }, { region = "us", node_count = 8 }]
+        links = [{ between = ["eu", "us"], rtt_ms = 18 }]
+        topology = { kind = "managed", sentry_fraction = 0.4 }
+        faults = [{ kind = "disk_full", at_ms = -100, nodes = { fraction = 0.2 } }]
+        "#,
+    );
+}
+
+/// Only the private nodes can dial, and they hear their sentries again long before the reverse.
+#[test]
+fn connection_that_works_in_one_direction_is_replaced() {
+    check_scenario(
+        r#"
+        seed = 1
+        chain = { block_count = 5, witness_kib = [256] }
+        groups = [{ region = "eu", node_count = 30 }]
+        links = [{ between = ["eu", "eu"], rtt_ms = 2 }]
+        topology = { kind = "managed", sentry_fraction = 0.4 }
+        faults = [{ kind = "partition_outbound", at_ms = -1900, duration_ms = 6300, nodes.fraction = 0.5 }]
+        "#,
+    );
+}
+
+fn build_throttled_scenario(topology: &str, witness_kib: &str, duration_ms: u32) -> String {
+    format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 8, witness_kib = {witness_kib} }}
+        topology = {topology}
+        groups = [{{ region = "eu", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+        links = [{{ between = ["eu", "eu"], rtt_ms = 16 }}]
+        [[faults]]
+        kind = "throttle"
+        mbit = 10
+        at_ms = -100
+        duration_ms = {duration_ms}
+        nodes.fraction = 0.1
+        "#
+    )
+}
+
+/// Each block takes 1.11 s at 10 Mbit/s, so there is no room for duplicates.
+#[test]
+fn node_on_a_slow_link_meets_the_deadline() {
+    for topology in [r#"{ kind = "managed" }"#, r#"{ kind = "random", degree = 5 }"#] {
+        let scenario = build_throttled_scenario(topology, "[512, 1280, 1280, 1280]", 30_000);
+        assert!(check_scenario(&scenario).blocks.iter().all(|block| block.due_node_count == 31));
+    }
+}
+
+/// The large blocks take 2.7 s each. The small ones between them must not wait for that.
+#[test]
+fn node_on_a_slow_link_fetches_the_tip_first() {
+    let scenario = build_throttled_scenario(r#"{ kind = "managed" }"#, "[3072, 256]", 30_000);
+    let history = run_scenario(&Plan::parse(&scenario).unwrap()).unwrap();
+    let mut held_ms = [0; 8];
+    for record in &history.records {
+        if let witness_checker::Event::WitnessHeld { block } = record.event {
+            held_ms[block] = record.time_us / 1000 - block as i64 * 2000;
+        }
+    }
+    assert!(held_ms[2..].chunks(2).all(|pair| pair[0] < 4000 && pair[1] < 1000), "{held_ms:?}");
+}
+
+#[test]
+fn node_subscribes_again_when_its_link_recovers() {
+    let sizes = "[1024, 1024, 1024, 20480, 20480, 20480, 20480, 20480]";
+    let report = check_scenario(&build_throttled_scenario(r#"{ kind = "managed" }"#, sizes, 3900));
+    for block in &report.blocks[3..] {
+        assert_eq!(block.due_node_count, 31);
+        assert!(block.last_node_ms.unwrap() < 2.0 * block.floor_ms + 100.0, "{block:?}");
+    }
+}
