@@ -77,7 +77,7 @@ fn no_block_is_faster_than_its_floor() {
 }
 
 #[test]
-fn each_fault_holds_back_its_node_until_it_ends() {
+fn each_fault_delays_its_node_until_it_ends() {
     for fault in [
         r#"kind = "crash""#,
         r#"kind = "crash_wipe""#,

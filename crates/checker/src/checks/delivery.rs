@@ -88,7 +88,7 @@ fn check_due(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss
     let read_us = delivery.read_us.unwrap_or(NEVER_US);
     let held_us = delivery.held_us.unwrap_or(NEVER_US);
     let read_deadline_us = obligation.get_read_deadline_us(node);
-    // With a timely header the read decides. Only with a late one is the relay's word taken.
+    // With a timely header the read decides. Only with a late one is the relay's own report used.
     let has_timely_header = read_deadline_us == Some(obligation.deadline_us);
     let time_us = if has_timely_header { read_us } else { held_us };
     // A late delivery that a later fault cut short is a missed deadline, not a loss.

@@ -86,7 +86,7 @@ fn is_scheduled_forger(run: &Run, record: &Record, height: u64, signer: NodeInde
 }
 
 /// Whether the node lost its disk within `period` while no neighbor but the equivocating producer
-/// was running. Nothing could then remind it of its choice.
+/// was running. No peer could then restore its choice.
 fn has_lost_choice(run: &Run, node: NodeIndex, block: BlockSequence, period: Range<i64>) -> bool {
     let producer = run.plan.blocks[block].producer;
     let mut losses_us = run.nodes[node].disk_losses_us.iter().filter(|it| period.contains(it));
@@ -100,9 +100,9 @@ fn has_lost_choice(run: &Run, node: NodeIndex, block: BlockSequence, period: Ran
 
 fn is_honest_for_block(run: &Run, record: &Record, block: BlockSequence) -> bool {
     let block = &run.plan.blocks[block];
-    let is_lying_producer = record.node == block.producer
+    let is_faulty_producer = record.node == block.producer
         && matches!(block.fault, Some(ProducerFault::Equivocate | ProducerFault::BogusCommitment));
-    !is_lying_producer && !run.nodes[record.node].is_adversary_at(record.time_us)
+    !is_faulty_producer && !run.nodes[record.node].is_adversary_at(record.time_us)
 }
 
 /// Compares what the node gave out with what the producer published.

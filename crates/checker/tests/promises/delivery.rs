@@ -29,7 +29,7 @@ fn undelivered_witness_has_infinite_latency() {
 }
 
 #[test]
-fn later_fault_does_not_excuse_a_missed_deadline() {
+fn later_fault_does_not_exempt_a_missed_deadline() {
     let mut fixture = Fixture::new(&build_fault("crash", &[3], "at_ms = 1500"));
     fixture.remove_delivery(3, 0);
     fixture.assert_rules(&[Rule::MissedDeadline]);
@@ -176,7 +176,7 @@ fn only_the_listed_producer_faults_lift_the_deadline() {
 }
 
 #[test]
-fn crashed_producer_owes_the_block_once_a_full_copy_has_left_it() {
+fn deadline_applies_once_a_crashed_producer_has_uploaded_a_full_copy() {
     let mut fixture = Fixture::new(&build_producer_fault("crash_after_publish", "after_ms = 300"));
     fixture.add(2300, 0, Event::ProcessKilled);
     fixture.add(3300, 0, Event::ProcessStarted);
@@ -238,7 +238,7 @@ fn acknowledged_publish_survives_the_producers_crash() {
 }
 
 #[test]
-fn failover_owes_the_successors_block() {
+fn deadline_applies_to_the_successors_block_in_a_failover() {
     let mut fixture = Fixture::new(&build_producer_fault("failover", "after_ms = 600"));
     fixture.remove_delivery(3, 1);
     fixture.assert_rules(&[]);

@@ -31,7 +31,7 @@ fn later_rate_is_64_kib_per_second() {
 }
 
 #[test]
-fn quiet_time_saves_up_no_allowance() {
+fn idle_time_accumulates_no_allowance() {
     let build = |byte_count| build_flood("", &[(0, 1), (150, MIB), (190, byte_count)]);
     build(17 * MIB).assert_rules(&[]);
     build(17 * MIB + 1).assert_rules(&[Rule::FloodCapExceeded]);

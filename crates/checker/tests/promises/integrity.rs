@@ -136,7 +136,7 @@ fn nodes_may_differ_in_an_equivocation_but_none_may_switch_even_after_a_wipe() {
 }
 
 #[test]
-fn wiped_node_may_switch_only_if_no_honest_neighbor_could_remind_it() {
+fn wiped_node_may_switch_only_if_no_honest_neighbor_was_running() {
     for (kind, crashed, expected) in [
         ("crash_wipe", 2, &[][..]),
         ("crash_wipe", 3, &[Rule::ChangedCommitment]),

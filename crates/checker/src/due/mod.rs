@@ -4,14 +4,16 @@
 //! deadline, has the schedule and a link that is fast enough, and is joined to the producer by
 //! such nodes. The producer is not due for its own block.
 
-use std::borrow::Cow;
+mod slow_links;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::CHUNK_LEN;
-use witness_scenario::{Block, Plan, ProducerFault, RECOVERY_MS};
+use witness_scenario::{Block, ProducerFault, RECOVERY_MS};
 
+use self::slow_links::add_framing;
 use crate::NodeIndex;
 use crate::run::{BlockTimeline, NEVER_US, Run, Upload, has_overlap};
 
@@ -21,10 +23,6 @@ pub const DEADLINE_US: i64 = 1_500_000;
 const HEADER_GRACE_US: i64 = 250_000;
 pub(crate) const RECOVERY_US: i64 = RECOVERY_MS * 1000;
 const FAULTY_PERCENT_MAX: usize = 20;
-/// Link rates include framing, so a witness takes this much more than its length.
-const FRAMING_PERCENT: u64 = 6;
-/// This many preceding witnesses can count as the backlog of a slow link.
-const BACKLOG_BLOCK_COUNT: usize = 16;
 
 /// Why the deadline does not apply to a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +42,7 @@ pub enum Exemption {
     LinksTooSlow,
 }
 
-/// What one published block owes to whom.
+/// The nodes that must deliver one published block, and by when.
 pub(crate) struct Obligation<'a> {
     run: &'a Run<'a>,
     pub block: &'a Block,
@@ -89,7 +87,7 @@ impl<'a> Obligation<'a> {
         self.is_readable_until(node, deadline_us).then_some(deadline_us)
     }
 
-    /// Whether nothing excuses the node from having the witness at `time_us`.
+    /// Whether nothing exempts the node from having the witness at `time_us`.
     pub fn is_readable_until(&self, node: NodeIndex, time_us: i64) -> bool {
         time_us < self.descheduled_us
             && self.run.nodes[node].is_observed_during(&(self.publish_us - RECOVERY_US..time_us))
@@ -164,7 +162,7 @@ impl<'a> Obligation<'a> {
             Block { witness_len: add_framing(self.block.witness_len), ..self.block.clone() };
         let framed_floor_ms = plan.get_floor_ms_among(&framed_block, &self.mark_nodes(&due));
 
-        self.exemption = if is_uncovered(self.block.fault) {
+        self.exemption = if is_exempting_fault(self.block.fault) {
             Some(Exemption::FaultyProducer)
         } else if self.descheduled_us <= self.deadline_us {
             Some(Exemption::Descheduled)
@@ -184,54 +182,6 @@ impl<'a> Obligation<'a> {
             Some(_) => self.list_connected(&[self.block.producer], &is_running),
         };
         self.floor_ms = plan.get_floor_ms_among(self.block, &self.mark_nodes(&self.receivers));
-    }
-
-    /// Returns the plan with the rates of the nodes that were throttled around this block.
-    fn apply_throttles(&self) -> Cow<'a, Plan> {
-        let mut plan = Cow::Borrowed(self.run.plan);
-        for (index, timeline) in self.run.nodes.iter().enumerate() {
-            for (period, mbit) in &timeline.throttles {
-                if has_overlap(period, &self.get_window_with_recovery()) {
-                    let node = &mut plan.to_mut().nodes[index];
-                    for rate_mbit in [&mut node.uplink_mbit, &mut node.downlink_mbit] {
-                        *rate_mbit = Some(rate_mbit.map_or(*mbit, |rate| rate.min(*mbit)));
-                    }
-                }
-            }
-        }
-        plan
-    }
-
-    /// Whether the node's downlink cannot take the witness by the deadline, after the preceding
-    /// witnesses that still occupy it.
-    fn is_too_slow(&self, plan: &Plan, node: NodeIndex) -> bool {
-        let Some(current_mbit) = plan.nodes[node].downlink_mbit else { return false };
-        let own_mbit = self.run.plan.nodes[node].downlink_mbit.unwrap_or(f64::INFINITY);
-        let first_sequence = self.block.sequence.saturating_sub(BACKLOG_BLOCK_COUNT);
-        let mut idle_us = f64::NEG_INFINITY;
-        for block in &plan.blocks[first_sequence..=self.block.sequence] {
-            let window = block.publish_ms * 1000..block.publish_ms * 1000 + DEADLINE_US;
-            let is_throttled = block.sequence == self.block.sequence
-                || self.run.nodes[node].throttles.iter().any(|it| has_overlap(&it.0, &window));
-            let rate_mbit = if is_throttled { current_mbit } else { own_mbit };
-            idle_us = idle_us.max(window.start as f64)
-                + add_framing(block.witness_len) as f64 * 8.0 / rate_mbit;
-        }
-        let delay_us = plan.get_link(self.block.producer, node).rtt_ms * 1e3 / 2.0;
-        idle_us + delay_us > (self.block.publish_ms * 1000 + DEADLINE_US) as f64
-    }
-
-    /// Slow links on the way to a node lift the deadline for that node, not for the block.
-    fn unmark_nodes_behind_slow_uplinks(&self, plan: &Plan, is_usable: &mut [bool]) {
-        let producer = self.block.producer;
-        let is_forwarding = self.mark_nodes(&self.list_connected(&[producer], is_usable));
-        let bit_count = add_framing(self.block.witness_len) as f64 * 8.0;
-        for (node, mbit) in plan.list_bottlenecks_mbit(producer, &is_forwarding).iter().enumerate()
-        {
-            let delay_us = plan.get_link(producer, node).rtt_ms * 1e3 / 2.0;
-            is_usable[node] &=
-                mbit.is_none_or(|it| bit_count / it + delay_us <= DEADLINE_US as f64);
-        }
     }
 
     /// Returns the producer. If it failed in mid-block, returns the running nodes that had a full
@@ -318,12 +268,8 @@ impl<'a> Obligation<'a> {
     }
 }
 
-fn add_framing(witness_len: u64) -> u64 {
-    witness_len * (100 + FRAMING_PERCENT) / 100
-}
-
 /// Whether the promise excludes every block with this producer fault.
-fn is_uncovered(fault: Option<ProducerFault>) -> bool {
+fn is_exempting_fault(fault: Option<ProducerFault>) -> bool {
     fault.is_some_and(|fault| match fault {
         ProducerFault::Equivocate
         | ProducerFault::FloodCommitments { .. }
