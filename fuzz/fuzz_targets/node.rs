@@ -122,6 +122,8 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             queue_age_us,
             backlog_us,
             duty_cost_us,
+            is_sentry: backlog_us % 2 == 1,
+            private_percent: (duty_cost_us >> 8) as u16,
             have: None,
         }),
         PeerMessage::Have {

@@ -93,6 +93,11 @@ pub struct Status {
     pub backlog_us: u32,
     /// How much one more duty adds to `backlog_us`.
     pub duty_cost_us: u32,
+    /// The sender has a cell, and the receiver is its private peer.
+    pub is_sentry: bool,
+    /// In percent of a witness. To a sentry: the part that the sender expects from it. To a member:
+    /// the sum of the parts that the sender's private peers expect.
+    pub private_percent: u16,
     pub have: Option<Have>,
 }
 

@@ -100,6 +100,11 @@ pub(crate) struct Peer {
     pub busy_until: Timestamp,
     pub duty_cost_us: u64,
     pub queue_age_us: u64,
+    /// As in the peer's latest `Status`.
+    pub is_sentry: bool,
+    pub private_percent: u32,
+    /// When this node last chose the sentry to hand a witness to.
+    pub promoted_at: Timestamp,
     /// When the duties that this node assigned to the peer would end if it had no others.
     pub assigned_until: Timestamp,
 
@@ -145,6 +150,9 @@ impl Peer {
             busy_until: 0,
             duty_cost_us: 0,
             queue_age_us: 0,
+            is_sentry: false,
+            private_percent: 0,
+            promoted_at: 0,
             assigned_until: 0,
             activity: Activity::default(),
             lateness: Lateness::default(),

@@ -9,9 +9,9 @@ use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
 use crate::node::{ArrivalRate, Origin, Round};
-use crate::peer::Slot;
+use crate::peer::{Peer, Slot};
 use crate::route_table::StripeMask;
-use crate::{ChunkSummary, CommitmentKey, Duty, Timestamp, TreeId};
+use crate::{ChunkSummary, CommitmentKey, Duty, PeerRole, Timestamp, TreeId};
 
 /// A download without a new chunk for this long is stalled.
 const STALL_US: u64 = 600 * MILLISECOND_US;
@@ -115,6 +115,8 @@ pub(crate) struct Exchange {
     /// Pushes that wait for the peer's socket, credit or heartbeat.
     pub deferred: VecDeque<Push>,
     pub push_count: u32,
+    /// Set once this node hands the witness to the peer, its sentry: the next chunk to consider.
+    pub handover_index: Option<u32>,
     /// The peer's unanswered requests, and those of them that can be served.
     pub parked: ChunkSet,
     pub servable: VecDeque<u32>,
@@ -188,6 +190,7 @@ pub(crate) struct Transfer<V> {
     /// The slots whose peers have sent a request.
     pub requesters: Vec<Slot>,
     pub pushes_since_reply: u32,
+    pub pushed_at: Timestamp,
     /// Chunks that this node gave to the child cells.
     pub export_count: u32,
     pub loads: Vec<Load<V>>,
@@ -237,6 +240,7 @@ impl<V> Transfer<V> {
             spare_pushes: VecDeque::new(),
             requesters: Vec::new(),
             pushes_since_reply: 0,
+            pushed_at: 0,
             export_count: 0,
             loads: Vec::new(),
             duty_givers: BTreeMap::new(),
@@ -271,14 +275,19 @@ impl<V> Transfer<V> {
         self.is_accepted && self.origin.is_none()
     }
 
-    /// Returns a value that changes whenever this node's `Have` does.
-    pub fn get_have_version(&self) -> u32 {
-        let offered_count = if self.is_offering() { self.held_count } else { 0 };
+    /// An origin offers its chunks to private peers, which have no other source if it is their last sentry.
+    pub fn is_offering_to(&self, peer: &Peer) -> bool {
+        self.is_offering() || (self.is_accepted && peer.role == PeerRole::Private)
+    }
+
+    /// Returns a value that changes whenever this node's `Have` for `peer` does.
+    pub fn get_have_version(&self, peer: &Peer) -> u32 {
+        let offered_count = if self.is_offering_to(peer) { self.held_count } else { 0 };
         offered_count * 2 + u32::from(self.is_stalled)
     }
 
-    pub fn get_offered_chunks(&mut self) -> Arc<ChunkSummary> {
-        if !self.is_offering() {
+    pub fn get_offered_chunks(&mut self, peer: &Peer) -> Arc<ChunkSummary> {
+        if !self.is_offering_to(peer) {
             return Arc::default();
         }
         self.summary.get_or_insert_with(|| Arc::new(self.held.summarize())).clone()

@@ -86,7 +86,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
                 + reply.announcements.len() * (ANNOUNCEMENT_LEN + 1)
         }
         Message::Status(status) => {
-            37 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
+            40 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
         Message::Chunk { chunk, .. } => ID_LEN + 13 + S::get_encoded_len(chunk),
@@ -212,6 +212,8 @@ fn put_status(output: &mut BytesMut, status: &Status) {
     output.put_u32(status.queue_age_us);
     output.put_u32(status.backlog_us);
     output.put_u32(status.duty_cost_us);
+    output.put_u8(status.is_sentry.into());
+    output.put_u16(status.private_percent);
     if let Some(have) = &status.have {
         put_id(output, &have.id);
         put_tree(output, have.tree);
@@ -350,6 +352,8 @@ impl Reader {
             queue_age_us: self.0.try_get_u32()?,
             backlog_us: self.0.try_get_u32()?,
             duty_cost_us: self.0.try_get_u32()?,
+            is_sentry: self.read_flag()?,
+            private_percent: self.0.try_get_u16()?,
             have: self.0.has_remaining().then(|| self.read_have()).transpose()?,
         })
     }

@@ -70,6 +70,8 @@ fn generate_status() -> impl Strategy<Value = Status> {
             queue_age_us,
             backlog_us,
             duty_cost_us,
+            is_sentry: backlog_us % 2 == 1,
+            private_percent: (duty_cost_us >> 8) as u16,
             have,
         }
     })

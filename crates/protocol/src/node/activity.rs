@@ -7,6 +7,7 @@
 //!
 //! Peers outside the cell get no pushes from its members, and rely on the majority of their reports.
 
+use super::sentry::COPY_PERCENT;
 use super::{Node, TransferIndex};
 use crate::peer::{Peer, Slot};
 use crate::{ChunkScheme, Timestamp};
@@ -65,7 +66,11 @@ impl<S: ChunkScheme> Node<S> {
         for peer in self.peers.iter_mut().filter(|peer| peer.is_cell_member() && peer.is_live(now))
         {
             let activity = &mut peer.activity;
-            let count = activity.missed_turn_count + u32::from(activity.has_turn_in(ended_index));
+            // A sentry with a smaller share of duties has no turn in some rounds.
+            let weight = self.shares.get_weight(peer.private_percent);
+            let had_turn =
+                activity.has_turn_in(ended_index) && ended_index * weight % COPY_PERCENT < weight;
+            let count = activity.missed_turn_count + u32::from(had_turn);
             activity.missed_turn_count = count.min(MISS_COUNT_MAX);
             activity.is_inactive = count > ACTIVE_MISS_COUNT_MAX;
         }

@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::origin::ATTEMPT_COUNT_MAX;
 use super::pull::is_credible;
+use super::sentry::select_weighted_turn;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
 use crate::limits::{MILLISECOND_US, SECOND_US};
@@ -92,7 +93,8 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn get_duty_cost_us(&self) -> u64 {
-        self.pacer.get_send_time_us(self.topology.live_member_count + 1)
+        self.shares
+            .scale_send_time_us(self.pacer.get_send_time_us(self.topology.live_member_count + 1))
     }
 
     /// Iterates over the peers to which the chunk can be pushed.
@@ -123,6 +125,9 @@ impl<S: ChunkScheme> Node<S> {
         let Some(own_cell) = self.topology.membership.as_ref().map(|own| own.cell) else { return };
         let was_imported = self.transfers[transfer_index].importing.remove(index);
         let duty = match duty {
+            Some(Duty { tree: None, .. }) if self.is_sentry_of(&self.peers[source]) => {
+                return self.accept_handover(now, transfer_index);
+            }
             Some(duty) => {
                 if duty.delegation_count == 0 {
                     self.feeder.record_duty();
@@ -217,7 +222,19 @@ impl<S: ChunkScheme> Node<S> {
             .collect();
         let turn = index as usize % members.len();
         let (_, holder, holder_finish_at) = match duty.delegation_count {
-            0 => *members.select_nth_unstable(turn).1,
+            0 if self.shares.is_equal => *members.select_nth_unstable(turn).1,
+            0 => {
+                members.sort_unstable();
+                let weights: Vec<u32> = (members.iter())
+                    .map(|(_, slot, _)| {
+                        slot.map_or(self.shares.private_percent, |slot| {
+                            self.peers[slot].private_percent
+                        })
+                    })
+                    .map(|private_percent| self.shares.get_weight(private_percent))
+                    .collect();
+                members[select_weighted_turn(&weights, index)]
+            }
             _ => *members.last()?,
         };
         let (finish_at, least_loaded) = (members.iter())
@@ -268,7 +285,6 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
         exports: &[Option<Slot>],
     ) -> bool {
-        // A sentry gets half of all chunks with a duty, and cannot even export that many.
         let transfer = &self.transfers[transfer_index];
         let is_usable = |slot: Slot| get_readiness(now, &self.peers[slot]) == Readiness::Ready;
         transfer.export_count * EXPORT_SHARE <= transfer.held_count + 3 * EXPORT_SHARE

@@ -12,6 +12,7 @@
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
 //! | `origin`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
 //! | `activity` | which members do their share of the forwarding |
+//! | `sentry`, `handover` | a sentry's share of duties; the witness of a private producer |
 //! | `shared_duty` | a peer that gives one duty to many members |
 //! | `routes`, `stripes`, `lateness` | stripe trees without a cell: building, forwarding, repair |
 //! | `blame` | offenses, budgets, bans and flooders |
@@ -24,6 +25,7 @@ mod connection;
 mod duty;
 mod feeder;
 mod fetch;
+mod handover;
 mod hedge;
 mod lateness;
 mod origin;
@@ -32,6 +34,7 @@ mod pull;
 mod query;
 mod receive;
 mod routes;
+mod sentry;
 mod shared_duty;
 mod slow_link;
 mod status;
@@ -101,6 +104,7 @@ pub struct Node<S: ChunkScheme> {
     pacer: Pacer,
     downlink: Downlink,
     cell_load: uplink::CellLoad,
+    shares: sentry::Shares,
     /// Set while the downlink is too slow for pushes.
     slow_link: Option<slow_link::SlowLink>,
     congestion: slow_link::Congestion,
@@ -140,6 +144,7 @@ impl<S: ChunkScheme> Node<S> {
             pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
             downlink: Downlink::default(),
             cell_load: uplink::CellLoad::default(),
+            shares: sentry::Shares::default(),
             slow_link: None,
             congestion: slow_link::Congestion::default(),
             owes_padding: false,

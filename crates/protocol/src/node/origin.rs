@@ -30,7 +30,7 @@ const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 /// than `1 / SPREAD_DIVISOR` of the chunks that it was given in the same time before.
 const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
 const SPREAD_DIVISOR: u32 = 4;
-const SPREAD_SAMPLE_CHUNKS_MIN: u32 = 16;
+pub(super) const SPREAD_SAMPLE_CHUNKS_MIN: u32 = 16;
 /// Round trips from a dial until the member has subscribed.
 const CONNECT_RTT_COUNT: u64 = 6;
 /// After this time the relay tries its own cell again.
@@ -44,22 +44,41 @@ pub(crate) struct Origin {
     pub retries: VecDeque<u32>,
     pub attempt_counts: Vec<u8>,
     pub sent_at: Timestamp,
+    /// This node is a sentry, and the chunks arrive from a private producer.
+    pub is_handed_over: bool,
     /// One for each tick of the last two windows.
-    samples: VecDeque<SpreadSample>,
+    pub(super) samples: VecDeque<SpreadSample>,
 }
 
 impl Origin {
     pub fn new(now: Timestamp, chunk_count: u32) -> Self {
         Self { attempt_counts: vec![0; chunk_count as usize], sent_at: now, ..Self::default() }
     }
+
+    /// Adds a sample, and returns the one from `window_us` before.
+    pub(super) fn record_spread(
+        &mut self,
+        now: Timestamp,
+        offered_count: u32,
+        window_us: u64,
+    ) -> Option<SpreadSample> {
+        let samples = &mut self.samples;
+        samples.push_back(SpreadSample {
+            sampled_at: now,
+            sent_count: self.next_index,
+            offered_count,
+        });
+        while samples.pop_front_if(|sample| now > sample.sampled_at + 2 * window_us).is_some() {}
+        samples.iter().rfind(|sample| now >= sample.sampled_at + window_us).copied()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
-struct SpreadSample {
+pub(super) struct SpreadSample {
     sampled_at: Timestamp,
     sent_count: u32,
     /// The chunks that the median member of the entry cell offers.
-    offered_count: u32,
+    pub offered_count: u32,
 }
 
 /// An entry cell other than the relay's own. It outlasts a witness.
@@ -106,6 +125,11 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         transfer_index: TransferIndex,
     ) -> Option<Push> {
+        self.transfers[transfer_index].origin.as_ref()?;
+        if self.has_sentries() {
+            return self.select_handover_push(now, transfer_index);
+        }
+        self.skip_spread_chunks(now, transfer_index);
         let index = self.select_origin_chunk(now, transfer_index)?;
         let entry_cell = self.get_entry_cell();
         let is_member = |peer: &Peer| entry_cell.is_some() && peer.cell == entry_cell;
@@ -144,7 +168,7 @@ impl<S: ChunkScheme> Node<S> {
             let transfer = &self.transfers[transfer_index];
             let origin = transfer.origin.as_ref()?;
             if origin.next_index < transfer.chunk_count {
-                return Some(origin.next_index);
+                return transfer.held.contains(origin.next_index).then_some(origin.next_index);
             }
             let index = *origin.retries.front()?;
             // Each earlier recipient may hold the chunk without passing it on.
@@ -169,13 +193,38 @@ impl<S: ChunkScheme> Node<S> {
         if reliable_count < ENTRY_PEER_COUNT_MIN {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
         }
+        let is_handed_over = self.has_sentries().then(|| self.check_handover(now, transfer_index));
         let transfer = &mut self.transfers[transfer_index];
         transfer.used_at = now;
         let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
         transfer.origin.take_if(|origin| {
             let is_sent = origin.next_index == transfer.chunk_count && origin.retries.is_empty();
-            (is_sent && is_settled) || now > origin.sent_at + ORIGIN_TIMEOUT_US
+            is_handed_over.unwrap_or(is_sent && is_settled)
+                || now > origin.sent_at + ORIGIN_TIMEOUT_US
         });
+    }
+
+    /// Demotes a peer that offers chunks which the origin has not sent. `is_answer` marks its first
+    /// offer after the announcement.
+    pub(super) fn check_offer(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        is_answer: bool,
+    ) {
+        let transfer = &mut self.transfers[transfer_index];
+        let Some(origin) = &transfer.origin else { return };
+        let count_max = match () {
+            // Another sentry may have been first, but then this one is not far behind its peers.
+            () if origin.is_handed_over => transfer.held_count + transfer.chunk_count / 2,
+            () if is_answer => 0,
+            () => origin.next_index,
+        };
+        if transfer.exchanges[slot].summary_count > count_max {
+            transfer.exchanges[slot].has_false_offer = true;
+            self.demote_peer(now, slot);
+        }
     }
 
     /// Returns true if two thirds of the entry cell have failed, or chunks do not spread in it.
@@ -203,16 +252,9 @@ impl<S: ChunkScheme> Node<S> {
         let rtt_us = get_quantile(rtts_us, 50).unwrap_or(0);
         let window_us = SPREAD_WINDOW_US + 2 * (rtt_us + self.cell_load.slack_us);
         let offered_count = get_quantile(offered_counts, 50).unwrap_or(0) as u32;
-        let samples = &mut origin.samples;
-        samples.push_back(SpreadSample {
-            sampled_at: now,
-            sent_count: origin.next_index,
-            offered_count,
-        });
-        while samples.pop_front_if(|sample| now > sample.sampled_at + 2 * window_us).is_some() {}
-        let middle = samples.iter().rfind(|sample| now >= sample.sampled_at + window_us);
+        let middle = origin.record_spread(now, offered_count, window_us);
         middle.is_some_and(|middle| {
-            let sent_count = middle.sent_count - samples[0].sent_count;
+            let sent_count = middle.sent_count - origin.samples[0].sent_count;
             sent_count >= SPREAD_SAMPLE_CHUNKS_MIN
                 && offered_count.saturating_sub(middle.offered_count) * SPREAD_DIVISOR < sent_count
                 && offered_count < middle.sent_count

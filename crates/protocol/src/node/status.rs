@@ -7,7 +7,7 @@ use super::blame::{Outcome, Usefulness, build_malformed};
 
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
-use crate::peer::Slot;
+use crate::peer::{Peer, Slot};
 use crate::transfer::{Offer, Transfer};
 use crate::*;
 
@@ -28,9 +28,9 @@ const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
 
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if the peer in `slot` should get this node's current `Have`.
-    fn has_news(transfer: &Transfer<S::Verified>, slot: Slot) -> bool {
+    fn has_news(transfer: &Transfer<S::Verified>, slot: Slot, peer: &Peer) -> bool {
         let exchange = &transfer.exchanges[slot];
-        if exchange.is_corrupt || exchange.sent_version == Some(transfer.get_have_version()) {
+        if exchange.is_corrupt || exchange.sent_version == Some(transfer.get_have_version(peer)) {
             return false;
         }
         // A background download introduces itself once, and once more if it stalls.
@@ -74,7 +74,8 @@ impl<S: ChunkScheme> Node<S> {
             let is_urgent = |transfer: &Transfer<S::Verified>| {
                 let is_first = transfer.exchanges[slot].sent_version.is_none();
                 let is_awaited = peer.cell.is_none() && transfer.is_live() && peer.is_live(now);
-                (is_first || is_awaited || transfer.is_complete()) && Self::has_news(transfer, slot)
+                (is_first || is_awaited || transfer.is_complete())
+                    && Self::has_news(transfer, slot, peer)
             };
             if now >= peer.status_due_at || self.transfers.iter().any(is_urgent) {
                 let backlog_us = *backlog_us.get_or_insert_with(|| self.get_backlog_us());
@@ -106,6 +107,8 @@ impl<S: ChunkScheme> Node<S> {
         let queue_age_us =
             oldest_pushes.flatten().map(|push| now - push.queued_at).fold(backlog_us, u64::max);
         let duty_cost_us = self.get_duty_cost_us();
+        let is_sentry = self.is_sentry_of(&self.peers[slot]);
+        let private_percent = self.get_private_percent(now, &self.peers[slot]);
         let peer = &mut self.peers[slot];
         if peer.get_silence_us(now) > IDLE_INTERVAL_US {
             interval_us = IDLE_INTERVAL_US;
@@ -121,14 +124,17 @@ impl<S: ChunkScheme> Node<S> {
             queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
             backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
+            is_sentry,
+            private_percent: private_percent.try_into().unwrap_or(u16::MAX),
             have: None,
         };
         let mut is_sent = false;
         for transfer_index in 0..self.transfers.len() {
             let transfer = &mut self.transfers[transfer_index];
-            if Self::has_news(transfer, slot) {
-                transfer.exchanges[slot].sent_version = Some(transfer.get_have_version());
-                if transfer.origin.is_some() && self.peers[slot].cell.is_some() {
+            let peer = &self.peers[slot];
+            if Self::has_news(transfer, slot, peer) {
+                transfer.exchanges[slot].sent_version = Some(transfer.get_have_version(peer));
+                if transfer.origin.is_some() && peer.cell.is_some() {
                     // An empty offer would attract pushes and duties.
                     let id = transfer.id;
                     self.send(slot, Message::Decline { id });
@@ -137,7 +143,7 @@ impl<S: ChunkScheme> Node<S> {
                 is_sent = true;
                 let have = Some(Have {
                     id: transfer.id,
-                    chunks: transfer.get_offered_chunks(),
+                    chunks: transfer.get_offered_chunks(peer),
                     tree: transfer.tree,
                     is_stalled: transfer.is_stalled,
                     inactive_members: self.inactive_members,
@@ -160,6 +166,8 @@ impl<S: ChunkScheme> Node<S> {
         peer.busy_until = now + limit_load(status.backlog_us);
         peer.duty_cost_us = limit_load(status.duty_cost_us);
         peer.queue_age_us = status.queue_age_us.into();
+        peer.is_sentry = status.is_sentry && peer.role == PeerRole::Configured;
+        peer.private_percent = status.private_percent.into();
         self.request_padding(now, slot);
         if is_first {
             // The answer completes the peer's measurement of the round trip.
@@ -245,13 +253,8 @@ impl<S: ChunkScheme> Node<S> {
         // An honest peer answers the announcement with an empty offer, before it gets any chunk.
         let is_answer =
             previous.is_none() && self.peers[slot].connected_at < transfer.progressed_at;
-        let claims_unsent = (transfer.origin.as_ref())
-            .is_some_and(|origin| summary_count > if is_answer { 0 } else { origin.next_index });
         (exchange.summary, exchange.summary_count) = (Some(have.chunks), summary_count);
-        if claims_unsent {
-            exchange.has_false_offer = true;
-            self.demote_peer(now, slot);
-        }
+        self.check_offer(now, transfer_index, slot, is_answer);
         true
     }
 }

@@ -119,18 +119,11 @@ impl<S: ChunkScheme> Node<S> {
         let transfers = self.transfers.iter().take_while(|transfer| {
             transfer.is_live() && transfer.priority.tip_distance <= first.priority.tip_distance
         });
-        let counts = transfers.map(|transfer| {
-            let private = transfer.requesters.iter().filter(|slot| {
-                self.peers[**slot].role == PeerRole::Private && !self.peers[**slot].is_blocked
-            });
-            let private_count: usize =
-                private.map(|slot| transfer.exchanges[*slot].servable.len()).sum();
-
-            transfer.duty_pushes.len() + transfer.member_pushes.len() + private_count
-        });
-        self.pacer.get_send_time_us(
-            counts.sum::<usize>() + self.cell_load.deferred_count + self.count_stripe_backlog(),
-        ) + self.pacer.queue_delay_us
+        let counts = transfers.map(|it| it.duty_pushes.len() + it.member_pushes.len());
+        let chunk_count =
+            counts.sum::<usize>() + self.cell_load.deferred_count + self.count_stripe_backlog();
+        self.shares.scale_send_time_us(self.pacer.get_send_time_us(chunk_count))
+            + self.pacer.queue_delay_us
     }
 
     fn measure_cell_load(&self, now: Timestamp) -> CellLoad {
@@ -155,6 +148,7 @@ impl<S: ChunkScheme> Node<S> {
         if !self.pacer.is_adjustment_due(now) {
             return;
         }
+        self.update_shares(now);
         let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
         self.topology.live_member_count = live.clone().filter(|peer| peer.is_cell_member()).count();
         self.cell_load = self.measure_cell_load(now);
@@ -175,6 +169,7 @@ impl<S: ChunkScheme> Node<S> {
         let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
         let is_blocked =
             has_cell && blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT;
+        let is_blocked = is_blocked || self.has_private_queue(now);
         let delays = samples.map(|peer| peer.delay.outbound_queue_us).collect();
         // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
         let percent = if self.topology.membership.is_none() {
@@ -195,7 +190,8 @@ impl<S: ChunkScheme> Node<S> {
         if is_origin_slow {
             self.pacer.allow_probe();
         }
-        let is_behind = is_origin_slow || self.get_backlog_us() > BEHIND_BACKLOG_US;
+        let is_behind = is_origin_slow
+            || self.get_backlog_us() > BEHIND_BACKLOG_US + self.get_planned_backlog_us();
         self.pacer.adjust_rate(now, delay_us, is_behind);
     }
 
@@ -229,12 +225,18 @@ impl<S: ChunkScheme> Node<S> {
         }
         let requester = self.select_requester(now, transfer_index);
         let push_count = self.transfers[transfer_index].pushes_since_reply;
-        let is_reply_due =
-            requester.is_some_and(|(class, _)| push_count >= PUSHES_PER_REPLY[class]);
+        // The whole network waits for the pushes of an origin.
+        let is_reply_due = self.transfers[transfer_index].origin.is_none()
+            && requester.is_some_and(|(class, _)| push_count >= PUSHES_PER_REPLY[class]);
+        if !is_reply_due && let Some(pause_end) = self.find_push_pause_end(now, transfer_index) {
+            self.next_send_at = Some(pause_end);
+            return false;
+        }
         if (!is_reply_due || !self.transfers[transfer_index].duty_pushes.is_empty())
             && let Some((push, chunk)) = self.select_push(now, transfer_index)
         {
             let transfer = &mut self.transfers[transfer_index];
+            transfer.pushed_at = now;
             transfer.pushes_since_reply = push_count.saturating_add(1);
             transfer.exchanges[push.slot].push_count += 1;
             if push.duty.is_some() {
@@ -322,13 +324,16 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Option<(usize, Slot)> {
         let can_serve_flooders = self.can_serve_flooders(now);
         let transfer = &mut self.transfers[transfer_index];
-        if transfer.requesters.is_empty() || !transfer.is_offering() {
+        if transfer.requesters.is_empty() {
             return None;
         }
         let can_read =
             self.cache.disk_read_count < DISK_READS_MAX || self.cache.get(&transfer.id).is_some();
         let mut best = None;
         for &slot in &transfer.requesters {
+            if !transfer.is_offering_to(&self.peers[slot]) {
+                continue;
+            }
             let (peer, exchange) = (&self.peers[slot], &mut transfer.exchanges[slot]);
             while let Some(&index) = exchange.servable.front()
                 && (!exchange.parked.contains(index) || exchange.has_offered(index))
