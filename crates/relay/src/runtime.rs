@@ -169,7 +169,7 @@ fn open_relay(
     let mut endpoint =
         Endpoint::new(&files.identity_key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
     if files.roster.is_none() {
-        endpoint.enlarge_buffers()?;
+        endpoint.configure_for_mesh()?;
     }
     let mut start_warnings = endpoint.list_warnings().to_vec();
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {

@@ -46,6 +46,9 @@ pub const HANDSHAKE_MESSAGE_BYTES: u32 = 600;
 pub const BBR_RTT_MIN: Nanos = 8 * MILLISECOND;
 /// The daemon restarts BBR this often, so that it never enters PROBE_RTT.
 pub const BBR_RESTART_INTERVAL: Nanos = SECOND;
+/// The same two in a fixed mesh.
+pub const MESH_BBR_RTT_MIN: Nanos = MILLISECOND;
+pub const MESH_BBR_RESTART_INTERVAL: Nanos = 100 * MILLISECOND;
 
 // CPU. Costs per byte are in nanoseconds of one core.
 

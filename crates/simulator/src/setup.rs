@@ -10,8 +10,9 @@ use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster};
 use witness_scenario::{Block, CHAIN_ID, Plan, ProducerFault, PublicKeys};
 
 use crate::calibration::{
-    DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, MESH_SOCKET_BUFFER_BYTES,
-    SOCKET_BUFFER_BYTES, STARTUP_DURATION,
+    BBR_RESTART_INTERVAL, BBR_RTT_MIN, DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB,
+    MESH_BBR_RESTART_INTERVAL, MESH_BBR_RTT_MIN, MESH_SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES,
+    STARTUP_DURATION,
 };
 use crate::network::{Attachment, Path, Paths, TcpSettings};
 use crate::symbolic::derive_root;
@@ -108,13 +109,17 @@ impl Setup {
 
     pub fn get_tcp_settings(&self) -> TcpSettings {
         let transport = &self.plan.scenario.transport;
+        let (socket_buffer_bytes, bbr_rtt_min, bbr_restart_interval) = match self.plan.is_managed()
+        {
+            true => (SOCKET_BUFFER_BYTES, BBR_RTT_MIN, BBR_RESTART_INTERVAL),
+            false => (MESH_SOCKET_BUFFER_BYTES, MESH_BBR_RTT_MIN, MESH_BBR_RESTART_INTERVAL),
+        };
         TcpSettings {
             congestion_control: transport.congestion_control,
             slow_start_after_idle: transport.slow_start_after_idle.unwrap_or(true),
-            socket_buffer_bytes: match self.plan.is_managed() {
-                true => SOCKET_BUFFER_BYTES,
-                false => MESH_SOCKET_BUFFER_BYTES,
-            },
+            socket_buffer_bytes,
+            bbr_rtt_min,
+            bbr_restart_interval,
         }
     }
 

@@ -32,6 +32,9 @@ const DELAY_SAMPLE_AGE_US: u64 = 60 * MILLISECOND_US;
 /// blocks more than this share, the queue counts as at least that long.
 const BLOCKED_PERCENT: usize = 30;
 const BLOCKED_DELAY_US: u64 = 10 * MILLISECOND_US;
+/// Without a cell, this many blocked sockets show the same. Idle peers see no queue, and a rate that
+/// rose regardless would be advertised to subscribers as spare capacity.
+const MESH_BLOCKED_COUNT_MIN: usize = 2;
 /// Beyond these, the configured rate may be far too low, and the pacer probes in large steps.
 const BEHIND_BACKLOG_US: u64 = 80 * MILLISECOND_US;
 const ORIGIN_SEND_US_MAX: u64 = 700 * MILLISECOND_US;
@@ -167,8 +170,11 @@ impl<S: ChunkScheme> Node<S> {
             && live.clone().filter(|peer| peer.cell == cell).count() >= SAMPLE_MEMBER_COUNT_MIN;
         let samples = live.filter(|peer| is_sending && (peer.cell == cell || !has_cell));
         let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
-        let is_blocked =
-            has_cell && blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT;
+        let is_blocked = match (has_cell, &self.topology.membership) {
+            (true, _) => blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT,
+            (false, None) => blocked_count >= MESH_BLOCKED_COUNT_MIN,
+            (false, Some(_)) => false,
+        };
         let is_blocked = is_blocked || self.has_private_queue(now);
         let delays = samples.map(|peer| peer.delay.outbound_queue_us).collect();
         // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.

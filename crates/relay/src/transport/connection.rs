@@ -54,7 +54,7 @@ impl Connection {
         let unframed_len =
             tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
         Ok(Self {
-            bbr_restarter: BbrRestarter::new((&socket).into()),
+            bbr_restarter: BbrRestarter::new((&socket).into(), session.bbr_restart_interval),
             socket: TcpStream::from_std(socket.into_std()?),
             tls,
             frame_reader: FrameReader::default(),

@@ -88,9 +88,9 @@ impl Endpoint {
         })
     }
 
-    /// Uses larger socket buffers, for a node whose few connections each carry a large share.
-    pub fn enlarge_buffers(&mut self) -> io::Result<()> {
-        self.socket_options.enlarge_buffers()
+    /// Selects the socket options for a node whose few connections each carry a large share.
+    pub fn configure_for_mesh(&mut self) -> io::Result<()> {
+        self.socket_options.configure_for_mesh()
     }
 
     /// Returns the kernel settings that cost latency, each with its fix.
@@ -167,6 +167,7 @@ impl Endpoint {
         }
         let (address, rtt) = (socket.peer_addr()?, get_rtt(socket)?);
         self.socket_options.set_congestion_control(socket, rtt);
-        Ok(Session { stream, identity, address, rtt })
+        let bbr_restart_interval = self.socket_options.bbr_restart_interval;
+        Ok(Session { stream, identity, address, rtt, bbr_restart_interval })
     }
 }

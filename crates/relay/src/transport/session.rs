@@ -25,6 +25,7 @@ pub struct Session {
     pub address: SocketAddr,
     /// The round-trip time during the handshake.
     pub rtt: Duration,
+    pub(super) bbr_restart_interval: Duration,
 }
 
 impl Session {

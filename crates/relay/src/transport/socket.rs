@@ -19,9 +19,15 @@ const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// From this round-trip time on, BBR is the default: CUBIC's window decays between
 /// blocks, and needs seconds to recover from one loss.
 const BBR_RTT_MIN: Duration = Duration::from_millis(8);
+/// In a fixed mesh one connection may carry half of the link. At 0.1% loss, CUBIC reaches that rate
+/// only below this round-trip time.
+const MESH_BBR_RTT_MIN: Duration = Duration::from_millis(1);
 
 /// Half of the block interval, so that every block starts with a restarted connection.
 const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// In a fixed mesh, a connection's share multiplies within a block when another peer fails. After
+/// its startup phase, BBR would follow that by only a quarter in eight round trips.
+const MESH_BBR_RESTART_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Room for every node of a large roster to dial at once. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -33,6 +39,8 @@ pub(super) struct SocketOptions {
     has_explicit_receive_buffer: bool,
     has_explicit_send_buffer: bool,
     buffer_bytes: usize,
+    bbr_rtt_min: Duration,
+    pub(super) bbr_restart_interval: Duration,
     congestion_control: Option<String>,
     pub(super) warnings: Vec<String>,
 }
@@ -84,14 +92,18 @@ impl SocketOptions {
             has_explicit_receive_buffer,
             has_explicit_send_buffer,
             buffer_bytes: SOCKET_BUFFER_BYTES,
+            bbr_rtt_min: BBR_RTT_MIN,
+            bbr_restart_interval: BBR_RESTART_INTERVAL,
             congestion_control,
             warnings,
         })
     }
 
-    /// Selects the buffer size for a fixed mesh. The kernel caps it at `rmem_max` and `wmem_max`.
-    pub(super) fn enlarge_buffers(&mut self) -> io::Result<()> {
+    /// Selects the options for a fixed mesh. The kernel caps buffers at `rmem_max` and `wmem_max`.
+    pub(super) fn configure_for_mesh(&mut self) -> io::Result<()> {
         self.buffer_bytes = MESH_SOCKET_BUFFER_BYTES;
+        self.bbr_rtt_min = MESH_BBR_RTT_MIN;
+        self.bbr_restart_interval = MESH_BBR_RESTART_INTERVAL;
         let socket = self.create_socket(([0, 0, 0, 0], 0).into())?;
         let granted_bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) as usize / 2;
         if (SOCKET_BUFFER_BYTES..MESH_SOCKET_BUFFER_BYTES).contains(&granted_bytes) {
@@ -132,7 +144,7 @@ impl SocketOptions {
 
     /// Selects the configured congestion control, or else the better one for a path with `rtt`.
     pub(super) fn set_congestion_control(&self, socket: &impl AsFd, rtt: Duration) {
-        let default = if rtt >= BBR_RTT_MIN { "bbr" } else { "cubic" };
+        let default = if rtt >= self.bbr_rtt_min { "bbr" } else { "cubic" };
         let name = self.congestion_control.as_deref().unwrap_or(default);
         // `probe` has already reported a refusal.
         let _ = SockRef::from(socket).set_tcp_congestion(name.as_bytes());
@@ -149,13 +161,14 @@ impl SocketOptions {
 pub(super) struct BbrRestarter {
     /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
     restart_at: Option<Instant>,
+    interval: Duration,
 }
 
 impl BbrRestarter {
-    pub(super) fn new(socket: SockRef) -> Self {
+    pub(super) fn new(socket: SockRef, interval: Duration) -> Self {
         // The name is padded with zeros. A variant such as `bbr2` must not be replaced.
         let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
-        Self { restart_at: uses_bbr.then(|| Instant::now() + BBR_RESTART_INTERVAL) }
+        Self { restart_at: uses_bbr.then(|| Instant::now() + interval), interval }
     }
 
     /// A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
@@ -164,7 +177,7 @@ impl BbrRestarter {
             // Selecting the current algorithm does nothing.
             let result =
                 [&b"reno"[..], b"bbr"].iter().try_for_each(|name| socket.set_tcp_congestion(name));
-            self.restart_at = result.is_ok().then(|| Instant::now() + BBR_RESTART_INTERVAL);
+            self.restart_at = result.is_ok().then(|| Instant::now() + self.interval);
         }
     }
 }
@@ -194,7 +207,8 @@ mod tests {
     fn stops_restarting_bbr_after_a_refusal() {
         // A UDP socket refuses every TCP option, whatever the privileges of this process.
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let mut restarter = BbrRestarter { restart_at: Some(Instant::now()) };
+        let mut restarter =
+            BbrRestarter { restart_at: Some(Instant::now()), interval: BBR_RESTART_INTERVAL };
         restarter.restart_if_due((&socket).into());
         assert_eq!(restarter.restart_at, None);
     }

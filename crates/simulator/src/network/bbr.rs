@@ -5,9 +5,7 @@
 use std::collections::VecDeque;
 
 use super::congestion::Acknowledgment;
-use crate::calibration::{
-    BBR_RESTART_INTERVAL, BURST_BYTES_MAX, INITIAL_WINDOW_SEGMENTS, MSS_BYTES,
-};
+use crate::calibration::{BURST_BYTES_MAX, INITIAL_WINDOW_SEGMENTS, MSS_BYTES};
 use crate::time::{MILLISECOND, Nanos};
 
 const STARTUP_GAIN: f64 = 2.885;
@@ -33,6 +31,7 @@ pub struct Bbr {
     /// When PROBE_BW began, or `None` during startup.
     cycle_start: Option<Nanos>,
     restart_at: Nanos,
+    restart_interval: Nanos,
     /// The window at the last restart, which sets the lowest pacing rate during startup.
     restart_window_bytes: f64,
     delivery: DeliveryState,
@@ -52,7 +51,7 @@ struct DeliveryState {
 }
 
 impl Bbr {
-    pub fn new(now: Nanos, base_rtt: Nanos) -> Self {
+    pub fn new(now: Nanos, base_rtt: Nanos, restart_interval: Nanos) -> Self {
         Self {
             window_bytes: INITIAL_WINDOW_BYTES as u64,
             base_rtt,
@@ -63,7 +62,8 @@ impl Bbr {
             plateau_rate: 0.0,
             plateau_round_count: 0,
             cycle_start: None,
-            restart_at: now + BBR_RESTART_INTERVAL,
+            restart_at: now + restart_interval,
+            restart_interval,
             restart_window_bytes: INITIAL_WINDOW_BYTES,
             delivery: DeliveryState::default(),
             application_limited_offset: 0,
@@ -75,7 +75,7 @@ impl Bbr {
     /// window and resets the estimate.
     pub fn get_window_bytes(&mut self, now: Nanos) -> u64 {
         if now >= self.restart_at {
-            self.restart_at = now + BBR_RESTART_INTERVAL;
+            self.restart_at = now + self.restart_interval;
             self.restart_window_bytes = self.window_bytes as f64;
             (self.rate_maxima, self.cycle_start) = ([0.0; 2], None);
             (self.plateau_rate, self.plateau_round_count) = (0.0, 0);

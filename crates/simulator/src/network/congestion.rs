@@ -4,7 +4,6 @@ use witness_scenario::CongestionControl;
 
 use super::bbr::Bbr;
 use super::cubic::Cubic;
-use crate::calibration::BBR_RTT_MIN;
 use crate::time::Nanos;
 
 /// The TCP settings of every node.
@@ -14,6 +13,8 @@ pub struct TcpSettings {
     /// `net.ipv4.tcp_slow_start_after_idle`: whether an unused CUBIC window decays.
     pub slow_start_after_idle: bool,
     pub socket_buffer_bytes: u64,
+    pub bbr_rtt_min: Nanos,
+    pub bbr_restart_interval: Nanos,
 }
 
 pub struct Acknowledgment {
@@ -33,12 +34,12 @@ pub enum Controller {
 impl Controller {
     pub fn new(settings: TcpSettings, now: Nanos, base_rtt: Nanos) -> Self {
         let uses_bbr = match settings.congestion_control {
-            CongestionControl::Auto => base_rtt >= BBR_RTT_MIN,
+            CongestionControl::Auto => base_rtt >= settings.bbr_rtt_min,
             CongestionControl::Cubic => false,
             CongestionControl::Bbr => true,
         };
         if uses_bbr {
-            Self::Bbr(Bbr::new(now, base_rtt))
+            Self::Bbr(Bbr::new(now, base_rtt, settings.bbr_restart_interval))
         } else {
             Self::Cubic(Cubic::new(now, settings.slow_start_after_idle))
         }

@@ -100,9 +100,13 @@ impl Network {
     fn connect(conditions: Conditions) -> Self {
         let Conditions { node_count, mbit, congestion_control, slow_start_after_idle, .. } =
             conditions;
-        let socket_buffer_bytes = crate::calibration::SOCKET_BUFFER_BYTES;
-        let settings =
-            TcpSettings { congestion_control, slow_start_after_idle, socket_buffer_bytes };
+        let settings = TcpSettings {
+            congestion_control,
+            slow_start_after_idle,
+            socket_buffer_bytes: crate::calibration::SOCKET_BUFFER_BYTES,
+            bbr_rtt_min: crate::calibration::BBR_RTT_MIN,
+            bbr_restart_interval: crate::calibration::BBR_RESTART_INTERVAL,
+        };
         let build_peer = |node: usize| {
             let mut stack = Stack::new(settings, [node as u8; 32]);
             stack.is_listening = true;
