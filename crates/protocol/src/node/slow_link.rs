@@ -22,6 +22,8 @@ const QUEUE_US: u64 = 25 * MILLISECOND_US;
 const DETECTION_US: u64 = 60 * MILLISECOND_US;
 /// A peer that fell silent this long before the congestion has failed, and says nothing about it.
 const FAILED_LEAD_US: u64 = 300 * MILLISECOND_US;
+/// On a younger connection, heartbeats wait for the congestion window instead of the link.
+const SLOW_START_RTT_COUNT: u64 = 16;
 /// Caps the wait for pushes to drain, and the expected wait for a reply.
 const WAIT_US_MAX: u64 = 5 * SECOND_US;
 /// Pushes have drained once neither a push nor a queue has been seen for this long.
@@ -101,7 +103,8 @@ impl<S: ChunkScheme> Node<S> {
         let started_at = if is_continued { self.congestion.started_at } else { now };
         let (mut peer_count, mut delayed_count, mut silent_count) = (0, 0, 0);
         for (_, peer) in self.peers.iter() {
-            if peer.expected_by + FAILED_LEAD_US > started_at {
+            let is_warm = now > peer.connected_at + SLOW_START_RTT_COUNT * peer.delay.get_rtt_us();
+            if is_warm && peer.expected_by + FAILED_LEAD_US > started_at {
                 peer_count += 1;
                 delayed_count +=
                     u32::from(peer.is_live(now) && peer.delay.inbound_queue_us > QUEUE_US);
