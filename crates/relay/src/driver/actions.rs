@@ -89,6 +89,7 @@ impl Driver {
 
     fn send_message(&mut self, id: ConnectionId, message: &Message<RawChunk>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        self.active_ids.insert(id);
         if let Err(error) = peer.connection.queue_message(message) {
             self.drop_connection(id, &error);
         } else if peer.connection.get_queued_len() > QUEUED_BYTES_MAX {

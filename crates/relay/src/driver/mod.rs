@@ -7,7 +7,7 @@
 
 mod actions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -85,6 +85,8 @@ pub(crate) struct Driver {
     poll: mio::Poll,
     commands: mpsc::Receiver<Command>,
     peers: BTreeMap<ConnectionId, Peer>,
+    /// The connections that may have bytes to read or to write. Most rounds concern only one.
+    active_ids: BTreeSet<ConnectionId>,
     connection_count: u64,
     scratch: Box<[u8]>,
     /// The core may have actions that this round did not execute.
@@ -104,6 +106,7 @@ impl Driver {
             poll,
             commands,
             peers: BTreeMap::new(),
+            active_ids: BTreeSet::new(),
             connection_count: 0,
             scratch: vec![0; READ_BYTES_MAX].into(),
             has_pending_actions: true,
@@ -146,7 +149,8 @@ impl Driver {
     fn wait_for_sockets(&mut self, events: &mut mio::Events) -> io::Result<()> {
         let (timeout_at, now) =
             self.relay.engine.call_engine(|engine, now| (engine.poll_timeout(), now));
-        let readable_peers = self.peers.values().filter(|peer| peer.connection.is_readable());
+        let readable_peers = (self.active_ids.iter().filter_map(|id| self.peers.get(id)))
+            .filter(|peer| peer.connection.is_readable());
         let wake_at = readable_peers.map(|peer| peer.paused_until).fold(timeout_at, Timestamp::min);
         let wait_us = if self.has_pending_actions { 0 } else { wake_at.saturating_sub(now) };
         match self.poll.poll(events, Some(Duration::from_micros(wait_us))) {
@@ -157,7 +161,9 @@ impl Driver {
             result => result?,
         }
         for event in events.iter() {
-            if let Some(peer) = self.peers.get_mut(&ConnectionId(event.token().0 as u64)) {
+            let id = ConnectionId(event.token().0 as u64);
+            if let Some(peer) = self.peers.get_mut(&id) {
+                self.active_ids.insert(id);
                 peer.connection.record_readiness(event);
             }
         }
@@ -182,6 +188,7 @@ impl Driver {
             is_send_blocked: false,
         };
         self.peers.insert(id, peer);
+        self.active_ids.insert(id);
         self.handle_event(Event::Connected { connection: id, identity, is_outbound });
         if let Err(error) = registration {
             self.drop_connection(id, &error);
@@ -193,10 +200,11 @@ impl Driver {
     fn read_connections(&mut self) {
         let now = self.relay.engine.clock.get_time();
         let mut next_id = ConnectionId(0);
-        while let Some((&id, peer)) = (self.peers.range_mut(next_id..))
-            .find(|(_, peer)| peer.connection.is_readable() && peer.paused_until <= now)
-        {
+        while let Some(&id) = self.active_ids.range(next_id..).next() {
             next_id = ConnectionId(id.0 + 1);
+            let is_due =
+                |peer: &&mut Peer| peer.connection.is_readable() && peer.paused_until <= now;
+            let Some(peer) = self.peers.get_mut(&id).filter(is_due) else { continue };
             let engine = &self.relay.engine;
             let result =
                 peer.connection.read_frames(&mut self.scratch[..peer.read_len_max], |frame| {
@@ -221,12 +229,15 @@ impl Driver {
 
     fn write_connections(&mut self) {
         let (mut failures, mut events) = (Vec::new(), Vec::new());
-        for (&id, peer) in &mut self.peers {
+        self.active_ids.retain(|&id| {
+            let Some(peer) = self.peers.get_mut(&id) else { return false };
             match peer.connection.write_queued_frames() {
                 Ok(()) => events.extend(peer.update_send_blocked(id)),
                 Err(error) => failures.push((id, error)),
             }
-        }
+            // Unwritten frames wait for a readiness event, which activates the connection again.
+            peer.connection.is_readable()
+        });
         events.into_iter().for_each(|event| self.handle_event(event));
         failures.into_iter().for_each(|(id, error)| self.drop_connection(id, &error));
     }
