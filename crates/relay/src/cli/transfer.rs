@@ -7,9 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tokio::io::AsyncRead;
-use tokio_util::io::ReaderStream;
 use witness_client::WitnessStream;
 use witness_client::types::{CommitmentBody, Hash};
 use witness_relay::files::get_parent_directory;
@@ -17,8 +16,8 @@ use witness_relay::files::get_parent_directory;
 use super::connection::ConnectionArguments;
 use super::output::format_table;
 
-/// Large enough that the thread switch of each asynchronous file read does not matter.
-const READ_BUFFER_BYTES: usize = 1 << 20;
+/// A piece of the file stays in the L2 cache until it is written to the socket.
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct PublishArguments {
@@ -53,8 +52,10 @@ pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
     let client = connection.create_client()?;
     let (witness_len, reader) =
         open_witness(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let reader = create_progress_bar(witness_len).wrap_async_read(reader);
-    let body = ReaderStream::with_capacity(reader, READ_BUFFER_BYTES);
+    let mut reader = create_progress_bar(witness_len).wrap_read(reader);
+    // This command has nothing else to do, so a blocking read is harmless, and saves a copy.
+    let pieces = std::iter::from_fn(move || read_piece(&mut reader).transpose());
+    let body = futures_util::stream::iter(pieces);
     let commitment = client.publish_witness_stream(height, block_hash, witness_len, body).await?;
     connection.print_result(&commitment, format_commitment)
 }
@@ -87,7 +88,7 @@ pub async fn get_witness(arguments: GetArguments) -> Result<()> {
 }
 
 /// Returns the length and the bytes. A pipe is read in full first, because it has no length.
-fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn AsyncRead + Send + Unpin>)> {
+fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn Read + Send>)> {
     let mut bytes = Vec::new();
     if path == Path::new("-") {
         io::stdin().read_to_end(&mut bytes)?;
@@ -95,11 +96,18 @@ fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn AsyncRead + Send + Unpi
         let mut file = File::open(path)?;
         let metadata = file.metadata()?;
         if metadata.is_file() {
-            return Ok((metadata.len(), Box::new(tokio::fs::File::from_std(file))));
+            return Ok((metadata.len(), Box::new(file)));
         }
         file.read_to_end(&mut bytes)?;
     }
     Ok((bytes.len() as u64, Box::new(io::Cursor::new(bytes))))
+}
+
+/// Returns `None` at the end of the file.
+fn read_piece(reader: &mut impl Read) -> io::Result<Option<Bytes>> {
+    let mut piece = vec![0; READ_BUFFER_BYTES];
+    let len = reader.read(&mut piece)?;
+    Ok((len > 0).then(|| Bytes::from(piece).slice(..len)))
 }
 
 async fn copy_witness(mut witness: WitnessStream, output: impl Write) -> Result<()> {
