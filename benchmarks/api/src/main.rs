@@ -43,7 +43,7 @@ struct Arguments {
     parts: Vec<Part>,
     #[arg(long, value_delimiter = ',', default_value = "1,5120,61440,614400")]
     sizes_kib: Vec<NonZeroUsize>,
-    /// The samples in each row.
+    /// The samples in each row. An API row has one more at first, which maps memory and is dropped.
     #[arg(long, default_value = "5")]
     sample_count: NonZeroUsize,
     /// The 64 KiB blocks in a full data directory.
@@ -115,7 +115,10 @@ async fn pause_after_block(size_kib: usize) {
 async fn time_api(arguments: &Arguments, size_kib: usize) -> Result<Samples> {
     let mut network = arguments.start_network(2).await?;
     let (mut samples, mut buffer) = (Samples::default(), vec![1; size_kib << 10]);
-    for _ in 0..arguments.sample_count.get() {
+    for round_index in 0..=arguments.sample_count.get() {
+        if round_index == 1 {
+            samples = Samples::default();
+        }
         let mut last_block = None;
         for interface in Interface::ALL {
             let block = last_block.insert(network.create_block(buffer.len()).await?);
@@ -137,6 +140,8 @@ async fn time_api(arguments: &Arguments, size_kib: usize) -> Result<Samples> {
 /// Sends `bytes` from another task over a loopback connection, without any protocol.
 async fn time_socket_copy(bytes: bytes::Bytes, buffer: &mut [u8]) -> Result<Duration> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
+    // As in the relay's API. A system default of BBR would pace the sender.
+    socket2::SockRef::from(&listener).set_tcp_congestion(b"reno")?;
     let mut receiver = TcpStream::connect(listener.local_addr()?).await?;
     let (mut sender, _) = listener.accept().await?;
     let start = Instant::now();
