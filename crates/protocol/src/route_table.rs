@@ -2,13 +2,15 @@
 //!
 //! Chunk `i` belongs to stripe `i % STRIPE_COUNT`. For each stripe a node subscribes at one peer,
 //! its parent, and offers its own route to the others. It chooses the parent by the delay of the
-//! route plus a price for the parent's load, so that every node uploads about one copy.
+//! route plus a price for the parent's load, so that every node uploads about one copy. The cost of
+//! delay is convex, so the stripes with slack take the detours that this needs.
+
+mod entries;
 
 use rand::Rng;
 use witness_commitment::PublicKey;
 
 use crate::delay::get_quantile;
-use crate::limits::MILLISECOND_US;
 use crate::peer::Slot;
 use crate::{Route, RoutePath, Timestamp};
 
@@ -23,34 +25,31 @@ const HEIGHT_MS_MAX: u32 = 400;
 const HEIGHT_STEP_MS: u32 = 16;
 /// How long one stripe occupies an uplink of 1 Gbit/s.
 const STRIPE_MS: u32 = 17;
-/// A price is a busy time squared, over this: for the parent's uplink, and for the connection.
-const UPLINK_SCALE_MS: u32 = 500;
-const LINK_SCALE_MS: u32 = 2000;
+/// The price of an uplink is its busy time squared, over this.
+const UPLINK_SCALE_MS: u32 = 600;
+/// The price of a connection is half of its busy time beyond this.
+const LINK_FREE_MS: u32 = 600;
 /// Together below the highest penalty for lateness.
-const UPLINK_PRICE_MAX: u32 = 1600;
+const UPLINK_PRICE_MAX: u32 = 2000;
 const LINK_PRICE_MAX: u32 = 800;
 /// A lower load is no advantage, because chunks arrive no faster than the producer sends them.
 const UPLINK_MS_MIN: u32 = 400;
-/// A node with a deep subtree pays less, so that it gets the short routes.
-const HEIGHT_WEIGHT_PERCENT: u32 = 200;
+/// If the farthest node of the subtree gets a stripe later than the first time, the excess costs its
+/// square over the second.
+const SHORT_ROUTE_MS: u32 = 250;
+const EXCESS_SCALE_MS: u32 = 300;
 /// A parent is compared at once if its delay rises by the first time, or exceeds the best by the
 /// second, and is replaced if that gains the third.
 const SLOWDOWN_MS: u32 = 120;
 const DETOUR_MS: u32 = 350;
-const REPAIR_GAIN_MS: u32 = 100;
+const REPAIR_GAIN_MS: u32 = 200;
 /// Balancing moves a stripe with a probability of its gain, capped, over `MOVE_SCALE_MS`.
-const MOVE_SCALE_MS: u32 = 2000;
+const MOVE_SCALE_MS: u32 = 1600;
 const MOVE_GAIN_MS_MAX: u32 = 400;
-/// The copies that a peer of the root is expected to forward.
-const ENTRY_FAN_OUT: u32 = 4;
 /// The root sends a second copy only after all first ones, and offers it with this delay.
 const SECOND_COPY_MS: u16 = 700;
-/// A first copy is lost if it reaches the root's other peers this much later than before.
-const DEAD_END_MS: u32 = 200;
-/// The least gain for which the root moves a first copy: between blocks, and during one.
-const ENTRY_MARGINS_MS: (u32, u32) = (20, 300);
-/// The time for a new first copy to show in the routes of the root's other peers.
-const SETTLING_US: u64 = 1000 * MILLISECOND_US;
+/// The price of a second copy, because every repair of a first one waits for the same uplink.
+const SECOND_COPY_PRICE: u32 = 1500;
 
 /// What a node has measured of one peer, or was told by it. Times are for a reference witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +89,8 @@ pub(crate) struct Stripe {
     /// its value before the block.
     compared_delay_ms: u32,
     pub subscribed_at: Timestamp,
+    /// The delay to the farthest node that gets the stripe through this one.
+    pub height_ms: u32,
 }
 
 #[derive(Debug)]
@@ -174,7 +175,7 @@ impl RouteTable {
         heights.max().unwrap_or(0).next_multiple_of(HEIGHT_STEP_MS).min(HEIGHT_MS_MAX)
     }
 
-    /// Returns the delay of the stripe through the peer, and that delay plus the price of the load.
+    /// Returns the delay of the stripe through the peer, and its cost plus the price of the load.
     fn score_parent(
         &self,
         links: &[Option<Link>],
@@ -184,14 +185,34 @@ impl RouteTable {
     ) -> Option<(u32, u32)> {
         let (link, neighbor) = (links[slot]?, &self.neighbors[slot]);
         let stripe_ms = neighbor.stripe_ms * STRIPE_MS / self.typical_stripe_ms;
-        let delay_ms = self.get_offered_delay_ms(slot, stripe)? + link.delay_ms;
+        let offered_ms = self.get_offered_delay_ms(slot, stripe)?;
+        let delay_ms = Some(offered_ms + link.delay_ms).filter(|ms| *ms <= DELAY_MS_MAX)?;
         let own_count = (neighbor.subscribed | 1 << stripe).count_ones();
         let uplink_ms = ((neighbor.other_count + own_count) * stripe_ms).max(UPLINK_MS_MIN);
-        let link_ms = own_count * link.stripe_ms;
+        let link_excess_ms = (own_count * link.stripe_ms).saturating_sub(LINK_FREE_MS);
+        let is_second_copy = matches!(
+            neighbor.received[stripe],
+            Route::Offered { delay_ms: SECOND_COPY_MS, path: [_, 0, ..] }
+        );
         let price = (uplink_ms.pow(2) / UPLINK_SCALE_MS).min(UPLINK_PRICE_MAX)
-            + (link_ms.pow(2) / LINK_SCALE_MS).min(LINK_PRICE_MAX);
-        let price = price * 100 / (100 + height_ms * HEIGHT_WEIGHT_PERCENT / 100);
-        (delay_ms <= DELAY_MS_MAX).then_some((delay_ms, delay_ms + price))
+            + (link_excess_ms / 2).min(LINK_PRICE_MAX)
+            + if is_second_copy { SECOND_COPY_PRICE } else { 0 };
+        let excess_ms = (delay_ms + height_ms).saturating_sub(SHORT_ROUTE_MS);
+        Some((delay_ms, delay_ms + excess_ms.pow(2) / EXCESS_SCALE_MS + price))
+    }
+
+    /// Draws a new tag if a stripe has only routes that list the current one. Another node near the
+    /// root may have the same tag, and then every route looks like a loop.
+    pub fn resolve_tag_collision(&mut self, random: &mut impl Rng) {
+        let has_tag =
+            |route: Route| matches!(route, Route::Offered { path, .. } if path.contains(&self.tag));
+        let is_cut_off = |index: usize| {
+            self.stripes[index].parent.is_none()
+                && self.neighbors.iter().any(|neighbor| has_tag(neighbor.received[index]))
+        };
+        if (0..STRIPE_COUNT).any(is_cut_off) {
+            self.tag = random.random_range(1..=u16::MAX);
+        }
     }
 
     /// Replaces parents that have failed or slowed. With `balance_margin_ms`, it also moves a few
@@ -210,6 +231,7 @@ impl RouteTable {
         for index in 0..STRIPE_COUNT {
             let Stripe { parent, compared_delay_ms, .. } = self.stripes[index];
             let height_ms = self.compute_height_ms(links, index);
+            self.stripes[index].height_ms = height_ms;
             let score = |slot| self.score_parent(links, slot, index, height_ms);
             let current = parent.and_then(score);
             let best = (0..links.len())
@@ -241,58 +263,6 @@ impl RouteTable {
         }
     }
 
-    /// At the root, gives each stripe to one peer, in proportion to what the peers can forward.
-    pub fn select_entries(&mut self, now: Timestamp, links: &[Option<Link>], may_balance: bool) {
-        for index in 0..STRIPE_COUNT {
-            let estimate_finish_ms = |slot: Slot| {
-                let neighbor = &self.neighbors[slot];
-                let link = links[slot].filter(|_| neighbor.is_open)?;
-                let stripe_ms = link.stripe_ms.max(neighbor.stripe_ms * ENTRY_FAN_OUT);
-                Some((neighbor.subscribed | 1 << index).count_ones() * stripe_ms + link.delay_ms)
-            };
-            let current_ms = self.stripes[index].parent.and_then(estimate_finish_ms);
-            let best =
-                (0..links.len()).filter_map(|slot| Some((estimate_finish_ms(slot)?, slot))).min();
-            let margin_ms = if may_balance { ENTRY_MARGINS_MS.0 } else { ENTRY_MARGINS_MS.1 };
-            // A move rebuilds a whole tree, so noise in the reported rates must not cause one.
-            let is_better = |(current, (best, _))| best + best / 4 + margin_ms < current;
-            if current_ms.zip(best).is_none_or(is_better) {
-                self.set_parent(now, index, best.map(|(_, slot)| slot));
-            }
-            let delay_ms = self.find_return_delay_ms(links, index).unwrap_or(0);
-            let stripe = &mut self.stripes[index];
-            stripe.delay_ms = delay_ms;
-            if may_balance || now <= stripe.subscribed_at + SETTLING_US {
-                stripe.compared_delay_ms = delay_ms;
-            }
-        }
-    }
-
-    /// At the root, returns the least delay with which a peer other than the parent gets the stripe,
-    /// or `None` if there is no such peer. A second copy does not count as a route.
-    fn find_return_delay_ms(&self, links: &[Option<Link>], index: usize) -> Option<u32> {
-        let others =
-            self.neighbors.iter().zip(links).enumerate().filter(|(slot, (other, link))| {
-                self.stripes[index].parent != Some(*slot) && other.is_open && link.is_some()
-            });
-        let delays = others.map(|(_, (other, _))| match other.received[index] {
-            Route::Offered { delay_ms, .. } => delay_ms.min(SECOND_COPY_MS),
-            Route::Absent | Route::Subscribed { .. } => SECOND_COPY_MS,
-        });
-        delays.min().map(u32::from)
-    }
-
-    /// At the root, returns true if most first copies of the peer have stopped reaching the other
-    /// peers, or do so much later than before the block.
-    pub fn is_dead_end(&self, now: Timestamp, slot: Slot) -> bool {
-        let stripes = self.stripes.iter().filter(|stripe| stripe.parent == Some(slot));
-        let lost = stripes.clone().filter(|stripe| {
-            let limit_ms = (stripe.compared_delay_ms + DEAD_END_MS).min(SECOND_COPY_MS.into());
-            now > stripe.subscribed_at + SETTLING_US && stripe.delay_ms >= limit_ms
-        });
-        lost.count() * 2 > stripes.count()
-    }
-
     fn set_parent(&mut self, now: Timestamp, index: usize, parent: Option<Slot>) {
         let stripe = &mut self.stripes[index];
         if let Some(slot) = std::mem::replace(&mut stripe.parent, parent) {
@@ -305,8 +275,8 @@ impl RouteTable {
     }
 
     /// Returns what the peer in `slot` should be told about the stripe.
-    pub fn build_route(&self, links: &[Option<Link>], slot: Slot, index: usize) -> Route {
-        let Stripe { parent, delay_ms, .. } = self.stripes[index];
+    pub fn build_route(&self, slot: Slot, index: usize) -> Route {
+        let Stripe { parent, delay_ms, height_ms, .. } = self.stripes[index];
         let mut path = RoutePath::default();
         path[0] = self.tag;
         match parent {
@@ -315,9 +285,7 @@ impl RouteTable {
                 Route::Offered { delay_ms, path }
             }
             None => Route::Absent,
-            Some(parent) if parent == slot => {
-                Route::Subscribed { height_ms: self.compute_height_ms(links, index) as u16 }
-            }
+            Some(parent) if parent == slot => Route::Subscribed { height_ms: height_ms as u16 },
             Some(parent) => {
                 if let Route::Offered { path: upstream, .. } =
                     self.neighbors[parent].received[index]
@@ -327,15 +295,5 @@ impl RouteTable {
                 Route::Offered { delay_ms: delay_ms as u16, path }
             }
         }
-    }
-
-    /// Returns how much later than an offer of the peer a chunk of the stripe is expected from the
-    /// parent, or `None` if the stripe has no parent.
-    pub fn get_expected_lag_us(&self, slot: Slot, rtt_us: u64, index: usize) -> Option<u64> {
-        let stripe = &self.stripes[index];
-        stripe.parent.filter(|_| !self.is_root)?;
-        let offered_ms = self.get_offered_delay_ms(slot, index).unwrap_or(u32::MAX);
-        let lag_us = u64::from(stripe.delay_ms.saturating_sub(offered_ms)) * MILLISECOND_US;
-        Some(lag_us.saturating_sub(rtt_us / 2))
     }
 }

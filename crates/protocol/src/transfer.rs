@@ -166,6 +166,8 @@ pub(crate) struct Transfer<V> {
     pub checked_at: Timestamp,
     /// When a cell member may hedge its requests again.
     pub next_hedge_at: Timestamp,
+    /// The earliest time at which offers are compared with the stripes' parents again.
+    pub next_search_at: Timestamp,
     pub is_stalled: bool,
 
     pub held: ChunkSet,
@@ -226,6 +228,7 @@ impl<V> Transfer<V> {
             opened_at: now,
             checked_at: now,
             next_hedge_at: 0,
+            next_search_at: now,
             is_stalled: false,
             held,
             held_count: summary.count_chunks() as u32,

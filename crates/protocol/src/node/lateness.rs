@@ -18,22 +18,33 @@ const LATENESS_US_MAX: u64 = 3000 * MILLISECOND_US;
 const DECAY_TICK_COUNT: u64 = 512;
 /// It also loses one part in this many for each useful chunk.
 const RECOVERY_CHUNK_COUNT: u64 = 64;
-/// Caps `Lateness::gap_us`, as a share of the round trip.
-const GAP_RTT_PERCENT_MAX: u64 = 150;
+/// A retransmission holds a heartbeat back by most of a round trip, and by at least this time.
+const HOLD_RTT_PERCENT: u64 = 75;
+const HOLD_US_MIN: u64 = 10 * MILLISECOND_US;
+/// Slow start does the same, for this many round trips of a new connection plus the margin.
+const SLOW_START_RTT_COUNT: u64 = 9;
+const SLOW_START_MARGIN_US: u64 = 500 * MILLISECOND_US;
+/// This node's paths are lossy if heartbeats of this many peers were held back within this time.
+const LOSSY_PEER_COUNT: usize = 2;
+const LOSS_MEMORY_US: u64 = 10_000 * MILLISECOND_US;
+/// `Lateness::gap_us` on a lossy path: this share of the round trip, plus the margin.
+const GAP_RTT_PERCENT: u64 = 130;
+const GAP_MARGIN_US: u64 = 130 * MILLISECOND_US;
 /// A parent's rate is averaged over this time, and judged once it has owed a chunk for that long.
 const RATE_WINDOW_US: u64 = 80 * MILLISECOND_US;
 /// A parent has stalled if it needs longer, at its recent rate, for the chunks that it owes.
-const DRAIN_US_MAX: u64 = 600 * MILLISECOND_US;
+const DRAIN_US_MAX: u64 = 900 * MILLISECOND_US;
 /// A parent is behind if it has owed a chunk for this long.
 const BEHIND_US: u64 = 400 * MILLISECOND_US;
 /// A parent has stalled if its first offer is this much later than its routes predict.
 const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
-/// How much faster than time the penalty grows while a peer is behind or demoted, and while the
+/// How much faster than time the penalty grows while a peer is behind, and while the routes of the
 /// first copies that the root gave it reach nobody.
 const SLOW_GAIN: u64 = 2;
 const DEAD_END_GAIN: u64 = 30;
-/// For each chunk that another peer delivered first, on request.
-const REPAIR_LATENESS_US: u64 = 2 * MILLISECOND_US;
+/// For each chunk that another peer delivered on request, if the parent has sent less than the bytes.
+const REPAIR_LATENESS_US: u64 = 10 * MILLISECOND_US;
+const PRODUCTIVE_BYTES_MIN: u64 = 4 * CHUNK_LEN as u64;
 /// Bounds the work of one check.
 const OWED_CHUNKS_MAX: usize = 64;
 
@@ -62,7 +73,7 @@ impl ArrivalRate {
         self.weight_us = self.weight_us * RATE_WINDOW_US / (RATE_WINDOW_US + elapsed_us);
     }
 
-    fn estimate_duration_us(&self, chunk_count: usize) -> u64 {
+    pub fn estimate_duration_us(&self, chunk_count: usize) -> u64 {
         chunk_count as u64 * RATE_WINDOW_US * RATE_WINDOW_US / self.weight_us.max(1)
     }
 }
@@ -71,14 +82,19 @@ impl ArrivalRate {
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
     pub penalty_us: u64,
-    /// The longest recent silence during a block that ended. On a lossy path each retransmission
-    /// holds the heartbeats back for a round trip, which must not count as a failure every time.
+    /// How much longer the peer may be silent. On a lossy path each retransmission holds the
+    /// heartbeats back for a round trip, which must not count as a failure.
     pub gap_us: u64,
-    /// How long the current silence has lasted.
-    silence_us: u64,
+    /// When a heartbeat was last held back like that.
+    held_back_at: Option<Timestamp>,
 }
 
 impl Lateness {
+    /// Returns true if the peer has recently stopped forwarding, and has not made up for it.
+    pub fn is_stalled(&self) -> bool {
+        self.penalty_us > LATENESS_US_MAX / 2
+    }
+
     fn add_penalty(&mut self, penalty_us: u64) {
         self.penalty_us = (self.penalty_us + penalty_us).min(LATENESS_US_MAX);
     }
@@ -98,6 +114,28 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Looks for packet loss in the peer's latest heartbeat. `previous_queue_us` is the queueing
+    /// delay of the one before. The first loss on a long path would show too late, so loss on a few
+    /// paths makes this node tolerate it on all.
+    pub(super) fn detect_loss(&mut self, now: Timestamp, slot: Slot, previous_queue_us: u64) {
+        let peer = &mut self.peers[slot];
+        let rtt_us = peer.delay.get_rtt_us();
+        let hold_us = HOLD_US_MIN.max(rtt_us * HOLD_RTT_PERCENT / 100);
+        if self.router.tables.is_empty()
+            || now < peer.connected_at + SLOW_START_RTT_COUNT * rtt_us + SLOW_START_MARGIN_US
+            || peer.delay.inbound_queue_us < previous_queue_us + hold_us
+        {
+            return;
+        }
+        peer.lateness.held_back_at = Some(now);
+        let times = self.peers.iter().filter_map(|(_, peer)| peer.lateness.held_back_at);
+        if times.filter(|at| now < at + LOSS_MEMORY_US).count() >= LOSSY_PEER_COUNT {
+            for Peer { lateness, delay, .. } in self.peers.iter_mut() {
+                lateness.gap_us = delay.get_rtt_us() * GAP_RTT_PERCENT / 100 + GAP_MARGIN_US;
+            }
+        }
+    }
+
     /// Charges the parent of a chunk that `server` delivered first, on request. This exposes a
     /// parent that advertises a route and offers nothing.
     pub(super) fn record_repair(
@@ -108,7 +146,9 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let table = self.find_stripe_table(transfer_index);
         let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
-        if let Some(slot) = parent.filter(|slot| *slot != server) {
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let is_idle = |slot: Slot| exchanges[slot].useful_bytes < PRODUCTIVE_BYTES_MIN;
+        if let Some(slot) = parent.filter(|slot| *slot != server && is_idle(*slot)) {
             self.peers[slot].lateness.add_penalty(REPAIR_LATENESS_US);
         }
     }
@@ -126,7 +166,6 @@ impl<S: ChunkScheme> Node<S> {
                 continue;
             };
             if !peer.is_live(now) {
-                self.peers[slot].lateness.silence_us = now - peer.expected_by;
                 continue;
             }
             let pace = self.assess_pace(now, table, transfer_index, slot);
@@ -134,11 +173,7 @@ impl<S: ChunkScheme> Node<S> {
             let exchange = &mut self.transfers[transfer_index].exchanges[slot];
             exchange.credited_stripes |= subscribed;
             exchange.arrival_rate.advance_time(elapsed_us);
-            let Peer { lateness, delay, .. } = &mut self.peers[slot];
-            let gap_us_max = delay.get_rtt_us() * GAP_RTT_PERCENT_MAX / 100;
-            lateness.gap_us =
-                lateness.gap_us.max(std::mem::take(&mut lateness.silence_us).min(gap_us_max));
-            lateness.add_penalty(match pace {
+            self.peers[slot].lateness.add_penalty(match pace {
                 Pace::Timely => 0,
                 Pace::Slow => SLOW_GAIN * elapsed_us,
                 Pace::DeadEnd => DEAD_END_GAIN * elapsed_us,
@@ -154,11 +189,15 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
         slot: Slot,
     ) -> Pace {
-        let (peer, exchange) = (&self.peers[slot], &self.transfers[transfer_index].exchanges[slot]);
-        let is_suspect = !peer.is_reliable(now) && exchange.useful_bytes == 0;
-        let otherwise = if is_suspect { Pace::Slow } else { Pace::Timely };
+        let exchange = &self.transfers[transfer_index].exchanges[slot];
         if table.is_root {
-            return if table.is_dead_end(now, slot) { Pace::DeadEnd } else { otherwise };
+            return if exchange.has_false_offer {
+                Pace::Stalled
+            } else if table.is_dead_end(now, slot) {
+                Pace::DeadEnd
+            } else {
+                Pace::Timely
+            };
         }
         let (owed_count, due_at) = self.count_owed_chunks(now, table, transfer_index, slot);
         let has_stopped = now > due_at + RATE_WINDOW_US
@@ -171,7 +210,7 @@ impl<S: ChunkScheme> Node<S> {
         } else if now > due_at + BEHIND_US {
             Pace::Slow
         } else {
-            otherwise
+            Pace::Timely
         }
     }
 

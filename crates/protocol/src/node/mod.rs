@@ -14,7 +14,7 @@
 //! | `activity` | which members do their share of the forwarding |
 //! | `sentry`, `handover` | a sentry's share of duties; the witness of a private producer |
 //! | `shared_duty` | a peer that gives one duty to many members |
-//! | `routes`, `stripes`, `lateness` | stripe trees without a cell: building, forwarding, repair |
+//! | `routes`, `stripes`, `lateness`, `shortcuts` | stripe trees without a cell: building, forwarding, repair |
 //! | `blame` | offenses, budgets, bans and flooders |
 
 mod activity;
@@ -36,6 +36,7 @@ mod receive;
 mod routes;
 mod sentry;
 mod shared_duty;
+mod shortcuts;
 mod slow_link;
 mod status;
 mod stripes;

@@ -7,6 +7,7 @@
 use rand::Rng;
 use witness_commitment::PublicKey;
 
+use super::shortcuts::ParentWaits;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::delay::get_quantile;
@@ -73,6 +74,7 @@ pub(super) struct Pass {
     pub offered_in_cell: Vec<u64>,
     offered_reliably: Vec<u64>,
     pub reliable_members: Vec<PublicKey>,
+    parent_waits: Option<ParentWaits>,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -115,6 +117,7 @@ impl<S: ChunkScheme> Node<S> {
             || self.is_link_slow(now)
             || self.is_preempted(transfer_index)
             || self.downlink.get_request_allowance(now) == 0
+            || !self.begin_offer_search(now, transfer_index)
         {
             return;
         }
@@ -178,6 +181,7 @@ impl<S: ChunkScheme> Node<S> {
             offered_in_cell: vec![0; word_count],
             offered_reliably: vec![0; word_count],
             reliable_members: Vec::new(),
+            parent_waits: self.estimate_parent_waits(now, transfer_index),
         };
         for (slot, peer) in self.peers.iter().filter(|_| needs_offers) {
             let exchange = &transfer.exchanges[slot];
@@ -208,7 +212,8 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let is_tree_neighbor =
             self.is_tree_neighbor(self.transfers[transfer_index].tree, self.peers[slot].cell);
-        let stripe_waits = self.get_stripe_waits(transfer_index, slot);
+        let expected = (pass.parent_waits.as_ref())
+            .map(|waits| self.find_expected_chunks(now, transfer_index, slot, waits));
         let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
         let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
@@ -243,9 +248,7 @@ impl<S: ChunkScheme> Node<S> {
             if !peer.is_reliable(now) {
                 excluded |= pass.offered_reliably[word];
             }
-            if let Some(waits) = stripe_waits.as_ref().filter(|_| offer.bits & !excluded != 0) {
-                excluded |= waits.get_expected_chunks(now - offer.offered_at);
-            }
+            excluded |= expected.as_ref().map_or(0, |expected| expected.get_word(word));
             if is_import {
                 excluded |= pass.offered_in_cell[word];
             }

@@ -29,15 +29,15 @@ const ROOT_BUSY_US: u64 = 1300 * MILLISECOND_US;
 const BATCH_US: u64 = 3 * MILLISECOND_US;
 /// Queueing at each hop. It also keeps trees shallow, and their loops within a `RoutePath`.
 const HOP_MS: u32 = 15;
-/// Added to the routes of a demoted peer.
-const DEMOTION_MS: u32 = 500;
+/// Added to the routes of a peer that floods or has committed an offense.
+const FLOODER_MS: u32 = 500;
 /// A smaller change of a delay waits for the next balancing step, unless it is a rise by a quarter.
 const MAJOR_CHANGE_MS: u16 = 60;
 /// Balancing steps are one to two times this far apart.
 const BALANCE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
 /// The least gain for a move. During a block it is higher, because a move causes duplicates.
-const IDLE_MARGIN_MS: u32 = 50;
-const BUSY_MARGIN_MS: u32 = 160;
+const IDLE_MARGIN_MS: u32 = 60;
+const BUSY_MARGIN_MS: u32 = 300;
 
 #[derive(Debug, Default)]
 pub(super) struct Router {
@@ -51,6 +51,11 @@ pub(super) struct Router {
 impl Router {
     pub fn find_table(&self, producer: &PublicKey) -> Option<&RouteTable> {
         self.tables.iter().find(|table| table.producer == *producer)
+    }
+
+    /// Returns true if the peer was usable at the last update.
+    pub fn has_link(&self, slot: Slot) -> bool {
+        self.links.get(slot).is_some_and(Option::is_some)
     }
 
     pub fn add_neighbor(&mut self, slot_count: usize) {
@@ -86,11 +91,11 @@ fn is_major_change(old: &Route, new: &Route) -> bool {
 /// The values are rounded, so that noise causes no messages.
 fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
     let rtt_us = peer.delay.measured_rtt_us.filter(|_| is_usable(now, peer) && peer.may_push())?;
-    let demotion_ms = if peer.account.ranking.is_demoted(now) { DEMOTION_MS } else { 0 };
+    let flooder_ms = if peer.is_flooding(now) { FLOODER_MS } else { 0 };
     let stripe_bytes = (REFERENCE_STRIPE_CHUNKS * witness_commitment::CHUNK_LEN) as u64;
     let penalty_ms = (peer.lateness.penalty_us / (32 * MILLISECOND_US)) as u32 * 32;
     Some(Link {
-        delay_ms: (rtt_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + demotion_ms + penalty_ms,
+        delay_ms: (rtt_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + flooder_ms + penalty_ms,
         stripe_ms: (rtt_us * stripe_bytes / WINDOW_BYTES / (4 * MILLISECOND_US)) as u32 * 4,
     })
 }
@@ -190,6 +195,9 @@ impl<S: ChunkScheme> Node<S> {
             if table.is_root {
                 table.select_entries(now, &links, !is_in_use);
             } else {
+                if is_balance_due && !is_in_use {
+                    table.resolve_tag_collision(&mut self.random);
+                }
                 let margin_ms = if is_in_use { BUSY_MARGIN_MS } else { IDLE_MARGIN_MS };
                 table.select_parents(
                     now,
@@ -198,24 +206,20 @@ impl<S: ChunkScheme> Node<S> {
                     &mut self.random,
                 );
             }
-            self.send_routes(now, table_index, &links, is_balance_due);
+            self.send_routes(now, table_index, is_balance_due);
         }
         self.router.links = links;
     }
 
-    fn send_routes(
-        &mut self,
-        now: Timestamp,
-        table_index: usize,
-        links: &[Option<Link>],
-        includes_minor: bool,
-    ) {
+    fn send_routes(&mut self, now: Timestamp, table_index: usize, includes_minor: bool) {
         let table = &self.router.tables[table_index];
         let count_served = |slot: Slot| match self.peers.get(slot) {
-            Some(peer) if is_usable(now, peer) => table.neighbors[slot].served.count_ones(),
+            Some(peer) if is_usable(now, peer) && !peer.lateness.is_stalled() => {
+                table.neighbors[slot].served.count_ones()
+            }
             _ => 0,
         };
-        let counts: Vec<u32> = (0..links.len()).map(count_served).collect();
+        let counts: Vec<u32> = (0..self.peers.get_slot_count()).map(count_served).collect();
         let total_count: u32 = counts.iter().sum();
         let stripe_us = self.pacer.get_send_time_us(REFERENCE_STRIPE_CHUNKS);
         for slot in self.peers.list_slots() {
@@ -228,7 +232,7 @@ impl<S: ChunkScheme> Node<S> {
                 continue;
             }
             let changes: Vec<(u8, Route)> = (0..STRIPE_COUNT)
-                .map(|stripe| (stripe as u8, table.build_route(links, slot, stripe)))
+                .map(|stripe| (stripe as u8, table.build_route(slot, stripe)))
                 .filter(|(stripe, route)| *route != neighbor.sent[usize::from(*stripe)])
                 .filter(|_| neighbor.is_open)
                 .collect();

@@ -159,6 +159,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn receive_status(&mut self, now: Timestamp, slot: Slot, status: Status) -> Outcome {
         let peer = &mut self.peers[slot];
         let is_first = peer.delay.get_min_delay_us().is_none();
+        let previous_queue_us = peer.delay.inbound_queue_us;
         peer.delay.observe_status(now, &status);
         peer.record_reported_delay(now, status.queue_delay_us);
         let limit_load = |load_us: u32| u64::from(load_us).min(LOAD_US_MAX);
@@ -168,6 +169,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.queue_age_us = status.queue_age_us.into();
         peer.is_sentry = status.is_sentry && peer.role == PeerRole::Configured;
         peer.private_percent = status.private_percent.into();
+        self.detect_loss(now, slot, previous_queue_us);
         self.request_padding(now, slot);
         if is_first {
             // The answer completes the peer's measurement of the round trip.

@@ -1,7 +1,7 @@
 //! Forwarding along stripe trees, for nodes without a cell.
 //!
-//! A node pushes each chunk to the peers that subscribe to its stripe. A subscriber requests a
-//! chunk elsewhere only once it is overdue.
+//! A node pushes each chunk to the peers that subscribe to its stripe. Replies to requests share
+//! the same queue.
 
 use super::routes::is_usable;
 use super::{Node, TransferIndex};
@@ -15,24 +15,7 @@ use crate::*;
 /// A peer that has requested more than one part in this many of a witness is served last.
 const GREEDY_SHARE: u32 = 4;
 /// A peer that is owed chunks gets one at least this often.
-const SERVICE_INTERVAL_US: u64 = 15 * MILLISECOND_US;
-/// An offer is requested once it is this much older than the routes predict.
-const OVERDUE_US: u64 = 400 * MILLISECOND_US;
-/// The parent itself is asked only in case the subscription was lost.
-const PARENT_OVERDUE_US: u64 = 600 * MILLISECOND_US;
-/// Caps the wait that a parent's claims can cause.
-const EXPECTED_LAG_US_MAX: u64 = 300 * MILLISECOND_US;
-
-/// For each stripe, how old an offer must be before its chunks are requested.
-pub(super) struct StripeWaits([u64; STRIPE_COUNT]);
-
-impl StripeWaits {
-    /// Returns the chunks of any word that are still expected from their parents.
-    pub fn get_expected_chunks(&self, offer_age_us: u64) -> u64 {
-        let stripes = (0..STRIPE_COUNT).filter(|stripe| offer_age_us < self.0[*stripe]);
-        expand_mask(stripes.fold(0, |mask, stripe| mask | 1 << stripe))
-    }
-}
+const SERVICE_INTERVAL_US: u64 = 20 * MILLISECOND_US;
 
 /// Iterates over the words of the set of chunks that are held and owed to the peer in `slot`.
 fn list_owed_words<V>(
@@ -42,8 +25,9 @@ fn list_owed_words<V>(
     peer: &Peer,
 ) -> impl Iterator<Item = (usize, u64)> {
     let exchange = &transfer.exchanges[slot];
+    // An empty offer shows that the peer has accepted the commitment, which these chunks match.
     let may_push = peer.is_subscriber
-        && exchange.has_push_credit()
+        && (exchange.has_push_credit() || exchange.summary.is_some())
         && !exchange.has_declined
         && !exchange.is_corrupt;
     let pushed = if may_push { expand_mask(table.get_pushed_stripes(slot)) } else { 0 };
@@ -129,41 +113,27 @@ impl<S: ChunkScheme> Node<S> {
         });
         // A subscriber takes a parent that sends nothing for a withholder.
         let is_starved = !table.is_root && now > peer.chunk_sent_at + SERVICE_INTERVAL_US;
-        deadlines.min().map(|(deadline_us, index, slot)| {
-            (if is_starved { i64::MIN } else { deadline_us }, index, slot)
-        })
+        let (deadline_us, index, slot) = deadlines.min()?;
+        let deadline_us = match () {
+            // A peer that forwards nothing gets the time that the others leave.
+            () if peer.lateness.is_stalled() => deadline_us + i64::MAX / 2,
+            () if is_starved => i64::MIN,
+            () => deadline_us,
+        };
+        Some((deadline_us, index, slot))
     }
 
-    /// Counts the chunks that wait for the uplink.
+    /// Counts the chunks that a new subscription or request may wait behind.
     pub(super) fn count_stripe_backlog(&self) -> usize {
         let Some(table) = self.transfers.first().and_then(|_| self.find_stripe_table(0)) else {
             return 0;
         };
-        let peers = self.peers.iter().filter(|(_, peer)| !peer.is_blocked);
+        let peers = self
+            .peers
+            .iter()
+            .filter(|(slot, peer)| self.router.has_link(*slot) && !peer.lateness.is_stalled());
         let words =
             peers.flat_map(|(slot, peer)| list_owed_words(table, &self.transfers[0], slot, peer));
         words.map(|(_, bits)| bits.count_ones() as usize).sum()
-    }
-
-    /// Returns how long to wait for the parents before requesting what the peer offers.
-    pub(super) fn get_stripe_waits(
-        &self,
-        transfer_index: TransferIndex,
-        slot: Slot,
-    ) -> Option<StripeWaits> {
-        let table = self.find_stripe_table(transfer_index)?;
-        let rtt_us = self.peers[slot].delay.get_rtt_us();
-        Some(StripeWaits(std::array::from_fn(|stripe| {
-            table.get_expected_lag_us(slot, rtt_us, stripe).map_or(0, |lag_us| {
-                let margin_us = if table.stripes[stripe].parent == Some(slot) {
-                    PARENT_OVERDUE_US
-                } else {
-                    OVERDUE_US
-                        + self.peers[slot].get_lag_us()
-                        + self.peers[slot].lateness.penalty_us.min(EXPECTED_LAG_US_MAX)
-                };
-                lag_us.min(EXPECTED_LAG_US_MAX) + margin_us
-            })
-        })))
     }
 }
