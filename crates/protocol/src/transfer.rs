@@ -187,7 +187,7 @@ pub(crate) struct Transfer<V> {
     /// Pushes with a duty, for which a whole cell waits, and the other pushes.
     pub duty_pushes: VecDeque<Push>,
     pub member_pushes: VecDeque<Push>,
-    /// Pushes to members that leave requests unanswered. They use only an idle uplink.
+    /// Pushes to members that leave requests unanswered, or overload their cell. They use only an idle uplink.
     pub spare_pushes: VecDeque<Push>,
     /// The slots whose peers have sent a request.
     pub requesters: Vec<Slot>,

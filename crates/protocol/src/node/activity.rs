@@ -7,9 +7,11 @@
 //!
 //! Peers outside the cell get no pushes from its members, and rely on the majority of their reports.
 
+use witness_commitment::PublicKey;
+
 use super::sentry::COPY_PERCENT;
 use super::{Node, TransferIndex};
-use crate::peer::{Peer, Slot};
+use crate::peer::Slot;
 use crate::{ChunkScheme, Timestamp};
 
 /// A member that has missed more turns is inactive. Each further one halves its share of turns.
@@ -74,9 +76,12 @@ impl<S: ChunkScheme> Node<S> {
             activity.missed_turn_count = count.min(MISS_COUNT_MAX);
             activity.is_inactive = count > ACTIVE_MISS_COUNT_MAX;
         }
-        let members = self.peers.iter().filter(|(_, peer)| peer.is_cell_member());
-        let inactive = members.filter(|(_, peer)| peer.activity.is_inactive);
-        self.inactive_members = inactive.fold(0, |mask, (_, peer)| mask | self.get_bit(peer));
+        // Members that are banned or disconnected count as inactive too.
+        let members =
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && !peer.is_flooding(now));
+        let active = members.filter(|(_, peer)| !peer.activity.is_inactive);
+        let identities = active.map(|(_, peer)| &peer.identity).chain([&self.config.identity]);
+        self.inactive_members = !identities.fold(0, |mask, identity| mask | self.get_bit(identity));
     }
 
     /// Applies the report of the peer in `slot` about its own cell.
@@ -93,7 +98,7 @@ impl<S: ChunkScheme> Node<S> {
         let reporters =
             self.peers.iter().filter(|(_, peer)| peer.cell == cell && peer.is_live(now));
         let reports: Vec<_> = reporters
-            .map(|(slot, peer)| (slot, self.get_bit(peer), peer.activity.reported_mask))
+            .map(|(slot, peer)| (slot, self.get_bit(&peer.identity), peer.activity.reported_mask))
             .collect();
         for &(slot, bit, _) in &reports {
             let count = reports.iter().filter(|(_, _, mask)| mask & bit != 0).count();
@@ -101,9 +106,9 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn get_bit(&self, peer: &Peer) -> MemberMask {
+    fn get_bit(&self, identity: &PublicKey) -> MemberMask {
         let position = (self.topology.membership.as_ref())
-            .and_then(|own| Some(own.plan.get_position(own.plan.find_node(&peer.identity)?)));
+            .and_then(|own| Some(own.plan.get_position(own.plan.find_node(identity)?)));
         position.map_or(0, |position| 1 << position)
     }
 }

@@ -36,6 +36,10 @@ const CONFIRMATION_US: u64 = 120 * MILLISECOND_US;
 const CONFIRMATION_LAG_US_MAX: u64 = 200 * MILLISECOND_US;
 /// From this round trip on, giving a failed duty again is faster than an import.
 const DISTANT_RTT_US: u64 = 40 * MILLISECOND_US;
+/// Eight rounds, which are enough to find the inactive members.
+const ACTIVITY_CHUNK_COUNT_MIN: u32 = 256;
+/// If more than one in this many members is inactive, the others are served first.
+const OVERLOAD_SHARE: usize = 5;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 
 /// Returns when `peer` would finish one more duty.
@@ -295,16 +299,25 @@ impl<S: ChunkScheme> Node<S> {
     /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.
     fn distribute_chunk(&mut self, now: Timestamp, transfer_index: TransferIndex, index: u32) {
         self.counters.duties_performed += 1;
+        let members =
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+        let inactive_count = members.filter(|(_, peer)| peer.activity.is_inactive).count();
+        let is_overloaded = inactive_count * OVERLOAD_SHARE > self.topology.live_member_count;
         let transfer = &mut self.transfers[transfer_index];
         let slot_count = self.peers.get_slot_count();
         let first_slot = self.random.random_range(0..slot_count);
         for slot in (first_slot..slot_count).chain(0..first_slot) {
-            if self
+            let push = Push { slot, index, duty: None, queued_at: now };
+            match self
                 .peers
                 .get(slot)
-                .is_some_and(|peer| peer.is_cell_member() && !peer.is_flooding(now))
+                .filter(|peer| peer.is_cell_member() && !peer.is_flooding(now))
             {
-                transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
+                Some(peer) if is_overloaded && peer.activity.is_inactive => {
+                    transfer.spare_pushes.push_back(push)
+                }
+                Some(_) => transfer.queue_push(push),
+                None => {}
             }
         }
     }
@@ -416,7 +429,12 @@ impl<S: ChunkScheme> Node<S> {
             {
                 continue;
             }
-            if is_live {
+            // The fault may be that of a delegate. In a large witness `activity` tells them apart.
+            let transfer = &self.transfers[transfer_index];
+            let is_excused = (is_origin || !self.peers[slot].is_cell_member())
+                && transfer.chunk_count >= ACTIVITY_CHUNK_COUNT_MIN
+                && transfer.exchanges[slot].has_offered(index);
+            if is_live && !is_excused {
                 self.demote_peer(now, slot);
             }
             self.transfers[transfer_index].failed_duties.push(check);

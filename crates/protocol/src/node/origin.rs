@@ -11,9 +11,10 @@ use rand::Rng;
 
 use super::duty::select_recipient;
 use super::{Node, TransferIndex};
+use crate::chunk_set::ChunkSet;
 use crate::delay::get_quantile;
 use crate::limits::{MILLISECOND_US, SECOND_US};
-use crate::peer::{Peer, Slot};
+use crate::peer::Peer;
 use crate::transfer::{Push, Transfer};
 use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 
@@ -70,6 +71,10 @@ impl Origin {
         });
         while samples.pop_front_if(|sample| now > sample.sampled_at + 2 * window_us).is_some() {}
         samples.iter().rfind(|sample| now >= sample.sampled_at + window_us).copied()
+    }
+
+    fn is_sent(&self) -> bool {
+        self.next_index as usize == self.attempt_counts.len() && self.retries.is_empty()
     }
 }
 
@@ -133,12 +138,12 @@ impl<S: ChunkScheme> Node<S> {
         let index = self.select_origin_chunk(now, transfer_index)?;
         let entry_cell = self.get_entry_cell();
         let is_member = |peer: &Peer| entry_cell.is_some() && peer.cell == entry_cell;
+        let exchanges = &self.transfers[transfer_index].exchanges;
         let is_usable = |peer: &Peer| peer.is_reliable(now) && self.is_entry_observer(peer);
         let recipients = self.list_recipients(now, transfer_index, index);
         let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
         let has_usable = usable.clone().next().is_some();
         let has_cell = usable.filter(|(_, peer)| is_member(peer)).count() >= ENTRY_MEMBER_COUNT_MIN;
-        let exchanges = &self.transfers[transfer_index].exchanges;
         let candidates = recipients.filter(|(slot, peer)| {
             (is_usable(peer) || !has_usable)
                 && (is_member(peer) || !has_cell)
@@ -173,14 +178,42 @@ impl<S: ChunkScheme> Node<S> {
             let index = *origin.retries.front()?;
             // Each earlier recipient may hold the chunk without passing it on.
             let attempt_count = origin.attempt_counts[index as usize];
-            let is_observer = |_: Slot, peer: &Peer| self.is_entry_observer(peer);
             if attempt_count < ATTEMPT_COUNT_MAX
-                && self.count_holders(now, transfer_index, index, is_observer) <= attempt_count
+                && self.count_entry_holders(now, transfer_index, index) <= attempt_count
                 && self.list_recipients(now, transfer_index, index).next().is_some()
             {
                 return Some(index);
             }
             self.transfers[transfer_index].origin.as_mut()?.retries.pop_front();
+        }
+    }
+
+    /// Counts holders as `count_holders` does. After a relocation only the new entry cell counts.
+    fn count_entry_holders(&self, now: Timestamp, transfer_index: TransferIndex, index: u32) -> u8 {
+        let cell = self.relocation.as_ref().map(|relocation| relocation.cell);
+        self.count_holders(now, transfer_index, index, |_, peer| {
+            self.is_entry_observer(peer) && (cell.is_none() || peer.cell == cell)
+        })
+    }
+
+    /// Once nothing else is to be sent, gives again what only peers that have since failed hold.
+    fn retry_lost_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let transfer = &self.transfers[transfer_index];
+        let Some(origin) = transfer.origin.as_ref().filter(|origin| origin.is_sent()) else {
+            return;
+        };
+        let mut unchecked = ChunkSet::default();
+        for check in &transfer.duty_checks {
+            unchecked.insert(check.index);
+        }
+        let is_lost = |index: &u32| {
+            !unchecked.contains(*index)
+                && origin.attempt_counts[*index as usize] < ATTEMPT_COUNT_MAX
+                && self.count_entry_holders(now, transfer_index, *index) == 0
+        };
+        let retries = (0..transfer.chunk_count).filter(is_lost).collect();
+        if let Some(origin) = &mut self.transfers[transfer_index].origin {
+            origin.retries = retries;
         }
     }
 
@@ -194,13 +227,14 @@ impl<S: ChunkScheme> Node<S> {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
         }
         let is_handed_over = self.has_sentries().then(|| self.check_handover(now, transfer_index));
+        if self.topology.membership.is_some() {
+            self.retry_lost_chunks(now, transfer_index);
+        }
         let transfer = &mut self.transfers[transfer_index];
         transfer.used_at = now;
         let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
         transfer.origin.take_if(|origin| {
-            let is_sent = origin.next_index == transfer.chunk_count && origin.retries.is_empty();
-            is_handed_over.unwrap_or(is_sent && is_settled)
-                || now > origin.sent_at + ORIGIN_TIMEOUT_US
+is_handed_over.unwrap_or(origin.is_sent() && is_settled) || now > origin.sent_at + ORIGIN_TIMEOUT_US
         });
     }
 
@@ -296,7 +330,7 @@ impl<S: ChunkScheme> Node<S> {
         transfer.duty_checks.clear();
         let Some(origin) = &mut transfer.origin else { return };
         origin.retries = (0..origin.next_index).collect();
-        origin.attempt_counts[..origin.next_index as usize].fill(1);
+        origin.attempt_counts[..origin.next_index as usize].fill(0);
         origin.sent_at = ready_at;
         origin.samples.clear();
     }

@@ -84,9 +84,13 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns the lag that most members stay within.
-    fn get_cell_lag_us(&self, now: Timestamp) -> u64 {
+    fn get_cell_lag_us(&self, now: Timestamp, transfer_index: TransferIndex) -> u64 {
+        // A member that offers nothing may wait for its disk, and then its queue never drains.
+        let exchanges = &self.transfers[transfer_index].exchanges;
         let lags = (self.peers.iter())
-            .filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now))
+            .filter(|(slot, peer)| {
+                peer.is_cell_member() && peer.is_reliable(now) && exchanges[*slot].summary_count > 0
+            })
             .map(|(_, peer)| peer.get_lag_us() + peer.delay.get_rtt_us())
             .collect();
         get_quantile(lags, LAG_PERCENTILE).unwrap_or(0).min(CELL_LAG_US_MAX)
@@ -125,8 +129,9 @@ impl<S: ChunkScheme> Node<S> {
         if waits && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US {
             return;
         }
-        let overdue_us =
-            waits.then(|| OVERDUE_US + self.cell_load.slack_us + self.get_cell_lag_us(now));
+        let overdue_us = waits.then(|| {
+            OVERDUE_US + self.cell_load.slack_us + self.get_cell_lag_us(now, transfer_index)
+        });
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
         let mut nearest_rtt_us = u64::MAX;

@@ -1,0 +1,91 @@
+//! Cells meet the deadline at full load, in virtual time, whichever fifth of the nodes is useless.
+
+use witness_checker::{Report, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
+/// Simulates two blocks of 6 MiB from one producer. A tenth of the real rate and size keeps the load
+/// on every link, and takes a tenth of the events.
+fn simulate_blocks(groups: &[(&str, usize)], sections: &str) -> Report {
+    let groups: Vec<String> = (groups.iter())
+        .map(|(region, count)| {
+            format!(
+                r#"{{ region = "{region}", node_count = {count}, uplink_mbit = 100, downlink_mbit = 100 }}"#
+            )
+        })
+        .collect();
+    let scenario = format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 2, witness_kib = [6144], producer_indexes = [0] }}
+        groups = [{}]
+        {sections}
+        "#,
+        groups.join(",")
+    );
+    simulate(&scenario)
+}
+
+fn simulate(scenario: &str) -> Report {
+    let report = check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap();
+    assert_eq!(report.violations, []);
+    report
+}
+
+/// Simulates one block of 30 MiB over 500 Mbit/s. A fifth of the five cells is the producer's own.
+fn simulate_five_cells(sections: &str) -> Report {
+    simulate(&format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 1, witness_kib = [30720], producer_indexes = [0] }}
+        groups = [{{ region = "eu", node_count = 160, uplink_mbit = 500, downlink_mbit = 500 }}]
+        {sections}
+        nodes = {{ fraction = 0.2, select = "producer_neighbors" }}
+        at_ms = 0
+        "#
+    ))
+}
+
+fn get_worst_ms(report: &Report) -> f64 {
+    report.blocks.iter().map(|block| block.last_node_ms.unwrap()).fold(0.0, f64::max)
+}
+
+#[test]
+fn entry_moves_away_from_trickling_members() {
+    let report = simulate_five_cells("[[adversaries]]\nkind = \"trickle\"\nmbit = 5");
+    assert!(get_worst_ms(&report) < 1200.0, "{}", get_worst_ms(&report));
+}
+
+#[test]
+fn entry_moves_away_from_members_with_full_disks() {
+    let report = simulate_five_cells("[[faults]]\nkind = \"disk_full\"");
+    assert!(get_worst_ms(&report) < 1200.0, "{}", get_worst_ms(&report));
+}
+
+#[test]
+fn inactive_members_lose_their_turns() {
+    let report = simulate(
+        r#"
+        seed = 1
+        chain = { block_count = 2, witness_kib = [61440], producer_indexes = [0] }
+        groups = [{ region = "eu", node_count = 64, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        adversaries = [{ kind = "trickle", mbit = 1, nodes = { fraction = 0.2 } }]
+        "#,
+    );
+    assert!(get_worst_ms(&report) < 1000.0, "{}", get_worst_ms(&report));
+    assert!(report.usage.download_ratio.unwrap() < 1.03, "{:?}", report.usage);
+}
+
+#[test]
+fn slow_links_cause_no_repair() {
+    let links = r#"links = [{ between = ["eu", "us"], rtt_ms = 90 }]"#;
+    let report = simulate_blocks(&[("eu", 33), ("us", 16)], links);
+    assert!(report.usage.download_ratio.unwrap() < 1.01, "{:?}", report.usage);
+}
+
+#[test]
+fn region_of_four_nodes_gets_its_own_cell() {
+    let links = r#"links = [{ between = ["eu", "ap"], rtt_ms = 220 }]"#;
+    let report = simulate_blocks(&[("eu", 9), ("ap", 4)], links);
+    assert!(get_worst_ms(&report) < 850.0, "{}", get_worst_ms(&report));
+}
