@@ -19,6 +19,7 @@ const SATURATION_US: u64 = 150 * MILLISECOND_US;
 const FIRST_PROBE_US: u64 = 90 * MILLISECOND_US;
 /// If a probe falls back to the configured rate, that rate is right, and the next probe waits.
 const PROBE_BACKOFF_US: u64 = 30 * SECOND_US;
+const DRAIN_US: u64 = 200 * MILLISECOND_US;
 const RATE_MIN_BYTES_PER_S: u64 = 1_000_000;
 const RATE_MAX_BYTES_PER_S: u64 = 12_000_000_000;
 /// The queueing delays below which the rate rises and above which it falls. Scheduling noise on a
@@ -38,6 +39,8 @@ pub(crate) struct Pacer {
 
     /// The rate does not rise above the configured one before this time.
     next_probe_at: Timestamp,
+    /// Until then a delay may stem from the last probe, and does not lower the rate further.
+    drained_at: Timestamp,
     /// The delay that the uplink adds beyond the core's own queue.
     pub queue_delay_us: u64,
 }
@@ -53,6 +56,7 @@ impl Pacer {
             busy_since: 0,
             increase_count: 0,
             next_probe_at: 0,
+            drained_at: 0,
             queue_delay_us: 0,
         }
     }
@@ -98,6 +102,11 @@ impl Pacer {
         self.bytes_per_s = self.bytes_per_s.max(self.configured_bytes_per_s);
     }
 
+    /// Keeps traffic that only fills an idle uplink from raising the rate.
+    pub fn end_saturation(&mut self, now: Timestamp) {
+        self.busy_since = now;
+    }
+
     pub fn allow_probe(&mut self) {
         self.next_probe_at = 0;
     }
@@ -123,12 +132,13 @@ impl Pacer {
             self.increase_count = 0;
             if rate - decrease <= configured {
                 self.next_probe_at = now + PROBE_BACKOFF_US;
+                self.drained_at = now + DRAIN_US;
                 // At the link's own rate, the queue that the probe has built would never drain.
                 self.next_send_at =
                     self.next_send_at.max(now) + delay_us.min(ADJUSTMENT_INTERVAL_US);
             }
             (rate - decrease).max(configured)
-        } else if delay_us > BAND_BELOW_CONFIGURED_US.1 {
+        } else if delay_us > BAND_BELOW_CONFIGURED_US.1 && now >= self.drained_at {
             self.increase_count = 0;
             (rate - decrease).max(RATE_MIN_BYTES_PER_S)
         } else if is_saturated

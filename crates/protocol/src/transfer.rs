@@ -117,6 +117,8 @@ pub(crate) struct Exchange {
     pub push_count: u32,
     /// Set once this node hands the witness to the peer, its sentry: the next chunk to consider.
     pub handover_index: Option<u32>,
+    /// Pushes without a duty go to `Transfer::spare_pushes`.
+    pub is_served_last: bool,
     /// The peer's unanswered requests, and those of them that can be served.
     pub parked: ChunkSet,
     pub servable: VecDeque<u32>,
@@ -310,7 +312,8 @@ impl<V> Transfer<V> {
     fn get_push_queue(&mut self, push: &Push) -> &mut VecDeque<Push> {
         match push.duty {
             Some(_) => &mut self.duty_pushes,
-            None if self.exchanges[push.slot].is_unresponsive => &mut self.spare_pushes,
+
+            None if self.exchanges[push.slot].is_served_last => &mut self.spare_pushes,
             None => &mut self.member_pushes,
         }
     }

@@ -17,6 +17,8 @@ use crate::{ChunkScheme, Timestamp};
 /// A member that has missed more turns is inactive. Each further one halves its share of turns.
 const ACTIVE_MISS_COUNT_MAX: u32 = 3;
 const MISS_COUNT_MAX: u32 = 8;
+/// A round ends when the indexes have advanced, and one in this many of its chunks has arrived.
+const ROUND_SHARE: u32 = 4;
 /// A chunk makes up for this many missed turns, so a member stays active while it takes half of them.
 const TURNS_PER_CHUNK: u32 = 2;
 
@@ -26,7 +28,7 @@ pub(crate) type MemberMask = u64;
 /// The current round of one transfer.
 #[derive(Debug, Default)]
 pub(crate) struct Round {
-    index: u32,
+    pub index: u32,
     chunk_count: u32,
 }
 
@@ -60,7 +62,7 @@ impl<S: ChunkScheme> Node<S> {
         let round_len = self.topology.live_member_count as u32 + 1;
         let round = &mut self.transfers[transfer_index].round;
         round.chunk_count += 1;
-        if round.chunk_count < round_len || index / round_len <= round.index {
+        if round.chunk_count < round_len / ROUND_SHARE || index / round_len <= round.index {
             return;
         }
         let ended_index =

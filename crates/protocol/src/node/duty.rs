@@ -40,6 +40,7 @@ const DISTANT_RTT_US: u64 = 40 * MILLISECOND_US;
 const ACTIVITY_CHUNK_COUNT_MIN: u32 = 256;
 /// If more than one in this many members is inactive, the others are served first.
 const OVERLOAD_SHARE: usize = 5;
+const DEFERRAL_US_MAX: u64 = 20 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 
 /// Returns when `peer` would finish one more duty.
@@ -207,6 +208,8 @@ impl<S: ChunkScheme> Node<S> {
         let held_count = self.transfers[transfer_index].held_count as usize;
         let has_turn_passed = held_count > 2 * self.topology.live_member_count;
         let round = index / (self.topology.live_member_count as u32 + 1);
+        // A chunk that comes late has no time left for a probe.
+        let is_on_time = round >= self.transfers[transfer_index].round.index;
         let mut members: Vec<_> = (self.peers.iter())
             .filter(|(slot, peer)| {
                 peer.is_cell_member() && peer.is_trusted(now) && !exchanges[*slot].has_declined
@@ -215,7 +218,8 @@ impl<S: ChunkScheme> Node<S> {
                 let is_available = peer.is_subscriber
                     && !peer.is_blocked
                     && exchanges[slot].needs_push(index)
-                    && peer.activity.has_turn_in(round);
+                    && (!peer.activity.is_inactive
+                        || (is_on_time && peer.activity.has_turn_in(round)));
                 let mut finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
                 if has_turn_passed && exchanges[slot].useful_bytes == 0 {
                     finish_at = finish_at.max(own_finish_at + DELEGATION_JITTER_US);
@@ -307,17 +311,12 @@ impl<S: ChunkScheme> Node<S> {
         let slot_count = self.peers.get_slot_count();
         let first_slot = self.random.random_range(0..slot_count);
         for slot in (first_slot..slot_count).chain(0..first_slot) {
-            let push = Push { slot, index, duty: None, queued_at: now };
-            match self
-                .peers
-                .get(slot)
-                .filter(|peer| peer.is_cell_member() && !peer.is_flooding(now))
-            {
-                Some(peer) if is_overloaded && peer.activity.is_inactive => {
-                    transfer.spare_pushes.push_back(push)
-                }
-                Some(_) => transfer.queue_push(push),
-                None => {}
+            let member = self.peers.get(slot).filter(|peer| peer.is_cell_member());
+            if let Some(peer) = member.filter(|peer| !peer.is_flooding(now)) {
+                let exchange = &mut transfer.exchanges[slot];
+                exchange.is_served_last =
+                    peer.activity.is_inactive && (is_overloaded || exchange.is_unresponsive);
+                transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
             }
         }
     }
@@ -405,6 +404,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn check_duties(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        self.reassign_deferred_duties(now, transfer_index);
         let peers = &self.peers;
         let due: Vec<DutyCheck> = (self.transfers[transfer_index].duty_checks)
             .extract_if(.., |check| now >= check.deadline || !peers[check.slot].is_live(now))
@@ -444,6 +444,31 @@ impl<S: ChunkScheme> Node<S> {
         }
         if is_origin {
             self.check_origin(now, transfer_index);
+        }
+    }
+
+    /// Moves duties that wait for a silent or blocked link to a ready one into the same cell.
+    fn reassign_deferred_duties(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let timeout_us = DEFERRAL_US_MAX + self.cell_load.slack_us;
+        for slot in 0..self.peers.get_slot_count() {
+            let Some(cell) = self
+                .peers
+                .get(slot)
+                .filter(|peer| !peer.is_cell_member())
+                .and_then(|peer| peer.cell)
+            else {
+                continue;
+            };
+            while let Some(&Push { index, duty: Some(duty), queued_at, .. }) =
+                self.transfers[transfer_index].exchanges[slot].deferred.front()
+                && now > queued_at + timeout_us
+                && let Some(Some(other)) = self.select_link(now, transfer_index, index, cell)
+                && get_readiness(now, &self.peers[other]) <= Readiness::Cold
+                && other != slot
+            {
+                self.transfers[transfer_index].exchanges[slot].deferred.pop_front();
+                self.queue_duty(now, transfer_index, other, index, duty);
+            }
         }
     }
 

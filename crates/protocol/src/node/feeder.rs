@@ -79,7 +79,9 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Requests from the feeder the chunks of which this node is the first importer.
     pub(super) fn request_ahead(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        if !self.waits_for_pushes(transfer_index) || self.transfers[transfer_index].is_complete() {
+        let transfer = &self.transfers[transfer_index];
+        if !self.waits_for_pushes(transfer_index) || transfer.is_complete() || !transfer.is_accepted
+        {
             return;
         }
         self.replace_parent(now, transfer_index);

@@ -14,7 +14,7 @@ use super::{Node, TransferIndex};
 use crate::chunk_set::ChunkSet;
 use crate::delay::get_quantile;
 use crate::limits::{MILLISECOND_US, SECOND_US};
-use crate::peer::Peer;
+use crate::peer::{Peer, Slot};
 use crate::transfer::{Push, Transfer};
 use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 
@@ -28,9 +28,9 @@ const ENTRY_PEER_COUNT_MIN: usize = 12;
 /// If it can send nothing for this long, it offers the body and serves requests instead.
 const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 /// The entry cell has failed if in this time, plus two round trips, its median member gains less
-/// than `1 / SPREAD_DIVISOR` of the chunks that it was given in the same time before.
+/// than this share of the chunks that it was given in the same time before.
 const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
-const SPREAD_DIVISOR: u32 = 4;
+const SPREAD_PERCENT_MIN: u32 = 40;
 pub(super) const SPREAD_SAMPLE_CHUNKS_MIN: u32 = 16;
 /// Round trips from a dial until the member has subscribed.
 const CONNECT_RTT_COUNT: u64 = 6;
@@ -234,7 +234,8 @@ impl<S: ChunkScheme> Node<S> {
         transfer.used_at = now;
         let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
         transfer.origin.take_if(|origin| {
-is_handed_over.unwrap_or(origin.is_sent() && is_settled) || now > origin.sent_at + ORIGIN_TIMEOUT_US
+            is_handed_over.unwrap_or(origin.is_sent() && is_settled)
+                || now > origin.sent_at + ORIGIN_TIMEOUT_US
         });
     }
 
@@ -290,7 +291,8 @@ is_handed_over.unwrap_or(origin.is_sent() && is_settled) || now > origin.sent_at
         middle.is_some_and(|middle| {
             let sent_count = middle.sent_count - origin.samples[0].sent_count;
             sent_count >= SPREAD_SAMPLE_CHUNKS_MIN
-                && offered_count.saturating_sub(middle.offered_count) * SPREAD_DIVISOR < sent_count
+                && offered_count.saturating_sub(middle.offered_count) * 100
+                    < sent_count * SPREAD_PERCENT_MIN
                 && offered_count < middle.sent_count
         })
     }

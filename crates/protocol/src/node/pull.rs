@@ -126,7 +126,9 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         let waits = self.waits_for_pushes(transfer_index);
-        if waits && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US {
+        // Until its commitment is on disk a member can offer nothing, so its requests are never cancelled.
+        let is_offering = self.transfers[transfer_index].is_accepted;
+        if waits && (!is_offering || self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US) {
             return;
         }
         let overdue_us = waits.then(|| {

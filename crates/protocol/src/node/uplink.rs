@@ -44,7 +44,7 @@ const SEND_BATCH_US: u64 = MILLISECOND_US / 2;
 /// The margins of `duty` and `pull` are sized for a duty that takes this long.
 const TYPICAL_DUTY_COST_US: u64 = 20 * MILLISECOND_US;
 
-/// What most live members have in common, so that a few slow or dishonest ones do not change it.
+/// What most reliable members have in common, so that a few slow or dishonest ones do not change it.
 #[derive(Debug, Default)]
 pub(super) struct CellLoad {
     /// Pushes that wait for a socket. If most members have them, they wait for the uplink.
@@ -131,9 +131,12 @@ impl<S: ChunkScheme> Node<S> {
 
     fn measure_cell_load(&self, now: Timestamp) -> CellLoad {
         let members =
-            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now));
         let count_deferred = |slot: Slot| {
-            self.transfers.first().map_or(0, |first| first.exchanges[slot].deferred.len() as u64)
+            self.transfers
+                .first()
+                .filter(|_| self.peers[slot].is_blocked)
+                .map_or(0, |first| first.exchanges[slot].deferred.len() as u64)
         };
         let (deferred_counts, duty_costs_us): (Vec<_>, Vec<_>) =
             members.map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
@@ -197,7 +200,8 @@ impl<S: ChunkScheme> Node<S> {
             self.pacer.allow_probe();
         }
         let is_behind = is_origin_slow
-            || self.get_backlog_us() > BEHIND_BACKLOG_US + self.get_planned_backlog_us();
+            || self.get_backlog_us()
+                > BEHIND_BACKLOG_US + self.get_planned_backlog_us() + 2 * self.cell_load.slack_us;
         self.pacer.adjust_rate(now, delay_us, is_behind);
     }
 
@@ -298,7 +302,14 @@ impl<S: ChunkScheme> Node<S> {
                 .duty_pushes
                 .pop_front()
                 .or_else(|| transfer.member_pushes.pop_front())
-                .or_else(|| transfer.spare_pushes.pop_front());
+                .or_else(|| {
+                    // The kernel shares the uplink evenly, so these must not fill it.
+                    let push = transfer
+                        .spare_pushes
+                        .pop_front_if(|_| self.cell_load.deferred_count == 0)?;
+                    self.pacer.end_saturation(now);
+                    Some(push)
+                });
             let push = queued.or_else(|| self.select_origin_push(now, transfer_index))?;
             let peer = &self.peers[push.slot];
             let exchange = &mut self.transfers[transfer_index].exchanges[push.slot];
@@ -364,6 +375,7 @@ impl<S: ChunkScheme> Node<S> {
                 }
             } else if can_send && (can_serve_flooders || !peer.is_flooding(now)) {
                 let is_greedy = exchange.is_unresponsive
+                    || exchange.is_served_last
                     || exchange.request_count > transfer.chunk_count / MODEST_SHARE + 4;
                 let class =
                     if peer.role == PeerRole::Private { 0 } else { 1 + usize::from(is_greedy) };
