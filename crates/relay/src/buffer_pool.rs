@@ -32,12 +32,12 @@ const RESERVE_BYTES_MAX: usize = 64 << 20;
 const QUIET_INTERVAL: Duration = Duration::from_millis(150);
 
 static POOL: Mutex<Pool> =
-    Mutex::new(Pool { free_slots: Vec::new(), size_bytes: 0, reserve_bytes: 0, take_count: 0 });
+    Mutex::new(Pool { free_slots: Vec::new(), slot_count: 0, reserve_bytes: 0, take_count: 0 });
 static RESERVE_LOW: Condvar = Condvar::new();
 
 struct Pool {
     free_slots: Vec<&'static mut [u8]>,
-    size_bytes: usize,
+    slot_count: usize,
     reserve_bytes: usize,
     take_count: u64,
 }
@@ -48,7 +48,7 @@ impl Pool {
     }
 
     fn add_slab(&mut self, slab: &'static mut [u8]) {
-        self.size_bytes += slab.len();
+        self.slot_count += slab.len() / SLOT_BYTES;
         self.free_slots.extend(slab.chunks_exact_mut(SLOT_BYTES).rev());
     }
 }
@@ -64,12 +64,14 @@ fn map_slab() -> &'static mut [u8] {
 }
 
 /// Keeps touched memory free for the next witness, and returns when the pool holds a full memory
-/// cache besides that reserve.
-pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize) {
+/// cache. A download evicts before it allocates, but an upload does not, so `is_producer` adds the
+/// reserve to that.
+pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize, is_producer: bool) {
     let mut pool = POOL.lock();
     pool.reserve_bytes = RESERVE_BYTES_MAX.min(memory_cache_bytes / 4);
     let mut seen_take_count = pool.take_count;
-    while pool.size_bytes < memory_cache_bytes + pool.reserve_bytes {
+    let final_bytes = memory_cache_bytes + if is_producer { pool.reserve_bytes } else { 0 };
+    while pool.slot_count * CHUNK_LEN < final_bytes {
         if !pool.lacks_reserve() {
             RESERVE_LOW.wait(&mut pool);
         } else if std::mem::replace(&mut seen_take_count, pool.take_count) != pool.take_count {

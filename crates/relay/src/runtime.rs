@@ -97,7 +97,8 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
 
     let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
     let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
-    pool_thread.spawn(move || grow_pool_ahead(memory_cache_bytes))?;
+    let is_producer = !relay.signers.is_empty();
+    pool_thread.spawn(move || grow_pool_ahead(memory_cache_bytes, is_producer))?;
     let mut workers = Workers::new(relay.clone());
     workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
     workers.spawn_thread("records", |relay| {
