@@ -16,7 +16,8 @@ use super::recorder::Recorder;
 
 const GROUP_SIZE: usize = 32;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
-const SAMPLE_COUNT: usize = 24;
+/// Sampling also continues until the first publish: starting relays can delay every early reply.
+const SAMPLE_COUNT_MIN: usize = 24;
 /// The `uncertainty_us` that marks a request.
 const REQUEST_MARKER: i64 = -1;
 
@@ -46,15 +47,16 @@ pub async fn measure_clock_offset(
     let parent_address = get_endpoints(parent).peer_address.as_str();
 
     let mut best = (host_index == 0).then_some(Estimate { offset_us: 0, uncertainty_us: 0 });
-    let mut remaining_count = if host_index == 0 { 0 } else { SAMPLE_COUNT };
+    let mut remaining_count = if host_index == 0 { 0 } else { SAMPLE_COUNT_MIN };
     let phase = REQUEST_INTERVAL.mul_f64(rand::random());
     let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + phase, REQUEST_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut buffer = [[0; 8]; 4];
     loop {
+        let is_before_start = host_index != 0 && clock.get_time_us() < 0;
         let received = tokio::select! {
             received = socket.recv_from(buffer.as_flattened_mut()) => received,
-            _ = ticks.tick(), if remaining_count > 0 => {
+            _ = ticks.tick(), if remaining_count > 0 || is_before_start => {
                 // The parent may not be up yet; the next tick tries again.
                 let mut addresses = lookup_host(parent_address).await.into_iter().flatten();
                 if let Some(target) = addresses.find(|other| other.is_ipv4() == address.is_ipv4()) {
