@@ -1,6 +1,6 @@
 # CPU and memory of the daemon
 
-All figures are from one machine: a virtual machine with 32 cores (AMD EPYC, AVX-512), Linux 7.3. Other jobs
+Up to "On 65 hosts", all figures are from one machine: a virtual machine with 32 cores (AMD EPYC, AVX-512), Linux 7.3. Other jobs
 kept its load average between 40 and 160, so compare rows and not absolute values.
 
 ## Problem
@@ -82,3 +82,71 @@ uploads of 60 and 128 MiB for future heights.
 | Stalled clients, a new response ends the most stalled one | 345 | 200 |
 | Uploads, first version | 875 | |
 | Uploads, a published body without room leaves memory once it is stored | 452 | |
+
+## On 65 hosts
+
+Virtual machines with 2 AMD EPYC cores, `scenarios/hosts/three-regions.toml` with 10 to 20 blocks. Their traffic
+ran through a tunnel process on the same cores, and speeds differ between hosts and between sets of hosts.
+
+Earlier runs on hosts had clocks up to 90 ms apart. The checker subtracts only an offset beyond half the round
+trip, so distant hosts kept theirs, while the fixed trees that served as the reference subtracted all of it. The
+clocks are now set before a run, and stay within 10 ms.
+
+| ms per block, median host | CPU | Waiting for a core |
+|---|---|---|
+| Driver | 192 | 284 |
+| API | 25 | 58 |
+| Body writer | 5 | 2 |
+| The tunnel | 466 | 109 |
+
+A relay uses 221 ms per block once its cache is full, and the fixed trees 156, both counted from the first publish:
+1.42 times. Touching the cache adds about 710 ms once, in the first four blocks, so ten blocks average 302 (1.96
+times). An idle relay uses 48 ms in 2 s, for heartbeats to up to 47 peers.
+
+Each row is one run, beside an unchanged run on the same hosts:
+
+| Change | CPU per block | Last held, median | Outcome |
+|---|---|---|---|
+| No reserve beyond the cache on a node without producer keys | fourth block 450 to 290 (other hosts) | | Kept: a download evicts first, so it was never used |
+| Rounds with chunks at least 1 ms apart | 222 to 212 | 819 and 831 to 828 | Not kept |
+| The same, 2 ms | 222 to 204 | 819 and 831 to 823 | Not kept: it delays every hop, and 1,000 nodes have eight |
+| A scheduler slice of 0.3 ms for the driver | unchanged | 819 and 831 to 831 | Not kept |
+| Nice -10 for the driver | unchanged | 819 and 831 to 806 | Not kept: it needs a privilege, and only outranks the tunnel |
+| Idle heartbeats on long paths every 400 ms, not 140 | 225 to 210; idle 49 to 28 | 830 to 818 | Not adopted here: measured only with BBR and `tcp_slow_start_after_idle=0` |
+| Pacer burst of 15 ms, not 4 | 225 to 217 | 830 to 804 | See below |
+
+Touching the whole cache at the start would take its cost out of the measured period without saving anything,
+so that was not done.
+
+The first guess for the 100 ms between simulator and hosts was that the producer's pacer backs off. It stayed at
+1,000 Mbit/s in every sample, and the producer's interface sent at 945. The forwarders sent at about 800: their
+chunks arrive in bursts, and a driver that waits for a core loses what exceeds the pacer's burst. A longer burst
+helped on those hosts (busiest upload 1.22 to 1.10) and little on the next set (807 to 805, upload 1.14 to 1.09).
+In the simulated reference network 8 ms cost 18 ms and 16 ms cost 48, so it stays at 4.
+
+## Calibrating the simulator
+
+From `perf` on one of those hosts over five blocks, scaled to the median driver. Symbols that touch every byte
+count as per-byte costs, with `memmove` split two to one between receiving and sending. The rest is divided by the
+5,100 messages that the node sent and received per block.
+
+| Cost | Estimate before | Measured |
+|---|---|---|
+| A message | 8 µs | 25 µs |
+| A byte received, and sent | 0.85 and 0.55 ns | 0.55 and 0.35 ns |
+| Publishing 60 MiB, until the announcement, without the fsync | 25 ms | 28 ms |
+| The API thread's time for reading 60 MiB | 20 ms | 26 ms |
+| An fsync | 4 ms | 2.6 ms |
+
+The estimates were too high for bytes and far too low for messages, whose cost is system calls, wake-ups and cold
+caches. The errors nearly cancel in latency:
+
+| Median | Simulated before | Simulated after | Hosts |
+|---|---|---|---|
+| CPU per block, `three-regions` | 141 | 187 | 221 |
+| Key number, `three-regions` | 723 | 727 | 845, 852, 853; on other hosts 805 to 842 |
+| Key number, `cold-paths` | 818 | 826 | 848, 864, 868 |
+| Key number, 15 blocks of `reference` | 797 | 799 | |
+
+So the simulator is 10 to 15% below the hosts at 1 Gbit/s, and 3 to 5% at 100 Mbit/s. The likely rest is the wait for
+a core, which is mostly the tunnel's doing and is not modeled.

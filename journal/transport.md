@@ -67,3 +67,21 @@ long paths switch to BBR. `daemon-cpu.md` has the gain.
 
 The RTT comes from `TCP_INFO`, not from a timer around the handshake, which on a busy machine would measure
 the scheduler.
+
+## Cold paths at an MTU of 1,500
+
+An MTU of 60,000 hides slow start, so `scenarios/hosts/cold-paths.toml` ran on 25 virtual machines (2 AMD EPYC
+cores, tunneled traffic) at 1,500, with 100 Mbit/s and 6 MiB. The floor is 613 ms. Milliseconds to the last node:
+
+| Run | First block | Median of 18 | First block after a rotation | Failovers |
+|---|---|---|---|---|
+| Relay | 1,063 | 864 | 821 to 1,034 | 871, 798 |
+| Relay | 945 | 848 | 809 to 923 | 847, 799 |
+| Relay, `tcp_slow_start_after_idle=1` | 1,061 | 868 | 834 to 1,044 | 917, 818 |
+| Fixed trees with CUBIC, one producer, two runs | 1,769 and 1,754 | 814 and 832 (10 and 6 blocks) | | |
+
+Nothing needed a fix. The scaled-down run is easier than the real case in one way: padding was sized for 1 Gbit/s,
+so it opened windows ten times wider than these links need.
+
+The first plan was 17 nodes (9, 4 and 4). Regions that small are merged into one cell across oceans, and the
+simulator gave 1,223 to 1,828 ms for it, which would have measured the plan and not the transport.

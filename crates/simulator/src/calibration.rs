@@ -50,16 +50,17 @@ pub const BBR_RESTART_INTERVAL: Nanos = SECOND;
 pub const MESH_BBR_RTT_MIN: Nanos = MILLISECOND;
 pub const MESH_BBR_RESTART_INTERVAL: Nanos = 100 * MILLISECOND;
 
-// CPU. Costs per byte are in nanoseconds of one core.
+// CPU. Costs per byte are in nanoseconds of one core. The costs of messages, bytes, API transfers
+// and an fsync are from profiles of 65 virtual machines (`journal/daemon-cpu.md`).
 
 /// One core runs the daemon's event loop with all peer traffic; API calls use all of them.
 pub const CORE_COUNT: u64 = 2;
 /// A system call, a task wake-up and the protocol core's work, for each message sent or received.
-pub const MESSAGE_CPU: Nanos = 8 * MICROSECOND;
+pub const MESSAGE_CPU: Nanos = 25 * MICROSECOND;
 /// AES-GCM, the copy to the kernel and TCP output.
-pub const SEND_CPU_PER_BYTE: f64 = 0.55;
+pub const SEND_CPU_PER_BYTE: f64 = 0.35;
 /// TCP input, the copy from the kernel, AES-GCM and BLAKE3.
-pub const RECEIVE_CPU_PER_BYTE: f64 = 0.85;
+pub const RECEIVE_CPU_PER_BYTE: f64 = 0.55;
 /// A key exchange or a signature, for each handshake message.
 pub const HANDSHAKE_CPU: Nanos = 100 * MICROSECOND;
 /// The resolution of tokio's timers.
@@ -68,15 +69,15 @@ pub const TIMER_RESOLUTION: Nanos = MILLISECOND;
 // The validator API, over loopback. Costs per byte are elapsed nanoseconds.
 
 pub const API_CALL_LATENCY: Nanos = 200 * MICROSECOND;
-/// The upload and its parallel hashing: 25 ms for 60 MiB.
-pub const PUBLISH_TIME_PER_BYTE: f64 = 0.40;
-/// The validator's read: 20 ms for 60 MiB.
-pub const READ_TIME_PER_BYTE: f64 = 0.32;
+/// The upload and its parallel hashing: 28 ms for 60 MiB.
+pub const PUBLISH_TIME_PER_BYTE: f64 = 0.45;
+/// The validator's read: 26 ms for 60 MiB.
+pub const READ_TIME_PER_BYTE: f64 = 0.42;
 
 // Disk. Costs per byte are elapsed nanoseconds.
 
 /// One transaction of the commitment store or the signing record.
-pub const FSYNC_LATENCY: Nanos = 4 * MILLISECOND;
+pub const FSYNC_LATENCY: Nanos = 2600 * MICROSECOND;
 /// 500 MB/s.
 pub const DISK_WRITE_TIME_PER_BYTE: f64 = 2.0;
 /// Reading a body and hashing it again.
