@@ -79,7 +79,7 @@ continues with chunks from peers.
 SIGKILL keeps the page cache, so it says nothing about fsync. Seven virtual machines (1 or 2 AMD EPYC cores,
 Linux 7.3, ext4 on a loop device) had their programs killed and their unsynced writes dropped at random
 moments, 2 to 18 s apart. `docs/storage.md` has the procedure and the counts for six of them: nothing was lost
-in 200 power losses of a host, 168 of them with all hosts at once, and 3,057 acknowledged publishes.
+in 200 power losses of a host, 174 of them with all hosts at once.
 
 Two things would have hidden a loss. Peers restore commitments and bodies within a second, so the relay is
 checked without any. And a 409 can come from the commitment store, so the signing record is checked by a relay
