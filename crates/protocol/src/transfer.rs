@@ -183,6 +183,8 @@ pub(crate) struct Transfer<V> {
     /// Chunks that this node requested on behalf of its cell.
     pub importing: ChunkSet,
     pub round: Round,
+    /// This node and most members lack many chunks.
+    pub is_cell_behind: bool,
 
     /// Indexed by slot.
     pub exchanges: Vec<Exchange>,
@@ -239,6 +241,7 @@ impl<V> Transfer<V> {
             pending: Default::default(),
             importing: ChunkSet::default(),
             round: Round::default(),
+            is_cell_behind: false,
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
             duty_pushes: VecDeque::new(),
             member_pushes: VecDeque::new(),
@@ -274,6 +277,12 @@ impl<V> Transfer<V> {
 
     pub fn has_timed_out(&self, now: Timestamp) -> bool {
         !self.is_complete() && now > self.progressed_at + STALL_US
+    }
+
+    /// Returns true if the peer in `slot` holds everything although its cell is far behind. If it is a
+    /// member, it may be the only holder, so its chunks are imported like those from outside.
+    pub fn is_source(&self, slot: Slot) -> bool {
+        self.exchanges[slot].summary_count == self.chunk_count && self.is_cell_behind
     }
 
     pub fn is_offering(&self) -> bool {

@@ -41,6 +41,11 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
+    /// Records that the member has sent a new chunk.
+    pub fn record_chunk(&mut self) {
+        self.missed_turn_count = self.missed_turn_count.saturating_sub(TURNS_PER_CHUNK);
+    }
+
     /// Returns true if the member gets its turn in `round` of a witness.
     pub fn has_turn_in(&self, round: u32) -> bool {
         round.is_multiple_of(1 << self.missed_turn_count.saturating_sub(ACTIVE_MISS_COUNT_MAX))
@@ -48,16 +53,13 @@ impl Activity {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    /// Records that the member in `slot` has sent the new chunk `index`.
-    pub(super) fn record_member_chunk(
+    /// Counts a pushed chunk towards the current round, and ends the round if it is complete.
+    pub(super) fn advance_round(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
-        slot: Slot,
         index: u32,
     ) {
-        let activity = &mut self.peers[slot].activity;
-        activity.missed_turn_count = activity.missed_turn_count.saturating_sub(TURNS_PER_CHUNK);
         // Once the last chunk has entered the cell there are no more turns, and no more rounds.
         let round_len = self.topology.live_member_count as u32 + 1;
         let round = &mut self.transfers[transfer_index].round;

@@ -41,6 +41,8 @@ const ACTIVITY_CHUNK_COUNT_MIN: u32 = 256;
 /// If more than one in this many members is inactive, the others are served first.
 const OVERLOAD_SHARE: usize = 5;
 const DEFERRAL_US_MAX: u64 = 20 * MILLISECOND_US;
+/// An announcement that is read this soon after a pause has waited in a socket.
+const RESUMPTION_US: u64 = 150 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 
 /// Returns when `peer` would finish one more duty.
@@ -129,6 +131,13 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let Some(own_cell) = self.topology.membership.as_ref().map(|own| own.cell) else { return };
         let was_imported = self.transfers[transfer_index].importing.remove(index);
+        // What this node does for a block that it has missed, the other members no longer need.
+        let transfer = &self.transfers[transfer_index];
+        if !transfer.is_live()
+            || (duty.is_none() && transfer.opened_at < self.resumed_at + RESUMPTION_US)
+        {
+            return;
+        }
         let duty = match duty {
             Some(Duty { tree: None, .. }) if self.is_sentry_of(&self.peers[source]) => {
                 return self.accept_handover(now, transfer_index);
@@ -185,6 +194,7 @@ impl<S: ChunkScheme> Node<S> {
         let exchanges = &self.transfers[transfer_index].exchanges;
         self.peers.iter().any(|(slot, peer)| {
             peer.is_cell_member()
+                && !self.transfers[transfer_index].is_source(slot)
                 && exchanges[slot].has_offered(index)
                 && is_credible(now, peer, &exchanges[slot])
         })

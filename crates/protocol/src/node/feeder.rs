@@ -47,7 +47,7 @@ impl<S: ChunkScheme> Node<S> {
         // The producer may have moved the root to another cell.
         transfer.tree = transfer.exchanges[slot].tree.or(transfer.tree);
         let (cell, feeder) = (self.peers[slot].cell, &mut self.feeder);
-        if cell.is_none() {
+        if cell.is_none() || self.peers[slot].is_cell_member() {
             return;
         }
         if cell == feeder.cell || feeder.score <= ACTIVE_SCORE_MIN {

@@ -116,6 +116,8 @@ pub struct Node<S: ChunkScheme> {
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,
 
+    /// When this process started, or continued after a pause.
+    resumed_at: Timestamp,
     next_tick_at: Timestamp,
     next_maintenance_at: Timestamp,
     /// When the pacer lets the next chunk go, if one may be waiting.
@@ -153,6 +155,7 @@ impl<S: ChunkScheme> Node<S> {
             relocation: None,
             inactive_members: 0,
             next_flooder_send_at: 0,
+            resumed_at: now,
             next_tick_at: now,
             next_maintenance_at: now,
             next_send_at: None,
@@ -267,7 +270,7 @@ impl<S: ChunkScheme> Node<S> {
     /// After a pause of this process, gives every peer time to be heard before any timer fires.
     fn detect_own_pause(&mut self, now: Timestamp) {
         if now > self.next_tick_at + OWN_PAUSE_US {
-            self.next_tick_at = now + ACTIVE_TICK_US;
+            (self.resumed_at, self.next_tick_at) = (now, now + ACTIVE_TICK_US);
             self.topology.resumed_at = Some(now);
             self.peers.iter_mut().for_each(|peer| peer.expected_by = now + OWN_PAUSE_US / 2);
             for transfer in &mut self.transfers {

@@ -39,6 +39,8 @@ const WINDOW_CHUNKS_MIN: usize = 2;
 pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
+/// A cell that lacks more chunks is not about to complete.
+const BEHIND_CHUNK_COUNT: u64 = 32;
 const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
 const STALLS_PER_TIMELINE_MAX: usize = 16;
 
@@ -135,6 +137,14 @@ impl<S: ChunkScheme> Node<S> {
             OVERDUE_US + self.cell_load.slack_us + self.get_cell_lag_us(now, transfer_index)
         });
         let transfer = &mut self.transfers[transfer_index];
+        if waits {
+            let members =
+                self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+            let counts =
+                members.map(|(slot, _)| transfer.exchanges[slot].summary_count.into()).collect();
+            let count = get_quantile(counts, 49).unwrap_or(0).max(transfer.held_count.into());
+            transfer.is_cell_behind = count + BEHIND_CHUNK_COUNT < u64::from(transfer.chunk_count);
+        }
         let mut servers = Vec::new();
         let mut nearest_rtt_us = u64::MAX;
         for (slot, peer) in self.peers.iter() {
@@ -195,15 +205,16 @@ impl<S: ChunkScheme> Node<S> {
             if !is_credible(now, peer, exchange) {
                 continue;
             }
+            let is_member = peer.is_cell_member() && !transfer.is_source(slot);
             for offer in &exchange.offers {
                 pass.offered_reliably[offer.word_index] |= offer.bits;
-                if peer.is_cell_member() {
+                if is_member {
                     pass.offered_in_cell[offer.word_index] |= offer.bits;
                 }
             }
             let is_receiving = exchange.summary_count > 0
                 || (transfer.held_count == 0 && exchange.summary.is_some());
-            if peer.is_cell_member() && is_receiving {
+            if is_member && is_receiving {
                 pass.reliable_members.push(peer.identity);
             }
         }
@@ -222,9 +233,10 @@ impl<S: ChunkScheme> Node<S> {
         let expected = (pass.parent_waits.as_ref())
             .map(|waits| self.find_expected_chunks(now, transfer_index, slot, waits));
         let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
+        let is_import =
+            pass.overdue_us.is_some() && (!peer.is_cell_member() || transfer.is_source(slot));
         let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
-        let is_import = pass.overdue_us.is_some() && !peer.is_cell_member();
         let server_kind = match () {
             () if is_last_resort => ServerKind::LastResort,
             () if is_import && exchange.useful_bytes == 0 => ServerKind::Unproven,
@@ -240,7 +252,7 @@ impl<S: ChunkScheme> Node<S> {
         // The first importer does not wait at the feeder. The others keep their turns.
         let is_feeder = self.feeder.is_feeding(peer) && !is_last_resort;
         let first_wait_us = if is_feeder { 0 } else { wait_us };
-        if pass.overdue_us.is_some() && peer.is_cell_member() {
+        if pass.overdue_us.is_some() && !is_import {
             count_max = count_max.min(REPAIR_BATCH_CHUNKS);
         }
         let mut indexes = Vec::new();

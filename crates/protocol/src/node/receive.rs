@@ -80,7 +80,7 @@ impl<S: ChunkScheme> Node<S> {
             exchange.useful_bytes += len;
             peer.lateness.record_useful_chunk();
             exchange.is_unresponsive = false;
-            if peer.is_cell_member() {
+            if peer.is_cell_member() && !(was_requested && transfer.is_source(slot)) {
                 // The chunk is in the cell already, so an import of it carries no duty.
                 transfer.importing.remove(index);
             }
@@ -88,7 +88,10 @@ impl<S: ChunkScheme> Node<S> {
                 self.record_repair(transfer_index, slot, index);
             }
             if self.peers[slot].is_cell_member() && duty.is_none() {
-                self.record_member_chunk(now, transfer_index, slot, index);
+                self.peers[slot].activity.record_chunk();
+                if !was_requested {
+                    self.advance_round(now, transfer_index, index);
+                }
             }
             self.add_chunk(now, transfer_index, index, chunk);
             let duty =
