@@ -199,11 +199,15 @@ impl Peer {
         now.saturating_sub(self.expected_by.max(self.reads_paused_until))
     }
 
-    /// Returns the `queue_delay_us` of a heartbeat to this peer. A long silence counts as a delay.
-    pub fn get_reported_delay_us(&self, now: Timestamp) -> u32 {
+    /// Returns the `queue_delay_us` of a heartbeat to this peer. A long silence counts as a delay,
+    /// unless this node's own link explains it.
+    pub fn get_reported_delay_us(&self, now: Timestamp, is_link_slow: bool) -> u32 {
         let silence_us = self.get_silence_us(now);
-        let delay_us =
-            if silence_us > DELAY_US_MAX { silence_us } else { self.delay.inbound_queue_us };
+        let delay_us = if silence_us > DELAY_US_MAX && !is_link_slow {
+            silence_us
+        } else {
+            self.delay.inbound_queue_us
+        };
         delay_us.try_into().unwrap_or(u32::MAX)
     }
 

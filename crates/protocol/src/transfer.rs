@@ -166,7 +166,7 @@ pub(crate) struct Transfer<V> {
     pub opened_at: Timestamp,
     /// When the parents of the stripes were last checked for lateness.
     pub checked_at: Timestamp,
-    /// When a cell member may hedge its requests again.
+    /// When the next round of hedged requests may begin.
     pub next_hedge_at: Timestamp,
     /// The earliest time at which offers are compared with the stripes' parents again.
     pub next_search_at: Timestamp,

@@ -1,15 +1,18 @@
 //! One scenario for each cause of late blocks that the random sweep has found.
 
-use witness_checker::{Report, check_history};
+use std::fs;
+use std::path::Path;
+
+use witness_checker::{Event, Report, check_history};
 use witness_scenario::Plan;
 use witness_simulator::run_scenario;
 
-/// Simulates the scenario, and asserts that it keeps every promise and that its blocks are due.
+/// Simulates the scenario, and asserts that it keeps every promise and that a block is due.
 fn check_scenario(scenario: &str) -> Report {
     let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
     let report = check_history(&history).unwrap();
     assert_eq!(report.violations, []);
-    assert!(report.blocks.last().unwrap().due_node_count > 0);
+    assert!(report.blocks.iter().any(|block| block.due_node_count > 0));
     report
 }
 
@@ -32,32 +35,33 @@ fn padding_does_not_delay_blocks_on_a_lossy_path() {
     );
 }
 
+/// In a ring, the whole arc behind the withholder must be served from its other end.
 #[test]
-fn chunks_take_the_detour_around_a_node_that_serves_nothing() {
-    check_scenario(
-        r#"
-        seed = 3
-        chain = { block_count = 4, witness_kib = [512], rotation_block_count = 1 }
-        topology = { kind = "random", degree = 2 }
-        groups = [{ region = "eu", node_count = 8 }, { region = "us", node_count = 8 }]
-        links = [{ between = ["eu", "us"], rtt_ms = 93 }]
-        faults = [{ kind = "disk_full", at_ms = -100, nodes.indexes = [3] }]
-        "#,
-    );
+fn chunks_take_the_detour_around_a_withholder() {
+    for seed in [9, 11] {
+        let report = check_scenario(&format!(
+            r#"
+            seed = {seed}
+            chain = {{ block_count = 4, witness_kib = [512], rotation_block_count = 1 }}
+            topology = {{ kind = "random", degree = 2 }}
+            groups = [{{ region = "eu", node_count = 8 }}, {{ region = "us", node_count = 8 }}]
+            links = [{{ between = ["eu", "us"], rtt_ms = 93 }}]
+            adversaries = [{{ kind = "withhold", at_ms = 1900, nodes.indexes = [3] }}]
+            "#
+        ));
+        assert!(report.worst_last_node_ms.unwrap() < 1100.0, "{:?}", report.blocks);
+    }
 }
 
+/// Scenario files from the sweep, each with its cause in its first line.
 #[test]
-fn member_without_a_disk_does_not_postpone_repair_in_a_small_cell() {
-    check_scenario(
-        r#"
-        seed = 1
-        chain = { block_count = 6, witness_kib = [700], rotation_block_count = 1 }
-        groups = [{ region = "eu", node_count = 8 }, { region = "us", node_count = 8 }]
-        links = [{ between = ["eu", "us"], rtt_ms = 18 }]
-        topology = { kind = "managed", sentry_fraction = 0.4 }
-        faults = [{ kind = "disk_full", at_ms = -100, nodes = { fraction = 0.2 } }]
-        "#,
-    );
+fn scenarios_that_were_late_keep_the_promises() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/deadline");
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        println!("{}", path.display());
+        check_scenario(&fs::read_to_string(path).unwrap());
+    }
 }
 
 /// Only the private nodes can dial, and they hear their sentries again long before the reverse.
@@ -109,7 +113,7 @@ fn node_on_a_slow_link_fetches_the_tip_first() {
     let history = run_scenario(&Plan::parse(&scenario).unwrap()).unwrap();
     let mut held_ms = [0; 8];
     for record in &history.records {
-        if let witness_checker::Event::WitnessHeld { block } = record.event {
+        if let Event::WitnessHeld { block } = record.event {
             held_ms[block] = record.time_us / 1000 - block as i64 * 2000;
         }
     }

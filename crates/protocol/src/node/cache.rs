@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use witness_commitment::{Commitment, CommitmentId};
+use witness_commitment::{Commitment, CommitmentId, Hash};
 
 use super::Node;
 use crate::chunk_set::ChunkSet;
 use crate::ledger::Acceptance;
 use crate::limits::SECOND_US;
 use crate::transfer::Priority;
-use crate::{Action, ChunkScheme, Timestamp};
+use crate::{Action, BlockId, ChunkScheme, Timestamp};
 
 /// A body that a client asked for within this time is evicted only for a live block.
 const READER_PROTECTION_US: u64 = SECOND_US;
+/// So is one whose height has no header yet, for this long after its download began.
+const HEADER_PROTECTION_US: u64 = 15 * SECOND_US;
 /// What a body costs at least, which bounds the number of tiny ones.
 const BODY_COST_BYTES_MIN: u64 = 128 << 10;
 
@@ -118,9 +120,11 @@ impl<S: ChunkScheme> Node<S> {
                 let busy = transfer.filter(|transfer| {
                     transfer.is_downloading() || (transfer.is_live() && transfer.is_complete())
                 });
-                let is_in_use = busy.is_some() || now < body.protected_until;
+                let is_awaited = self.is_awaiting_header(now, id, body);
+                let is_in_use = busy.is_some() || now < body.protected_until || is_awaited;
                 // A stored or superseded body gives way, so a small cache starves no fetch.
                 let is_redundant = now >= body.protected_until
+                    && !is_awaited
                     && body.is_complete()
                     && (self.ledger.keys.get(id).and_then(|key| self.ledger.entries.get(key)))
                         .is_some_and(|entry| {
@@ -130,7 +134,8 @@ impl<S: ChunkScheme> Node<S> {
                     || (!priority.is_background && busy.is_none_or(|t| priority < t.priority));
                 let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
                 let busy_priority = busy.map(|t| std::cmp::Reverse(t.priority));
-                let order = (is_in_use, is_in_use && !is_redundant, busy_priority, is_at_tip);
+                let order =
+                    (is_in_use, is_in_use && !is_redundant, is_awaited, busy_priority, is_at_tip);
                 (!is_in_use || outranks).then_some((order, body.used_at, *id, body.cost_bytes))
             })
             .collect();
@@ -147,6 +152,24 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         true
+    }
+
+    /// Returns true if the validator may still ask for the only copy of a body, once its header comes.
+    fn is_awaiting_header(
+        &self,
+        now: Timestamp,
+        id: &CommitmentId,
+        body: &Body<S::Verified>,
+    ) -> bool {
+        let ledger = &self.ledger;
+        let first_block = BlockId { height: id.height, block_hash: Hash([0; 32]) };
+        let next_header = ledger.headers.range(first_block..).next();
+        let entry = ledger.keys.get(id).and_then(|key| ledger.entries.get(key));
+        body.is_complete()
+            && now < body.used_at + HEADER_PROTECTION_US
+            && ledger.header_height.is_some()
+            && next_header.is_none_or(|(block, _)| block.height != id.height)
+            && entry.is_some_and(|entry| !entry.is_stored)
     }
 
     /// Removes a body from memory. Its transfer ends unless the disk cache can serve it.

@@ -4,8 +4,10 @@
 //! the detour. All nodes behind the cut are idle meanwhile. So each of them parks its requests at its
 //! other peers, ahead of their offers, and the chunks then follow the fastest path that works.
 //!
-//! A cell member has too many peers for that. It asks one more of those that offer a chunk in each
-//! round, without the waits and turns of `pull`, which rest on what other members report.
+//! A chunk that is on offer is requested from one more peer in each round, without the waits and
+//! turns of `pull`, which rest on what other nodes report. A cell member does only this.
+
+use std::cmp::Reverse;
 
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
@@ -24,6 +26,8 @@ const REMAINING_US_MAX: u64 = 300 * MILLISECOND_US;
 const CELL_AGE_US_MIN: u64 = 400 * MILLISECOND_US;
 /// The next round follows after this time, plus half the round trip to the farthest server.
 const ROUND_US: u64 = 120 * MILLISECOND_US;
+/// The servers at which requests are parked in one round. All of them may answer.
+const PARKED_SERVER_COUNT: usize = 2;
 /// Requests to one server in one round.
 const BATCH_CHUNKS: usize = 16;
 
@@ -38,10 +42,44 @@ impl<S: ChunkScheme> Node<S> {
         // A peer without a transfer would decline.
         let mut servers = self.peers.list_slots();
         servers.retain(|slot| transfer.exchanges[*slot].summary.is_some());
-        if self.topology.membership.is_some() {
-            self.hedge_in_cell(now, transfer_index, servers, missing);
-        } else {
-            servers.into_iter().for_each(|slot| self.send_hedge(transfer_index, slot, &missing));
+        if self.topology.membership.is_none() {
+            self.hedge_unoffered(now, transfer_index, &servers, &missing);
+        }
+        self.hedge_offered(now, transfer_index, servers, missing);
+    }
+
+    /// Parks requests at servers that lack the chunks and have not been asked. The farthest come
+    /// first, because near ones probably wait behind the same cut.
+    fn hedge_unoffered(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        servers: &[Slot],
+        missing: &[u32],
+    ) {
+        let transfer = &mut self.transfers[transfer_index];
+        let mut candidates = Vec::new();
+        for &slot in servers {
+            let (peer, exchange) = (&self.peers[slot], &transfer.exchanges[slot]);
+            // The producer's relay pushes without offers, and is already doing what it can.
+            let is_origin = exchange.summary_count == 0 && exchange.useful_bytes > 0;
+            let mut indexes = missing.to_vec();
+            indexes.retain(|it| !exchange.has_offered(*it) && !exchange.requested.contains(*it));
+            if !is_origin && !indexes.is_empty() {
+                candidates.push((
+                    !peer.is_live(now),
+                    Reverse(peer.delay.get_rtt_us()),
+                    slot,
+                    indexes,
+                ));
+            }
+        }
+        candidates.sort_unstable();
+        if !candidates.is_empty() {
+            transfer.next_hedge_at = now + ROUND_US;
+        }
+        for (_, _, slot, indexes) in candidates.into_iter().take(PARKED_SERVER_COUNT) {
+            self.send_hedge(transfer_index, slot, &indexes);
         }
     }
 
@@ -66,20 +104,23 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Requests each missing chunk from the best server that offers it and has not been asked.
-    fn hedge_in_cell(
+    fn hedge_offered(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
         mut servers: Vec<Slot>,
         mut missing: Vec<u32>,
     ) {
-        servers.retain(|slot| self.peers[*slot].is_live(now));
+        let has_cell = self.topology.membership.is_some();
+        servers.retain(|slot| !has_cell || self.peers[*slot].is_live(now));
         servers.sort_by_key(|&slot| {
             let peer = &self.peers[slot];
             let exchange = &self.transfers[transfer_index].exchanges[slot];
-            let is_slow = exchange.is_unresponsive || !peer.is_subscriber;
+            let is_slow = exchange.is_unresponsive || !peer.is_subscriber || !peer.is_live(now);
+            // A member that has pushed is proven. Without a cell, such a peer is the slow parent.
+            let is_idle = exchange.useful_bytes == 0;
             let delay_us = peer.delay.get_rtt_us() + peer.delay.inbound_queue_us;
-            (is_slow, exchange.useful_bytes == 0, !peer.is_reliable(now), delay_us)
+            (is_slow, is_idle == has_cell, !peer.is_reliable(now), delay_us)
         });
         for slot in servers {
             let transfer = &mut self.transfers[transfer_index];

@@ -3,7 +3,7 @@
 //! Dozens of peers push independently, and their socket buffers hold many seconds of such a link.
 //! Old blocks then delay new ones, heartbeats time out, and repair repeats what is already queued.
 //! So a node that finds its downlink this slow unsubscribes, which also ends its duties, and requests
-//! every chunk within one small window for all peers. One fast reply ends this mode.
+//! every chunk within one small window for all peers. Two fast replies end this mode.
 
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
@@ -31,12 +31,16 @@ const DRAIN_US: u64 = 150 * MILLISECOND_US;
 /// The window grows while replies wait less than the first time beyond the round trip, and shrinks
 /// beyond the second.
 const REPLY_WAIT_BAND_US: (u64, u64) = (120 * MILLISECOND_US, 200 * MILLISECOND_US);
-const WINDOW_CHUNKS_MIN: usize = 2;
-const INITIAL_WINDOW_CHUNKS: usize = 4;
+const WINDOW_CHUNKS_MIN: usize = 1;
+const INITIAL_WINDOW_CHUNKS: usize = 2;
+/// The window after pushes have arrived in close succession.
+const FAST_PUSH_WINDOW_CHUNKS: usize = 4;
 /// A larger window within `REPLY_WAIT_BAND_US` means that the link is not slow.
 const WINDOW_CHUNKS_MAX: usize = 32;
 /// A request expires after the round trip, twice the average wait, and this margin.
 const REQUEST_MARGIN_US: u64 = 200 * MILLISECOND_US;
+/// Heartbeats show a queue at least this often while it lasts.
+const QUEUE_MEMORY_US: u64 = 600 * MILLISECOND_US;
 /// The mode ends if the link has had no queue for this long.
 const LIFETIME_US: u64 = 60 * SECOND_US;
 
@@ -62,9 +66,12 @@ pub(super) struct SlowLink {
     started_at: Timestamp,
     /// When a chunk last arrived outside the window.
     pushed_at: Timestamp,
+    replied_at: Timestamp,
     /// Unanswered and unexpired, of all transfers.
     requests: Vec<Request>,
     window: usize,
+    /// One fast reply proves nothing, because it may be a push that crossed the request.
+    was_reply_fast: bool,
     /// The moving average of the time that a reply takes beyond the round trip.
     wait_us: u64,
 }
@@ -148,7 +155,9 @@ impl<S: ChunkScheme> Node<S> {
         self.slow_link = Some(SlowLink {
             started_at: self.congestion.started_at,
             pushed_at: now,
+            replied_at: now,
             requests: Vec::new(),
+            was_reply_fast: false,
             window: INITIAL_WINDOW_CHUNKS,
             wait_us: REPLY_WAIT_BAND_US.1,
         });
@@ -175,19 +184,25 @@ impl<S: ChunkScheme> Node<S> {
         let is_full = link.requests.len() >= link.window;
         let is_answered = |it: &Request| (it.id, it.index, it.slot) == (transfer.id, index, slot);
         let Some(position) = link.requests.iter().position(is_answered) else {
+            if now < link.pushed_at + REPLY_WAIT_BAND_US.0 {
+                link.window = link.window.max(FAST_PUSH_WINDOW_CHUNKS);
+            }
             link.pushed_at = now;
             return self.fill_slow_window(now);
         };
         let duration_us = now - link.requests.remove(position).requested_at;
         let wait_us = duration_us.saturating_sub(self.peers[slot].delay.get_rtt_us());
-        link.wait_us = (3 * link.wait_us + wait_us) / 4;
+        link.wait_us = ((3 * link.wait_us + wait_us) / 4).max(wait_us / 2);
+        link.replied_at = now;
         if wait_us > REPLY_WAIT_BAND_US.1 {
             link.window = (link.window - 1).max(WINDOW_CHUNKS_MIN);
         } else if wait_us < REPLY_WAIT_BAND_US.0 && is_full {
             link.window += 1;
         }
         let is_whole_chunk = index + 1 < transfer.chunk_count;
-        if (is_whole_chunk && wait_us < SLOW_CHUNK_US * 3 / 4) || link.window > WINDOW_CHUNKS_MAX {
+        let is_fast = is_whole_chunk && wait_us < SLOW_CHUNK_US * 3 / 4;
+        let was_fast = std::mem::replace(&mut link.was_reply_fast, is_fast);
+        if (is_fast && was_fast) || link.window > WINDOW_CHUNKS_MAX {
             self.end_slow_link(now);
         }
         self.fill_slow_window(now);
@@ -196,22 +211,24 @@ impl<S: ChunkScheme> Node<S> {
     fn expire_slow_requests(&mut self, now: Timestamp) {
         let Some(link) = &mut self.slow_link else { return };
         let mut late_slots = Vec::new();
+        // A link that has a queue and completes no chunk is slower than any reply has shown yet.
+        let is_queued = now < self.congestion.sampled_at + QUEUE_MEMORY_US;
+        let replied_at = link.replied_at;
         link.requests.retain(|&Request { id, index, slot, requested_at }| {
             let is_open = self.transfers.iter().any(|transfer| {
                 transfer.id == id
                     && !transfer.held.contains(index)
                     && transfer.exchanges[slot].requested.contains(index)
             });
-            let timeout_us = 2 * link.wait_us + REQUEST_MARGIN_US;
+            let timeout_us = match is_queued && replied_at <= requested_at {
+                true => WAIT_US_MAX,
+                false => 2 * link.wait_us + REQUEST_MARGIN_US,
+            };
             let is_late =
                 is_open && now > requested_at + self.peers[slot].delay.get_rtt_us() + timeout_us;
             late_slots.extend(is_late.then_some(slot));
             is_open && !is_late
         });
-        // Behind a queue, the link may be slower than any reply has shown yet.
-        if !late_slots.is_empty() && now < self.congestion.sampled_at + 2 * REQUEST_MARGIN_US {
-            link.wait_us = (link.wait_us * 2).min(WAIT_US_MAX);
-        }
         late_slots.into_iter().for_each(|slot| self.demote_peer(now, slot));
     }
 

@@ -109,6 +109,7 @@ impl<S: ChunkScheme> Node<S> {
         let duty_cost_us = self.get_duty_cost_us();
         let is_sentry = self.is_sentry_of(&self.peers[slot]);
         let private_percent = self.get_private_percent(now, &self.peers[slot]);
+        let is_link_slow = self.is_link_slow(now);
         let peer = &mut self.peers[slot];
         if peer.get_silence_us(now) > IDLE_INTERVAL_US {
             interval_us = IDLE_INTERVAL_US;
@@ -120,7 +121,7 @@ impl<S: ChunkScheme> Node<S> {
             sent_at: now,
             interval_us: (interval_us + tick_us) as u32,
             min_delay_us: peer.delay.get_min_delay_us(),
-            queue_delay_us: peer.get_reported_delay_us(now),
+            queue_delay_us: peer.get_reported_delay_us(now, is_link_slow),
             queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
             backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
