@@ -169,7 +169,7 @@ impl Peer {
     }
 
     pub fn is_live(&self, now: Timestamp) -> bool {
-        now <= self.expected_by
+        (self.reads_paused_until..=self.expected_by).contains(&now)
     }
 
     /// Returns true if the peer is trusted, and does its share of the forwarding.
