@@ -47,6 +47,7 @@ impl Driver {
             Action::PauseReads { connection, until } => {
                 if let Some(peer) = self.peers.get_mut(&connection) {
                     peer.paused_until = until;
+                    peer.connection.reduce_receive_buffer();
                     peer.read_len_max = READ_BYTES_AFTER_PAUSE;
                 }
             }

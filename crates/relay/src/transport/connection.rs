@@ -11,7 +11,7 @@ use witness_protocol::wire::FRAME_LEN_MAX;
 use super::Session;
 use super::frame::{Frame, FrameReader};
 use super::send_queue::SendQueue;
-use super::socket::BbrRestarter;
+use super::socket::{BbrRestarter, ReceiveBuffer};
 
 /// Chunks per write while the socket takes everything.
 const BATCH_CHUNKS_MAX: usize = 3;
@@ -30,6 +30,7 @@ pub(crate) struct Connection {
     unframed_len: usize,
     send_queue: SendQueue,
     bbr_restarter: BbrRestarter,
+    receive_buffer: ReceiveBuffer,
     is_readable: bool,
     /// The peer has closed. No further readiness event comes, so reads go on until the end.
     is_read_closed: bool,
@@ -55,6 +56,7 @@ impl Connection {
             tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
         Ok(Self {
             bbr_restarter: BbrRestarter::new((&socket).into(), session.bbr_restart_interval),
+            receive_buffer: session.receive_buffer,
             socket: TcpStream::from_std(socket.into_std()?),
             tls,
             frame_reader: FrameReader::default(),
@@ -86,6 +88,11 @@ impl Connection {
         self.is_readable
     }
 
+    /// Stops the kernel from accepting much more, until reads have emptied the socket.
+    pub(crate) fn reduce_receive_buffer(&mut self) {
+        self.receive_buffer.set_reduced((&self.socket).into(), true);
+    }
+
     /// Reads the socket once, through `scratch`, and passes on each frame that is now complete.
     /// An error, which includes the end of the stream and a bad length prefix, ends the connection.
     pub(crate) fn read_frames(
@@ -102,6 +109,9 @@ impl Connection {
         self.unframed_len += read_len;
         // A short read has emptied the socket (epoll(7)), which saves the read that would block.
         self.is_readable = read_len == scratch.len() || self.is_read_closed;
+        if !self.is_readable {
+            self.receive_buffer.set_reduced((&self.socket).into(), false);
+        }
         // rustls takes 4 KiB at a time, so letting it read the socket would cost 16 calls a chunk.
         let mut ciphertext = &scratch[..read_len];
         while !ciphertext.is_empty() {

@@ -168,6 +168,7 @@ impl Endpoint {
         let (address, rtt) = (socket.peer_addr()?, get_rtt(socket)?);
         self.socket_options.set_congestion_control(socket, rtt);
         let bbr_restart_interval = self.socket_options.bbr_restart_interval;
-        Ok(Session { stream, identity, address, rtt, bbr_restart_interval })
+        let receive_buffer = self.socket_options.get_receive_buffer();
+        Ok(Session { stream, identity, address, rtt, bbr_restart_interval, receive_buffer })
     }
 }

@@ -26,6 +26,7 @@ pub struct Session {
     /// The round-trip time during the handshake.
     pub rtt: Duration,
     pub(super) bbr_restart_interval: Duration,
+    pub(super) receive_buffer: super::socket::ReceiveBuffer,
 }
 
 impl Session {

@@ -13,6 +13,9 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// In a fixed mesh, two or three long paths may have to carry a whole link.
 const MESH_SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
+/// The receive buffer of a connection whose reads are paused. It holds seconds of heartbeats.
+const PAUSED_BUFFER_BYTES: usize = 128 << 10;
+
 /// Unsent bytes beyond which the kernel accepts no more, so a control frame waits for two chunks at most.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
@@ -116,6 +119,11 @@ impl SocketOptions {
         Ok(())
     }
 
+    pub(super) fn get_receive_buffer(&self) -> ReceiveBuffer {
+        let full_bytes = self.has_explicit_receive_buffer.then_some(self.buffer_bytes);
+        ReceiveBuffer { full_bytes, is_reduced: false }
+    }
+
     /// Creates a socket for `address`. Buffer sizes precede the SYN, which fixes the window scale.
     pub(super) fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -148,6 +156,28 @@ impl SocketOptions {
         let name = self.congestion_control.as_deref().unwrap_or(default);
         // `probe` has already reported a refusal.
         let _ = SockRef::from(socket).set_tcp_congestion(name.as_bytes());
+    }
+}
+
+/// Reduces the receive buffer of a paused connection. The kernel would otherwise go on accepting a
+/// flood until it holds 8 MiB, which for a dozen flooders occupies the downlink for two blocks.
+#[derive(Debug)]
+pub(super) struct ReceiveBuffer {
+    /// `None` if the buffer is autotuned, which any explicit size would end for good.
+    full_bytes: Option<usize>,
+    is_reduced: bool,
+}
+
+impl ReceiveBuffer {
+    /// Queued bytes are kept. Further ones are dropped, and the peer retransmits them later.
+    pub(super) fn set_reduced(&mut self, socket: SockRef, is_reduced: bool) {
+        if let Some(full_bytes) = self.full_bytes
+            && std::mem::replace(&mut self.is_reduced, is_reduced) != is_reduced
+        {
+            let bytes = if is_reduced { PAUSED_BUFFER_BYTES } else { full_bytes };
+            // `SocketOptions::probe` has set this option, and the kernel caps any value.
+            let _ = socket.set_recv_buffer_size(bytes);
+        }
     }
 }
 
@@ -202,6 +232,22 @@ pub(super) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reduces_and_restores_only_an_explicit_receive_buffer() {
+        let socket = TcpSocket::new_v4().unwrap();
+        let measure_sizes = |full_bytes| {
+            let mut buffer = ReceiveBuffer { full_bytes, is_reduced: false };
+            [true, false].map(|is_reduced| {
+                buffer.set_reduced((&socket).into(), is_reduced);
+                socket.recv_buffer_size().unwrap()
+            })
+        };
+        let default_bytes = socket.recv_buffer_size().unwrap();
+        assert_eq!(measure_sizes(None), [default_bytes; 2]);
+        // Both sizes are below the default `rmem_max`, and Linux reports twice the granted size.
+        assert_eq!(measure_sizes(Some(192 << 10)), [256 << 10, 384 << 10]);
+    }
 
     #[test]
     fn stops_restarting_bbr_after_a_refusal() {
