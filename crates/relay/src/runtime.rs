@@ -172,6 +172,7 @@ fn open_relay(
     if files.roster.is_none() {
         endpoint.configure_for_mesh()?;
     }
+    endpoint.set_private_peers(config.network.private_peers.clone());
     let mut start_warnings = endpoint.list_warnings().to_vec();
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())

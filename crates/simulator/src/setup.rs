@@ -153,7 +153,10 @@ impl Setup {
     pub fn build_attachment(&self, index: usize, throttle_mbit: Option<f64>) -> Attachment {
         let node = &self.plan.nodes[index];
         let cap = |mbit: Option<f64>| mbit.into_iter().chain(throttle_mbit).reduce(f64::min);
-        Attachment::new(node.region_index, cap(node.uplink_mbit), cap(node.downlink_mbit))
+        let mut attachment =
+            Attachment::new(node.region_index, cap(node.uplink_mbit), cap(node.downlink_mbit));
+        attachment.is_private = node.is_private;
+        attachment
     }
 
     pub fn build_paths(&self) -> Paths {

@@ -65,6 +65,7 @@ pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     socket_options: SocketOptions,
+    private_peers: Vec<PublicKey>,
 }
 
 impl Endpoint {
@@ -85,12 +86,18 @@ impl Endpoint {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             socket_options: SocketOptions::probe(congestion_control)?,
+            private_peers: Vec::new(),
         })
     }
 
     /// Selects the socket options for a node whose few connections each carry a large share.
     pub fn configure_for_mesh(&mut self) -> io::Result<()> {
         self.socket_options.configure_for_mesh()
+    }
+
+    /// Names the peers behind this sentry, whose connections may each carry a whole link.
+    pub fn set_private_peers(&mut self, identities: Vec<PublicKey>) {
+        self.private_peers = identities;
     }
 
     /// Returns the kernel settings that cost latency, each with its fix.
@@ -166,9 +173,13 @@ impl Endpoint {
             return Err(HandshakeError::Mismatch { identity, local: self.hello.clone(), remote });
         }
         let (address, rtt) = (socket.peer_addr()?, get_rtt(socket)?);
-        self.socket_options.set_congestion_control(socket, rtt);
-        let bbr_restart_interval = self.socket_options.bbr_restart_interval;
-        let receive_buffer = self.socket_options.get_receive_buffer();
+        let mut options = self.socket_options.clone();
+        if self.private_peers.contains(&identity) {
+            options.use_mesh_bbr();
+        }
+        options.set_congestion_control(socket, rtt);
+        let bbr_restart_interval = options.bbr_restart_interval;
+        let receive_buffer = options.get_receive_buffer();
         Ok(Session { stream, identity, address, rtt, bbr_restart_interval, receive_buffer })
     }
 }

@@ -102,11 +102,16 @@ impl SocketOptions {
         })
     }
 
+    /// Selects the BBR settings for connections that each carry a large share of the link.
+    pub(super) fn use_mesh_bbr(&mut self) {
+        self.bbr_rtt_min = MESH_BBR_RTT_MIN;
+        self.bbr_restart_interval = MESH_BBR_RESTART_INTERVAL;
+    }
+
     /// Selects the options for a fixed mesh. The kernel caps buffers at `rmem_max` and `wmem_max`.
     pub(super) fn configure_for_mesh(&mut self) -> io::Result<()> {
         self.buffer_bytes = MESH_SOCKET_BUFFER_BYTES;
-        self.bbr_rtt_min = MESH_BBR_RTT_MIN;
-        self.bbr_restart_interval = MESH_BBR_RESTART_INTERVAL;
+        self.use_mesh_bbr();
         let socket = self.create_socket(([0, 0, 0, 0], 0).into())?;
         let granted_bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) as usize / 2;
         if (SOCKET_BUFFER_BYTES..MESH_SOCKET_BUFFER_BYTES).contains(&granted_bytes) {

@@ -4,6 +4,8 @@ use witness_scenario::CongestionControl;
 
 use super::bbr::Bbr;
 use super::cubic::Cubic;
+use super::paths::Paths;
+use crate::calibration::{MESH_BBR_RESTART_INTERVAL, MESH_BBR_RTT_MIN};
 use crate::time::Nanos;
 
 /// The TCP settings of every node.
@@ -15,6 +17,17 @@ pub struct TcpSettings {
     pub socket_buffer_bytes: u64,
     pub bbr_rtt_min: Nanos,
     pub bbr_restart_interval: Nanos,
+}
+
+impl TcpSettings {
+    /// Returns the settings between `node` and `peer`. A private node's links use BBR as a mesh does.
+    pub(super) fn adapt_to_path(mut self, paths: &Paths, node: usize, peer: usize) -> Self {
+        if paths.attachments[node].is_private || paths.attachments[peer].is_private {
+            self.bbr_rtt_min = MESH_BBR_RTT_MIN;
+            self.bbr_restart_interval = MESH_BBR_RESTART_INTERVAL;
+        }
+        self
+    }
 }
 
 pub struct Acknowledgment {

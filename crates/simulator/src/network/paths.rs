@@ -21,6 +21,8 @@ pub struct Attachment {
     downlink_nanos_per_byte: f64,
     /// The fault that has partitioned the node, if any. Nodes of one fault still reach each other.
     pub partition: Option<Partition>,
+    /// The node is behind sentries.
+    pub is_private: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,7 @@ impl Attachment {
             uplink_nanos_per_byte: to_nanos_per_byte(uplink_mbit),
             downlink_nanos_per_byte: to_nanos_per_byte(downlink_mbit),
             partition: None,
+            is_private: false,
         }
     }
 

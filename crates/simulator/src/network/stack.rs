@@ -145,7 +145,8 @@ impl<M> Stack<M> {
     /// Starts a connection, which ends in `Connected` or `DialFailed`.
     pub fn dial<E: From<NetworkEvent<M>>>(&mut self, peer: usize, context: &mut Context<E>) {
         let base_rtt = context.paths.get_base_rtt(context.node, peer);
-        let socket = self.connections.create(context.now, peer, None, self.settings, base_rtt).id;
+        let settings = self.settings.adapt_to_path(context.paths, context.node, peer);
+        let socket = self.connections.create(context.now, peer, None, settings, base_rtt).id;
         self.handle_handshake_timer(socket, context);
         // The SYN and the SYN-ACK must both arrive.
         if self
@@ -237,8 +238,9 @@ impl<M> Stack<M> {
         let reply = if self.is_listening {
             let base_rtt = context.paths.get_base_rtt(context.node, dialer.node);
             let (now, peer_socket) = (context.now, Some(dialer.socket));
+            let settings = self.settings.adapt_to_path(context.paths, context.node, dialer.node);
             let acceptor =
-                self.connections.create(now, dialer.node, peer_socket, self.settings, base_rtt).id;
+                self.connections.create(now, dialer.node, peer_socket, settings, base_rtt).id;
             self.handle_handshake_timer(acceptor, context);
             NetworkEvent::SynAck { socket: dialer.socket, acceptor }
         } else {
