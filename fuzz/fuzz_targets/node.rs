@@ -124,6 +124,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             duty_cost_us,
             is_sentry: backlog_us % 2 == 1,
             private_percent: (duty_cost_us >> 8) as u16,
+            bypass: [Bypass::None, Bypass::EvenWords, Bypass::OddWords][queue_age_us as usize % 3],
             have: None,
         }),
         PeerMessage::Have {

@@ -28,7 +28,9 @@ pub mod wire;
 pub use chunk_set::ChunkSummary;
 pub use evidence::{Equivocation, Evidence, Offense, ProofError};
 pub use interface::*;
-pub use message::{Duty, Have, Message, Route, RoutePath, Routes, Status, SyncReply, TreeId};
+pub use message::{
+    Bypass, Duty, Have, Message, Route, RoutePath, Routes, Status, SyncReply, TreeId,
+};
 pub use node::Node;
 pub use record::{CommitmentKey, Record, StoredState};
 pub use report::*;

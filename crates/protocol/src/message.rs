@@ -95,10 +95,32 @@ pub struct Status {
     pub duty_cost_us: u32,
     /// The sender has a cell, and the receiver is its private peer.
     pub is_sentry: bool,
-    /// In percent of a witness. To a sentry: the part that the sender expects from it. To a member:
-    /// the sum of the parts that the sender's private peers expect.
+    /// In percent of a witness. To a sentry: the part that the sender expects from it. To a private
+    /// peer: what the sender uploads as an origin, or `u16::MAX` if it is cut off from its cell.
+    /// To others: what its private peers expect in all.
     pub private_percent: u16,
+    /// To a sentry: the chunks that the sender can supply. To others: those that it needs no push of.
+    pub bypass: Bypass,
     pub have: Option<Have>,
+}
+
+/// The chunks that a sentry gets from its private peers instead of its cell, in runs of 64.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Bypass {
+    #[default]
+    None = 0,
+    EvenWords = 1,
+    OddWords = 2,
+}
+
+impl Bypass {
+    pub(crate) fn contains_word(self, word_index: usize) -> bool {
+        self == [Self::EvenWords, Self::OddWords][word_index % 2]
+    }
+
+    pub(crate) fn contains(self, index: u32) -> bool {
+        self.contains_word(index as usize / 64)
+    }
 }
 
 /// Offers chunks, cancels the sender's requests for them, and shows interest in the rest.

@@ -10,7 +10,7 @@ use crate::limits::*;
 use crate::node::{Activity, Lateness, WarmUp};
 use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
-use crate::{ConnectionId, PeerRole, Timestamp};
+use crate::{Bypass, ConnectionId, PeerRole, Timestamp};
 
 /// Indexes the connected peers. A slot is reused after its connection closes.
 pub(crate) type Slot = usize;
@@ -103,6 +103,7 @@ pub(crate) struct Peer {
     /// As in the peer's latest `Status`.
     pub is_sentry: bool,
     pub private_percent: u32,
+    pub bypass: Bypass,
     /// When this node last chose the sentry to hand a witness to.
     pub promoted_at: Timestamp,
     /// When the duties that this node assigned to the peer would end if it had no others.
@@ -152,6 +153,7 @@ impl Peer {
             queue_age_us: 0,
             is_sentry: false,
             private_percent: 0,
+            bypass: Bypass::None,
             promoted_at: 0,
             assigned_until: 0,
             activity: Activity::default(),

@@ -8,7 +8,7 @@ use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
-use crate::node::{ArrivalRate, Origin, Round};
+use crate::node::{ArrivalRate, Handover, Origin, Round};
 use crate::peer::{Peer, Slot};
 use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, PeerRole, Timestamp, TreeId};
@@ -115,8 +115,8 @@ pub(crate) struct Exchange {
     /// Pushes that wait for the peer's socket, credit or heartbeat.
     pub deferred: VecDeque<Push>,
     pub push_count: u32,
-    /// Set once this node hands the witness to the peer, its sentry: the next chunk to consider.
-    pub handover_index: Option<u32>,
+    /// Set once this node hands the witness to the peer, its sentry.
+    pub handover: Option<Handover>,
     /// Pushes without a duty go to `Transfer::spare_pushes`.
     pub is_served_last: bool,
     /// The peer's unanswered requests, and those of them that can be served.
@@ -139,6 +139,13 @@ impl Exchange {
             || self.is_corrupt
             || self.exchanged.contains(index)
             || self.has_offered(index))
+    }
+
+    /// A sentry may hold a bypassed chunk that its cell lacks, so its offer does not cancel a duty.
+    pub fn needs_duty(&self, index: u32, peer: &Peer) -> bool {
+        self.needs_push(index)
+            || (peer.bypass.contains(index)
+                && !(self.has_declined || self.is_corrupt || self.exchanged.contains(index)))
     }
 
     pub fn has_push_credit(&self) -> bool {
@@ -182,6 +189,10 @@ pub(crate) struct Transfer<V> {
     pub pending: [ChunkSet; 3],
     /// Chunks that this node requested on behalf of its cell.
     pub importing: ChunkSet,
+    /// Chunks from a private peer whose duty may yet arrive.
+    pub bypassed: ChunkSet,
+    /// Bypassed chunks that had to be requested from the plan after all.
+    pub bypass_repair_count: u32,
     pub round: Round,
     /// This node and most members lack many chunks.
     pub is_cell_behind: bool,
@@ -196,7 +207,8 @@ pub(crate) struct Transfer<V> {
     /// The slots whose peers have sent a request.
     pub requesters: Vec<Slot>,
     pub pushes_since_reply: u32,
-    pub pushed_at: Timestamp,
+    /// When a chunk last went to a peer that is not private.
+    pub public_sent_at: Timestamp,
     /// Chunks that this node gave to the child cells.
     pub export_count: u32,
     pub loads: Vec<Load<V>>,
@@ -240,6 +252,8 @@ impl<V> Transfer<V> {
             summary: Some(summary),
             pending: Default::default(),
             importing: ChunkSet::default(),
+            bypassed: ChunkSet::default(),
+            bypass_repair_count: 0,
             round: Round::default(),
             is_cell_behind: false,
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
@@ -248,7 +262,7 @@ impl<V> Transfer<V> {
             spare_pushes: VecDeque::new(),
             requesters: Vec::new(),
             pushes_since_reply: 0,
-            pushed_at: 0,
+            public_sent_at: 0,
             export_count: 0,
             loads: Vec::new(),
             duty_givers: BTreeMap::new(),

@@ -9,8 +9,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use witness_commitment::{Announcement, CHUNK_LEN, CommitmentId, PublicKey, RawChunk};
 
 use crate::{
-    ChunkScheme, ChunkSummary, Duty, Equivocation, Have, Message, Route, RoutePath, Routes, Status,
-    SyncReply, TreeId,
+    Bypass, ChunkScheme, ChunkSummary, Duty, Equivocation, Have, Message, Route, RoutePath, Routes,
+    Status, SyncReply, TreeId,
 };
 
 pub const PROTOCOL_VERSION: u16 = 2;
@@ -58,6 +58,8 @@ pub enum DecodeError {
     InvalidFlag(u8),
     #[error("route type {0} is unknown")]
     UnknownRouteType(u8),
+    #[error("bypass value {0} is out of range: it must be 0 to 2")]
+    InvalidBypass(u8),
 }
 
 impl From<TryGetError> for DecodeError {
@@ -86,7 +88,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
                 + reply.announcements.len() * (ANNOUNCEMENT_LEN + 1)
         }
         Message::Status(status) => {
-            40 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
+            41 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
         Message::Chunk { chunk, .. } => ID_LEN + 13 + S::get_encoded_len(chunk),
@@ -214,6 +216,7 @@ fn put_status(output: &mut BytesMut, status: &Status) {
     output.put_u32(status.duty_cost_us);
     output.put_u8(status.is_sentry.into());
     output.put_u16(status.private_percent);
+    output.put_u8(status.bypass as u8);
     if let Some(have) = &status.have {
         put_id(output, &have.id);
         put_tree(output, have.tree);
@@ -354,8 +357,18 @@ impl Reader {
             duty_cost_us: self.0.try_get_u32()?,
             is_sentry: self.read_flag()?,
             private_percent: self.0.try_get_u16()?,
+            bypass: self.read_bypass()?,
             have: self.0.has_remaining().then(|| self.read_have()).transpose()?,
         })
+    }
+
+    fn read_bypass(&mut self) -> Result<Bypass, DecodeError> {
+        match self.0.try_get_u8()? {
+            0 => Ok(Bypass::None),
+            1 => Ok(Bypass::EvenWords),
+            2 => Ok(Bypass::OddWords),
+            value => Err(DecodeError::InvalidBypass(value)),
+        }
     }
 
     fn read_have(&mut self) -> Result<Have, DecodeError> {

@@ -72,6 +72,7 @@ fn generate_status() -> impl Strategy<Value = Status> {
             duty_cost_us,
             is_sentry: backlog_us % 2 == 1,
             private_percent: (duty_cost_us >> 8) as u16,
+            bypass: [Bypass::None, Bypass::EvenWords, Bypass::OddWords][queue_age_us as usize % 3],
             have,
         }
     })

@@ -12,7 +12,7 @@ use rand::Rng;
 
 use super::origin::ATTEMPT_COUNT_MAX;
 use super::pull::is_credible;
-use super::sentry::select_weighted_turn;
+use super::sentry::{get_load_penalty_us, select_weighted_turn};
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
 use crate::limits::{MILLISECOND_US, SECOND_US};
@@ -48,7 +48,9 @@ const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 /// Returns when `peer` would finish one more duty.
 fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
     let arrives_at = now + peer.delay.outbound_queue_us;
-    arrives_at.max(peer.busy_until).max(peer.assigned_until) + peer.duty_cost_us.max(MILLISECOND_US)
+    arrives_at.max(peer.busy_until).max(peer.assigned_until)
+        + get_load_penalty_us(peer.private_percent)
+        + peer.duty_cost_us.max(MILLISECOND_US)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +83,10 @@ pub(super) fn select_recipient<'a>(
     let median_us = get_quantile(peers.clone().map(|(_, peer)| get_load_us(peer)).collect(), 50)?;
     let best = peers.min_by_key(|(_, peer)| {
         let delay_us = if peer.cell.is_some() { peer.delay.get_rtt_us() / 2 } else { 0 };
-        let load_us = get_load_us(peer).max(median_us) + peer.delay.outbound_queue_us + delay_us;
+        let load_us = get_load_us(peer).max(median_us)
+            + peer.delay.outbound_queue_us
+            + delay_us
+            + get_load_penalty_us(peer.private_percent);
         (get_readiness(now, peer), peer.assigned_until + load_us)
     });
     best.map(|(slot, _)| slot)
@@ -100,8 +105,9 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn get_duty_cost_us(&self) -> u64 {
-        self.shares
-            .scale_send_time_us(self.pacer.get_send_time_us(self.topology.live_member_count + 1))
+        let member_count = self.topology.live_member_count + 1;
+        let push_count = member_count.saturating_sub(self.shares.bypass_count as usize / 2);
+        self.shares.scale_send_time_us(self.pacer.get_send_time_us(push_count))
     }
 
     /// Iterates over the peers to which the chunk can be pushed.
@@ -116,7 +122,7 @@ impl<S: ChunkScheme> Node<S> {
             peer.is_subscriber
                 && peer.is_live(now)
                 && !peer.is_flooding(now)
-                && exchanges[*slot].needs_push(index)
+                && exchanges[*slot].needs_duty(index, peer)
         })
     }
 
@@ -195,6 +201,7 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.iter().any(|(slot, peer)| {
             peer.is_cell_member()
                 && !self.transfers[transfer_index].is_source(slot)
+                && !peer.bypass.contains(index)
                 && exchanges[slot].has_offered(index)
                 && is_credible(now, peer, &exchanges[slot])
         })
@@ -212,7 +219,11 @@ impl<S: ChunkScheme> Node<S> {
         duty: Duty,
     ) -> Option<Slot> {
         let slow_link_us = if self.is_link_slow(now) { SECOND_US } else { 0 };
-        let own_finish_at = now + self.get_backlog_us() + self.get_duty_cost_us() + slow_link_us;
+        let own_finish_at = now
+            + self.get_backlog_us()
+            + self.get_duty_cost_us()
+            + slow_link_us
+            + get_load_penalty_us(self.shares.private_percent);
         let exchanges = &self.transfers[transfer_index].exchanges;
         // A member that has pushed nothing although it has had turns may only feign idleness.
         let held_count = self.transfers[transfer_index].held_count as usize;
@@ -227,7 +238,7 @@ impl<S: ChunkScheme> Node<S> {
             .map(|(slot, peer)| {
                 let is_available = peer.is_subscriber
                     && !peer.is_blocked
-                    && exchanges[slot].needs_push(index)
+                    && exchanges[slot].needs_duty(index, peer)
                     && (!peer.activity.is_inactive
                         || (is_on_time && peer.activity.has_turn_in(round)));
                 let mut finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
@@ -291,7 +302,9 @@ impl<S: ChunkScheme> Node<S> {
         let is_in_cell = |(_, peer): &(Slot, &Peer)| peer.cell == Some(cell);
         // The cell may have imported the chunk from elsewhere. One offer proves nothing.
         let links = self.peers.iter().filter(is_in_cell).filter(|(_, peer)| peer.is_reliable(now));
-        let holders = links.clone().filter(|(slot, _)| exchanges[*slot].has_offered(index));
+        let holders = links.clone().filter(|(slot, peer)| {
+            exchanges[*slot].has_offered(index) && !peer.bypass.contains(index)
+        });
         let recipients = self.list_recipients(now, transfer_index, index).filter(is_in_cell);
         (holders.count() * 4 <= links.count() * 3).then(|| select_recipient(now, recipients))
     }
@@ -306,7 +319,8 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &self.transfers[transfer_index];
         let is_usable = |slot: Slot| get_readiness(now, &self.peers[slot]) == Readiness::Ready;
         transfer.export_count * EXPORT_SHARE <= transfer.held_count + 3 * EXPORT_SHARE
-            && self.get_backlog_us() <= EXPORT_BACKLOG_US_MAX + self.cell_load.slack_us
+            && self.get_backlog_us() + get_load_penalty_us(self.shares.private_percent)
+                <= EXPORT_BACKLOG_US_MAX + self.cell_load.slack_us
             && exports.iter().all(|slot| slot.is_some_and(is_usable))
     }
 
@@ -322,7 +336,9 @@ impl<S: ChunkScheme> Node<S> {
         let first_slot = self.random.random_range(0..slot_count);
         for slot in (first_slot..slot_count).chain(0..first_slot) {
             let member = self.peers.get(slot).filter(|peer| peer.is_cell_member());
-            if let Some(peer) = member.filter(|peer| !peer.is_flooding(now)) {
+            if let Some(peer) =
+                member.filter(|peer| !peer.is_flooding(now) && !peer.bypass.contains(index))
+            {
                 let exchange = &mut transfer.exchanges[slot];
                 exchange.is_served_last =
                     peer.activity.is_inactive && (is_overloaded || exchange.is_unresponsive);

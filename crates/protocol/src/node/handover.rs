@@ -2,121 +2,159 @@
 //!
 //! The producer's relay sends every chunk to one sentry, which acts as the `origin`, so the witness
 //! follows one tree. The other sentries get it through that tree, and their offers show whether it
-//! spreads. If it does not, the next sentry is promoted and gets whatever it lacks.
+//! spreads. If it does not, an observer is promoted and gets whatever it lacks. No sentry gets a
+//! chunk twice, so with two of them even wrong judgments cost at most one more copy.
 
 use std::cmp::Reverse;
 
 use super::origin::{Origin, SPREAD_SAMPLE_CHUNKS_MIN};
+use super::sentry::ISOLATED_PERCENT;
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
 use crate::transfer::Push;
 use crate::{ChunkScheme, Duty, Timestamp};
 
-/// The next sentry is promoted if in this time, plus two round trips, it gains less than
-/// `SPREAD_PERCENT` of what the producer's uplink carries.
+/// An observer is promoted if in this time, plus two round trips, it gains less than a part of what
+/// the producer's uplink carries. The part is smaller if it has been promoted before, because it
+/// has then failed once, or as an origin gets chunks only by repair.
 const SPREAD_WINDOW_US: u64 = 150 * MILLISECOND_US;
 const SPREAD_PERCENT: u32 = 30;
+const REPEATED_SPREAD_PERCENT: u32 = 3;
+/// Once each sentry has had its turn, the first gets one more. Further turns would halve the rate of
+/// the one that works.
+const EXTRA_PROMOTION_COUNT: u32 = 1;
+/// A sentry that gets no chunk for this long has been replaced, and takes pushes again.
+const HANDOVER_TIMEOUT_US: u64 = 80 * MILLISECOND_US;
+/// A sentry that takes less than this part of the uplink leaves the rest to the one before it.
+const SLOW_PERCENT: u64 = 40;
+
+/// What the producer's relay has sent to one sentry since it last promoted it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Handover {
+    next_index: u32,
+    sent_count: usize,
+}
+
+fn is_reported_isolated(sentry: &Peer) -> bool {
+    sentry.private_percent >= ISOLATED_PERCENT
+}
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn has_sentries(&self) -> bool {
         self.topology.membership.is_none() && self.peers.iter().any(|(_, peer)| peer.is_sentry)
     }
 
-    /// Iterates over the sentries that can take chunks and have been promoted for this witness, or have not.
-    fn list_sentries(
-        &self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        is_promoted: bool,
-    ) -> impl Iterator<Item = (Slot, &Peer)> {
+    /// Returns the sentries that can take chunks, the most recently promoted first. The order
+    /// outlasts a witness, so only one block pays for a failed sentry.
+    fn list_sentries(&self, now: Timestamp, transfer_index: TransferIndex) -> Vec<Slot> {
         let exchanges = &self.transfers[transfer_index].exchanges;
-        self.peers.iter().filter(move |(slot, peer)| {
+        let usable = self.peers.iter().filter(|(slot, peer)| {
             let exchange = &exchanges[*slot];
             peer.is_sentry
                 && peer.is_subscriber
                 && peer.is_live(now)
                 && !peer.is_flooding(now)
                 && !(exchange.has_declined || exchange.is_corrupt || exchange.has_false_offer)
-                && exchange.handover_index.is_some() == is_promoted
-        })
-    }
-
-    /// Returns the sentry to promote next: the one that was promoted last for an earlier witness.
-    fn select_standby(&self, now: Timestamp, transfer_index: TransferIndex) -> Option<Slot> {
-        let standbys = self.list_sentries(now, transfer_index, false);
-        let best = standbys.min_by_key(|(_, peer)| (Reverse(peer.promoted_at), peer.duty_cost_us));
-        best.map(|(slot, _)| slot)
+        });
+        let mut slots: Vec<Slot> = usable.map(|(slot, _)| slot).collect();
+        slots.sort_by_key(|&slot| {
+            let peer = &self.peers[slot];
+            let is_standby = exchanges[slot].handover.is_none();
+            (
+                is_standby,
+                is_standby && is_reported_isolated(peer),
+                Reverse(peer.promoted_at),
+                peer.duty_cost_us,
+            )
+        });
+        slots
     }
 
     fn promote_sentry(&mut self, now: Timestamp, transfer_index: TransferIndex, slot: Slot) {
         self.peers[slot].promoted_at = now;
         let transfer = &mut self.transfers[transfer_index];
-        transfer.exchanges[slot].handover_index = Some(0);
+        transfer.exchanges[slot].handover = Some(Handover::default());
         if let Some(origin) = &mut transfer.origin {
             origin.samples.clear();
+            origin.promotion_count += 1;
         }
     }
 
-    /// Chooses the next chunk for the most recently promoted sentry that can take one.
+    /// Chooses the next chunk for the most recently promoted sentry that lacks one.
     pub(super) fn select_handover_push(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
     ) -> Option<Push> {
-        self.transfers[transfer_index].origin.as_ref()?;
-        if self.list_sentries(now, transfer_index, true).next().is_none() {
-            let slot = self.select_standby(now, transfer_index)?;
-            self.promote_sentry(now, transfer_index, slot);
+        let slots = self.list_sentries(now, transfer_index);
+        if self.transfers[transfer_index].exchanges[*slots.first()?].handover.is_none() {
+            self.promote_sentry(now, transfer_index, slots[0]);
         }
-        let transfer = &self.transfers[transfer_index];
-        let candidates =
-            self.list_sentries(now, transfer_index, true).filter_map(|(slot, peer)| {
-                let exchange = &transfer.exchanges[slot];
-                let mut indexes = exchange.handover_index?..transfer.chunk_count;
-                let index = indexes.find(|index| exchange.needs_push(*index))?;
-                (!peer.is_blocked && exchange.has_push_credit()).then_some((
-                    peer.promoted_at,
-                    slot,
-                    index,
-                ))
-            });
-        let (_, slot, index) = candidates.max()?;
         let transfer = &mut self.transfers[transfer_index];
-        transfer.exchanges[slot].handover_index = Some(index + 1);
-        let origin = transfer.origin.as_mut()?;
-        (origin.next_index, origin.sent_at) = (origin.next_index.max(index + 1), now);
-        Some(Push { slot, index, duty: Some(Duty::default()), queued_at: now })
+        for slot in slots {
+            let (peer, exchange) = (&self.peers[slot], &mut transfer.exchanges[slot]);
+            let Handover { next_index, sent_count } = exchange.handover?;
+            let mut indexes = next_index..transfer.chunk_count;
+            let Some(index) = indexes.find(|index| exchange.needs_push(*index)) else { continue };
+            if !peer.is_blocked && exchange.has_push_credit() {
+                exchange.handover =
+                    Some(Handover { next_index: index + 1, sent_count: sent_count + 1 });
+                let origin = transfer.origin.as_mut()?;
+                (origin.next_index, origin.sent_at) = (origin.next_index.max(index + 1), now);
+                return Some(Push { slot, index, duty: Some(Duty::default()), queued_at: now });
+            }
+            // A fast connection blocks too, and would lose half of the uplink to a second one.
+            if self.pacer.get_send_time_us(sent_count) * 100
+                >= (now - peer.promoted_at) * SLOW_PERCENT
+            {
+                break;
+            }
+        }
+        None
     }
 
-    /// Returns true if the witness has stopped reaching the sentry in `slot` through the plan.
+    /// Returns true if what the sentry in `slot` gets has stopped reaching the one in `observer_slot`.
     fn has_spread_failed(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
         slot: Slot,
+        observer_slot: Slot,
     ) -> bool {
-        let window_us = SPREAD_WINDOW_US + 2 * self.peers[slot].delay.get_rtt_us();
+        let window_us = SPREAD_WINDOW_US + 2 * self.peers[observer_slot].delay.get_rtt_us();
         let capacity_count = (window_us / self.pacer.get_send_time_us(1).max(1)) as u32;
         let transfer = &mut self.transfers[transfer_index];
-        let offered_count = transfer.exchanges[slot].summary_count;
-        let origin = transfer.origin.as_mut().filter(|_| transfer.is_accepted);
+        let observer = &transfer.exchanges[observer_slot];
+        let offered_count = observer.summary_count;
+        let percent = observer.handover.map_or(SPREAD_PERCENT, |_| REPEATED_SPREAD_PERCENT);
+        // An observer can gain nothing while it is ahead, or before this node may send.
+        let handover = transfer.exchanges[slot].handover;
+        let can_gain =
+            transfer.is_accepted && handover.is_some_and(|it| it.next_index >= offered_count);
+        let origin = transfer.origin.as_mut().filter(|_| can_gain);
         let earlier = origin.and_then(|origin| origin.record_spread(now, offered_count, window_us));
         earlier.is_some_and(|earlier| {
             let expected_count = capacity_count.min(transfer.chunk_count - earlier.offered_count);
             let gained_count = offered_count.saturating_sub(earlier.offered_count);
             expected_count >= SPREAD_SAMPLE_CHUNKS_MIN
-                && gained_count * 100 < expected_count * SPREAD_PERCENT
+                && gained_count * 100 < expected_count * percent
         })
     }
 
-    /// Promotes the next sentry if the witness does not reach it. Returns true once every live
-    /// sentry has the witness.
+    /// Promotes the sentry that has waited longest if the witness does not reach it. Returns true
+    /// once every live sentry has the witness.
     pub(super) fn check_handover(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
-        if let Some(slot) = self.select_standby(now, transfer_index)
-            && self.has_spread_failed(now, transfer_index, slot)
+        let slots = self.list_sentries(now, transfer_index);
+        let transfer = &self.transfers[transfer_index];
+        let promotion_count = transfer.origin.as_ref().map_or(0, |origin| origin.promotion_count);
+        if let [slot, .., observer_slot] = slots[..]
+            && promotion_count < slots.len() as u32 + EXTRA_PROMOTION_COUNT
+            && (!is_reported_isolated(&self.peers[observer_slot])
+                || transfer.exchanges[slot].summary_count == transfer.chunk_count)
+            && self.has_spread_failed(now, transfer_index, slot, observer_slot)
         {
-            self.promote_sentry(now, transfer_index, slot);
+            self.promote_sentry(now, transfer_index, observer_slot);
         }
         let transfer = &self.transfers[transfer_index];
         let mut sentries =
@@ -124,6 +162,18 @@ impl<S: ChunkScheme> Node<S> {
         transfer.origin.as_ref().is_some_and(|origin| origin.next_index == transfer.chunk_count)
             && sentries
                 .all(|(slot, _)| transfer.exchanges[slot].summary_count == transfer.chunk_count)
+    }
+
+    /// Returns true if two thirds of this node's cell take no chunks from it. It is then a poor
+    /// observer and a poor origin, which it tells its private peers.
+    pub(super) fn is_isolated(&self, now: Timestamp) -> bool {
+        let Some(own) = &self.topology.membership else { return false };
+        let first = self.transfers.first().filter(|first| first.is_live());
+        let members = self.peers.iter().filter(|(slot, peer)| {
+            let has_declined = first.is_some_and(|first| first.exchanges[*slot].has_declined);
+            peer.is_cell_member() && peer.is_live(now) && peer.is_subscriber && !has_declined
+        });
+        (members.count() + 1) * 3 < own.plan.list_members(own.cell).len()
     }
 
     /// Makes a sentry the origin of a witness that a private peer hands over.
@@ -141,6 +191,18 @@ impl<S: ChunkScheme> Node<S> {
             self.check_offer(now, transfer_index, slot, false);
         }
         self.send_due_statuses(now);
+    }
+
+    /// Returns true if this node is a sentry whose private peer has stopped in mid-witness.
+    pub(super) fn has_handover_stopped(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> bool {
+        let transfer = &self.transfers[transfer_index];
+        transfer.origin.as_ref().is_some_and(|origin| origin.is_handed_over)
+            && !transfer.is_complete()
+            && now > transfer.progressed_at + HANDOVER_TIMEOUT_US + self.cell_load.slack_us
     }
 
     /// Advances a sentry's origin past the chunks that most of the entry cell has from another sentry.

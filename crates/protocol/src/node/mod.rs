@@ -12,7 +12,7 @@
 //! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
 //! | `origin`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
 //! | `activity` | which members do their share of the forwarding |
-//! | `sentry`, `handover` | a sentry's share of duties; the witness of a private producer |
+//! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
 //! | `shared_duty` | a peer that gives one duty to many members |
 //! | `routes`, `stripes`, `lateness`, `shortcuts` | stripe trees without a cell: building, forwarding, repair |
 //! | `blame` | offenses, budgets, bans and flooders |
@@ -20,6 +20,7 @@
 mod activity;
 mod announce;
 mod blame;
+mod bypass;
 mod cache;
 mod connection;
 mod duty;
@@ -53,6 +54,7 @@ use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
 pub(crate) use self::activity::{Activity, Round};
+pub(crate) use self::handover::Handover;
 pub(crate) use self::lateness::{ArrivalRate, Lateness};
 pub(crate) use self::origin::Origin;
 pub(crate) use self::padding::WarmUp;
@@ -106,6 +108,7 @@ pub struct Node<S: ChunkScheme> {
     downlink: Downlink,
     cell_load: uplink::CellLoad,
     shares: sentry::Shares,
+    bypass: bypass::BypassState,
     /// Set while the downlink is too slow for pushes.
     slow_link: Option<slow_link::SlowLink>,
     congestion: slow_link::Congestion,
@@ -148,6 +151,7 @@ impl<S: ChunkScheme> Node<S> {
             downlink: Downlink::default(),
             cell_load: uplink::CellLoad::default(),
             shares: sentry::Shares::default(),
+            bypass: bypass::BypassState::default(),
             slow_link: None,
             congestion: slow_link::Congestion::default(),
             owes_padding: false,

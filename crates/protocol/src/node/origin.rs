@@ -47,6 +47,8 @@ pub(crate) struct Origin {
     pub sent_at: Timestamp,
     /// This node is a sentry, and the chunks arrive from a private producer.
     pub is_handed_over: bool,
+    /// At a private producer: how often it has chosen a sentry.
+    pub promotion_count: u32,
     /// One for each tick of the last two windows.
     pub(super) samples: VecDeque<SpreadSample>,
 }
@@ -148,7 +150,11 @@ impl<S: ChunkScheme> Node<S> {
             (is_usable(peer) || !has_usable)
                 && (is_member(peer) || !has_cell)
                 && !peer.is_blocked
-                && peer.busy_until < now + RECIPIENT_BACKLOG_US_MAX + self.cell_load.slack_us
+                && peer.busy_until
+                    < now
+                        + RECIPIENT_BACKLOG_US_MAX
+                        + self.get_planned_backlog_us()
+                        + self.cell_load.slack_us
                 && exchanges[*slot].has_push_credit()
         });
         let slot = select_recipient(now, candidates)?;
@@ -226,6 +232,7 @@ impl<S: ChunkScheme> Node<S> {
         if reliable_count < ENTRY_PEER_COUNT_MIN {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
         }
+        let has_stopped = self.has_handover_stopped(now, transfer_index);
         let is_handed_over = self.has_sentries().then(|| self.check_handover(now, transfer_index));
         if self.topology.membership.is_some() {
             self.retry_lost_chunks(now, transfer_index);
@@ -235,6 +242,7 @@ impl<S: ChunkScheme> Node<S> {
         let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
         transfer.origin.take_if(|origin| {
             is_handed_over.unwrap_or(origin.is_sent() && is_settled)
+                || has_stopped
                 || now > origin.sent_at + ORIGIN_TIMEOUT_US
         });
     }

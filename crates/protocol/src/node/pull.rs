@@ -7,6 +7,7 @@
 use rand::Rng;
 use witness_commitment::PublicKey;
 
+use super::sentry::get_load_penalty_us;
 use super::shortcuts::ParentWaits;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
@@ -154,7 +155,9 @@ impl<S: ChunkScheme> Node<S> {
                 .is_some()
             {}
             let is_due = offers.front().is_some_and(|o| {
-                now >= o.offered_at + overdue_us.unwrap_or(0) || self.feeder.is_feeding(peer)
+                now >= o.offered_at + overdue_us.unwrap_or(0)
+                    || self.bypass.is_supplier(peer)
+                    || self.feeder.is_feeding(peer)
             });
             if is_due
                 && peer.is_reliable(now)
@@ -164,7 +167,10 @@ impl<S: ChunkScheme> Node<S> {
             }
             if is_due && peer.is_live(now) && open_requests.len() < get_window(peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
-                let delay_us = peer.delay.get_rtt_us() + peer.get_lag_us() + jitter_us;
+                let delay_us = peer.delay.get_rtt_us()
+                    + peer.get_lag_us()
+                    + jitter_us
+                    + get_load_penalty_us(peer.private_percent);
                 servers.push((!is_credible(now, peer, &transfer.exchanges[slot]), delay_us, slot));
             }
         }
@@ -208,7 +214,7 @@ impl<S: ChunkScheme> Node<S> {
             let is_member = peer.is_cell_member() && !transfer.is_source(slot);
             for offer in &exchange.offers {
                 pass.offered_reliably[offer.word_index] |= offer.bits;
-                if is_member {
+                if is_member && !peer.bypass.contains_word(offer.word_index) {
                     pass.offered_in_cell[offer.word_index] |= offer.bits;
                 }
             }
@@ -237,9 +243,10 @@ impl<S: ChunkScheme> Node<S> {
             pass.overdue_us.is_some() && (!peer.is_cell_member() || transfer.is_source(slot));
         let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
+        let is_supplier = is_import && !is_last_resort && self.bypass.is_supplier(peer);
         let server_kind = match () {
             () if is_last_resort => ServerKind::LastResort,
-            () if is_import && exchange.useful_bytes == 0 => ServerKind::Unproven,
+            () if is_import && !is_supplier && exchange.useful_bytes == 0 => ServerKind::Unproven,
             () => ServerKind::Proven,
         };
         let rtt_us = peer.delay.get_rtt_us();
@@ -251,7 +258,7 @@ impl<S: ChunkScheme> Node<S> {
         let mut count_max = window_room.min(self.downlink.get_request_allowance(now));
         // The first importer does not wait at the feeder. The others keep their turns.
         let is_feeder = self.feeder.is_feeding(peer) && !is_last_resort;
-        let first_wait_us = if is_feeder { 0 } else { wait_us };
+        let first_wait_us = if is_feeder || is_supplier { 0 } else { wait_us };
         if pass.overdue_us.is_some() && !is_import {
             count_max = count_max.min(REPAIR_BATCH_CHUNKS);
         }
@@ -260,6 +267,15 @@ impl<S: ChunkScheme> Node<S> {
             exchange.offers.iter().take_while(|offer| now >= offer.offered_at + first_wait_us)
         {
             let word = offer.word_index;
+            let is_bypassed = is_supplier && self.bypass.words.contains_word(word);
+            let is_import = is_import && !is_bypassed;
+            let skew_us = pass.overdue_us.map_or(0, |_| self.bypass.get_skew_us(peer, word));
+            if !is_bypassed
+                && (is_supplier || skew_us > 0)
+                && now < offer.offered_at + wait_us + skew_us
+            {
+                continue;
+            }
             let mut excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
             for pending in &transfer.pending[..=server_kind as usize] {
                 excluded |= pending.get_word(word);

@@ -63,7 +63,13 @@ impl<S: ChunkScheme> Node<S> {
         exchange.arrival_rate.record_chunk();
 
         let allowance = &mut peer.account.duplicate_allowance_bytes;
-        if transfer.held.contains(index) {
+        if duty.is_some() && transfer.bypassed.remove(index) {
+            // This node has the chunk from a private peer, and its cell still lacks it.
+            self.counters.duplicate_bytes_received += len;
+            let duty =
+                duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
+            self.forward_chunk(now, transfer_index, slot, index, duty);
+        } else if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;
             if !was_requested && !is_subscribed {
                 let rest = allowance.checked_sub(len).filter(|_| !is_repeated);
@@ -85,6 +91,7 @@ impl<S: ChunkScheme> Node<S> {
                 transfer.importing.remove(index);
             }
             if was_requested {
+                self.record_bypass_reply(now, transfer_index, slot, index);
                 self.record_repair(transfer_index, slot, index);
             }
             if self.peers[slot].is_cell_member() && duty.is_none() {

@@ -7,26 +7,39 @@
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::Peer;
-use crate::{ChunkScheme, PeerRole, Timestamp};
+use crate::{Bypass, ChunkScheme, PeerRole, Timestamp};
 
 /// One copy of a witness, and the weight of a member in a cell without sentries.
 pub(super) const COPY_PERCENT: u32 = 100;
+/// What a sentry reports to its private peers while its cell takes no chunks from it.
+pub(super) const ISOLATED_PERCENT: u32 = u16::MAX as u32;
 /// 2^32 divided by the golden ratio. Its multiples fall into any interval at nearly regular steps.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
 /// A duty of a sentry counts as at most this many times as long as on a free uplink.
 const SLOWDOWN_MAX: u32 = 4;
+/// Two copies of 60 MiB take 1,070 ms at 1 Gbit/s, so such a sentry is the last choice for other work.
+const SATURATED_PERCENT: u32 = 2 * COPY_PERCENT;
+const SATURATED_PENALTY_US: u64 = 200 * MILLISECOND_US;
 /// A longer delay of the heartbeats to a private peer shows a queue in the kernel.
 const PRIVATE_QUEUE_US_MAX: u64 = 3 * MILLISECOND_US;
 
 /// Returns the upload per member at which members with these private loads perform all duties.
-fn compute_upload_percent(mut loads_percent: Vec<u32>) -> u32 {
+/// `bypass_count` of them take only half of the pushes.
+fn compute_upload_percent(mut loads_percent: Vec<u32>, bypass_count: u32) -> u32 {
     loads_percent.sort_unstable();
-    let mut total_percent = COPY_PERCENT * loads_percent.len() as u32;
+    let mut total_percent =
+        COPY_PERCENT * loads_percent.len() as u32 - bypass_count * COPY_PERCENT / 2;
     let uploads_percent = (1..).zip(loads_percent).map(|(member_count, load_percent)| {
         total_percent += load_percent;
         total_percent / member_count
     });
     uploads_percent.min().unwrap_or(COPY_PERCENT)
+}
+
+/// Returns the time that is added to the load of a node with this private load. Its backlog does
+/// not show that every chunk for the plan delays its private peers.
+pub(super) fn get_load_penalty_us(private_percent: u32) -> u64 {
+    if private_percent >= SATURATED_PERCENT { SATURATED_PENALTY_US } else { 0 }
 }
 
 /// Returns the position in `weights` of the member that has the turn for the chunk `index`.
@@ -49,11 +62,13 @@ pub(super) struct Shares {
     /// What each member uploads in all, unless its private peers alone need more.
     upload_percent: u32,
     pub is_equal: bool,
+    /// The members with a bypass, this node included.
+    pub bypass_count: u32,
 }
 
 impl Default for Shares {
     fn default() -> Self {
-        Self { private_percent: 0, upload_percent: COPY_PERCENT, is_equal: true }
+        Self { private_percent: 0, upload_percent: COPY_PERCENT, is_equal: true, bypass_count: 0 }
     }
 }
 
@@ -75,7 +90,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.role == PeerRole::Private && self.topology.membership.is_some()
     }
 
-    fn list_private_peers(&self, now: Timestamp) -> impl Iterator<Item = &Peer> {
+    pub(super) fn list_private_peers(&self, now: Timestamp) -> impl Iterator<Item = &Peer> {
         let peers = self.peers.iter().map(|(_, peer)| peer);
         peers.filter(move |peer| self.is_sentry_of(peer) && peer.is_live(now))
     }
@@ -83,28 +98,51 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn update_shares(&mut self, now: Timestamp) {
         let private_percent =
             self.list_private_peers(now).map(|peer| peer.private_percent.min(COPY_PERCENT)).sum();
-        let loads_percent: Vec<u32> = (self.peers.iter())
-            .filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now))
-            .map(|(_, peer)| peer.private_percent)
-            .chain([private_percent])
-            .collect();
+        let members =
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+        let (loads_percent, bypasses): (Vec<u32>, Vec<Bypass>) = members
+            .map(|(_, peer)| (peer.private_percent, peer.bypass))
+            .chain([(private_percent, self.bypass.words)])
+            .unzip();
         let is_equal = loads_percent.iter().all(|load_percent| *load_percent == private_percent);
-        let upload_percent = compute_upload_percent(loads_percent);
-        self.shares = Shares { private_percent, upload_percent, is_equal };
+        let bypass_count = bypasses.iter().filter(|words| **words != Bypass::None).count() as u32;
+        let upload_percent = compute_upload_percent(loads_percent, bypass_count);
+        self.shares = Shares { private_percent, upload_percent, is_equal, bypass_count };
+    }
+
+    /// Returns true if this node is the origin of a witness, or is about to be.
+    pub(super) fn is_producing(&self) -> bool {
+        let next_producer =
+            self.ledger.schedule.get_producer(self.ledger.tip_height.saturating_add(1));
+        let is_next =
+            next_producer.is_some_and(|producer| self.config.producers.contains(&producer));
+        let is_downloading = self.transfers.iter().any(|it| it.is_live() && it.is_downloading());
+        (is_next && !is_downloading) || self.transfers.iter().any(|it| it.origin.is_some())
+    }
+
+    /// Iterates over this node's sentries, other than `sentry`, that have uplink to spare for it.
+    pub(super) fn list_other_servers(
+        &self,
+        now: Timestamp,
+        sentry: &Peer,
+    ) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().map(|(_, peer)| peer).filter(move |peer| {
+            peer.is_sentry
+                && peer.identity != sentry.identity
+                && peer.is_trusted(now)
+                && peer.private_percent == 0
+        })
     }
 
     /// Returns `Status::private_percent` for `peer`.
     pub(super) fn get_private_percent(&self, now: Timestamp, peer: &Peer) -> u32 {
-        if !peer.is_sentry {
-            return if peer.is_cell_member() { self.shares.private_percent } else { 0 };
+        match () {
+            () if self.is_sentry_of(peer) && self.is_isolated(now) => ISOLATED_PERCENT,
+            () if self.is_sentry_of(peer) => u32::from(self.is_producing()) * COPY_PERCENT,
+            () if !peer.is_sentry => self.shares.private_percent,
+            () if self.is_producing() => 0,
+            () => COPY_PERCENT / (self.list_other_servers(now, peer).count() as u32 + 1),
         }
-        if self.transfers.iter().any(|transfer| transfer.origin.is_some()) {
-            return 0;
-        }
-        let servers = self.peers.iter().filter(|(_, other)| {
-            other.is_sentry && (other.is_trusted(now) || other.identity == peer.identity)
-        });
-        COPY_PERCENT / servers.count() as u32
     }
 
     /// Returns the backlog that the private peers of the cell cause by the end of the current witness.
@@ -123,9 +161,9 @@ impl<S: ChunkScheme> Node<S> {
             .any(|peer| peer.is_blocked || peer.delay.outbound_queue_us > PRIVATE_QUEUE_US_MAX)
     }
 
-    /// Returns when the next push to a member may go, if it must leave room for a private peer
+    /// Returns when the next chunk for a public peer may go, if it must leave room for a private peer
     /// whose socket is full.
-    pub(super) fn find_push_pause_end(
+    pub(super) fn find_public_pause_end(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -140,7 +178,8 @@ impl<S: ChunkScheme> Node<S> {
         });
         (is_waiting && transfer.origin.is_none() && transfer.duty_pushes.is_empty())
             .then(|| {
-                transfer.pushed_at + self.shares.scale_send_time_us(self.pacer.get_send_time_us(1))
+                transfer.public_sent_at
+                    + self.shares.scale_send_time_us(self.pacer.get_send_time_us(1))
             })
             .filter(|pause_end| now < *pause_end)
     }
@@ -152,9 +191,10 @@ mod tests {
 
     #[test]
     fn members_with_the_highest_private_loads_get_no_duties() {
-        assert_eq!(compute_upload_percent(vec![0, 0, 0, 0]), 100);
-        assert_eq!(compute_upload_percent(vec![50, 0, 50, 0]), 125);
-        assert_eq!(compute_upload_percent(vec![0, 0, 300, 50]), 150);
+        assert_eq!(compute_upload_percent(vec![0, 0, 0, 0], 0), 100);
+        assert_eq!(compute_upload_percent(vec![50, 0, 50, 0], 0), 125);
+        assert_eq!(compute_upload_percent(vec![50, 0, 50, 0], 2), 100);
+        assert_eq!(compute_upload_percent(vec![0, 0, 300, 50], 0), 150);
     }
 
     #[test]

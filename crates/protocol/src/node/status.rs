@@ -107,6 +107,7 @@ impl<S: ChunkScheme> Node<S> {
         let queue_age_us =
             oldest_pushes.flatten().map(|push| now - push.queued_at).fold(backlog_us, u64::max);
         let duty_cost_us = self.get_duty_cost_us();
+        let bypass = self.get_bypass(now, &self.peers[slot]);
         let is_sentry = self.is_sentry_of(&self.peers[slot]);
         let private_percent = self.get_private_percent(now, &self.peers[slot]);
         let is_link_slow = self.is_link_slow(now);
@@ -126,6 +127,7 @@ impl<S: ChunkScheme> Node<S> {
             backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
             is_sentry,
+            bypass,
             private_percent: private_percent.try_into().unwrap_or(u16::MAX),
             have: None,
         };
@@ -169,6 +171,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.duty_cost_us = limit_load(status.duty_cost_us);
         peer.queue_age_us = status.queue_age_us.into();
         peer.is_sentry = status.is_sentry && peer.role == PeerRole::Configured;
+        peer.bypass = status.bypass;
         peer.private_percent = status.private_percent.into();
         self.detect_loss(now, slot, previous_queue_us);
         self.request_padding(now, slot);

@@ -154,6 +154,7 @@ impl<S: ChunkScheme> Node<S> {
         if !self.pacer.is_adjustment_due(now) {
             return;
         }
+        self.update_bypass(now);
         self.update_shares(now);
         let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
         self.topology.live_member_count = live.clone().filter(|peer| peer.is_cell_member()).count();
@@ -238,7 +239,10 @@ impl<S: ChunkScheme> Node<S> {
         // The whole network waits for the pushes of an origin.
         let is_reply_due = self.transfers[transfer_index].origin.is_none()
             && requester.is_some_and(|(class, _)| push_count >= PUSHES_PER_REPLY[class]);
-        if !is_reply_due && let Some(pause_end) = self.find_push_pause_end(now, transfer_index) {
+        let is_private_next =
+            requester.is_some_and(|(_, slot)| self.is_sentry_of(&self.peers[slot]));
+        if !is_private_next && let Some(pause_end) = self.find_public_pause_end(now, transfer_index)
+        {
             self.next_send_at = Some(pause_end);
             return false;
         }
@@ -246,7 +250,6 @@ impl<S: ChunkScheme> Node<S> {
             && let Some((push, chunk)) = self.select_push(now, transfer_index)
         {
             let transfer = &mut self.transfers[transfer_index];
-            transfer.pushed_at = now;
             transfer.pushes_since_reply = push_count.saturating_add(1);
             transfer.exchanges[push.slot].push_count += 1;
             if push.duty.is_some() {
@@ -313,7 +316,11 @@ impl<S: ChunkScheme> Node<S> {
             let push = queued.or_else(|| self.select_origin_push(now, transfer_index))?;
             let peer = &self.peers[push.slot];
             let exchange = &mut self.transfers[transfer_index].exchanges[push.slot];
-            if !peer.is_subscriber || peer.is_flooding(now) || !exchange.needs_push(push.index) {
+            let is_needed = match push.duty {
+                Some(_) => exchange.needs_duty(push.index, peer),
+                None => exchange.needs_push(push.index),
+            };
+            if !peer.is_subscriber || peer.is_flooding(now) || !is_needed {
                 continue;
             }
             if peer.is_blocked || !peer.is_live(now) || !exchange.has_push_credit() {
@@ -398,6 +405,9 @@ impl<S: ChunkScheme> Node<S> {
         let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
         let index = S::get_index(&chunk);
         transfer.used_at = now;
+        if peer.role != PeerRole::Private {
+            transfer.public_sent_at = now;
+        }
         transfer.exchanges[slot].exchanged.insert(index);
         if transfer.exchanges[slot].parked.remove(index) {
             let allowance = &mut peer.account.request_allowance_chunks;

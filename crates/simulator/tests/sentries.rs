@@ -1,0 +1,118 @@
+//! Private nodes behind sentries, with witnesses of 60 MiB on links of 1 Gbit/s: one copy takes 535 ms.
+
+use witness_checker::{Report, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
+/// Returns the plan of 48 public nodes in two regions and 12 private ones, one of which produces.
+fn build_plan(local_link: &str, faults: &str) -> Plan {
+    let scenario = format!(
+        r#"
+        seed = 2
+        chain = {{ block_count = 2, witness_kib = [61440], private_producers = true }}
+        topology.sentry_fraction = 0.2
+        groups = [
+            {{ region = "eu", node_count = 30, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = "us", node_count = 30, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [
+            {{ between = ["eu", "eu"], {local_link} }},
+            {{ between = ["us", "us"], {local_link} }},
+            {{ between = ["eu", "us"], rtt_ms = 93 }},
+        ]
+        {faults}
+        "#
+    );
+    Plan::parse(&scenario).unwrap()
+}
+
+const LOCAL_LINK: &str = "rtt_ms = 2";
+
+/// Asserts that the run keeps every promise, and that every block reaches its last node in `time_ms_max`.
+fn check_plan(plan: &Plan, time_ms_max: f64) -> Report {
+    let report = check_history(&run_scenario(plan).unwrap()).unwrap();
+    assert_eq!(report.violations, []);
+    for block in &report.blocks {
+        let time_ms = block.last_node_ms.unwrap();
+        assert!(block.due_node_count > 0);
+        assert!(time_ms <= time_ms_max, "block {} took {time_ms} ms", block.index);
+    }
+    report
+}
+
+/// Applies the fault that `format_fault` returns for a node index to each sentry of the producer in turn.
+fn check_either_sentry(format_fault: impl Fn(usize) -> String) {
+    let plan = build_plan(LOCAL_LINK, "");
+    let producer = plan.blocks[0].producer;
+    for &sentry in &plan.nodes[producer].peers {
+        let faulty_plan = build_plan(LOCAL_LINK, &format_fault(sentry));
+        assert_eq!(faulty_plan.blocks[0].producer, producer);
+        check_plan(&faulty_plan, 1100.0);
+    }
+}
+
+/// Without the private uplinks, the public ones would carry 1.25 copies each.
+#[test]
+fn private_nodes_add_no_load_to_public_uplinks() {
+    let report = check_plan(&build_plan(LOCAL_LINK, ""), 800.0);
+    assert!(report.usage.max_upload_ratio.unwrap() <= 1.2);
+    assert!(report.usage.download_ratio.unwrap() <= 1.02);
+}
+
+#[test]
+fn loss_does_not_starve_the_connections_of_private_nodes() {
+    check_plan(&build_plan("rtt_ms = 2, loss_percent = 0.1", ""), 1100.0);
+}
+
+#[test]
+fn producer_replaces_a_sentry_that_stops_in_mid_block() {
+    check_either_sentry(|node| {
+        format!("faults = [{{ kind = 'pause', at_ms = 250, nodes.indexes = [{node}] }}]")
+    });
+}
+
+#[test]
+fn producer_replaces_a_sentry_without_a_disk() {
+    check_either_sentry(|node| {
+        format!("faults = [{{ kind = 'disk_full', at_ms = -100, nodes.indexes = [{node}] }}]")
+    });
+}
+
+#[test]
+fn producer_replaces_a_sentry_with_a_slow_link() {
+    check_either_sentry(|node| {
+        format!(
+            "faults = [{{ kind = 'throttle', mbit = 50, at_ms = -100, nodes.indexes = [{node}] }}]"
+        )
+    });
+}
+
+#[test]
+fn producer_replaces_a_sentry_that_takes_chunks_and_forwards_none() {
+    for kind in ["'withhold'", "'corrupt_chunks'", "'trickle', mbit = 5"] {
+        check_either_sentry(|node| {
+            format!("adversaries = [{{ kind = {kind}, nodes.indexes = [{node}] }}]")
+        });
+    }
+}
+
+#[test]
+fn sentries_do_not_depend_on_their_private_peers() {
+    let plan = build_plan(LOCAL_LINK, "");
+    let private_nodes = plan.nodes.iter().filter(|node| node.is_private);
+    let indexes: Vec<usize> = private_nodes
+        .map(|node| node.index)
+        .filter(|index| *index != plan.blocks[0].producer)
+        .collect();
+    for fault in [
+        "faults = [{ kind = 'pause', at_ms = 250",
+        "faults = [{ kind = 'throttle', mbit = 100, at_ms = -100",
+        "adversaries = [{ kind = 'withhold'",
+        "adversaries = [{ kind = 'trickle', mbit = 100",
+    ] {
+        check_plan(
+            &build_plan(LOCAL_LINK, &format!("{fault}, nodes.indexes = {indexes:?} }}]")),
+            1100.0,
+        );
+    }
+}
