@@ -30,6 +30,8 @@ pub const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
 pub const SOCKET_BUFFER_BYTES: u64 = 4 << 20;
 /// The same in a fixed mesh, with the packaged `net.core.rmem_max` and `wmem_max`.
 pub const MESH_SOCKET_BUFFER_BYTES: u64 = 8 << 20;
+/// The receive buffer of a connection whose reads are paused.
+pub const PAUSED_BUFFER_BYTES: u64 = 128 << 10;
 /// `TCP_NOTSENT_LOWAT`: a write blocks at this many unsent bytes, and resumes below half of it.
 pub const UNSENT_LIMIT_BYTES: u64 = 128 << 10;
 /// The daemon reports `SendBlocked` while the kernel has not accepted this many queued bytes.

@@ -88,8 +88,14 @@ impl<M> Stack<M> {
         if receiver.needs_window_update() {
             let window_end = receiver.advertise_window();
             let remote = connection.get_remote()?;
-            let ack =
-                Ack { socket: remote.socket, offset: 0, sent_at: 0, window_end, has_loss: false };
+            let ack = Ack {
+                socket: remote.socket,
+                offset: 0,
+                sent_at: 0,
+                window_end,
+                is_window_reduced: false,
+                has_loss: false,
+            };
             self.send_packet(remote.node, 0, NetworkEvent::Ack(ack), context);
         }
         payload
@@ -148,6 +154,7 @@ impl<M> Stack<M> {
                 offset: segment.end_offset,
                 sent_at: segment.sent_at,
                 window_end: receiver.advertise_window(),
+                is_window_reduced: receiver.is_paused,
                 has_loss: std::mem::take(&mut receiver.has_unreported_loss),
             };
             let arrival = link_done_at + paths.get_path(node, peer).delay;

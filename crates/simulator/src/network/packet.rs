@@ -43,6 +43,8 @@ pub struct Ack {
     pub offset: u64,
     pub sent_at: Nanos,
     pub window_end: u64,
+    /// The receive buffer was reduced, so `window_end` may be lower than an earlier one.
+    pub is_window_reduced: bool,
     pub has_loss: bool,
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::packet::{NetworkEvent, Payload, Segment, SocketId};
 use super::queue::InlineQueue;
+use crate::calibration::PAUSED_BUFFER_BYTES;
 use crate::executor::Context;
 use crate::time::{NEVER, Nanos};
 
@@ -99,7 +100,8 @@ impl<M> Receiver<M> {
 
     /// Returns the end of the receive window, and records that the peer has been told.
     pub fn advertise_window(&mut self) -> u64 {
-        self.advertised_window_end = self.consumed_offset + self.buffer_bytes;
+        let buffer_bytes = if self.is_paused { PAUSED_BUFFER_BYTES } else { self.buffer_bytes };
+        self.advertised_window_end = self.consumed_offset + buffer_bytes;
         self.advertised_window_end
     }
 }

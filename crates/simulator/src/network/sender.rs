@@ -162,7 +162,8 @@ impl<M> Sender<M> {
     }
 
     pub fn handle_ack(&mut self, now: Nanos, ack: &Ack) {
-        self.window_end = self.window_end.max(ack.window_end);
+        let kept_end = if ack.is_window_reduced { self.sent_offset } else { self.window_end };
+        self.window_end = kept_end.max(ack.window_end);
         if ack.offset > self.acknowledged_offset {
             let acknowledgment = Acknowledgment {
                 byte_count: ack.offset - self.acknowledged_offset,

@@ -318,13 +318,14 @@ fn unread_connection_blocks_the_sender_after_one_socket_buffer() {
         |peer, is_stopped, context| peer.stack.set_suspended(is_stopped, context),
         |peer, is_stopped, _| peer.stack.set_reads_paused(peer.flows[0].socket, is_stopped),
     ];
-    for set_stopped in set_stopped {
+    for (set_stopped, buffer_chunk_count) in set_stopped.into_iter().zip([64, 2]) {
         let mut network = Network::connect(SHORT_PATH);
         network.update_peer(1, |peer, context| set_stopped(peer, true, context));
         network.send_chunks(0, 200);
         network.advance_by(SECOND);
-        // 4 MiB at the receiver, one or two unsent chunks in the kernel, and one or two in the driver.
-        assert!((66..=68).contains(&network.get_peer(0).flows[0].sent_count));
+        // The receive buffer, one or two unsent chunks in the kernel, and one or two in the driver.
+        let sender_count = network.get_peer(0).flows[0].sent_count - buffer_chunk_count;
+        assert!((2..=4).contains(&sender_count), "sender_count is {sender_count}");
         assert_eq!(network.get_peer(1).received, []);
         network.update_peer(1, |peer, context| set_stopped(peer, false, context));
         network.advance_by(SECOND);
