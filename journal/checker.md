@@ -175,3 +175,66 @@ have 1.5 s from the end of it.
 first process wins a tie. Both process tests assert the error and a delivery, so the change was right. Stability
 was asserted only by the core test, which despite its name accepted either survivor and never started the two
 together. It now requires the first one's connection to last, and a second test covers the tie.
+
+## Second reading of the failure cases
+
+Every case had a test that asserts its result, but six tested only one of the named variants. The added tests all
+passed at once: a single leaf that no bytes match, a schedule that lags across a rotation in a managed topology, a
+producer whose peers all crash, a peer that reads slowly, and a flooder that changes its address. The test of chunks
+that cross a cancel never showed that one had; the failover test now asserts both the cancel and the later bytes.
+
+## Independent scenarios
+
+The random sweep has small networks and witnesses of at most 4 MiB, so no uplink is ever full in it. These runs
+cover what it lacks. Simulated, except the last two rows: one 32-core AMD EPYC machine at a load average of 15 to 40.
+
+| Runs | Network | P1, P2, P4 or P5 broken | With a P3 violation |
+|---|---|---|---|
+| 29 written for one weakness each | 1,000 nodes, up to 100 MiB | 0 | 7 |
+| 150 random, at most 20% faulty | 60 to 200 nodes in six regions, up to 60 MiB | 0 | 38 |
+| 100 more, after the first fixes | the same | 0 | 11 |
+| 60 more, at 251dca5 | the same | 0 | 3 |
+| `sweep --count 5000 --seed 300000` | small | 0 | 87 of 14,233 blocks late |
+| 60 random on `local` and `netns` | 10 or 15 processes, up to 4 MiB | 0 | 1 |
+| 18 written by hand on `local` and `netns` | 5 to 20 processes, up to 128 MiB | 0 | 4 |
+
+A relay changed to accept any signer fails `scenarios/independent/replaced-forger.toml` with `unsigned_commitment`.
+The unchanged one passes it on `sim` and `local`, with the equivocation evidence that seed 77926 had.
+
+Worst block in ms, simulated, 60 MiB. The files are in `scenarios/independent/wide-area`.
+
+| Scenario | When found | At 251dca5 |
+|---|---|---|
+| `neighbors-disk-full` | 4,870 | 1,406 |
+| `neighbors-corrupt` | 4,456 | 1,336 |
+| `throttled-third` | 3,338 | 1,352 |
+| `instant-restarts` | 2,410 | 1,376 |
+| `evicting-readers` | 4,533 | 1,144 |
+| `private-producer` | 8,677 | **1,519** |
+| `after-equivocation` | 9,296 | **1,582** |
+| `mixed-floods` | 1,994 | **1,899** |
+| `lossy-sentries` | 4,965 | **4,921** |
+| `after-bogus-commitment` | 16,233 | **5,927** |
+
+**One collapse lies behind the worst cases.** When a producer stops pushing a witness, every neighbor requests the
+missing chunks from it, and 75 to 97% of what it then sends are chunks that it has sent before. After an
+equivocation it never began: its own header was late, so replies for the previous block outranked the new one. Next
+block over six seeds, 120 nodes:
+
+| Change | ms |
+|---|---|
+| None | 992 to 10,384 |
+| An equivocated block goes to the background | 983 to 6,823 |
+| A node's own block counts as having its header (chosen) | 923 to 1,317 |
+| Both | 928 to 1,399 |
+
+The violations with real processes:
+
+- `flood_commitments` with `count` 50,000 exhausts the producer's budget of useless bytes at its peers. Its next
+  blocks are never delivered within the run, and it receives none; 30,000 is on time. The cap forces this from about
+  95,000 on. The checker has no exemption for it, because the threshold would be the relay's own constant.
+- With 8 MiB caches, old bodies that a node fetched for a returning peer evicted a newer one that awaited its header.
+  At 251dca5 that scenario still has one late read.
+- With witnesses of 128 MiB, two readers a second and the machine overloaded, one block took 2,816 ms, and two reads
+  ended 274 and 296 ms after a late header. The simulator did not reproduce the first, and the cause is unknown.
+  Resident memory peaked at 496 MiB in these runs.
