@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
+use witness_scenario::CongestionControl;
 use witness_simulator::{Trial, run_trial};
 
 #[derive(Args)]
@@ -42,13 +43,18 @@ pub fn run_sweep(arguments: &SweepArguments) -> Result<ExitCode> {
             progress.suspend(|| print_progress!("{}: {failure}", path.display()));
         }
         progress.inc(1);
+        let (missed_count, due_count) = (trial.missed_deadlines.len(), trial.due_block_count);
+        let cubic_count =
+            usize::from(trial.scenario.transport.congestion_control == CongestionControl::Cubic);
         Ok([
             usize::from(!trial.failures.is_empty()),
-            trial.missed_deadlines.len(),
-            trial.due_block_count,
+            missed_count,
+            due_count,
+            missed_count * cubic_count,
+            due_count * cubic_count,
         ])
     };
-    let counts: Vec<[usize; 3]> = pool.install(|| {
+    let counts: Vec<[usize; 5]> = pool.install(|| {
         (0..arguments.count)
             .into_par_iter()
             .with_max_len(1)
@@ -57,9 +63,12 @@ pub fn run_sweep(arguments: &SweepArguments) -> Result<ExitCode> {
     })?;
     progress.finish_and_clear();
 
-    let [failed_count, missed_count, due_count] =
-        [0, 1, 2].map(|column| counts.iter().map(|row| row[column]).sum::<usize>());
+    let [failed_count, missed_count, due_count, cubic_missed_count, cubic_due_count] =
+        [0, 1, 2, 3, 4].map(|column| counts.iter().map(|row| row[column]).sum::<usize>());
     println!("{missed_count} of {due_count} blocks with a deadline were delivered after it");
+    println!(
+        "of those, with congestion_control = \"cubic\": {cubic_missed_count} of {cubic_due_count}"
+    );
     println!("sweep: {} passed, {failed_count} failed", counts.len() - failed_count);
     Ok(if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -29,6 +29,8 @@ pub(super) struct Body<V> {
     protected_until: Timestamp,
     /// This node published the body and its write has not ended. It cannot be fetched again.
     pub is_pinned: bool,
+    /// Only a peer needs the body, so it must not displace others from the disk cache.
+    pub is_proxy: bool,
 }
 
 impl<V> Body<V> {
@@ -86,6 +88,7 @@ impl<V> Cache<V> {
             used_at: now,
             protected_until: 0,
             is_pinned: false,
+            is_proxy: false,
         };
         self.remove(&id);
         self.used_bytes += body.cost_bytes;
@@ -196,7 +199,7 @@ impl<S: ChunkScheme> Node<S> {
             && let Some(body) = self.cache.get(&id)
             && body.is_complete()
             && entry.acceptance == Acceptance::Accepted
-            && !(entry.is_stored || body.is_pinned)
+            && !(entry.is_stored || body.is_pinned || body.is_proxy)
         {
             let chunks = body.chunks.iter().flatten().cloned().collect();
             let commitment = announcement.commitment;

@@ -144,6 +144,9 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.cache.insert_empty(now, id, &announcement.commitment);
         }
+        if let Some(body) = self.cache.get_mut(&id) {
+            body.is_proxy = is_proxy;
+        }
         if is_metered {
             self.fetcher.headerless_budget.charge(now, witness_len);
         }

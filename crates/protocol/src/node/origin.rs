@@ -27,6 +27,8 @@ const ENTRY_MEMBER_COUNT_MIN: usize = 4;
 const ENTRY_PEER_COUNT_MIN: usize = 12;
 /// If it can send nothing for this long, it offers the body and serves requests instead.
 const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
+/// It does so at once for a witness up to this size if most peers have unsubscribed, as on slow links.
+const PULLED_CHUNKS_MAX: u32 = 64;
 /// The entry cell has failed if in this time, plus two round trips, its median member gains less
 /// than this share of the chunks that it was given in the same time before.
 const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
@@ -237,12 +239,17 @@ impl<S: ChunkScheme> Node<S> {
         if self.topology.membership.is_some() {
             self.retry_lost_chunks(now, transfer_index);
         }
+        let live = self.peers.iter().filter(|(_, peer)| peer.is_live(now));
+        let subscriber_count = live.clone().filter(|(_, peer)| peer.is_subscriber).count();
         let transfer = &mut self.transfers[transfer_index];
+        let is_pulled =
+            subscriber_count * 2 < live.count() && transfer.chunk_count <= PULLED_CHUNKS_MAX;
         transfer.used_at = now;
         let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
         transfer.origin.take_if(|origin| {
             is_handed_over.unwrap_or(origin.is_sent() && is_settled)
                 || has_stopped
+                || is_pulled
                 || now > origin.sent_at + ORIGIN_TIMEOUT_US
         });
     }

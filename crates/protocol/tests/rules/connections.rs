@@ -68,6 +68,21 @@ fn two_processes_that_start_together_with_one_identity_leave_one_stable_connecti
 }
 
 #[test]
+fn dial_during_a_pause_is_not_reported_as_a_shared_identity() {
+    let mut network = Network::start_line(3);
+    network.advance_time(3000);
+    network.hosts.iter_mut().for_each(|host| host.closes.clear());
+    network.pause_node(1, 2000);
+    network.advance_time(2200);
+    network.open_connection(0, 1);
+    network.advance_time(1000);
+    let closes: Vec<_> = network.hosts.iter().flat_map(|host| &host.closes).collect();
+    assert!(!closes.is_empty());
+    assert!(closes.iter().all(|(_, reason)| *reason != CloseReason::Duplicate), "{closes:?}");
+    assert_one_stable_connection(&mut network, 0, 1);
+}
+
+#[test]
 fn unknown_identity_is_not_admitted() {
     let mut network = Network::configure_mesh(3, &[(0, 1)]).start();
     network.open_connection(2, 1);

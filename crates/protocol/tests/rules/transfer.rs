@@ -235,6 +235,23 @@ fn evicted_body_is_fetched_again_on_demand() {
 }
 
 #[test]
+fn body_that_only_a_peer_needs_is_not_stored() {
+    let mut network = Network::configure_line(3);
+    for host in &mut network.hosts[1..] {
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (4 * MIB as u64, false);
+    }
+    let mut network = network.start();
+    let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    network.hosts.iter_mut().for_each(|host| host.has_disk_cache = true);
+    network.demand_witness(2, &blocks[0]);
+    network.advance_time(5000);
+    let id = blocks[0].get_commitment_id();
+    assert!(network.hosts[2].stored_bodies.contains_key(&id));
+    assert!(!network.hosts[1].stored_bodies.contains_key(&id));
+}
+
+#[test]
 fn private_producer_and_validator_work_through_sentries() {
     let mut network = Network::configure_managed(10);
     let roster = Network::build_roster(1, 2..10);
