@@ -7,7 +7,7 @@ use witness_commitment::PublicKey;
 
 use crate::delay::{DELAY_US_MAX, DelayEstimator};
 use crate::limits::*;
-use crate::node::{Activity, Lateness, WarmUp};
+use crate::node::{Activity, Lateness, Loss, WarmUp};
 use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
 use crate::{Bypass, ConnectionId, PeerRole, Timestamp};
@@ -111,6 +111,7 @@ pub(crate) struct Peer {
 
     pub activity: Activity,
     pub lateness: Lateness,
+    pub loss: Loss,
 
     pub is_blocked: bool,
     pub is_subscriber: bool,
@@ -158,6 +159,7 @@ impl Peer {
             assigned_until: 0,
             activity: Activity::default(),
             lateness: Lateness::default(),
+            loss: Loss::default(),
             is_blocked: false,
             is_subscriber: false,
             subscription: Subscription::Active,

@@ -91,6 +91,8 @@ pub(crate) struct Stripe {
     pub subscribed_at: Timestamp,
     /// The delay to the farthest node that gets the stripe through this one.
     pub height_ms: u32,
+    /// At the root: how long after a first copy two other peers should have offered the chunk.
+    pub echo_ms: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -98,6 +100,8 @@ pub(crate) struct RouteTable {
     pub producer: PublicKey,
     /// This node holds the producer's key.
     pub is_root: bool,
+    /// A block of the producer was in flight at the last update.
+    pub is_in_use: bool,
     /// Stands for this node in a [`RoutePath`].
     tag: u16,
     pub stripes: [Stripe; STRIPE_COUNT],
@@ -122,6 +126,7 @@ impl RouteTable {
         Self {
             producer,
             is_root,
+            is_in_use: false,
             tag: random.random_range(1..=u16::MAX),
             stripes: Default::default(),
             neighbors: Vec::new(),

@@ -108,6 +108,8 @@ pub(crate) struct Exchange {
     /// The peer sends heartbeats but has stopped answering requests.
     pub is_unresponsive: bool,
     pub useful_bytes: u64,
+    /// Chunks of the stripes subscribed at the peer that another peer delivered first, on request.
+    pub bypassed_bytes: u64,
     pub arrival_rate: ArrivalRate,
     /// The stripes that this node has subscribed to at the peer during the transfer.
     pub credited_stripes: StripeMask,
@@ -115,8 +117,11 @@ pub(crate) struct Exchange {
     /// Pushes that wait for the peer's socket, credit or heartbeat.
     pub deferred: VecDeque<Push>,
     pub push_count: u32,
-    /// Set once this node hands the witness to the peer, its sentry.
     pub handover: Option<Handover>,
+    /// In stripe trees: the earliest time of the next chunk for the peer.
+    pub next_push_at: Timestamp,
+    /// At the root of stripe trees: when the peer got the first copy of which chunk.
+    pub first_copies: Vec<(Timestamp, u32)>,
     /// Pushes without a duty go to `Transfer::spare_pushes`.
     pub is_served_last: bool,
     /// The peer's unanswered requests, and those of them that can be served.

@@ -29,7 +29,7 @@ pub const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
 /// `SO_SNDBUF` and `SO_RCVBUF`: limits the bytes in flight, and the bytes that wait for a reader.
 pub const SOCKET_BUFFER_BYTES: u64 = 4 << 20;
 /// The same in a fixed mesh, with the packaged `net.core.rmem_max` and `wmem_max`.
-pub const MESH_SOCKET_BUFFER_BYTES: u64 = 8 << 20;
+pub const MESH_SOCKET_BUFFER_BYTES: u64 = 20 << 20;
 /// The receive buffer of a connection whose reads are paused.
 pub const PAUSED_BUFFER_BYTES: u64 = 128 << 10;
 /// `TCP_NOTSENT_LOWAT`: a write blocks at this many unsent bytes, and resumes below half of it.

@@ -7,8 +7,8 @@ use witness_commitment::CHUNK_LEN;
 
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
-use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
-use crate::peer::{Peer, Slot};
+use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US, SECOND_US};
+use crate::peer::Slot;
 use crate::route_table::{RouteTable, expand_mask, get_stripe};
 use crate::*;
 
@@ -18,18 +18,6 @@ const LATENESS_US_MAX: u64 = 3000 * MILLISECOND_US;
 const DECAY_TICK_COUNT: u64 = 512;
 /// It also loses one part in this many for each useful chunk.
 const RECOVERY_CHUNK_COUNT: u64 = 64;
-/// A retransmission holds a heartbeat back by most of a round trip, and by at least this time.
-const HOLD_RTT_PERCENT: u64 = 75;
-const HOLD_US_MIN: u64 = 10 * MILLISECOND_US;
-/// Slow start does the same, for this many round trips of a new connection plus the margin.
-const SLOW_START_RTT_COUNT: u64 = 9;
-const SLOW_START_MARGIN_US: u64 = 500 * MILLISECOND_US;
-/// This node's paths are lossy if heartbeats of this many peers were held back within this time.
-const LOSSY_PEER_COUNT: usize = 2;
-const LOSS_MEMORY_US: u64 = 10_000 * MILLISECOND_US;
-/// `Lateness::gap_us` on a lossy path: this share of the round trip, plus the margin.
-const GAP_RTT_PERCENT: u64 = 130;
-const GAP_MARGIN_US: u64 = 130 * MILLISECOND_US;
 /// A parent's rate is averaged over this time, and judged once it has owed a chunk for that long.
 const RATE_WINDOW_US: u64 = 80 * MILLISECOND_US;
 /// A parent has stalled if it needs longer, at its recent rate, for the chunks that it owes.
@@ -42,9 +30,17 @@ const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
 /// first copies that the root gave it reach nobody.
 const SLOW_GAIN: u64 = 2;
 const DEAD_END_GAIN: u64 = 30;
-/// For each chunk that another peer delivered on request, if the parent has sent less than the bytes.
-const REPAIR_LATENESS_US: u64 = 10 * MILLISECOND_US;
-const PRODUCTIVE_BYTES_MIN: u64 = 4 * CHUNK_LEN as u64;
+/// For each chunk that another peer delivered on request, once those outnumber the parent's own.
+/// An honest peer with poor routes looks the same, so this alone never counts as a stall.
+const REPAIR_LATENESS_US: u64 = 40 * MILLISECOND_US;
+const STALLED_US_MIN: u64 = LATENESS_US_MAX / 2;
+/// The root judges an entry by the first copies whose echo is overdue by this time.
+const ECHO_OVERDUE_US: u64 = 30 * MILLISECOND_US;
+/// The entry has stalled if there are this many, and other peers offer less than this share of them.
+const ECHO_COUNT_MIN: usize = 8;
+const ECHO_PERCENT_MIN: usize = 20;
+/// An entry that still reports this many subscriptions after a block was probably not the cause.
+const READMISSION_SUBSCRIPTION_COUNT: u32 = 12;
 /// Bounds the work of one check.
 const OWED_CHUNKS_MAX: usize = 64;
 
@@ -73,6 +69,10 @@ impl ArrivalRate {
         self.weight_us = self.weight_us * RATE_WINDOW_US / (RATE_WINDOW_US + elapsed_us);
     }
 
+    pub fn get_chunks_per_s(&self) -> u64 {
+        self.weight_us * SECOND_US / (RATE_WINDOW_US * RATE_WINDOW_US)
+    }
+
     pub fn estimate_duration_us(&self, chunk_count: usize) -> u64 {
         chunk_count as u64 * RATE_WINDOW_US * RATE_WINDOW_US / self.weight_us.max(1)
     }
@@ -82,17 +82,14 @@ impl ArrivalRate {
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
     pub penalty_us: u64,
-    /// How much longer the peer may be silent. On a lossy path each retransmission holds the
-    /// heartbeats back for a round trip, which must not count as a failure.
-    pub gap_us: u64,
-    /// When a heartbeat was last held back like that.
-    held_back_at: Option<Timestamp>,
+    /// At the root: the peer's penalty was lifted once.
+    was_readmitted: bool,
 }
 
 impl Lateness {
     /// Returns true if the peer has recently stopped forwarding, and has not made up for it.
     pub fn is_stalled(&self) -> bool {
-        self.penalty_us > LATENESS_US_MAX / 2
+        self.penalty_us > STALLED_US_MIN
     }
 
     fn add_penalty(&mut self, penalty_us: u64) {
@@ -108,31 +105,7 @@ impl Lateness {
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn decay_lateness(&mut self) {
         for peer in self.peers.iter_mut() {
-            for value_us in [&mut peer.lateness.penalty_us, &mut peer.lateness.gap_us] {
-                *value_us -= value_us.div_ceil(DECAY_TICK_COUNT);
-            }
-        }
-    }
-
-    /// Looks for packet loss in the peer's latest heartbeat. `previous_queue_us` is the queueing
-    /// delay of the one before. The first loss on a long path would show too late, so loss on a few
-    /// paths makes this node tolerate it on all.
-    pub(super) fn detect_loss(&mut self, now: Timestamp, slot: Slot, previous_queue_us: u64) {
-        let peer = &mut self.peers[slot];
-        let rtt_us = peer.delay.get_rtt_us();
-        let hold_us = HOLD_US_MIN.max(rtt_us * HOLD_RTT_PERCENT / 100);
-        if self.router.tables.is_empty()
-            || now < peer.connected_at + SLOW_START_RTT_COUNT * rtt_us + SLOW_START_MARGIN_US
-            || peer.delay.inbound_queue_us < previous_queue_us + hold_us
-        {
-            return;
-        }
-        peer.lateness.held_back_at = Some(now);
-        let times = self.peers.iter().filter_map(|(_, peer)| peer.lateness.held_back_at);
-        if times.filter(|at| now < at + LOSS_MEMORY_US).count() >= LOSSY_PEER_COUNT {
-            for Peer { lateness, delay, .. } in self.peers.iter_mut() {
-                lateness.gap_us = delay.get_rtt_us() * GAP_RTT_PERCENT / 100 + GAP_MARGIN_US;
-            }
+            peer.lateness.penalty_us -= peer.lateness.penalty_us.div_ceil(DECAY_TICK_COUNT);
         }
     }
 
@@ -146,10 +119,13 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let table = self.find_stripe_table(transfer_index);
         let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
-        let exchanges = &self.transfers[transfer_index].exchanges;
-        let is_idle = |slot: Slot| exchanges[slot].useful_bytes < PRODUCTIVE_BYTES_MIN;
-        if let Some(slot) = parent.filter(|slot| *slot != server && is_idle(*slot)) {
-            self.peers[slot].lateness.add_penalty(REPAIR_LATENESS_US);
+        let Some(slot) = parent.filter(|slot| *slot != server) else { return };
+        let exchange = &mut self.transfers[transfer_index].exchanges[slot];
+        exchange.bypassed_bytes += CHUNK_LEN as u64;
+        if exchange.bypassed_bytes > exchange.useful_bytes {
+            let lateness = &mut self.peers[slot].lateness;
+            let room_us = STALLED_US_MIN.saturating_sub(lateness.penalty_us);
+            lateness.add_penalty(REPAIR_LATENESS_US.min(room_us));
         }
     }
 
@@ -191,7 +167,8 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Pace {
         let exchange = &self.transfers[transfer_index].exchanges[slot];
         if table.is_root {
-            return if exchange.has_false_offer {
+            return if exchange.has_false_offer || self.lacks_echo(now, table, transfer_index, slot)
+            {
                 Pace::Stalled
             } else if table.is_dead_end(now, slot) {
                 Pace::DeadEnd
@@ -211,6 +188,48 @@ impl<S: ChunkScheme> Node<S> {
             Pace::Slow
         } else {
             Pace::Timely
+        }
+    }
+
+    /// At the root, returns true if the entry's first copies do not reach the root's other peers.
+    /// Their offers show that sooner than their routes, which in a large mesh take half a second to
+    /// run out of stale alternatives.
+    fn lacks_echo(
+        &self,
+        now: Timestamp,
+        table: &RouteTable,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> bool {
+        let transfer = &self.transfers[transfer_index];
+        let overdue_us = ECHO_OVERDUE_US + self.peers[slot].loss.get_gap_us(now);
+        let due = transfer.exchanges[slot].first_copies.iter().filter(|(sent_at, index)| {
+            let stripe = &table.stripes[get_stripe(*index)];
+            let due_at = stripe.echo_ms.map(|ms| sent_at + u64::from(ms) * MILLISECOND_US);
+            // The echo of a tree that was rebuilt during this block is unknown.
+            stripe.subscribed_at <= transfer.opened_at
+                && due_at.is_some_and(|at| now > at + overdue_us)
+        });
+        let is_echoed = |index: u32| {
+            let mut others = transfer.exchanges.iter().enumerate().filter(|(it, _)| *it != slot);
+            others.any(|(_, other)| !other.has_false_offer && other.has_offered(index))
+        };
+        let due_count = due.clone().count();
+        let echo_count = due.filter(|(_, index)| is_echoed(*index)).count();
+        due_count >= ECHO_COUNT_MIN && echo_count * 100 < due_count * ECHO_PERCENT_MIN
+    }
+
+    /// At the root between blocks, lifts the penalty of each peer that others still subscribe at.
+    /// A failure further down can look like that of the entry, and the root receives no chunks by
+    /// which an entry could recover. The count is only a claim, so it is believed once.
+    pub(super) fn readmit_entries(&mut self, table_index: usize) {
+        for (slot, neighbor) in self.router.tables[table_index].neighbors.iter().enumerate() {
+            if neighbor.other_count >= READMISSION_SUBSCRIPTION_COUNT
+                && self.peers.get(slot).is_some_and(|peer| peer.lateness.is_stalled())
+                && !std::mem::replace(&mut self.peers[slot].lateness.was_readmitted, true)
+            {
+                self.peers[slot].lateness.penalty_us = 0;
+            }
         }
     }
 
@@ -240,7 +259,7 @@ impl<S: ChunkScheme> Node<S> {
         let credited_at = (self.timelines.get(&transfer.id))
             .filter(|_| exchange.useful_bytes >= credit_bytes / 2)
             .and_then(|timeline| Some(timeline.first_chunk_at? + rtt_us));
-        (owed_count, due_at.max(credited_at.unwrap_or(0)) + peer.lateness.gap_us)
+        (owed_count, due_at.max(credited_at.unwrap_or(0)) + peer.loss.get_gap_us(now))
     }
 
     /// Returns true if a parent offers nothing, long after its route should have brought it a

@@ -14,7 +14,7 @@
 //! | `activity` | which members do their share of the forwarding |
 //! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
 //! | `shared_duty` | a peer that gives one duty to many members |
-//! | `routes`, `stripes`, `lateness`, `shortcuts` | stripe trees without a cell: building, forwarding, repair |
+//! | `routes`, `stripes`, `lateness`, `loss`, `shortcuts` | stripe trees without a cell: building, forwarding, repair |
 //! | `blame` | offenses, budgets, bans and flooders |
 
 mod activity;
@@ -29,6 +29,7 @@ mod fetch;
 mod handover;
 mod hedge;
 mod lateness;
+mod loss;
 mod origin;
 mod padding;
 mod pull;
@@ -56,6 +57,7 @@ use witness_commitment::{CommitmentId, PublicKey};
 pub(crate) use self::activity::{Activity, Round};
 pub(crate) use self::handover::Handover;
 pub(crate) use self::lateness::{ArrivalRate, Lateness};
+pub(crate) use self::loss::Loss;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::padding::WarmUp;
 use crate::downlink::Downlink;

@@ -78,6 +78,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.counters.padding_bytes_received += u64::from(len);
         peer.warm_up.is_finished |= now > peer.warm_up.step_deadline;
+        self.detect_padding_hold(now, slot);
         self.request_padding(now, slot);
         Ok(Usefulness::Useful)
     }

@@ -15,7 +15,7 @@ use crate::wire::get_frame_len;
 use crate::*;
 
 /// Loads are compared for a stripe of this length: that of a 64 MiB witness.
-const REFERENCE_STRIPE_CHUNKS: usize = 32;
+pub(super) const REFERENCE_STRIPE_CHUNKS: usize = 32;
 /// The bytes that a connection carries per round trip without delay: half of its socket buffers.
 const WINDOW_BYTES: u64 = 4 * MIB;
 /// Caps what a peer can claim, so that prices cannot overflow.
@@ -23,12 +23,16 @@ const STRIPE_MS_MAX: u16 = 200;
 const SUBSCRIPTION_COUNT_MAX: u16 = 256;
 /// How long after connecting a peer may be silent while it owes padding.
 const WARM_UP_US: u64 = 3000 * MILLISECOND_US;
+/// A silence that follows a longer queue is probably a drop, which takes a round trip to repair.
+const OVERFLOW_QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// The root sees no downloads, so it assumes that a block is in flight for this long.
 const ROOT_BUSY_US: u64 = 1300 * MILLISECOND_US;
 /// Changes that arrive within this time are forwarded together.
 const BATCH_US: u64 = 3 * MILLISECOND_US;
 /// Queueing at each hop. It also keeps trees shallow, and their loops within a `RoutePath`.
 const HOP_MS: u32 = 15;
+/// Scales the delay of a lossy path, where most chunks wait for a retransmission.
+const LOSSY_DELAY_PERCENT: u64 = 200;
 /// Added to the routes of a peer that floods or has committed an offense.
 const FLOODER_MS: u32 = 500;
 /// A smaller change of a delay waits for the next balancing step, unless it is a rise by a quarter.
@@ -72,7 +76,9 @@ impl Router {
 /// Returns true unless the peer has failed. Heartbeats also wait for retransmissions, and behind
 /// padding while a connection is in slow start.
 pub(super) fn is_usable(now: Timestamp, peer: &Peer) -> bool {
-    now <= peer.expected_by + peer.lateness.gap_us
+    let is_overflowing = peer.delay.inbound_queue_us > OVERFLOW_QUEUE_US;
+    let recovery_us = if is_overflowing { peer.delay.get_rtt_us() } else { 0 };
+    now <= peer.expected_by + peer.loss.get_gap_us(now).max(recovery_us)
         || (peer.padding_credit_bytes > 0 && now < peer.connected_at + WARM_UP_US)
 }
 
@@ -94,8 +100,10 @@ fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
     let flooder_ms = if peer.is_flooding(now) { FLOODER_MS } else { 0 };
     let stripe_bytes = (REFERENCE_STRIPE_CHUNKS * witness_commitment::CHUNK_LEN) as u64;
     let penalty_ms = (peer.lateness.penalty_us / (32 * MILLISECOND_US)) as u32 * 32;
+    let path_us =
+        if peer.loss.get_gap_us(now) > 0 { rtt_us * LOSSY_DELAY_PERCENT / 100 } else { rtt_us };
     Some(Link {
-        delay_ms: (rtt_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + flooder_ms + penalty_ms,
+        delay_ms: (path_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + flooder_ms + penalty_ms,
         stripe_ms: (rtt_us * stripe_bytes / WINDOW_BYTES / (4 * MILLISECOND_US)) as u32 * 4,
     })
 }
@@ -192,8 +200,12 @@ impl<S: ChunkScheme> Node<S> {
                     || (table.is_root && now < transfer.opened_at + ROOT_BUSY_US);
                 is_active && transfer.is_live() && transfer.get_key().producer == table.producer
             });
+            let has_ended = std::mem::replace(&mut table.is_in_use, is_in_use) && !is_in_use;
             if table.is_root {
                 table.select_entries(now, &links, !is_in_use);
+                if has_ended {
+                    self.readmit_entries(table_index);
+                }
             } else {
                 if is_balance_due && !is_in_use {
                     table.resolve_tag_collision(&mut self.random);

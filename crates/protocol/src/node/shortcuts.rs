@@ -7,7 +7,7 @@
 
 use super::{Node, TransferIndex};
 use crate::chunk_set::{ChunkSet, iterate_word};
-use crate::limits::MILLISECOND_US;
+use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::Slot;
 use crate::route_table::{RouteTable, STRIPE_COUNT, expand_mask, get_stripe};
 use crate::*;
@@ -25,6 +25,11 @@ const PARENT_RTT_PERCENT: u64 = 70;
 const BACKLOG_WEIGHT: u64 = 2;
 /// A parent needs at most its weighted backlog plus this time for the chunks that it holds.
 const QUEUE_MARGIN_US: u64 = 20 * MILLISECOND_US;
+/// A downlink with a longer queue is the bottleneck, and a duplicate only delays other chunks.
+const DOWNLINK_QUEUE_US_MAX: u64 = 10 * MILLISECOND_US;
+/// Beyond this share of the link, only peers within this round trip are asked.
+const DOWNLINK_PERCENT_MAX: u64 = 55;
+const NEAR_RTT_US_MAX: u64 = 60 * MILLISECOND_US;
 /// An older offer is requested whatever the parent claims, also from the parent itself.
 const OVERDUE_US: u64 = 600 * MILLISECOND_US;
 /// Caps what a server's penalty adds to `OVERDUE_US`.
@@ -73,11 +78,15 @@ impl<S: ChunkScheme> Node<S> {
             let exchange = &transfer.exchanges[slot];
             let subscribed = expand_mask(table.neighbors[slot].subscribed);
             let backlog_us = peer.busy_until.saturating_sub(now);
-            let missing = (0..transfer.chunk_count.div_ceil(64) as usize)
-                .flat_map(|word| iterate_word(word, subscribed & !transfer.held.get_word(word)))
-                .take_while(|index| *index < transfer.chunk_count);
+            let summary = exchange.summary.as_deref();
+            let list_unsettled = |word: usize| {
+                let offered = summary.map_or(0, |summary| summary.get_word(word));
+                iterate_word(word, subscribed & !(transfer.held.get_word(word) & offered))
+            };
+            let unsettled =
+                (0..transfer.chunk_count.div_ceil(64) as usize).flat_map(list_unsettled);
             let (mut owed_count, mut upstream_waits_us) = (0, [0; STRIPE_COUNT]);
-            for index in missing {
+            for index in unsettled.take_while(|index| *index < transfer.chunk_count) {
                 let stripe = get_stripe(index);
                 let upstream_us = if exchange.has_offered(index) {
                     owed_count += 1;
@@ -97,6 +106,17 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         Some(ParentWaits(waits_us))
+    }
+
+    /// Returns false if a duplicate from the peer would only delay other chunks. A distant peer's
+    /// replies arrive long after the decision, so they need more room.
+    fn has_downlink_room(&self, now: Timestamp, transfer_index: TransferIndex, slot: Slot) -> bool {
+        let exchanges = self.transfers[transfer_index].exchanges.iter();
+        let chunks_per_s: u64 = exchanges.map(|it| it.arrival_rate.get_chunks_per_s()).sum();
+        let load_percent = chunks_per_s * self.pacer.get_send_time_us(1) * 100 / SECOND_US;
+        self.get_downlink_queue_us(now) <= DOWNLINK_QUEUE_US_MAX
+            && (load_percent <= DOWNLINK_PERCENT_MAX
+                || self.peers[slot].delay.get_rtt_us() <= NEAR_RTT_US_MAX)
     }
 
     /// Returns the chunks that the peer in `slot` offers and that are left to their parents.
@@ -120,6 +140,7 @@ impl<S: ChunkScheme> Node<S> {
             + BACKLOG_WEIGHT * peer.busy_until.saturating_sub(now)
             + exchange.open_requests.len() as u64 * chunk_us
             + peer.lateness.penalty_us;
+        let has_room = self.has_downlink_room(now, transfer_index, slot);
         for offer in &exchange.offers {
             let (word, age_us) = (offer.word_index, now - offer.offered_at);
             let settled = transfer.held.get_word(word) | exchange.requested.get_word(word);
@@ -137,7 +158,7 @@ impl<S: ChunkScheme> Node<S> {
                     reaches_leaves_at + wait_us > late_at
                         && wait_us > reply_us + GAIN_US + margin_us
                 };
-                if age_us <= overdue_us && (parent == slot || !is_gain) {
+                if age_us <= overdue_us && (parent == slot || !is_gain || !has_room) {
                     expected.insert(index);
                 } else if !transfer.pending.iter().any(|pending| pending.contains(index)) {
                     reply_us += chunk_us;

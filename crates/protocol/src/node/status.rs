@@ -173,7 +173,7 @@ impl<S: ChunkScheme> Node<S> {
         peer.is_sentry = status.is_sentry && peer.role == PeerRole::Configured;
         peer.bypass = status.bypass;
         peer.private_percent = status.private_percent.into();
-        self.detect_loss(now, slot, previous_queue_us);
+        self.detect_heartbeat_hold(now, slot, previous_queue_us);
         self.request_padding(now, slot);
         if is_first {
             // The answer completes the peer's measurement of the round trip.

@@ -3,7 +3,7 @@
 //! A node pushes each chunk to the peers that subscribe to its stripe. Replies to requests share
 //! the same queue.
 
-use super::routes::is_usable;
+use super::routes::{REFERENCE_STRIPE_CHUNKS, is_usable};
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
@@ -14,6 +14,13 @@ use crate::*;
 
 /// A peer that has requested more than one part in this many of a witness is served last.
 const GREEDY_SHARE: u32 = 4;
+/// From this round trip on, a peer's parents together use the first share of its link, and each at
+/// least the second.
+const LIMITED_RTT_US_MIN: u64 = 100 * MILLISECOND_US;
+const SHARE_PERCENT: u64 = 110;
+const SHARE_PERCENT_MIN: u64 = 25;
+/// How much of its share a parent can save up.
+const PUSH_BURST_US: u64 = 20 * MILLISECOND_US;
 /// A peer that is owed chunks gets one at least this often.
 const SERVICE_INTERVAL_US: u64 = 20 * MILLISECOND_US;
 
@@ -62,17 +69,52 @@ impl<S: ChunkScheme> Node<S> {
         let Some(table) = self.find_stripe_table(transfer_index) else { return false };
         let candidates = (self.peers.iter())
             .filter(|(_, peer)| is_usable(now, peer) && !peer.is_blocked)
+            .filter(|(slot, _)| now >= self.transfers[transfer_index].exchanges[*slot].next_push_at)
             .filter(|(_, peer)| !peer.is_flooding(now) || self.can_serve_flooders(now))
             .filter_map(|(slot, _)| self.select_chunk(now, table, transfer_index, slot));
         let Some((_, index, slot)) = candidates.min() else { return false };
+        let interval_us = self.get_push_interval_us(table, transfer_index, slot);
+        let is_entry = table.is_root && table.stripes[get_stripe(index)].parent == Some(slot);
         let Some(chunk) = self.read_cached_chunk(transfer_index, index) else { return false };
         let transfer = &mut self.transfers[transfer_index];
         if let Some(origin) = &mut transfer.origin {
             (origin.next_index, origin.sent_at) = (origin.next_index.max(index + 1), now);
         }
+        let next_push_at = &mut transfer.exchanges[slot].next_push_at;
+        *next_push_at = now.saturating_sub(PUSH_BURST_US).max(*next_push_at) + interval_us;
+        if is_entry {
+            transfer.exchanges[slot].first_copies.push((now, index));
+        }
         transfer.exchanges[slot].push_count += 1;
         self.send_chunk(now, transfer_index, slot, None, chunk);
         true
+    }
+
+    /// Returns the least time between two chunks for the peer. Parents that all catch up at once
+    /// would overflow its downlink, and on a long path each drop costs a round trip. So each uses a
+    /// share of that link, in proportion to its part of the missing chunks.
+    fn get_push_interval_us(
+        &self,
+        table: &RouteTable,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> u64 {
+        let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
+        let exchange = &transfer.exchanges[slot];
+        let is_limited = !table.is_root && peer.delay.get_rtt_us() >= LIMITED_RTT_US_MIN;
+        let Some(summary) = exchange.summary.as_deref().filter(|_| is_limited) else { return 0 };
+        let pushed = expand_mask(table.get_pushed_stripes(slot));
+        let words = summary.full_word_count as usize..transfer.chunk_count.div_ceil(64) as usize;
+        let count_own = |word: usize| {
+            ((pushed | exchange.ever_requested.get_word(word)) & !summary.get_word(word))
+                .count_ones()
+        };
+        let own_count = u64::from(words.map(count_own).sum::<u32>());
+        let missing_count = u64::from(transfer.chunk_count - exchange.summary_count).max(1);
+        let percent = (own_count * SHARE_PERCENT / missing_count).max(SHARE_PERCENT_MIN);
+        // The peer's uplink stands in for its downlink.
+        let stripe_us = u64::from(table.neighbors[slot].stripe_ms) * MILLISECOND_US;
+        stripe_us / REFERENCE_STRIPE_CHUNKS as u64 * 100 / percent
     }
 
     /// Returns the deadline and index of the peer's most urgent chunk. The deadline is the time at

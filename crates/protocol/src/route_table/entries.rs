@@ -11,6 +11,7 @@ const ENTRY_FAN_OUT: u32 = 5;
 const DEAD_END_MS: u32 = 200;
 /// The least gain for which the root moves a first copy: between blocks, and during one.
 const ENTRY_MARGINS_MS: (u32, u32) = (20, 300);
+const ECHO_RANK: usize = 2;
 /// The time for a new first copy to show in the routes of the root's other peers.
 const SETTLING_US: u64 = 1000 * MILLISECOND_US;
 
@@ -34,12 +35,30 @@ impl RouteTable {
                 self.set_parent(now, index, best.map(|(_, slot)| slot));
             }
             let delay_ms = self.find_return_delay_ms(links, index).unwrap_or(0);
+            if may_balance {
+                self.stripes[index].echo_ms = self.estimate_echo_ms(links, index);
+            }
             let stripe = &mut self.stripes[index];
             stripe.delay_ms = delay_ms;
             if may_balance || now <= stripe.subscribed_at + SETTLING_US {
                 stripe.compared_delay_ms = delay_ms;
             }
         }
+    }
+
+    /// Returns the second lowest delay after which another peer's offer of a chunk arrives here. The
+    /// lowest alone would often pass through a failed node.
+    fn estimate_echo_ms(&self, links: &[Option<Link>], index: usize) -> Option<u32> {
+        let others = (0..links.len()).filter(|slot| self.stripes[index].parent != Some(*slot));
+        let echoes = others.filter_map(|slot| match self.neighbors[slot].received[index] {
+            Route::Offered { delay_ms: delay_ms @ ..SECOND_COPY_MS, .. } => {
+                Some(u32::from(delay_ms) + links[slot]?.delay_ms)
+            }
+            _ => None,
+        });
+        let mut echoes_ms: Vec<u32> = echoes.collect();
+        echoes_ms.sort_unstable();
+        echoes_ms.into_iter().take(ECHO_RANK).max()
     }
 
     /// Returns the least delay with which a peer other than the parent gets the stripe,

@@ -166,3 +166,31 @@ fn flood_of_routes_is_read_at_a_capped_rate() {
     let byte_count = network.hosts[2].read_byte_counts[&1];
     assert!((MIB as u64..byte_count_max).contains(&byte_count), "read {byte_count} bytes");
 }
+
+#[test]
+fn node_draws_a_new_tag_if_an_upstream_node_has_the_same() {
+    let mut network = Network::configure_line(4).start();
+    network.advance_time(1000);
+    // Node 2 reveals its tag in the routes that it sends to node 3.
+    let paths = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let recorded_paths = paths.clone();
+    network.set_filter(2, move |_, message| {
+        if let Message::Routes(routes) = message
+            && let Some((_, Route::Offered { path, .. })) = routes.changes.first()
+        {
+            recorded_paths.lock().unwrap().push(*path);
+        }
+        true
+    });
+    let mut inject_path = |path| {
+        let routes = build_routes(list_changes(Route::Offered { delay_ms: 200, path }));
+        network.inject_message(1, 2, &Message::Routes(Box::new(routes)));
+        network.advance_time(1000);
+    };
+    inject_path([0; 8]);
+    let tag = paths.lock().unwrap().last().unwrap()[0];
+    inject_path([tag; 8]);
+
+    network.assert_on_time(&Block::new(PRODUCER, 1, WITNESS_LEN));
+    assert_eq!(count_requests(&network), 0);
+}

@@ -10,8 +10,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Holds one round trip of a long path at a tenth of a 1 Gbit/s link, with room for a burst.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// In a fixed mesh, two or three long paths may have to carry a whole link.
-const MESH_SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// In a fixed mesh, failures can leave a node with one long path, which must carry a whole link.
+const MESH_SOCKET_BUFFER_BYTES: usize = 20 << 20;
 
 /// The receive buffer of a connection whose reads are paused. It holds seconds of heartbeats.
 const PAUSED_BUFFER_BYTES: usize = 128 << 10;
