@@ -24,7 +24,7 @@ const HEIGHT_MS_MAX: u32 = 400;
 /// Heights are rounded up to a multiple of this, so that small changes cause no message.
 const HEIGHT_STEP_MS: u32 = 16;
 /// How long one stripe occupies an uplink of 1 Gbit/s.
-const STRIPE_MS: u32 = 17;
+pub(crate) const STRIPE_MS: u32 = 17;
 /// The price of an uplink is its busy time squared, over this.
 const UPLINK_SCALE_MS: u32 = 600;
 /// The price of a connection is half of its busy time beyond this.

@@ -41,6 +41,11 @@ impl Loss {
         if now < self.lossy_until { self.gap_us } else { 0 }
     }
 
+    /// Returns the part of a heartbeat's delay that retransmissions do not explain.
+    pub fn discount_holds(&self, now: Timestamp, delay_us: u64) -> u64 {
+        delay_us.saturating_sub(self.get_gap_us(now).saturating_sub(GAP_MARGIN_US))
+    }
+
     fn count_holds(&self, now: Timestamp) -> u32 {
         if now < self.held_at + HOLD_MEMORY_US { self.hold_count } else { 0 }
     }

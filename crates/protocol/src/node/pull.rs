@@ -108,7 +108,8 @@ impl<S: ChunkScheme> Node<S> {
             members.clone().filter(|peer| peer.is_live(now)).count() * 2 < members.count();
         let samples =
             peers.filter(|peer| peer.is_live(now) && (is_cell_silent || peer.is_cell_member()));
-        get_quantile(samples.map(|peer| peer.delay.inbound_queue_us).collect(), 33).unwrap_or(0)
+        let queues = samples.map(|peer| peer.loss.discount_holds(now, peer.delay.inbound_queue_us));
+        get_quantile(queues.collect(), 33).unwrap_or(0)
     }
 
     pub(super) fn measure_downlink(&mut self, now: Timestamp) {

@@ -113,9 +113,11 @@ impl<S: ChunkScheme> Node<S> {
             let is_warm = now > peer.connected_at + SLOW_START_RTT_COUNT * peer.delay.get_rtt_us();
             if is_warm && peer.expected_by + FAILED_LEAD_US > started_at {
                 peer_count += 1;
-                delayed_count +=
-                    u32::from(peer.is_live(now) && peer.delay.inbound_queue_us > QUEUE_US);
-                silent_count += u32::from(!peer.is_live(now));
+                let queue_us = peer.loss.discount_holds(now, peer.delay.inbound_queue_us);
+                let is_silent =
+                    peer.loss.discount_holds(now, now.saturating_sub(peer.expected_by)) > 0;
+                delayed_count += u32::from(!is_silent && queue_us > QUEUE_US);
+                silent_count += u32::from(is_silent);
             }
         }
         peer_count > 1 && delayed_count > 0 && (delayed_count + silent_count) * 3 >= peer_count * 2

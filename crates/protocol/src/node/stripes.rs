@@ -8,7 +8,9 @@ use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
-use crate::route_table::{RouteTable, STRIPE_COUNT, StripeMask, expand_mask, get_stripe};
+use crate::route_table::{
+    RouteTable, STRIPE_COUNT, STRIPE_MS, StripeMask, expand_mask, get_stripe,
+};
 use crate::transfer::Transfer;
 use crate::*;
 
@@ -112,8 +114,8 @@ impl<S: ChunkScheme> Node<S> {
         let own_count = u64::from(words.map(count_own).sum::<u32>());
         let missing_count = u64::from(transfer.chunk_count - exchange.summary_count).max(1);
         let percent = (own_count * SHARE_PERCENT / missing_count).max(SHARE_PERCENT_MIN);
-        // The peer's uplink stands in for its downlink.
-        let stripe_us = u64::from(table.neighbors[slot].stripe_ms) * MILLISECOND_US;
+        // The downlink's rate is unknown. It is assumed to be at least the uplink's, and 1 Gbit/s.
+        let stripe_us = u64::from(table.neighbors[slot].stripe_ms.min(STRIPE_MS)) * MILLISECOND_US;
         stripe_us / REFERENCE_STRIPE_CHUNKS as u64 * 100 / percent
     }
 

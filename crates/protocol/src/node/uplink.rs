@@ -180,7 +180,9 @@ impl<S: ChunkScheme> Node<S> {
             (false, Some(_)) => false,
         };
         let is_blocked = is_blocked || self.has_private_queue(now);
-        let delays = samples.map(|peer| peer.delay.outbound_queue_us).collect();
+        let delays = samples
+            .map(|peer| peer.loss.discount_holds(now, peer.delay.outbound_queue_us))
+            .collect();
         // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
         let percent = if self.topology.membership.is_none() {
             20
