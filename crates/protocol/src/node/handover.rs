@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use super::origin::{Origin, SPREAD_SAMPLE_CHUNKS_MIN};
 use super::sentry::ISOLATED_PERCENT;
 use super::{Node, TransferIndex};
-use crate::limits::MILLISECOND_US;
+use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Peer, Slot};
 use crate::transfer::Push;
 use crate::{ChunkScheme, Duty, Timestamp};
@@ -26,6 +26,9 @@ const REPEATED_SPREAD_PERCENT: u32 = 3;
 const EXTRA_PROMOTION_COUNT: u32 = 1;
 /// A sentry that gets no chunk for this long has been replaced, and takes pushes again.
 const HANDOVER_TIMEOUT_US: u64 = 80 * MILLISECOND_US;
+/// With more unsent chunks, if they are three quarters of all, a sentry counts as isolated for a time.
+const UNSENT_CHUNKS_MAX: u32 = 128;
+const ISOLATION_US: u64 = 30 * SECOND_US;
 /// A sentry that takes less than this part of the uplink leaves the rest to the one before it.
 const SLOW_PERCENT: u64 = 40;
 
@@ -164,8 +167,8 @@ impl<S: ChunkScheme> Node<S> {
                 .all(|(slot, _)| transfer.exchanges[slot].summary_count == transfer.chunk_count)
     }
 
-    /// Returns true if two thirds of this node's cell take no chunks from it. It is then a poor
-    /// observer and a poor origin, which it tells its private peers.
+    /// Returns true if two thirds of this node's cell take no chunks from it, or it has just failed as
+    /// an origin. It is then a poor observer too, which it tells its private peers.
     pub(super) fn is_isolated(&self, now: Timestamp) -> bool {
         let Some(own) = &self.topology.membership else { return false };
         let first = self.transfers.first().filter(|first| first.is_live());
@@ -173,7 +176,8 @@ impl<S: ChunkScheme> Node<S> {
             let has_declined = first.is_some_and(|first| first.exchanges[*slot].has_declined);
             peer.is_cell_member() && peer.is_live(now) && peer.is_subscriber && !has_declined
         });
-        (members.count() + 1) * 3 < own.plan.list_members(own.cell).len()
+        now < self.isolated_until
+            || (members.count() + 1) * 3 < own.plan.list_members(own.cell).len()
     }
 
     /// Makes a sentry the origin of a witness that a private peer hands over.
@@ -193,15 +197,22 @@ impl<S: ChunkScheme> Node<S> {
         self.send_due_statuses(now);
     }
 
-    /// Returns true if this node is a sentry whose private peer has stopped in mid-witness.
-    pub(super) fn has_handover_stopped(
-        &self,
+    /// Notes if this node is a sentry that fails to pass a witness on. Returns true if its private
+    /// peer has stopped in mid-witness.
+    pub(super) fn check_accepted_handover(
+        &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
     ) -> bool {
         let transfer = &self.transfers[transfer_index];
-        transfer.origin.as_ref().is_some_and(|origin| origin.is_handed_over)
-            && !transfer.is_complete()
+        let Some(origin) = transfer.origin.as_ref().filter(|origin| origin.is_handed_over) else {
+            return false;
+        };
+        let unsent_count = transfer.held_count.saturating_sub(origin.next_index);
+        if unsent_count > UNSENT_CHUNKS_MAX.max(3 * origin.next_index) {
+            self.isolated_until = now + ISOLATION_US;
+        }
+        !transfer.is_complete()
             && now > transfer.progressed_at + HANDOVER_TIMEOUT_US + self.cell_load.slack_us
     }
 

@@ -111,6 +111,8 @@ pub struct Node<S: ChunkScheme> {
     cell_load: uplink::CellLoad,
     shares: sentry::Shares,
     bypass: bypass::BypassState,
+    /// Until then this sentry advises its private peers against handing it a witness.
+    isolated_until: Timestamp,
     /// Set while the downlink is too slow for pushes.
     slow_link: Option<slow_link::SlowLink>,
     congestion: slow_link::Congestion,
@@ -154,6 +156,7 @@ impl<S: ChunkScheme> Node<S> {
             cell_load: uplink::CellLoad::default(),
             shares: sentry::Shares::default(),
             bypass: bypass::BypassState::default(),
+            isolated_until: 0,
             slow_link: None,
             congestion: slow_link::Congestion::default(),
             owes_padding: false,

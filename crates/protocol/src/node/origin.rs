@@ -234,7 +234,7 @@ impl<S: ChunkScheme> Node<S> {
         if reliable_count < ENTRY_PEER_COUNT_MIN {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
         }
-        let has_stopped = self.has_handover_stopped(now, transfer_index);
+        let has_stopped = self.check_accepted_handover(now, transfer_index);
         let is_handed_over = self.has_sentries().then(|| self.check_handover(now, transfer_index));
         if self.topology.membership.is_some() {
             self.retry_lost_chunks(now, transfer_index);
