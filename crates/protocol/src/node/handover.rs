@@ -16,11 +16,11 @@ use crate::transfer::Push;
 use crate::{ChunkScheme, Duty, Timestamp};
 
 /// An observer is promoted if in this time, plus two round trips, it gains less than a part of what
-/// the producer's uplink carries. The part is smaller if it has been promoted before, because it
-/// has then failed once, or as an origin gets chunks only by repair.
+/// the producer's uplink carries. The part is smaller for two windows after a promotion, while
+/// connections start slowly, and if the observer has been promoted before and is suspect itself.
 const SPREAD_WINDOW_US: u64 = 150 * MILLISECOND_US;
 const SPREAD_PERCENT: u32 = 30;
-const REPEATED_SPREAD_PERCENT: u32 = 3;
+const REDUCED_SPREAD_PERCENT: u32 = 4;
 /// Once each sentry has had its turn, the first gets one more. Further turns would halve the rate of
 /// the one that works.
 const EXTRA_PROMOTION_COUNT: u32 = 1;
@@ -130,7 +130,9 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &mut self.transfers[transfer_index];
         let observer = &transfer.exchanges[observer_slot];
         let offered_count = observer.summary_count;
-        let percent = observer.handover.map_or(SPREAD_PERCENT, |_| REPEATED_SPREAD_PERCENT);
+        let is_reduced =
+            observer.handover.is_some() || now < self.peers[slot].promoted_at + 2 * window_us;
+        let percent = if is_reduced { REDUCED_SPREAD_PERCENT } else { SPREAD_PERCENT };
         // An observer can gain nothing while it is ahead, or before this node may send.
         let handover = transfer.exchanges[slot].handover;
         let can_gain =
