@@ -116,3 +116,30 @@ fn sentries_do_not_depend_on_their_private_peers() {
         );
     }
 }
+
+/// With fewer than four other members, an origin also gives duties to peers outside its cell.
+#[test]
+fn producer_in_a_small_cell_gives_no_duty_to_its_private_peers() {
+    let plan = Plan::parse(
+        r#"
+        seed = 2
+        topology.sentry_fraction = 0.3
+        groups = [
+            { region = "eu", node_count = 20, uplink_mbit = 1000, downlink_mbit = 1000 },
+            { region = "ap", node_count = 6, uplink_mbit = 1000, downlink_mbit = 1000 },
+        ]
+        links = [{ between = ["eu", "ap"], rtt_ms = 160 }]
+        [chain]
+        block_count = 2
+        witness_kib = [61440]
+        producer_regions = ["ap"]
+        private_producers = false
+        "#,
+    )
+    .unwrap();
+    let producer = &plan.nodes[plan.blocks[0].producer];
+    let members = plan.nodes.iter().filter(|it| it.region_index == 1 && !it.is_private);
+    assert!(members.count() <= 4);
+    assert!(!producer.private_peers.is_empty());
+    check_plan(&plan, 900.0);
+}

@@ -144,7 +144,10 @@ impl<S: ChunkScheme> Node<S> {
         let is_member = |peer: &Peer| entry_cell.is_some() && peer.cell == entry_cell;
         let exchanges = &self.transfers[transfer_index].exchanges;
         let is_usable = |peer: &Peer| peer.is_reliable(now) && self.is_entry_observer(peer);
-        let recipients = self.list_recipients(now, transfer_index, index);
+        // A private peer has no cell to pass a duty to.
+        let recipients = self
+            .list_recipients(now, transfer_index, index)
+            .filter(|(_, peer)| !self.is_sentry_of(peer));
         let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
         let has_usable = usable.clone().next().is_some();
         let has_cell = usable.filter(|(_, peer)| is_member(peer)).count() >= ENTRY_MEMBER_COUNT_MIN;
