@@ -7,6 +7,7 @@
 
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
+use super::pull::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::downlink::Downlink;
@@ -16,6 +17,8 @@ use crate::{ChunkScheme, Message, Timestamp};
 
 /// A link is slow if one chunk takes longer: 40 Mbit/s.
 const SLOW_CHUNK_US: u64 = 13 * MILLISECOND_US;
+/// It is fast again if one takes less.
+const FAST_CHUNK_US: u64 = 10 * MILLISECOND_US;
 /// A heartbeat with a longer queueing delay has waited behind chunks.
 const QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// A queue at a low rate for this long starts the mode. A pause this long ends a `Congestion`.
@@ -35,9 +38,8 @@ const WINDOW_CHUNKS_MIN: usize = 1;
 const INITIAL_WINDOW_CHUNKS: usize = 2;
 /// The window after pushes have arrived in close succession.
 const FAST_PUSH_WINDOW_CHUNKS: usize = 4;
-/// A larger window within `REPLY_WAIT_BAND_US` means that the link is not slow.
-const WINDOW_CHUNKS_MAX: usize = 32;
-/// A request expires after the round trip, twice the average wait, and this margin.
+/// A request expires after the round trip, twice the average wait, and this margin; on an idle
+/// link after half of that.
 const REQUEST_MARGIN_US: u64 = 200 * MILLISECOND_US;
 /// Heartbeats show a queue at least this often while it lasts.
 const QUEUE_MEMORY_US: u64 = 600 * MILLISECOND_US;
@@ -59,11 +61,15 @@ struct Request {
     index: u32,
     slot: Slot,
     requested_at: Timestamp,
+    /// `SlowLink::chunk_count` at that time.
+    chunk_count: u64,
 }
 
 #[derive(Debug)]
 pub(super) struct SlowLink {
     started_at: Timestamp,
+    /// The chunks that have arrived since the mode began.
+    chunk_count: u64,
     /// When a chunk last arrived outside the window.
     pushed_at: Timestamp,
     replied_at: Timestamp,
@@ -156,6 +162,7 @@ impl<S: ChunkScheme> Node<S> {
         self.pacer.minimize_rate();
         self.slow_link = Some(SlowLink {
             started_at: self.congestion.started_at,
+            chunk_count: 0,
             pushed_at: now,
             replied_at: now,
             requests: Vec::new(),
@@ -183,6 +190,11 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let Some(link) = &mut self.slow_link else { return };
         let transfer = &self.transfers[transfer_index];
+        link.chunk_count += u64::from(index + 1 < transfer.chunk_count);
+        // Many pushes in parallel complete late, also on a link that is several times faster.
+        if link.chunk_count.saturating_sub(1) * FAST_CHUNK_US > now - link.started_at {
+            return self.end_slow_link(now);
+        }
         let is_full = link.requests.len() >= link.window;
         let is_answered = |it: &Request| (it.id, it.index, it.slot) == (transfer.id, index, slot);
         let Some(position) = link.requests.iter().position(is_answered) else {
@@ -192,19 +204,22 @@ impl<S: ChunkScheme> Node<S> {
             link.pushed_at = now;
             return self.fill_slow_window(now);
         };
-        let duration_us = now - link.requests.remove(position).requested_at;
+        let request = link.requests.remove(position);
+        let duration_us = now - request.requested_at;
         let wait_us = duration_us.saturating_sub(self.peers[slot].delay.get_rtt_us());
         link.wait_us = ((3 * link.wait_us + wait_us) / 4).max(wait_us / 2);
         link.replied_at = now;
         if wait_us > REPLY_WAIT_BAND_US.1 {
             link.window = (link.window - 1).max(WINDOW_CHUNKS_MIN);
         } else if wait_us < REPLY_WAIT_BAND_US.0 && is_full {
-            link.window += 1;
+            link.window = (link.window + 1).min(WINDOW_CHUNKS_MAX);
         }
-        let is_whole_chunk = index + 1 < transfer.chunk_count;
-        let is_fast = is_whole_chunk && wait_us < SLOW_CHUNK_US * 3 / 4;
+        // All chunks that arrived meanwhile, or at least this one, passed the link in that time.
+        let chunk_count = link.chunk_count - request.chunk_count;
+        let is_fast = chunk_count > 0
+            && (wait_us < FAST_CHUNK_US || (chunk_count - 1) * FAST_CHUNK_US > duration_us);
         let was_fast = std::mem::replace(&mut link.was_reply_fast, is_fast);
-        if (is_fast && was_fast) || link.window > WINDOW_CHUNKS_MAX {
+        if is_fast && was_fast {
             self.end_slow_link(now);
         }
         self.fill_slow_window(now);
@@ -216,15 +231,16 @@ impl<S: ChunkScheme> Node<S> {
         // A link that has a queue and completes no chunk is slower than any reply has shown yet.
         let is_queued = now < self.congestion.sampled_at + QUEUE_MEMORY_US;
         let replied_at = link.replied_at;
-        link.requests.retain(|&Request { id, index, slot, requested_at }| {
+        link.requests.retain(|&Request { id, index, slot, requested_at, .. }| {
             let is_open = self.transfers.iter().any(|transfer| {
                 transfer.id == id
                     && !transfer.held.contains(index)
                     && transfer.exchanges[slot].requested.contains(index)
             });
-            let timeout_us = match is_queued && replied_at <= requested_at {
-                true => WAIT_US_MAX,
-                false => 2 * link.wait_us + REQUEST_MARGIN_US,
+            let timeout_us = match (replied_at > requested_at, is_queued) {
+                (true, _) => 2 * link.wait_us + REQUEST_MARGIN_US,
+                (false, true) => WAIT_US_MAX,
+                (false, false) => link.wait_us + REQUEST_MARGIN_US / 2,
             };
             let is_late =
                 is_open && now > requested_at + self.peers[slot].delay.get_rtt_us() + timeout_us;
@@ -291,12 +307,21 @@ impl<S: ChunkScheme> Node<S> {
             let is_serving = link.requests.iter().any(|it| it.slot == slot);
             let is_silent = !is_serving && peer.get_silence_us(now) > link.wait_us;
             let is_demoted = peer.account.ranking.is_demoted(now);
+            if is_demoted && is_serving && exchange.useful_bytes == 0 {
+                return None;
+            }
             let delay_us = peer.delay.get_rtt_us() + peer.queue_age_us;
             Some(((is_silent, is_demoted, !peer.is_subscriber, delay_us), slot, index))
         });
         let Some((_, slot, index)) = candidates.min() else { return false };
         transfer.exchanges[slot].requested.insert(index);
-        link.requests.push(Request { id, index, slot, requested_at: now });
+        link.requests.push(Request {
+            id,
+            index,
+            slot,
+            requested_at: now,
+            chunk_count: link.chunk_count,
+        });
         self.counters.chunks_requested += 1;
         self.send(slot, Message::Request { id, indexes: vec![index] });
         true
