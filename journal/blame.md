@@ -33,3 +33,59 @@ verified at all: within the byte cap one peer could otherwise demand about 33,00
 - Frames cut by a close were never charged: 63.8 MiB, then 229 KiB/s.
 
 [adversaries.md](adversaries.md) and [checker.md](checker.md) have the last two in full.
+
+## Ways around the byte cap
+
+Offers and requests that were new had their own budget of 512 KiB/s, and a peer could make the same ones
+new again. Each case is a test in `budgets.rs` that counts every byte read, and each failed before the fix.
+
+| The peer repeats | Before | Fix |
+|---|---|---|
+| Offers, after each `Decline` | over 16 MiB in the first minute | free only for a live witness whose exchange was never reset |
+| Offers, cycling through stored bodies | over 64 KiB/s | the same |
+| Requests, cycling through stored bodies | over 64 KiB/s | free only for as many chunks as were served |
+| Its sync reply, by reconnecting | over 64 KiB/s | a ready node grants no free repetitions on connect |
+
+Two more were found by reading and have no test of their own: a peer that closed every connection that this
+node dialed paid for no handshake, and a `Decline` made the duplicates of a subscribed stripe free again.
+
+| Option | Outcome |
+|---|---|
+| A highest offer for each identity and commitment | Rejected unbuilt: unbounded state, and it charges an honest peer that lost its disk |
+| An allowance that grows with each block | Rejected unbuilt: by calculation 96 KiB/s, which a peer can spend on repetitions |
+| One flag for a reset exchange, and honest senders send less | Kept. Only a live witness is offered at once to a peer outside the plan; a background download offers with its heartbeats |
+
+In 543 random scenarios without a flooder, no node's offers exceeded the control budget by 100 KiB. Two
+scenarios did mark a peer as a flooder for a repeated parked request, so 16 of those are now tolerated.
+Pushed duplicates up to half of a peer's useful bytes are still not counted.
+
+Bytes that a real relay read, as the sum of all its `recvfrom` results under `strace`, which includes its
+three honest peers and its API. Five processes on loopback with 1 KiB witnesses, 180 s; the higher of two nodes:
+
+| Flooder | First minute | Then |
+|---|---|---|
+| `flood_invalid`, which dials again every 100 ms | 1.9 MiB | 20 KiB/s |
+| `flood_requests` | 0.7 MiB | 5.4 KiB/s |
+| `replay_announcements` | 0.7 MiB | 5.6 KiB/s |
+| `forge_announcements` | 0.3 MiB | 6.5 KiB/s |
+
+## One duty given to every member
+
+Each member then pushes the chunk to all others. Dropping the duties of a suspected giver would let a few
+members suppress honest duties by sending duplicates, so suspicion only changes who performs the duty.
+The figures are duplicates per witness byte in four blocks of 20 MiB, with one such member among 24, in the
+rule tests' network. The last two rows include the rule that takes turns away from inactive members.
+
+| Option | Block 1 | Blocks 2 to 4 |
+|---|---|---|
+| Reset the delegation count, so that the turn decides | 0.18 | 0.13 to 0.16: the turn was the giver's own |
+| No defense | 0.45 | 0.055 |
+| Hand the duty to one member by rendezvous hashing, never the giver (kept) | 0.16 | 0.005 |
+
+The first block is slower with the defense (343 ms against 276), and later ones are not (230 against 240).
+
+## The tip of a node without headers
+
+A sentry that missed more than three heights kept its tip forever. Letting a stale tip jump anywhere would
+let a producer move it by months during a chain halt, and a full ledger finalizes relative to the tip. So
+unused steps add up instead, and the highest rate is the same as before.
