@@ -60,10 +60,7 @@ last to members that leave requests unanswered gave 1372 1439 1387 1371.
 ## Open
 
 - Trickle is within 25 ms of the deadline. Honest members carry a whole cell's downloads on 80% of its uplinks or less.
-- Floods cost more than 20% when they begin: 26% for invalid data, and 46% for requests at 400 nodes, then 20 to 26%.
-  The likely cause is that each flooder's burst of 6 MiB crosses the downlink during that block.
-- A duty is not authenticated. A member that gives one chunk as a duty to every member makes them all push it, and
-  charge each other for the duplicates. One such member among 32 took 20 MiB blocks from 250 ms to as much as 590 ms in
-  the rule tests' network. Both defenses that I considered let a few members suppress honest duties, so neither was built.
 - The check for an empty first offer catches only a careless withholder. With all of the producer's peers (half of 100
   nodes) withholding, a witness of one chunk had reached 42 of 50 honest nodes after 2.5 s.
+
+Floods are continued in [floods.md](floods.md), and a duty given to every member in [blame.md](blame.md).

@@ -45,12 +45,7 @@ offense: a commitment ID fixes the length, and a node forwards only what it has 
 
 ## Open
 
-- **Repeated offers.** A peer can make the same offers new again, by `Decline`, by reconnecting, or by
-  cycling through stored bodies. They are capped at 512 KiB/s, not 64, and are not counted as useless, so
-  the checker does not see them. A high-water mark per commitment would close this, but would also charge
-  an honest peer that fetches many bodies again.
-- **Duties are not authenticated.** A peer that gives one duty to a whole cell makes honest members send
-  each other duplicates and charge each other's useless budget. That is no blame, but it can pause reads.
+- Repeated offers, and one duty given to a whole cell, were open here. [blame.md](blame.md) has their fixes.
 - Suspected and not reproduced: a `Decline` fails a duty and forgets the push, so a distant peer that
   alternates it with offers might draw one chunk repeatedly (`repeat_duty`). In a 48-node rule test such a
   peer got at most 2 chunks from any parent, so the code is unchanged.
