@@ -1,0 +1,30 @@
+from pathlib import Path
+
+import pytest
+from plot import PLOTS, draw_plot
+
+PLOT_DIRECTORY = Path(__file__).resolve().parents[2] / "docs" / "plots"
+
+
+def draw_text(csv_path: Path, csv_text: str) -> str:
+    csv_path.write_text(csv_text)
+    draw_plot(csv_path)
+    return csv_path.with_suffix(".svg").read_text()
+
+
+@pytest.mark.parametrize("name", PLOTS)
+def test_draws_committed_rows_reproducibly(name: str, tmp_path: Path) -> None:
+    csv_text = (PLOT_DIRECTORY / f"{name}.csv").read_text()
+    svg_text = draw_text(tmp_path / f"{name}.csv", csv_text)
+    assert ">deadline<" in svg_text
+    assert draw_text(tmp_path / f"{name}.csv", "\ufeff" + csv_text.replace("\n", "\r\n")) == svg_text
+
+
+def test_shows_undelivered_witness(tmp_path: Path) -> None:
+    assert "900 / inf" in draw_text(tmp_path / "cases.csv", "label,floor_ms,median_ms,worst_ms\nlost,617,900,inf")
+    assert ">never<" in draw_text(tmp_path / "blocks.csv", "index,floor_ms,two_thirds_ms,last_node_ms\n0,617,700,inf")
+
+
+def test_names_missing_column(tmp_path: Path) -> None:
+    with pytest.raises(SystemExit, match="lacks the column 'worst_ms'"):
+        draw_text(tmp_path / "cases.csv", "label,floor_ms,median_ms\nlost,617,900")
