@@ -40,6 +40,21 @@ remaining time is the protocol core.
 With 12 threads, idle threads that yield took 3.5 s, that sleep 5.0 s, and that spin 4.7 to 5.2 s. The load varied more than that:
 a minute earlier, beside a second run, yielding took 14.5 s. Yielding was kept.
 
+**Twice as fast per core was not reached.** The profile was flat, and a load beyond the L2 cache took 160 to 290 ns. Three blocks of
+the reference network on an idle machine, in seconds, as the median of three alternating runs; all had the same event count:
+
+| Variant | 2 threads | 5 | 20 |
+|---|---|---|---|
+| Before | 14.1 | 7.5 | 3.9 |
+| **mimalloc, which asks for huge pages** | **10.3** | **5.8** | **2.6** |
+| That, with sorted keys in place of sorted events, reused wheel buffers, smaller actions, a slot cache and no prefetch pass | 10.1 | 5.7 | 2.4 |
+| That, with a seven-stage prefetch pipeline into the core's peers and exchanges | 9.8 | 5.1 | 2.4 |
+| The last row with glibc's allocator, tuned for huge pages and a large thread cache | 11.9 | 6.5 | 2.9 |
+
+The prefetch pipeline was the expected gain, because most samples were on dependent loads. But the time moved into the prefetch
+instructions, and even 32 nodes cost 0.6 µs an event. Its 5 to 12% did not justify a module that knows the core's fields, so only the
+allocator was kept. Relay processes of `witness-testnet` stay on the system's allocator, as the product does.
+
 **Floods took the memory.** Each flooded connection fills a 4 MiB receive buffer with requests or announcements, which unlike chunks
 are real data. With 125 nodes and 20% flooding that was 6.9 GiB. Equal messages now share one allocation: 0.24 GiB.
 
