@@ -95,7 +95,8 @@ heartbeat now reports a long silence in `queue_delay_us`, and its receiver dials
 ## Eviction before the header
 
 With a 16 MiB cache and no disk cache, old bodies that readers had fetched again displaced a body that was
-waiting for its header (seed 408120). That body is now evicted last, and never for a background fetch. A body that
+waiting for its header (seed 408120). That body is now evicted last, and not for a second fetch of another
+body. Catch-up is exempt: a validator that is behind has no header for any live block, and would starve. A body that
 is fetched only for a peer is not written to disk, where it had done the same.
 
 ## What is still late

@@ -13,7 +13,8 @@ use crate::{Action, BlockId, ChunkScheme, Timestamp};
 
 /// A body that a client asked for within this time is evicted only for a live block.
 const READER_PROTECTION_US: u64 = SECOND_US;
-/// So is one whose height has no header yet, for this long after its download began.
+/// So is one whose height has no header yet, for this long after its download began and after the
+/// latest header.
 const HEADER_PROTECTION_US: u64 = 15 * SECOND_US;
 /// What a body costs at least, which bounds the number of tiny ones.
 const BODY_COST_BYTES_MIN: u64 = 128 << 10;
@@ -102,12 +103,14 @@ impl<V> Cache<V> {
 
 impl<S: ChunkScheme> Node<S> {
     /// Evicts bodies until one of `witness_len` bytes fits. Evicts nothing and returns false if
-    /// that would displace something more important than `priority`.
+    /// that would displace something more important than `priority`. `is_catch_up` marks a body that
+    /// the validator has never had, and needs before any whose header has not come.
     pub(super) fn make_room(
         &mut self,
         now: Timestamp,
         witness_len: u64,
         priority: Priority,
+        is_catch_up: bool,
     ) -> bool {
         // Two bodies always fit, so that the next block does not evict the one being read.
         let capacity = self.config.memory_cache_bytes.max(2 * witness_len);
@@ -123,7 +126,7 @@ impl<S: ChunkScheme> Node<S> {
                 let busy = transfer.filter(|transfer| {
                     transfer.is_downloading() || (transfer.is_live() && transfer.is_complete())
                 });
-                let is_awaited = self.is_awaiting_header(now, id, body);
+                let is_awaited = !is_catch_up && self.is_awaiting_header(now, id, body);
                 let is_in_use = busy.is_some() || now < body.protected_until || is_awaited;
                 // A stored or superseded body gives way, so a small cache starves no fetch.
                 let is_redundant = now >= body.protected_until
@@ -167,10 +170,11 @@ impl<S: ChunkScheme> Node<S> {
         let ledger = &self.ledger;
         let first_block = BlockId { height: id.height, block_hash: Hash([0; 32]) };
         let next_header = ledger.headers.range(first_block..).next();
+        let latest_header = ledger.headers.last_key_value();
         let entry = ledger.keys.get(id).and_then(|key| ledger.entries.get(key));
         body.is_complete()
             && now < body.used_at + HEADER_PROTECTION_US
-            && ledger.header_height.is_some()
+            && latest_header.is_some_and(|(_, (_, added_at))| now < added_at + HEADER_PROTECTION_US)
             && next_header.is_none_or(|(block, _)| block.height != id.height)
             && entry.is_some_and(|entry| !entry.is_stored)
     }

@@ -139,7 +139,9 @@ impl<S: ChunkScheme> Node<S> {
             return false;
         }
         if self.cache.get(&id).is_none() {
-            if !self.make_room(now, witness_len, priority) {
+            let was_available = self.ledger.entries.get(&key).is_some_and(|it| it.was_available);
+            let is_catch_up = !(is_live || is_proxy || was_available || priority.lacks_header);
+            if !self.make_room(now, witness_len, priority, is_catch_up) {
                 return false;
             }
             self.cache.insert_empty(now, id, &announcement.commitment);

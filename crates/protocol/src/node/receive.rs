@@ -221,7 +221,7 @@ impl<S: ChunkScheme> Node<S> {
             self.close_transfer(transfer_index, false);
         }
         // The body is in memory already and cannot be fetched, so it is kept even without room.
-        self.make_room(now, commitment.witness_len, self.get_priority(&key, true));
+        self.make_room(now, commitment.witness_len, self.get_priority(&key, true), false);
         self.cache.insert_empty(now, id, &commitment);
         let body = self.cache.get_mut(&id).expect("the body was just inserted");
         body.is_pinned = true;

@@ -235,6 +235,25 @@ fn evicted_body_is_fetched_again_on_demand() {
 }
 
 #[test]
+fn bodies_that_await_headers_do_not_starve_catch_up() {
+    let mut network = Network::configure_line(2);
+    (network.hosts[1].config.memory_cache_bytes, network.hosts[1].has_disk_cache) =
+        (2 * MIB as u64, false);
+    let mut network = network.start();
+    let blocks: Vec<Block> = (1..=6).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    network.assert_on_time(&blocks[0]);
+    for block in &blocks[1..] {
+        network.publish_witness(block);
+        network.submit_header(0, block);
+        network.advance_time(1000);
+    }
+    network.submit_header(1, &blocks[1]);
+    network.demand_witness(1, &blocks[1]);
+    network.advance_time(DEADLINE_MS);
+    assert!(network.is_delivered(1, &blocks[1]));
+}
+
+#[test]
 fn body_that_only_a_peer_needs_is_not_stored() {
     let mut network = Network::configure_line(3);
     for host in &mut network.hosts[1..] {
