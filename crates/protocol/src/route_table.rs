@@ -20,6 +20,10 @@ pub(crate) type StripeMask = u32;
 
 /// A longer route is treated as none, which ends a loop that is too long for [`RoutePath`].
 const DELAY_MS_MAX: u32 = 5000;
+/// A longer route already contains a penalty for a stall, and each further hop adds at most the second
+/// time. Behind a cut every node penalizes its parent, and the sum would leave them without a route.
+const STALLED_ROUTE_MS: u32 = 2500;
+const STALLED_HOP_MS_MAX: u32 = 200;
 const HEIGHT_MS_MAX: u32 = 400;
 /// Heights are rounded up to a multiple of this, so that small changes cause no message.
 const HEIGHT_STEP_MS: u32 = 16;
@@ -191,7 +195,9 @@ impl RouteTable {
         let (link, neighbor) = (links[slot]?, &self.neighbors[slot]);
         let stripe_ms = neighbor.stripe_ms * STRIPE_MS / self.typical_stripe_ms;
         let offered_ms = self.get_offered_delay_ms(slot, stripe)?;
-        let delay_ms = Some(offered_ms + link.delay_ms).filter(|ms| *ms <= DELAY_MS_MAX)?;
+        let link_ms_max = if offered_ms < STALLED_ROUTE_MS { u32::MAX } else { STALLED_HOP_MS_MAX };
+        let delay_ms =
+            Some(offered_ms + link.delay_ms.min(link_ms_max)).filter(|ms| *ms <= DELAY_MS_MAX)?;
         let own_count = (neighbor.subscribed | 1 << stripe).count_ones();
         let uplink_ms = ((neighbor.other_count + own_count) * stripe_ms).max(UPLINK_MS_MIN);
         let link_excess_ms = (own_count * link.stripe_ms).saturating_sub(LINK_FREE_MS);
