@@ -161,6 +161,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             let chunk = chunks[usize::from(chunk).checked_rem(chunks.len())?].to_raw();
             let duty = duty.map(|(tree, delegation_count, is_exported)| Duty {
                 is_exported,
+                is_handover: delegation_count % 3 == 1,
                 tree: tree.map(build_tree),
                 delegation_count,
             });

@@ -154,6 +154,8 @@ pub struct Duty {
     pub delegation_count: u8,
     /// The child cells already have the chunk, so only the receiver's own cell remains.
     pub is_exported: bool,
+    /// The receiver is the sender's sentry, gets every chunk that it lacks, and acts as the origin.
+    pub is_handover: bool,
 }
 
 /// The sender's part in the stripe trees of one producer. All of it is a hint.

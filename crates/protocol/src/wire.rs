@@ -91,7 +91,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
             41 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
-        Message::Chunk { chunk, .. } => ID_LEN + 13 + S::get_encoded_len(chunk),
+        Message::Chunk { chunk, .. } => ID_LEN + 14 + S::get_encoded_len(chunk),
         Message::Decline { .. } => ID_LEN,
         Message::Routes(routes) => {
             KEY_LEN
@@ -161,6 +161,7 @@ pub fn encode_message(message: &Message<RawChunk>, output: &mut BytesMut) -> Byt
             put_tree(output, duty.and_then(|duty| duty.tree));
             output.put_u8(duty.map_or(0, |duty| duty.delegation_count));
             output.put_u8(duty.is_some_and(|duty| duty.is_exported).into());
+            output.put_u8(duty.is_some_and(|duty| duty.is_handover).into());
             output.put_u32(chunk.index);
             output.put_u16(chunk.path.len() as u16);
             output.put_slice(&chunk.path);
@@ -405,6 +406,7 @@ impl Reader {
             tree: self.read_tree()?,
             delegation_count: self.0.try_get_u8()?,
             is_exported: self.read_flag()?,
+            is_handover: self.read_flag()?,
         });
         let index = self.0.try_get_u32()?;
         let path_len = usize::from(self.0.try_get_u16()?);

@@ -83,6 +83,7 @@ fn generate_chunk() -> impl Strategy<Value = RawMessage> {
         tree,
         delegation_count,
         is_exported: delegation_count % 2 == 1,
+        is_handover: delegation_count % 3 == 1,
     });
     let bytes = || vec(any::<u8>(), 0..100).prop_map(Bytes::from);
     (generate_id(), option::of(duty), any::<u32>(), bytes(), bytes()).prop_map(

@@ -143,3 +143,27 @@ fn producer_in_a_small_cell_gives_no_duty_to_its_private_peers() {
     assert!(!producer.private_peers.is_empty());
     check_plan(&plan, 900.0);
 }
+
+/// Returns a plan in which two sentries with `uplink_mbit` serve a producer of 10 Gbit/s.
+fn build_fast_producer_plan(uplink_mbit: u32) -> Plan {
+    let mut plan = build_plan(LOCAL_LINK, "");
+    let producer = plan.blocks[0].producer;
+    plan.nodes[producer].uplink_mbit = Some(10_000.0);
+    plan.nodes[producer].roster_uplink_mbit = 10_000;
+    for sentry in plan.nodes[producer].peers.clone() {
+        plan.nodes[sentry].uplink_mbit = Some(uplink_mbit.into());
+        plan.nodes[sentry].roster_uplink_mbit = uplink_mbit;
+    }
+    plan
+}
+
+#[test]
+fn fast_producer_does_not_take_a_slower_sentry_for_a_failed_one() {
+    check_plan(&build_fast_producer_plan(1000), 800.0);
+}
+
+/// One sentry alone would need 1,337 ms.
+#[test]
+fn slow_sentries_share_the_witness_of_a_faster_producer() {
+    check_plan(&build_fast_producer_plan(400), 1200.0);
+}

@@ -145,7 +145,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         let duty = match duty {
-            Some(Duty { tree: None, .. }) if self.is_sentry_of(&self.peers[source]) => {
+            Some(Duty { is_handover: true, .. }) if self.is_sentry_of(&self.peers[source]) => {
                 return self.accept_handover(now, transfer_index);
             }
             Some(duty) => {

@@ -15,8 +15,10 @@ use crate::peer::{Peer, Slot};
 use crate::transfer::Push;
 use crate::{ChunkScheme, Duty, Timestamp};
 
+/// A sentry whose uplink needs longer for a witness is too slow to be its only origin.
+const SEND_US_MAX: u64 = 700 * MILLISECOND_US;
 /// An observer is promoted if in this time, plus two round trips, it gains less than a part of what
-/// the producer's uplink carries. The part is smaller for two windows after a promotion, while
+/// the uplinks of producer and sentry carry. The part is smaller for two windows after a promotion, while
 /// connections start slowly, and if the observer has been promoted before and is suspect itself.
 const SPREAD_WINDOW_US: u64 = 150 * MILLISECOND_US;
 const SPREAD_PERCENT: u32 = 30;
@@ -44,8 +46,20 @@ fn is_reported_isolated(sentry: &Peer) -> bool {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    pub(super) fn has_sentries(&self) -> bool {
-        self.topology.membership.is_none() && self.peers.iter().any(|(_, peer)| peer.is_sentry)
+    /// Returns true if this node is a private producer that hands the witness to one sentry.
+    pub(super) fn uses_handover(&self, transfer_index: TransferIndex) -> bool {
+        self.topology.membership.is_none()
+            && self.transfers[transfer_index].origin.as_ref().is_some_and(|origin| !origin.is_split)
+            && self.peers.iter().any(|(_, peer)| peer.is_sentry)
+    }
+
+    /// Returns true if each sentry alone is too slow for the witness, and this node is faster. It
+    /// then divides ordinary duties among them, although it cannot check those.
+    pub(super) fn needs_split(&self, now: Timestamp, transfer_index: TransferIndex) -> bool {
+        let chunk_count = u64::from(self.transfers[transfer_index].chunk_count);
+        let chunk_us_max = (SEND_US_MAX / chunk_count).max(self.pacer.get_send_time_us(3) / 2);
+        let slots = self.list_sentries(now, transfer_index);
+        slots.len() > 1 && slots.iter().all(|slot| self.peers[*slot].duty_cost_us > chunk_us_max)
     }
 
     /// Returns the sentries that can take chunks, the most recently promoted first. The order
@@ -105,7 +119,12 @@ impl<S: ChunkScheme> Node<S> {
                     Some(Handover { next_index: index + 1, sent_count: sent_count + 1 });
                 let origin = transfer.origin.as_mut()?;
                 (origin.next_index, origin.sent_at) = (origin.next_index.max(index + 1), now);
-                return Some(Push { slot, index, duty: Some(Duty::default()), queued_at: now });
+                return Some(Push {
+                    slot,
+                    index,
+                    duty: Some(Duty { is_handover: true, ..Duty::default() }),
+                    queued_at: now,
+                });
             }
             // A fast connection blocks too, and would lose half of the uplink to a second one.
             if self.pacer.get_send_time_us(sent_count) * 100
@@ -126,8 +145,11 @@ impl<S: ChunkScheme> Node<S> {
         observer_slot: Slot,
     ) -> bool {
         let window_us = SPREAD_WINDOW_US + 2 * self.peers[observer_slot].delay.get_rtt_us();
-        let capacity_count = (window_us / self.pacer.get_send_time_us(1).max(1)) as u32;
         let transfer = &mut self.transfers[transfer_index];
+        let sentry_chunk_us =
+            self.peers[slot].duty_cost_us.min(SEND_US_MAX / u64::from(transfer.chunk_count));
+        let capacity_count =
+            (window_us / self.pacer.get_send_time_us(1).max(sentry_chunk_us).max(1)) as u32;
         let observer = &transfer.exchanges[observer_slot];
         let offered_count = observer.summary_count;
         let is_reduced =

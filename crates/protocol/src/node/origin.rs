@@ -49,6 +49,8 @@ pub(crate) struct Origin {
     pub sent_at: Timestamp,
     /// This node is a sentry, and the chunks arrive from a private producer.
     pub is_handed_over: bool,
+    /// At a private producer: the chunks are divided among its sentries.
+    pub is_split: bool,
     /// At a private producer: how often it has chosen a sentry.
     pub promotion_count: u32,
     /// One for each tick of the last two windows.
@@ -123,8 +125,9 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn start_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         self.relocation.take_if(|relocation| now >= relocation.expires_at);
         let tree = self.get_entry_tree();
+        let is_split = self.needs_split(now, transfer_index);
         let transfer = &mut self.transfers[transfer_index];
-        transfer.origin = Some(Origin::new(now, transfer.chunk_count));
+        transfer.origin = Some(Origin { is_split, ..Origin::new(now, transfer.chunk_count) });
         transfer.tree = tree;
     }
 
@@ -135,7 +138,7 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
     ) -> Option<Push> {
         self.transfers[transfer_index].origin.as_ref()?;
-        if self.has_sentries() {
+        if self.uses_handover(transfer_index) {
             return self.select_handover_push(now, transfer_index);
         }
         self.skip_spread_chunks(now, transfer_index);
@@ -238,7 +241,8 @@ impl<S: ChunkScheme> Node<S> {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
         }
         let has_stopped = self.check_accepted_handover(now, transfer_index);
-        let is_handed_over = self.has_sentries().then(|| self.check_handover(now, transfer_index));
+        let is_handed_over =
+            self.uses_handover(transfer_index).then(|| self.check_handover(now, transfer_index));
         if self.topology.membership.is_some() {
             self.retry_lost_chunks(now, transfer_index);
         }

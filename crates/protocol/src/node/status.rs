@@ -106,9 +106,11 @@ impl<S: ChunkScheme> Node<S> {
         });
         let queue_age_us =
             oldest_pushes.flatten().map(|push| now - push.queued_at).fold(backlog_us, u64::max);
-        let duty_cost_us = self.get_duty_cost_us();
         let bypass = self.get_bypass(now, &self.peers[slot]);
         let is_sentry = self.is_sentry_of(&self.peers[slot]);
+        // A sentry only hands a private peer's chunk on to one member.
+        let duty_cost_us =
+            if is_sentry { self.pacer.get_send_time_us(1) } else { self.get_duty_cost_us() };
         let private_percent = self.get_private_percent(now, &self.peers[slot]);
         let is_link_slow = self.is_link_slow(now);
         let peer = &mut self.peers[slot];

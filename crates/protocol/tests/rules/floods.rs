@@ -122,6 +122,7 @@ fn duty_given_to_every_member_multiplies_few_duplicates() {
                 tree: Some(TreeId { root_cell: 0, leaf_cell: 0 }),
                 delegation_count: 2,
                 is_exported: true,
+                is_handover: false,
             });
         }
         true

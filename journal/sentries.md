@@ -1,0 +1,118 @@
+# Sentries and private nodes
+
+Figures are simulated, in ms to the last node for 60 MiB, one value for each block, with one seed. "300 nodes" is the
+reference network at three tenths of its size, with a private producer. Differences below about 100 ms under
+faults are noise: any change moves them that much. The baseline is commit `2d6502e`.
+
+## Problem and floors
+
+With a fifth of 1,000 nodes private, blocks took 1,170 to 1,273 without faults, against about 800 without
+private nodes. With two fifths and 15% paused, blocks were late. One copy takes 535 ms on a link, the publish call
+about 30, and the farthest node is 114 away.
+
+| Case | Copies on the binding uplinks | Floor |
+|---|---|---|
+| 20% private, private uplinks idle | 1,000 / 800 = 1.25 | 813 |
+| 40% private, private uplinks idle | 1,000 / 600 = 1.67 | 1,036 |
+| 20% private, private uplinks used | 1 | 679 |
+| 40% private, private uplinks used | 700 / 600 = 1.17 | 768 |
+| The last sentry of two private nodes (40% private, any faults) | 2 | 1,214 |
+| The last sentry of three | 3 | 1,749: beyond the deadline at any design |
+
+The cells themselves add about 120 ms to such a floor. The shares of private nodes also differ between regions: at 300
+nodes and 40%, a cell in which each sentry has two private peers carries 2 copies, or 1.5 with the private uplinks.
+
+## Causes
+
+1. **The connection to a private node starved.** Traces showed cells finishing at 770 while their private nodes
+   received at a fifth of the link rate, and only then at the full rate. The core did serve them first. But the pacer had probed to
+   1,130 Mbit/s, the queue had moved into the kernel, and there each of 32 connections gets an equal turn. With its
+   own queue empty the sentry looked idle, and got further duties.
+2. **Private uplinks were idle**, so every cell was overloaded.
+3. **A private producer could not check its sentries.** It gave each one half, into two different trees.
+4. **One CUBIC connection cannot carry a link under loss**, even at a round trip of 2 ms.
+5. **An origin in a small cell gave duties to its private peers**, which ignore them.
+
+Wrong guess: that offer and request were the cost. Within a region they take about 5 ms, so pushes to private nodes
+were not built. Requests also divide the load between two sentries without any agreement.
+
+## Load on the sentry
+
+300 nodes, no faults. The first three rows have a public producer.
+
+| Change | 20% private | 40% private | Kept |
+|---|---|---|---|
+| The private peers' lag counts as backlog | 1,082 1,179 1,129 | 1,528 1,453 1,350 | no |
+| The same, up to the highest chunk seen | 1,250 1,205 1,260 | 1,725 1,651 1,375 | no |
+| No pushes for 3 ms while the private socket is full | 1,131 1,254 1,236 | 1,327 1,550 1,195 | no |
+| Turns weighted by the reported private load, and the handover | 1,177 1,246 1,187 | 1,307 1,543 1,230 | yes |
+| Plus: backlog scaled to the remaining part of the uplink | 1,097 1,211 1,164 | 1,318 1,401 1,465 | yes |
+| Plus: pushes limited to that part while the private socket is full | 1,105 1,233 1,241 | 1,394 1,472 1,371 | yes |
+| Plus: a queue towards a private peer ends the pacer's probing | 1,134 997 977 | 1,279 1,283 1,190 | yes |
+| The same, but no node ever probes | 984 973 982 | 1,278 1,293 1,192 | no: a low `uplink_mbit` would stay wrong |
+| Plus the bypass | 847 839 820 | 1,128 1,175 1,014 | yes |
+
+Weights alone gained nothing, because of the first cause. The limit on pushes showed its worth only later: without it,
+the first block at 1,000 nodes and 40% took 1,343, not 1,000. It had to include replies too: with a fifth serving
+corrupt chunks, repair starved the private nodes again (1,428, then 1,176).
+
+## The bypass
+
+Each sentry takes alternate runs of 64 chunks from its cell, and the others from the private node. Runs, not single
+chunks, keep the halves independent of the turns, which go by chunk index. A sentry may then hold a chunk before
+its cell does, so its offer of one must not cancel a duty, count as the cell's copy, or start a repair.
+
+300 nodes with 40% private. The blocks are those before, during and after a pause of 15%.
+
+| Variant | Result |
+|---|---|
+| As kept | 1,139 1,443 1,348 |
+| An offer of a bypassed chunk cancels its duty | 1,128 1,627 1,358 |
+| A sentry that owes two copies is chosen like any other | 1,139 1,505 1,406 |
+| The origin waits at 80 ms of backlog, not at that plus the planned backlog | 1,101 1,466 1,347; but 1,649 for 1,461 with a public producer |
+
+In an earlier state, repairing bypassed chunks 40, 100 and 200 ms later than others gave 1,209, 1,175 and 1,226 without
+faults. Raising the limits for exports and for the confirmation of duties by the planned backlog gained nothing.
+
+## The private producer
+
+| Design | Outcome |
+|---|---|
+| Half to each sentry, as duties | Two trees, and no check. Kept only where every sentry is too slow alone |
+| All to one sentry, which acts as the origin; another observes | Kept. The sentry checks duties and moves the entry like any origin |
+
+The observer may be the faulty one, and a faulty node is often served last, so it sees nothing either way.
+
+| Problem | Change | Before | After |
+|---|---|---|---|
+| After a promotion both sentries got half of the uplink | The earlier one gets chunks only if the later one is slow | the new origin had all at 1,106 | at 702 |
+| A corrupt observer was promoted and kept | The first sentry observes in turn | 1,609 | 1,164 |
+| The two then alternated | One return only, and a sentry reports that it is cut off (60 nodes) | 1,200 | 910 |
+| The producer returned to a trickling sentry | A sentry reports that its chunks remain unsent | 1,594 | 1,308 |
+| A slow start on lossy links made a second origin | A lower threshold in the first 300 ms (59 nodes) | 1,684 | 1,365 |
+
+The two reports help against faults, not against a sentry that lies. That one costs a second copy: 1,070 ms at the
+producer, which was about 1,600 at the last node with a fifth of the network faulty as well.
+
+## Transport
+
+With 0.1% loss, 300 nodes took 2,041 to 4,842 with CUBIC on local paths, and 972 to 1,069 with BBR on all. Connections to
+private nodes therefore use the BBR settings of a fixed mesh.
+
+Jitter of 20 ms on a path of 2 ms is not solved. CUBIC leaves slow start at once and then meets losses, and BBR sizes its
+window by the lowest round trip. Private nodes took up to 10 and 12 s, while a network without them took 944 to 995. Several connections
+for each private peer would help, and were not built.
+
+## Result
+
+1,000 nodes; the baseline over the first four blocks.
+
+| Scenario | Baseline | Now |
+|---|---|---|
+| `sentries.toml` | 1,185 to 1,249 | 824 to 876 |
+| `hard/producer-behind-sentries.toml` | 1,170 to 1,273 | 828 to 872 |
+| The same, with 20% paused in the second block | not measured | 839 1,258 1,126 914 |
+| `independent/wide-area/private-producer.toml` | 1,318 1,923 1,587 1,458 | 997 1,447 1,283 1,272 |
+
+Of 60 random runs with 60 to 150 nodes, a fifth private and a fifth faulty, five still have a late block, of 1,538 to
+1,692. Three of those have lossy links, and in the other two, 14 of the root cell's 34 members or nearly a whole small region failed.
