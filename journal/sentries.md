@@ -109,10 +109,13 @@ for each private peer would help, and were not built.
 
 | Scenario | Baseline | Now |
 |---|---|---|
-| `sentries.toml` | 1,185 to 1,249 | 824 to 876 |
-| `hard/producer-behind-sentries.toml` | 1,170 to 1,273 | 828 to 872 |
-| The same, with 20% paused in the second block | not measured | 839 1,258 1,126 914 |
-| `independent/wide-area/private-producer.toml` | 1,318 1,923 1,587 1,458 | 997 1,447 1,283 1,272 |
+| `sentries.toml` | 1,185 to 1,249 | 832 to 862 |
+| `hard/producer-behind-sentries.toml` | 1,170 to 1,273 | 832 to 888 |
+| The same, with 20% paused in the second block | not measured | 851 1,209 1,192 1,095 |
+| `independent/wide-area/private-producer.toml` | 1,318 1,923 1,587 1,458 | 1,002 1,488 1,287 1,285 |
 
-Of 60 random runs with 60 to 150 nodes, a fifth private and a fifth faulty, five still have a late block, of 1,538 to
-1,692. Three of those have lossy links, and in the other two, 14 of the root cell's 34 members or nearly a whole small region failed.
+Of 60 random runs with 60 to 150 nodes, a fifth private and a fifth faulty, three still have a late block, at one or
+two nodes and by at most 46 ms. Before the last changes to the handover and to the origin, six had, by up to 192 ms.
+
+Twenty real processes on **one machine** (32 cores shared with other work, loopback), four of them private, delivered
+60 MiB from private producers in a median of 272 ms and at most 359 ms, while one sentry paused and another withheld.

@@ -60,6 +60,8 @@ pub enum DecodeError {
     UnknownRouteType(u8),
     #[error("bypass value {0} is out of range: it must be 0 to 2")]
     InvalidBypass(u8),
+    #[error("duty type {0} is out of range: it must be 0 to 2")]
+    InvalidDutyType(u8),
 }
 
 impl From<TryGetError> for DecodeError {
@@ -91,7 +93,7 @@ pub fn get_frame_len<S: ChunkScheme>(message: &Message<S::Raw>) -> usize {
             41 + status.have.as_ref().map_or(0, |have| ID_LEN + 17 + 8 * have.chunks.words.len())
         }
         Message::Request { indexes, .. } => ID_LEN + 4 * indexes.len(),
-        Message::Chunk { chunk, .. } => ID_LEN + 14 + S::get_encoded_len(chunk),
+        Message::Chunk { chunk, .. } => ID_LEN + 13 + S::get_encoded_len(chunk),
         Message::Decline { .. } => ID_LEN,
         Message::Routes(routes) => {
             KEY_LEN
@@ -157,11 +159,10 @@ pub fn encode_message(message: &Message<RawChunk>, output: &mut BytesMut) -> Byt
         Message::Chunk { id, duty, chunk } => {
             output.put_u8(CHUNK);
             put_id(output, id);
-            output.put_u8(duty.is_some().into());
+            output.put_u8(duty.map_or(0, |duty| 1 + u8::from(duty.is_handover)));
             put_tree(output, duty.and_then(|duty| duty.tree));
             output.put_u8(duty.map_or(0, |duty| duty.delegation_count));
             output.put_u8(duty.is_some_and(|duty| duty.is_exported).into());
-            output.put_u8(duty.is_some_and(|duty| duty.is_handover).into());
             output.put_u32(chunk.index);
             output.put_u16(chunk.path.len() as u16);
             output.put_slice(&chunk.path);
@@ -402,11 +403,15 @@ impl Reader {
 
     fn read_chunk(&mut self) -> Result<Message<RawChunk>, DecodeError> {
         let id = self.read_id()?;
-        let duty = self.read_flag()?.then_some(Duty {
+        let duty_type = self.0.try_get_u8()?;
+        if duty_type > 2 {
+            return Err(DecodeError::InvalidDutyType(duty_type));
+        }
+        let duty = (duty_type > 0).then_some(Duty {
             tree: self.read_tree()?,
             delegation_count: self.0.try_get_u8()?,
             is_exported: self.read_flag()?,
-            is_handover: self.read_flag()?,
+            is_handover: duty_type == 2,
         });
         let index = self.0.try_get_u32()?;
         let path_len = usize::from(self.0.try_get_u16()?);
