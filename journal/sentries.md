@@ -100,8 +100,9 @@ With 0.1% loss, 300 nodes took 2,041 to 4,842 with CUBIC on local paths, and 972
 private nodes therefore use the BBR settings of a fixed mesh.
 
 Jitter of 20 ms on a path of 2 ms is not solved. CUBIC leaves slow start at once and then meets losses, and BBR sizes its
-window by the lowest round trip. Private nodes took up to 10 and 12 s, while a network without them took 944 to 995. Several connections
-for each private peer would help, and were not built.
+window by the lowest round trip. With 200 nodes and faults, private nodes took up to 12 s with CUBIC, 10 s with BBR, and
+2 s with BBR restarted every 100 ms. A network without private nodes took 944 to 995 on such paths. Several connections
+for each private peer might help, and were not built.
 
 ## Result
 
@@ -109,13 +110,14 @@ for each private peer would help, and were not built.
 
 | Scenario | Baseline | Now |
 |---|---|---|
-| `sentries.toml` | 1,185 to 1,249 | 832 to 862 |
-| `hard/producer-behind-sentries.toml` | 1,170 to 1,273 | 832 to 888 |
-| The same, with 20% paused in the second block | not measured | 851 1,209 1,192 1,095 |
-| `independent/wide-area/private-producer.toml` | 1,318 1,923 1,587 1,458 | 1,002 1,488 1,287 1,285 |
+| `sentries.toml` | 1,185 to 1,249 | 824 to 876 |
+| `hard/producer-behind-sentries.toml` | 1,170 to 1,273 | 828 to 871 |
+| The same, with 20% paused in the second block | not measured | 839 1,258 1,126 1,070 |
+| `independent/wide-area/private-producer.toml` | 1,318 1,923 1,587 1,458 | 997 1,447 1,283 1,272 |
 
-Of 60 random runs with 60 to 150 nodes, a fifth private and a fifth faulty, three still have a late block, at one or
-two nodes and by at most 46 ms. Before the last changes to the handover and to the origin, six had, by up to 192 ms.
+Of 60 random runs with 60 to 150 nodes, a fifth private and a fifth faulty, five still have a late block, of 1,507 to
+1,690. Three of those have lossy links; in the other two the faults gather in the root cell or in one small region.
+With one more byte in each chunk frame, three runs were late and the last row's second block took 1,488, so these margins are thin.
 
 Twenty real processes on **one machine** (32 cores shared with other work, loopback), four of them private, delivered
 60 MiB from private producers in a median of 272 ms and at most 359 ms, while one sentry paused and another withheld.
