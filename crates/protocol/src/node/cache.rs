@@ -120,7 +120,7 @@ impl<S: ChunkScheme> Node<S> {
             return true;
         }
         let mut candidates: Vec<_> = (self.cache.bodies.iter())
-            .filter(|(_, body)| !body.is_pinned)
+            .filter(|(id, body)| !body.is_pinned && !self.is_entering(id))
             .filter_map(|(id, body)| {
                 let transfer = self.find_transfer(id).map(|index| &self.transfers[index]);
                 let busy = transfer.filter(|transfer| {
@@ -160,7 +160,14 @@ impl<S: ChunkScheme> Node<S> {
         true
     }
 
-    /// Returns true if the validator may still ask for the only copy of a body, once its header comes.
+    /// Returns true if this is the one witness that the node is pushing into the network. Served from
+/// disk, its first chunks would go to every peer before its last ones to any.
+fn is_entering(&self, id: &CommitmentId) -> bool {
+let first = self.transfers.iter().find(|transfer| transfer.origin.is_some());
+first.is_some_and(|transfer| transfer.id == *id)
+}
+
+/// Returns true if the validator may still ask for the only copy of a body, once its header comes.
     fn is_awaiting_header(
         &self,
         now: Timestamp,
@@ -217,11 +224,12 @@ impl<S: ChunkScheme> Node<S> {
             return self.actions.extend(is_stored.then_some(Action::DeleteBody(id)));
         };
         entry.is_stored = is_stored;
-        // A published body that found no room stays in memory only until its write ends.
-        let used_bytes = self.cache.used_bytes;
+        // A published body that found no room stays in memory only until its write ends. One that is still
+// being pushed leaves when the next body needs room.
+        let (used_bytes, is_entering) = (self.cache.used_bytes, self.is_entering(&id));
         let must_leave = self.cache.get_mut(&id).is_none_or(|body| {
             let capacity = self.config.memory_cache_bytes.max(2 * body.cost_bytes);
-            std::mem::take(&mut body.is_pinned) && used_bytes > capacity
+            std::mem::take(&mut body.is_pinned) && used_bytes > capacity && !is_entering
         });
         if must_leave {
             self.remove_body(id);
