@@ -161,13 +161,13 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns true if this is the one witness that the node is pushing into the network. Served from
-/// disk, its first chunks would go to every peer before its last ones to any.
-fn is_entering(&self, id: &CommitmentId) -> bool {
-let first = self.transfers.iter().find(|transfer| transfer.origin.is_some());
-first.is_some_and(|transfer| transfer.id == *id)
-}
+    /// disk, its first chunks would go to every peer before its last ones to any.
+    fn is_entering(&self, id: &CommitmentId) -> bool {
+        let first = self.transfers.iter().find(|transfer| transfer.origin.is_some());
+        first.is_some_and(|transfer| transfer.id == *id)
+    }
 
-/// Returns true if the validator may still ask for the only copy of a body, once its header comes.
+    /// Returns true if the validator may still ask for the only copy of a body, once its header comes.
     fn is_awaiting_header(
         &self,
         now: Timestamp,
@@ -225,7 +225,7 @@ first.is_some_and(|transfer| transfer.id == *id)
         };
         entry.is_stored = is_stored;
         // A published body that found no room stays in memory only until its write ends. One that is still
-// being pushed leaves when the next body needs room.
+        // being pushed leaves when the next body needs room.
         let (used_bytes, is_entering) = (self.cache.used_bytes, self.is_entering(&id));
         let must_leave = self.cache.get_mut(&id).is_none_or(|body| {
             let capacity = self.config.memory_cache_bytes.max(2 * body.cost_bytes);
