@@ -1,5 +1,6 @@
 //! The command line.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
@@ -41,6 +42,9 @@ pub struct RunArguments {
     /// Replaces the scenario's seed.
     #[arg(long)]
     pub seed: Option<u64>,
+    /// The simulator's thread count. The default depends on the node count and the available cores.
+    #[arg(long, value_name = "COUNT")]
+    pub threads: Option<NonZeroUsize>,
     #[command(flatten)]
     pub processes: ProcessArguments,
     #[command(flatten)]

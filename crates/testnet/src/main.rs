@@ -15,12 +15,14 @@ mod output;
 mod real;
 mod sweep;
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use witness_checker::History;
 use witness_scenario::{Plan, Scenario};
+use witness_simulator::{Options, simulate};
 
 use crate::cli::{Backend, CheckArguments, Cli, Command, RunArguments};
 use crate::real::Outcome;
@@ -50,6 +52,10 @@ fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
         has_start_time == (backend == Backend::Hosts),
         "--start-time is required by the hosts backend, and applies to no other"
     );
+    ensure!(
+        arguments.threads.is_none() || backend == Backend::Sim,
+        "--threads applies only to the sim backend"
+    );
     let mut scenario = match &arguments.scenario {
         Some(path) => Scenario::load(path)?,
         None => demo::build_demo_scenario()?,
@@ -66,7 +72,8 @@ fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
             "the sim backend runs no processes: --data-directory, --keep-data, --relay-binary \
              and --relay-config do not apply"
         );
-        let history = witness_simulator::run_scenario(&plan)?;
+        let thread_count = arguments.threads.map(NonZeroUsize::get);
+        let history = simulate(&plan, &Options { thread_count, ..Options::default() })?.history;
         history.write(&arguments.output)?;
         history
     } else {

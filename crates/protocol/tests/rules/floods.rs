@@ -113,8 +113,8 @@ fn catch_up_at_link_rate_is_not_useless() {
 /// One member attaches a duty that cannot be delegated to every chunk that it sends.
 #[test]
 fn duty_given_to_every_member_multiplies_few_duplicates() {
-    const NODE_COUNT: usize = 24;
-    let mut network = Network::start_managed(NODE_COUNT);
+    const CELL_SIZE: usize = 24;
+    let mut network = Network::start_managed(CELL_SIZE);
     network.hosts[FLOODER].is_faulty = true;
     network.set_filter(FLOODER, |_, message| {
         if let Message::Chunk { duty, .. } = message {
@@ -132,7 +132,7 @@ fn duty_given_to_every_member_multiplies_few_duplicates() {
         let before = sum_counter(&network, |counters| counters.duplicate_bytes_received);
         network.assert_on_time(&Block::new(PRODUCER, height, 20 * MIB));
         let after = sum_counter(&network, |counters| counters.duplicate_bytes_received);
-        ratios.push((after - before) as f64 / (20 * MIB * (NODE_COUNT - 2)) as f64);
+        ratios.push((after - before) as f64 / (20 * MIB * (CELL_SIZE - 2)) as f64);
     }
     assert!(ratios[0] < 0.25, "duplicates per byte: {ratios:?}");
     assert!(ratios[1..].iter().all(|ratio| *ratio < 0.02), "duplicates per byte: {ratios:?}");

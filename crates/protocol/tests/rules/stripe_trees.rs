@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use crate::harness::*;
 
-const NODE_COUNT: usize = 16;
+const MESH_SIZE: usize = 16;
 const WITNESS_LEN: usize = 8 * MIB;
 /// A peer of the producer.
 const LIAR: usize = 1;
 
 /// Starts a ring with chords, in which every node has four peers.
 fn start_mesh() -> Network {
-    let links: Vec<_> = (0..NODE_COUNT)
-        .flat_map(|node| [1, 4].map(|distance| (node, (node + distance) % NODE_COUNT)))
+    let links: Vec<_> = (0..MESH_SIZE)
+        .flat_map(|node| [1, 4].map(|distance| (node, (node + distance) % MESH_SIZE)))
         .collect();
-    let mut network = Network::configure_mesh(NODE_COUNT, &links).start();
+    let mut network = Network::configure_mesh(MESH_SIZE, &links).start();
     network.advance_time(3000);
     network
 }
@@ -45,14 +45,14 @@ fn every_node_downloads_one_copy_and_uploads_about_one_without_a_request() {
     assert_eq!(sum_counters(&network, |counters| counters.duplicate_bytes_received), 0);
     let get_sent_bytes = |node| network.get_node(node).get_counters().chunk_bytes_sent as usize;
     assert_eq!(get_sent_bytes(PRODUCER), WITNESS_LEN);
-    let busiest_bytes = (0..NODE_COUNT).map(get_sent_bytes).max().unwrap();
+    let busiest_bytes = (0..MESH_SIZE).map(get_sent_bytes).max().unwrap();
     assert!(busiest_bytes <= WITNESS_LEN * 5 / 4, "the busiest node sent {busiest_bytes} bytes");
 }
 
 #[test]
 fn trees_are_ready_for_the_first_block_after_a_rotation() {
     let mut network = start_mesh();
-    network.schedule_producer(0..NODE_COUNT, 2, 2..=100, 9);
+    network.schedule_producer(0..MESH_SIZE, 2, 2..=100, 9);
     network.assert_on_time(&Block::new(PRODUCER, 1, WITNESS_LEN));
     network.assert_on_time(&Block::new(9, 2, WITNESS_LEN));
     assert_eq!(count_requests(&network), 0);
@@ -61,7 +61,7 @@ fn trees_are_ready_for_the_first_block_after_a_rotation() {
 #[test]
 fn producer_without_lead_time_is_on_time() {
     let mut network = start_mesh();
-    network.schedule_producer(0..NODE_COUNT, 2, 1..=100, 9);
+    network.schedule_producer(0..MESH_SIZE, 2, 1..=100, 9);
     network.assert_on_time(&Block::new(9, 1, WITNESS_LEN));
 }
 
