@@ -86,13 +86,72 @@ Cells stay the plan wherever there is a roster. A random graph has few short lin
 repeatedly: a node's slowest stripe has a route of 400 to 550 ms, where the shortest path is at most 260. A higher degree did
 not help the last node. Trees also need seconds of lead time, and about a thousand messages per node to converge.
 
+## Second round: the deadline with 20% faulty
+
+The tables above describe the first version. It missed 1.5 s with withholding, trickling and loss. For this round the
+simulator logged every chunk, request and subscription, and a script followed each node's last chunk back to the producer,
+splitting its time into the root's send time, path delay, waiting for a request or subscription, and queueing. Figures are
+**simulated**, 200 nodes of degree 6 unless stated: the mean over runs of the last node, in ms.
+
+One run varies by about ±70 ms with faults, which hides most single changes. So most were measured in factorial
+experiments: each run draws every switch, the fault and the seed at random, and a regression gives each switch's own effect.
+
+### Causes found in the traces
+
+| Cause | Evidence | Change | Gain by itself |
+|---|---|---|---|
+| An overloaded node raised its pacer, because its idle peers saw no queue, and advertised that rate as spare capacity | The busiest node claimed 4 Gbit/s and sent 1.74 copies | Two blocked sockets count as a queue | paused: 1360 to 1226; busiest upload 1.72 to 1.34 |
+| Routes crossed oceans four or five times, because delay cost the same on every stripe | routes of 500 to 700 ms | Convex cost of delay plus subtree height; a connection is free until its window binds | no fault: 1027 to 964 |
+| BBR left startup at a connection's old share, and then grew by a quarter in eight round trips | 49 chunks in 100 ms on an 18 ms path, from an idle uplink | Restart every 100 ms | −28 ± 6; 90th percentile −46 ± 4 |
+| CUBIC on 2 ms paths carries 28 MB/s at 0.1% loss | queueing was 400 ms of the median node's last chunk | BBR from 1 ms | loss: 1994 to 1415 |
+| A retransmission looked like a failure, and each new parent repeated what was in flight | download ratio 1.23 | Tolerate silence on lossy paths | loss: 2102 to 1848, ratio 1.09 |
+| Loss was learned only during the first block | | Detect it in the padding | loss, 100 nodes: 1717 to 1414, with the next row |
+| A lossy hop takes up to three one-way delays | | Double its delay in routes | loss, 100 nodes: 1478 to 1418 |
+| A node with only long, lossy paths took itself for a slow link and unsubscribed | one node at 2477, the next at 1517 | Discount retransmissions in every queue measurement | loss, 1,000 nodes, seeds 3 and 4: 2015 to 1598 |
+| Two nodes drew the same 16-bit tag, so one saw every route as a loop | with requests turned off, one node never got four stripes | Draw again | that node completes |
+| Tricklers took a fifth of all uploads | 260 chunks per honest node | Serve stalled peers last, and leave them out of the load | −18 ± 7 with adversaries |
+| The root's uplink sent second copies while first ones were lost | 1.6 copies sent | A price on second copies | −10 ± 7 with adversaries |
+| Idle peers held the last chunks while the parent had a queue | waits of 200 to 400 ms at one hop | Requests for chunks that would make the subtree late | paused: 1178 to 1146; requesting more eagerly once late, −17 ± 6 |
+| The root saw a trickling entry only after stale routes had run out | 490 to 910 ms at 1,000 nodes | Judge an entry by the offers of the root's other peers | trickle, first block: 1454 to 1427; detection at 410 to 500 ms |
+| Parents that caught up at once overflowed a distant node's downlink, and the drop cost a round trip | 345 ms on a path of 114 | Each parent uses its share of the missing chunks | 1,000 nodes: 1544 to 1522, within noise |
+| A node left with one distant peer is bound by its socket buffer | 55 chunks in 100 ms; 2256 at 1,000 nodes | 20 MiB, not 8 | 32 against 8 MiB: −29 ± 9. That run fell to 1630 with 16 MiB and stricter loss detection |
+
+Letting an empty offer lift the initial credit gave −13 ± 7 with adversaries and nothing overall. Asking distant peers only
+while the downlink has room lowers the download ratio by 0.02 and leaves the time unchanged.
+
+### Tried and removed
+
+| Option | Result |
+|---|---|
+| A `Cancel` message, so that the parent skips a requested chunk; only for servers that had delivered | Download ratio 1.12 to 1.09, but 1419 to 1451. The parent's copy is a useful hedge |
+| Moving stripes freely while they carry no data | +27 ± 6, and 0.025 more duplicates |
+| The parent's expected queue inside the convex cost; or added to its advertised delay | +24 ± 6; 1413 to 1443 |
+| A fixed rate cap per peer, by its subscribed stripes | +13 ± 6 |
+| 16 MiB of padding, not 6 | +5 ± 6, and +24 ± 9 in a second experiment |
+| Requesting on any gain, to approach the floor without faults | 961 to 956 at a download ratio of 1.06; paused, 1181 to 1307 |
+| Priority for peers with many stripes; rarest first at the server; probing unused peers; avoiding routes through a stalled peer; freezing nearly complete stripes; immediate load updates | each within ±7, at a standard error of 6 |
+
+### Wrong guesses
+
+- **Socket buffers were the first suspect**, and 32 MiB changed nothing at 200 nodes (1501 against 1493). They matter only for
+  the one or two nodes in a thousand that keep a single distant peer.
+- **The root's test of its entries had false positives.** A failure further down hides the echo too, and the root receives no
+  chunks by which an entry could recover: later blocks took up to 2111. It now judges all of an entry's chunks, not the recent
+  ones, and readmits once an entry that still has subscribers.
+- **Heartbeat delays during padding** looked like loss on paths without any, and slowed the detection of a real pause from 480
+  to 870 ms. Gaps within one step of padding separate the cases at three quarters of a round trip: without loss no node of 100
+  counted four, and with loss 97 did. At half a round trip nearly every node did in both.
+- **200 nodes hid the slow cases.** Stale routes last longer in a larger graph, and nodes with one or two honest peers appear.
+
 ## Open
 
-- Withholding and trickling miss 1.5 s at 1,000 nodes ([docs/fixed-meshes.md](../docs/fixed-meshes.md)). In the first block, the
-  root learns of a bad first hop only from its other peers' routes, a loop through the mesh later, and must then send those
-  stripes again and rebuild their trees.
-- Links of 400 Mbit/s to 10 Gbit/s, 100 nodes: 1.5 to 2.4 s, against 1.8 to 2.5 s for pull alone. Prices know a peer's uplink,
-  but not its downlink.
-- **One machine**, 32 cores at a load average above 100, real processes on loopback: the line took 457 to 600. Twelve nodes of
-  degree 4 took 713 to 1548, and the busiest uploaded two copies. The cause was not isolated; waiting for a core looks like a
-  stalled parent. The trees have not run on several hosts.
+- The first block after a fault can still miss 1.5 s at degree 6 ([docs/fixed-meshes.md](../docs/fixed-meshes.md)). If half of the
+  root's peers trickle, it sends its last good copy at about 830 ms, into trees that were built a moment before and are not
+  balanced. A node with one or two distant peers starts 500 ms late on a downlink that needs 535. Standby trees for each entry, or
+  parity, were not built.
+- Without faults, about 320 ms of path delay remain above the root's send time. Shorter trees for the last chunks than for the
+  first could gain perhaps 100 ms; this is an estimate.
+- Links of 400 Mbit/s to 10 Gbit/s, 100 nodes, floor 1391: 1.7 to 2.8 s, from 2.7 to 6.1 s. Nodes still do not know a peer's
+  downlink.
+- The trees have not run on several hosts. Real kernels have not been tested with path delay, so the 100 ms restart of BBR and
+  the 20 MiB buffers rest on the simulator.
