@@ -97,6 +97,10 @@ impl Ledger {
         self.entries.get(key)?.choice
     }
 
+    pub fn find_entry(&self, id: &CommitmentId) -> Option<&Entry> {
+        self.entries.get(self.keys.get(id)?)
+    }
+
     pub fn find_entry_mut(&mut self, id: &CommitmentId) -> Option<(CommitmentKey, &mut Entry)> {
         let key = *self.keys.get(id)?;
         Some((key, self.entries.get_mut(&key)?))

@@ -52,6 +52,11 @@ impl Account {
     pub fn mark_flooding(&mut self, until: Timestamp) {
         self.flooding_until = self.flooding_until.max(until);
     }
+
+    pub fn charge_useless(&mut self, now: Timestamp, len: u64) {
+        self.useless.charge(now, len);
+        self.useless_bytes_received += len;
+    }
 }
 
 /// This node's subscription at the peer.
@@ -289,6 +294,15 @@ impl Peers {
 
     pub fn list_slots(&self) -> Vec<Slot> {
         self.iter().map(|(slot, _)| slot).collect()
+    }
+
+    /// Iterates over the live members of this node's cell.
+    pub fn iter_live_members(&self, now: Timestamp) -> impl Iterator<Item = (Slot, &Peer)> + Clone {
+        self.iter().filter(move |(_, peer)| peer.is_cell_member() && peer.is_live(now))
+    }
+
+    pub fn count_reliable(&self, now: Timestamp) -> usize {
+        self.iter().filter(|(_, peer)| peer.is_reliable(now)).count()
     }
 }
 

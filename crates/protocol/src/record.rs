@@ -29,6 +29,12 @@ impl From<&Commitment> for CommitmentKey {
     }
 }
 
+impl From<&Commitment> for BlockId {
+    fn from(commitment: &Commitment) -> Self {
+        Self { height: commitment.height, block_hash: commitment.block_hash }
+    }
+}
+
 /// One durable write. [`StoredState::apply_record`] defines its effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

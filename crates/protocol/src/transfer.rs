@@ -139,18 +139,20 @@ impl Exchange {
         self.summary.as_ref().is_some_and(|summary| summary.contains(index))
     }
 
+    /// Returns false if the peer has declined the transfer, or has served an invalid chunk of it.
+    pub fn accepts_chunks(&self) -> bool {
+        !self.has_declined && !self.is_corrupt
+    }
+
     pub fn needs_push(&self, index: u32) -> bool {
-        !(self.has_declined
-            || self.is_corrupt
-            || self.exchanged.contains(index)
-            || self.has_offered(index))
+        self.accepts_chunks() && !self.exchanged.contains(index) && !self.has_offered(index)
     }
 
     /// A sentry may hold a bypassed chunk that its cell lacks, so its offer does not cancel a duty.
     pub fn needs_duty(&self, index: u32, peer: &Peer) -> bool {
-        self.needs_push(index)
-            || (peer.bypass.contains(index)
-                && !(self.has_declined || self.is_corrupt || self.exchanged.contains(index)))
+        self.accepts_chunks()
+            && !self.exchanged.contains(index)
+            && (!self.has_offered(index) || peer.bypass.contains(index))
     }
 
     pub fn has_push_credit(&self) -> bool {
@@ -279,6 +281,11 @@ impl<V> Transfer<V> {
 
     pub fn get_key(&self) -> CommitmentKey {
         (&self.announcement.commitment).into()
+    }
+
+    /// Returns the number of 64-bit words in a set of all chunks.
+    pub fn get_word_count(&self) -> usize {
+        self.chunk_count.div_ceil(64) as usize
     }
 
     pub fn is_live(&self) -> bool {

@@ -90,9 +90,9 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Applies the report of the peer in `slot` about its own cell.
     pub(super) fn record_activity_report(&mut self, now: Timestamp, slot: Slot, mask: MemberMask) {
+        let is_origin = self.is_origin();
         let peer = &mut self.peers[slot];
         let (cell, is_member) = (peer.cell, peer.is_cell_member());
-        let is_origin = self.transfers.iter().any(|transfer| transfer.origin.is_some());
         if std::mem::replace(&mut peer.activity.reported_mask, mask) == mask
             || cell.is_none()
             || (is_member && !is_origin)

@@ -3,7 +3,7 @@
 //! The first commitment for a key is forwarded at once and accepted once it is on disk. Before the
 //! node has caught up it is only tentative, because the node may have lost an earlier choice.
 
-use witness_commitment::{Announcement, CommitmentId, Hash, VerifiedAnnouncement};
+use witness_commitment::{Announcement, Commitment, CommitmentId, Hash, VerifiedAnnouncement};
 
 use super::Node;
 use super::blame::{Outcome, Usefulness, build_malformed};
@@ -50,6 +50,10 @@ impl<S: ChunkScheme> Node<S> {
                 && self.ledger.has_room(key))
     }
 
+    pub(super) fn has_valid_len(&self, commitment: &Commitment) -> bool {
+        (1..=self.get_max_witness_len()).contains(&commitment.witness_len)
+    }
+
     pub(super) fn receive_announcement(
         &mut self,
         now: Timestamp,
@@ -69,8 +73,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         let is_pinned = entry.is_some_and(|e| e.pinned_root == Some(commitment.witness_root));
         let is_settled = entry.is_some_and(|entry| entry.equivocation.is_some()) && !is_pinned;
-        let is_in_range = (1..=self.get_max_witness_len()).contains(&commitment.witness_len);
-        if is_settled || !is_in_range || !self.is_admissible(&key) {
+        if is_settled || !self.has_valid_len(&commitment) || !self.is_admissible(&key) {
             return Ok(Usefulness::Useless);
         }
         let verified = announcement

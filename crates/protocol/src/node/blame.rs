@@ -93,9 +93,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn charge_useless(&mut self, now: Timestamp, slot: Slot, len: u64) {
-        let account = &mut self.peers[slot].account;
-        account.useless.charge(now, len);
-        account.useless_bytes_received += len;
+        self.peers[slot].account.charge_useless(now, len);
         self.counters.useless_bytes_received += len;
         self.enforce_budgets(now, slot);
     }
@@ -105,8 +103,7 @@ impl<S: ChunkScheme> Node<S> {
         if let Some(slot) = self.peers.find_identity(identity) {
             self.charge_useless(now, slot, len);
         } else if let Some(account) = self.accounts.get_mut(identity) {
-            account.useless.charge(now, len);
-            account.useless_bytes_received += len;
+            account.charge_useless(now, len);
             self.counters.useless_bytes_received += len;
         }
     }

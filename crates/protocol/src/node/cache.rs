@@ -132,10 +132,9 @@ impl<S: ChunkScheme> Node<S> {
                 let is_redundant = now >= body.protected_until
                     && !is_awaited
                     && body.is_complete()
-                    && (self.ledger.keys.get(id).and_then(|key| self.ledger.entries.get(key)))
-                        .is_some_and(|entry| {
-                            entry.is_stored || self.ledger.get_tip_distance(id.height) > 0
-                        });
+                    && self.ledger.find_entry(id).is_some_and(|entry| {
+                        entry.is_stored || self.ledger.get_tip_distance(id.height) > 0
+                    });
                 let outranks = is_redundant
                     || (!priority.is_background && busy.is_none_or(|t| priority < t.priority));
                 let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
@@ -178,7 +177,7 @@ impl<S: ChunkScheme> Node<S> {
         let first_block = BlockId { height: id.height, block_hash: Hash([0; 32]) };
         let next_header = ledger.headers.range(first_block..).next();
         let latest_header = ledger.headers.last_key_value();
-        let entry = ledger.keys.get(id).and_then(|key| ledger.entries.get(key));
+        let entry = ledger.find_entry(id);
         body.is_complete()
             && now < body.used_at + HEADER_PROTECTION_US
             && latest_header.is_some_and(|(_, (_, added_at))| now < added_at + HEADER_PROTECTION_US)

@@ -327,8 +327,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.
     fn distribute_chunk(&mut self, now: Timestamp, transfer_index: TransferIndex, index: u32) {
         self.counters.duties_performed += 1;
-        let members =
-            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+        let members = self.peers.iter_live_members(now);
         let inactive_count = members.filter(|(_, peer)| peer.activity.is_inactive).count();
         let is_overloaded = inactive_count * OVERLOAD_SHARE > self.topology.live_member_count;
         let transfer = &mut self.transfers[transfer_index];

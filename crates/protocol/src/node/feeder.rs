@@ -9,7 +9,7 @@ use super::pull::score_importer;
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
-use crate::{ChunkScheme, Message, Timestamp};
+use crate::{ChunkScheme, Timestamp};
 
 /// Imports that came first, less the duties that came from the tree. From the first value on, the
 /// feeder is used.
@@ -121,10 +121,9 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         let id = transfer.id;
-        for (slot, indexes) in requests.into_iter().filter(|(_, indexes)| !indexes.is_empty()) {
-            self.counters.chunks_requested += indexes.len() as u64;
+        for (slot, indexes) in requests {
             self.counters.chunks_imported += indexes.len() as u64;
-            self.send(slot, Message::Request { id, indexes });
+            self.send_request(slot, id, indexes);
         }
     }
 }

@@ -260,10 +260,9 @@ impl<S: ChunkScheme> Node<S> {
     /// Ends a transfer. Unless `is_body_gone`, a complete body stays on offer, and a later request
     /// opens the transfer again.
     pub(super) fn close_transfer(&mut self, transfer_index: TransferIndex, is_body_gone: bool) {
-        let slots = self.peers.list_slots();
-        slots.iter().for_each(|slot| self.record_source(transfer_index, *slot));
+        self.record_all_sources(transfer_index);
         let transfer = self.transfers.remove(transfer_index);
-        for slot in slots {
+        for slot in self.peers.list_slots() {
             let exchange = &transfer.exchanges[slot];
             let is_waiting =
                 !exchange.servable.is_empty() || transfer.loads.iter().any(|l| l.slot == slot);

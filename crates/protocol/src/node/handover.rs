@@ -48,7 +48,7 @@ fn is_reported_isolated(sentry: &Peer) -> bool {
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if this node is a private producer that hands the witness to one sentry.
     pub(super) fn uses_handover(&self, transfer_index: TransferIndex) -> bool {
-        self.topology.membership.is_none()
+        !self.topology.has_cell()
             && self.transfers[transfer_index].origin.as_ref().is_some_and(|origin| !origin.is_split)
             && self.peers.iter().any(|(_, peer)| peer.is_sentry)
     }
@@ -72,7 +72,8 @@ impl<S: ChunkScheme> Node<S> {
                 && peer.is_subscriber
                 && peer.is_live(now)
                 && !peer.is_flooding(now)
-                && !(exchange.has_declined || exchange.is_corrupt || exchange.has_false_offer)
+                && exchange.accepts_chunks()
+                && !exchange.has_false_offer
         });
         let mut slots: Vec<Slot> = usable.map(|(slot, _)| slot).collect();
         slots.sort_by_key(|&slot| {

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::Slot;
-use crate::{ChunkScheme, Message, Timestamp};
+use crate::{ChunkScheme, Timestamp};
 
 /// With more missing chunks, the duplicates would cost more time than they save.
 const MISSING_CHUNKS_MAX: u64 = 64;
@@ -42,7 +42,7 @@ impl<S: ChunkScheme> Node<S> {
         // A peer without a transfer would decline.
         let mut servers = self.peers.list_slots();
         servers.retain(|slot| transfer.exchanges[*slot].summary.is_some());
-        if self.topology.membership.is_none() {
+        if !self.topology.has_cell() {
             self.hedge_unoffered(now, transfer_index, &servers, &missing);
         }
         self.hedge_offered(now, transfer_index, servers, missing);
@@ -111,7 +111,7 @@ impl<S: ChunkScheme> Node<S> {
         mut servers: Vec<Slot>,
         mut missing: Vec<u32>,
     ) {
-        let has_cell = self.topology.membership.is_some();
+        let has_cell = self.topology.has_cell();
         servers.retain(|slot| !has_cell || self.peers[*slot].is_live(now));
         servers.sort_by_key(|&slot| {
             let peer = &self.peers[slot];
@@ -143,9 +143,6 @@ impl<S: ChunkScheme> Node<S> {
         let (id, requested) = (transfer.id, &mut transfer.exchanges[slot].requested);
         let indexes: Vec<u32> =
             indexes.iter().copied().filter(|it| requested.insert(*it)).collect();
-        if !indexes.is_empty() {
-            self.counters.chunks_requested += indexes.len() as u64;
-            self.send(slot, Message::Request { id, indexes });
-        }
+        self.send_request(slot, id, indexes);
     }
 }

@@ -195,6 +195,15 @@ impl<S: ChunkScheme> Node<S> {
         self.transfers.iter().position(|transfer| transfer.id == *id)
     }
 
+    /// Returns true while this node gives the first copy of any witness to the network.
+    fn is_origin(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.origin.is_some())
+    }
+
+    fn has_live_download(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.is_live() && transfer.is_downloading())
+    }
+
     fn handle_message(&mut self, now: Timestamp, slot: Slot, message: Message<S::Raw>) {
         let len = get_frame_len::<S>(&message) as u64;
         let peer = &mut self.peers[slot];

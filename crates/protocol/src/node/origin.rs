@@ -236,14 +236,14 @@ impl<S: ChunkScheme> Node<S> {
         if self.has_entry_failed(now, transfer_index) {
             self.relocate_entry(now, transfer_index);
         }
-        let reliable_count = self.peers.iter().filter(|(_, peer)| peer.is_reliable(now)).count();
+        let reliable_count = self.peers.count_reliable(now);
         if reliable_count < ENTRY_PEER_COUNT_MIN {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
         }
         let has_stopped = self.check_accepted_handover(now, transfer_index);
         let is_handed_over =
             self.uses_handover(transfer_index).then(|| self.check_handover(now, transfer_index));
-        if self.topology.membership.is_some() {
+        if self.topology.has_cell() {
             self.retry_lost_chunks(now, transfer_index);
         }
         let live = self.peers.iter().filter(|(_, peer)| peer.is_live(now));
@@ -252,7 +252,7 @@ impl<S: ChunkScheme> Node<S> {
         let is_pulled =
             subscriber_count * 2 < live.count() && transfer.chunk_count <= PULLED_CHUNKS_MAX;
         transfer.used_at = now;
-        let is_settled = transfer.duty_checks.is_empty() || self.topology.membership.is_none();
+        let is_settled = transfer.duty_checks.is_empty() || !self.topology.has_cell();
         transfer.origin.take_if(|origin| {
             is_handed_over.unwrap_or(origin.is_sent() && is_settled)
                 || has_stopped

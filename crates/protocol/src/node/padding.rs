@@ -39,6 +39,9 @@ pub(crate) struct WarmUp {
 impl<S: ChunkScheme> Node<S> {
     /// Requests the next step of padding, if one is due.
     pub(super) fn request_padding(&mut self, now: Timestamp, slot: Slot) {
+        if self.has_live_download() {
+            return;
+        }
         let peer = &mut self.peers[slot];
         let is_flooding = peer.is_flooding(now);
         let (rtt_us, warm_up) = (peer.delay.get_rtt_us(), &mut peer.warm_up);
@@ -49,11 +52,10 @@ impl<S: ChunkScheme> Node<S> {
             || (!is_confirmed && warm_up.requested_bytes >= UNCONFIRMED_BYTES_MAX)
             || self.slow_link.is_some()
             || peer.padding_credit_bytes > 0
-            || self.transfers.iter().any(|it| it.is_live() && it.is_downloading())
         {
             return;
         }
-        let is_mesh = self.topology.membership.is_none();
+        let is_mesh = !self.topology.has_cell();
         let mesh_bytes_per_ms = MESH_PADDING_BYTES_PER_MS / self.config.peers.len().max(2) as u64;
         let bytes_per_ms = if is_mesh { mesh_bytes_per_ms } else { PADDING_BYTES_PER_MS };
         let total_bytes = (rtt_us / MILLISECOND_US * bytes_per_ms).min(PADDING_BYTES_MAX.into());

@@ -5,7 +5,7 @@
 //! then, the members take turns, in an order that each computes alone, to import it for all.
 
 use rand::Rng;
-use witness_commitment::PublicKey;
+use witness_commitment::{CommitmentId, PublicKey};
 
 use super::sentry::get_load_penalty_us;
 use super::shortcuts::ParentWaits;
@@ -83,7 +83,7 @@ pub(super) struct Pass {
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if the chunks of this transfer normally arrive without a request.
     pub(super) fn waits_for_pushes(&self, transfer_index: TransferIndex) -> bool {
-        self.topology.membership.is_some() && self.transfers[transfer_index].is_live()
+        self.topology.has_cell() && self.transfers[transfer_index].is_live()
     }
 
     /// Returns the lag that most members stay within.
@@ -115,9 +115,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn measure_downlink(&mut self, now: Timestamp) {
         let is_receiving = self.transfers.iter().any(|transfer| !transfer.is_complete());
         let is_saturated = is_receiving && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US;
-        let received_bytes =
-            self.counters.chunk_bytes_received + self.counters.padding_bytes_received;
-        self.downlink.record_sample(now, is_saturated, received_bytes);
+        self.downlink.record_sample(now, is_saturated, self.count_received_bytes());
     }
 
     pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
@@ -140,8 +138,7 @@ impl<S: ChunkScheme> Node<S> {
         });
         let transfer = &mut self.transfers[transfer_index];
         if waits {
-            let members =
-                self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+            let members = self.peers.iter_live_members(now);
             let counts =
                 members.map(|(slot, _)| transfer.exchanges[slot].summary_count.into()).collect();
             let count = get_quantile(counts, 49).unwrap_or(0).max(transfer.held_count.into());
@@ -175,7 +172,7 @@ impl<S: ChunkScheme> Node<S> {
                 servers.push((!is_credible(now, peer, &transfer.exchanges[slot]), delay_us, slot));
             }
         }
-        if !waits && self.topology.membership.is_some() {
+        if !waits && self.topology.has_cell() {
             // Long links carry the next live block, so catch-up uses them only as a last resort.
             let rtt_us_max = nearest_rtt_us.saturating_add(NEAR_RTT_MARGIN_US);
             servers.retain(|(_, _, slot)| self.peers[*slot].delay.get_rtt_us() <= rtt_us_max);
@@ -199,7 +196,7 @@ impl<S: ChunkScheme> Node<S> {
         needs_offers: bool,
     ) -> Pass {
         let transfer = &self.transfers[transfer_index];
-        let word_count = if needs_offers { transfer.chunk_count.div_ceil(64) as usize } else { 0 };
+        let word_count = if needs_offers { transfer.get_word_count() } else { 0 };
         let mut pass = Pass {
             overdue_us,
             offered_in_cell: vec![0; word_count],
@@ -323,9 +320,15 @@ impl<S: ChunkScheme> Node<S> {
             transfer.exchanges[slot].open_requests.push_back(request);
         }
         if !indexes.is_empty() {
-            self.counters.chunks_requested += indexes.len() as u64;
             self.downlink.record_requests(now, indexes.len());
             let id = transfer.id;
+            self.send_request(slot, id, indexes);
+        }
+    }
+
+    pub(super) fn send_request(&mut self, slot: Slot, id: CommitmentId, indexes: Vec<u32>) {
+        if !indexes.is_empty() {
+            self.counters.chunks_requested += indexes.len() as u64;
             self.send(slot, Message::Request { id, indexes });
         }
     }

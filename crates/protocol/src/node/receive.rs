@@ -153,10 +153,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn complete_body(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        self.peers
-            .list_slots()
-            .into_iter()
-            .for_each(|slot| self.record_source(transfer_index, slot));
+        self.record_all_sources(transfer_index);
         let transfer = &mut self.transfers[transfer_index];
         for exchange in &mut transfer.exchanges {
             (exchange.offers, exchange.open_requests) = Default::default();
@@ -193,6 +190,12 @@ impl<S: ChunkScheme> Node<S> {
                 Some(source) => source.byte_count += byte_count,
                 None => timeline.sources.push(ChunkSource { peer, byte_count }),
             }
+        }
+    }
+
+    pub(super) fn record_all_sources(&mut self, transfer_index: TransferIndex) {
+        for slot in self.peers.list_slots() {
+            self.record_source(transfer_index, slot);
         }
     }
 

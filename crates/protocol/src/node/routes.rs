@@ -113,7 +113,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn maintain_routes(&mut self) {
         let turns = self.ledger.schedule.get_turns();
         let first_index = turns.partition_point(|turn| turn.last_height < self.ledger.tip_height);
-        let count = if self.topology.membership.is_none() { ROUTE_TABLES_MAX } else { 0 };
+        let count = if !self.topology.has_cell() { ROUTE_TABLES_MAX } else { 0 };
         let producers: Vec<PublicKey> =
             turns[first_index..].iter().take(count).map(|turn| turn.producer).collect();
         let is_needed = |producer: PublicKey| {

@@ -87,7 +87,7 @@ impl Shares {
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn is_sentry_of(&self, peer: &Peer) -> bool {
-        peer.role == PeerRole::Private && self.topology.membership.is_some()
+        peer.role == PeerRole::Private && self.topology.has_cell()
     }
 
     pub(super) fn list_private_peers(&self, now: Timestamp) -> impl Iterator<Item = &Peer> {
@@ -98,8 +98,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn update_shares(&mut self, now: Timestamp) {
         let private_percent =
             self.list_private_peers(now).map(|peer| peer.private_percent.min(COPY_PERCENT)).sum();
-        let members =
-            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now));
+        let members = self.peers.iter_live_members(now);
         let (loads_percent, bypasses): (Vec<u32>, Vec<Bypass>) = members
             .map(|(_, peer)| (peer.private_percent, peer.bypass))
             .chain([(private_percent, self.bypass.words)])
@@ -116,8 +115,7 @@ impl<S: ChunkScheme> Node<S> {
             self.ledger.schedule.get_producer(self.ledger.tip_height.saturating_add(1));
         let is_next =
             next_producer.is_some_and(|producer| self.config.producers.contains(&producer));
-        let is_downloading = self.transfers.iter().any(|it| it.is_live() && it.is_downloading());
-        (is_next && !is_downloading) || self.transfers.iter().any(|it| it.origin.is_some())
+        (is_next && !self.has_live_download()) || self.is_origin()
     }
 
     /// Iterates over this node's sentries, other than `sentry`, that have uplink to spare for it.

@@ -83,8 +83,7 @@ impl<S: ChunkScheme> Node<S> {
                 let offered = summary.map_or(0, |summary| summary.get_word(word));
                 iterate_word(word, subscribed & !(transfer.held.get_word(word) & offered))
             };
-            let unsettled =
-                (0..transfer.chunk_count.div_ceil(64) as usize).flat_map(list_unsettled);
+            let unsettled = (0..transfer.get_word_count()).flat_map(list_unsettled);
             let (mut owed_count, mut upstream_waits_us) = (0, [0; STRIPE_COUNT]);
             for index in unsettled.take_while(|index| *index < transfer.chunk_count) {
                 let stripe = get_stripe(index);

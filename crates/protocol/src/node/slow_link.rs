@@ -13,7 +13,7 @@ use crate::chunk_set::iterate_word;
 use crate::downlink::Downlink;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Slot, Subscription};
-use crate::{ChunkScheme, Message, Timestamp};
+use crate::{ChunkScheme, Timestamp};
 
 /// A link is slow if one chunk takes longer: 40 Mbit/s.
 const SLOW_CHUNK_US: u64 = 13 * MILLISECOND_US;
@@ -86,8 +86,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns false if the peer in `slot` must not push to this node. A sentry keeps its private
     /// peers' pushes, because a producer among them hands its chunks over that way.
     pub(super) fn accepts_pushes(&self, slot: Slot) -> bool {
-        self.slow_link.is_none()
-            || (self.topology.membership.is_some() && self.peers[slot].cell.is_none())
+        self.slow_link.is_none() || (self.topology.has_cell() && self.peers[slot].cell.is_none())
     }
 
     /// Returns true if the downlink is slow, or has just begun to look so.
@@ -98,7 +97,7 @@ impl<S: ChunkScheme> Node<S> {
                 && self.is_rate_low(now))
     }
 
-    fn count_received_bytes(&self) -> u64 {
+    pub(super) fn count_received_bytes(&self) -> u64 {
         self.counters.chunk_bytes_received + self.counters.padding_bytes_received
     }
 
@@ -155,7 +154,7 @@ impl<S: ChunkScheme> Node<S> {
     fn start_slow_link(&mut self, now: Timestamp) {
         // If most peers have unsubscribed too, no member would be left to perform duties.
         let subscriber_count = self.peers.iter().filter(|(_, peer)| peer.is_subscriber).count();
-        if self.topology.membership.is_some() && subscriber_count * 2 <= self.peers.len() {
+        if self.topology.has_cell() && subscriber_count * 2 <= self.peers.len() {
             return;
         }
         // The uplink is probably as slow, and only chunks that wait in the core have priorities.
@@ -322,8 +321,7 @@ impl<S: ChunkScheme> Node<S> {
             requested_at: now,
             chunk_count: link.chunk_count,
         });
-        self.counters.chunks_requested += 1;
-        self.send(slot, Message::Request { id, indexes: vec![index] });
+        self.send_request(slot, id, vec![index]);
         true
     }
 }

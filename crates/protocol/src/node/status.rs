@@ -43,8 +43,7 @@ impl<S: ChunkScheme> Node<S> {
         let peer = &self.peers[slot];
         // The heartbeats of a whole cell can fill a slow link, whose node needs only the offers.
         if peer.cell.is_some() && (self.slow_link.is_some() || !peer.is_subscriber) {
-            let is_offering = self.slow_link.is_none()
-                && self.transfers.iter().any(|it| it.is_live() && it.is_downloading());
+            let is_offering = self.slow_link.is_none() && self.has_live_download();
             return if is_offering { OTHER_INTERVAL_US } else { IDLE_INTERVAL_US };
         }
         let get_active_interval_us = |transfer: &Transfer<S::Verified>| {

@@ -37,12 +37,11 @@ fn list_owed_words<V>(
     // An empty offer shows that the peer has accepted the commitment, which these chunks match.
     let may_push = peer.is_subscriber
         && (exchange.has_push_credit() || exchange.summary.is_some())
-        && !exchange.has_declined
-        && !exchange.is_corrupt;
+        && exchange.accepts_chunks();
     let pushed = if may_push { expand_mask(table.get_pushed_stripes(slot)) } else { 0 };
     let summary = exchange.summary.as_deref();
     let first_word = summary.map_or(0, |summary| summary.full_word_count as usize);
-    (first_word..transfer.chunk_count.div_ceil(64) as usize).map(move |word| {
+    (first_word..transfer.get_word_count()).map(move |word| {
         let requested = if transfer.is_offering() { exchange.parked.get_word(word) } else { 0 };
         let offered = summary.map_or(0, |summary| summary.get_word(word));
         let owed = (pushed & !exchange.exchanged.get_word(word)) | requested;
@@ -106,7 +105,7 @@ impl<S: ChunkScheme> Node<S> {
         let is_limited = !table.is_root && peer.delay.get_rtt_us() >= LIMITED_RTT_US_MIN;
         let Some(summary) = exchange.summary.as_deref().filter(|_| is_limited) else { return 0 };
         let pushed = expand_mask(table.get_pushed_stripes(slot));
-        let words = summary.full_word_count as usize..transfer.chunk_count.div_ceil(64) as usize;
+        let words = summary.full_word_count as usize..transfer.get_word_count();
         let count_own = |word: usize| {
             ((pushed | exchange.ever_requested.get_word(word)) & !summary.get_word(word))
                 .count_ones()

@@ -43,6 +43,12 @@ enum Purpose {
     Extra { expires_at: Timestamp },
 }
 
+impl Purpose {
+    fn build_extra(now: Timestamp) -> Self {
+        Self::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US }
+    }
+}
+
 #[derive(Debug)]
 struct Target {
     address: String,
@@ -89,6 +95,11 @@ impl Topology {
 
     pub fn get_latest_roster(&self) -> Option<&Arc<Roster>> {
         self.rosters.last()
+    }
+
+    /// Returns true if this node is in the plan. A private node or a member of a fixed mesh is not.
+    pub fn has_cell(&self) -> bool {
+        self.membership.is_some()
     }
 
     pub fn is_target(&self, identity: &PublicKey) -> bool {
@@ -155,11 +166,6 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         Ok(())
-    }
-
-    /// Returns true if `identity` is in an admitted roster or configured, and is not banned.
-    pub fn is_admitted(&self, now: Timestamp, identity: &PublicKey) -> bool {
-        self.is_known(identity) && !self.is_banned(now, identity)
     }
 
     pub(super) fn is_banned(&self, now: Timestamp, identity: &PublicKey) -> bool {
@@ -255,7 +261,7 @@ impl<S: ChunkScheme> Node<S> {
         let extra_count = targets.filter(|t| matches!(t.purpose, Purpose::Extra { .. })).count();
         if now >= self.topology.next_extra_dial_at && extra_count < EXTRA_PEERS_MAX {
             self.topology.next_extra_dial_at = now + EXTRA_DIAL_INTERVAL_US;
-            let purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US };
+            let purpose = Purpose::build_extra(now);
             (0..count).for_each(|index| self.add_random_target(purpose, index % 2 == 1));
             self.dial_targets(now);
         }
@@ -264,7 +270,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Dials these nodes of the active roster, given by index.
     pub(super) fn add_extra_nodes(&mut self, now: Timestamp, indexes: &[usize]) {
         let Some(roster) = self.topology.active.clone() else { return };
-        let purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US };
+        let purpose = Purpose::build_extra(now);
         for node in indexes.iter().map(|index| &roster.nodes[*index]) {
             let target = self.topology.targets.get(&node.identity);
             if target.is_none_or(|target| matches!(target.purpose, Purpose::Extra { .. })) {
@@ -284,7 +290,7 @@ impl<S: ChunkScheme> Node<S> {
             && node.identity != self.config.identity
             && !self.topology.is_target(&node.identity)
         {
-            let purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US };
+            let purpose = Purpose::build_extra(now);
             self.topology.add_target(node.identity, &node.address, purpose);
             self.dial_targets(now);
         }
@@ -333,7 +339,7 @@ impl<S: ChunkScheme> Node<S> {
         if random_count < RANDOM_PEER_COUNT {
             self.add_random_target(Purpose::Random, false);
         }
-        let reliable_count = self.peers.iter().filter(|(_, peer)| peer.is_reliable(now)).count();
+        let reliable_count = self.peers.count_reliable(now);
         if reliable_count < RELIABLE_PEER_COUNT_MIN && !self.topology.is_first_dial_pending() {
             self.add_extra_peers(now, 2);
         }

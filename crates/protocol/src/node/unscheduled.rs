@@ -34,7 +34,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             if let Some(second) = second {
                 self.add_equivocation(None, Equivocation { first: *first, second: *second });
-            } else if (1..=self.get_max_witness_len()).contains(&first.commitment.witness_len) {
+            } else if self.has_valid_len(&first.commitment) {
                 self.reserve_commitment(now, None, first, false);
                 self.start_fetch(now, key, false);
             }

@@ -164,7 +164,7 @@ impl<S: ChunkScheme> Node<S> {
             .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
         // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
 
-        let is_origin = self.transfers.iter().any(|transfer| transfer.origin.is_some());
+        let is_origin = self.is_origin();
         let cell = if is_origin {
             self.get_entry_cell()
         } else {
@@ -184,7 +184,7 @@ impl<S: ChunkScheme> Node<S> {
             .map(|peer| peer.loss.discount_holds(now, peer.delay.outbound_queue_us))
             .collect();
         // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
-        let percent = if self.topology.membership.is_none() {
+        let percent = if !self.topology.has_cell() {
             20
         } else if has_cell {
             33

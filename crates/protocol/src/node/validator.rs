@@ -106,10 +106,8 @@ impl<S: ChunkScheme> Node<S> {
             .ok_or(not_equivocated)?;
         let sides = proof.verify(&self.config.chain_id).into_iter().flatten();
         entry.pinned_root = Some(witness_root);
-        let lens = 1..=self.get_max_witness_len();
         match sides.into_iter().find(|side| {
-            side.commitment.witness_root == witness_root
-                && lens.contains(&side.commitment.witness_len)
+            side.commitment.witness_root == witness_root && self.has_valid_len(&side.commitment)
         }) {
             Some(announcement) => {
                 self.reserve_commitment(now, None, announcement, false);

@@ -29,7 +29,7 @@ use axum::routing::{get, post, put};
 use tokio::sync::Semaphore;
 use witness_client::types::{CommitmentBody, INSTANCE_HEADER};
 use witness_commitment::Announcement;
-use witness_protocol::CommitmentKey;
+use witness_protocol::BlockId;
 
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
@@ -174,6 +174,6 @@ pub(crate) fn describe_commitment(node: &RelayNode, announcement: &Announcement)
         version: Announcement::VERSION,
         chain_id: node.get_config().chain_id.clone(),
         announcement: *announcement,
-        state: node.get_state(CommitmentKey::from(&announcement.commitment).get_block()),
+        state: node.get_state(BlockId::from(&announcement.commitment)),
     }
 }

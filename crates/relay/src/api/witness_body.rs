@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use tracing::warn;
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
-use witness_protocol::{BlockId, CommitmentKey, ReadResult, WitnessState};
+use witness_protocol::{BlockId, ReadResult, WitnessState};
 
 use super::response_slots::ResponseSlot;
 use super::{Api, ApiError, Interest, run_blocking};
@@ -47,7 +47,7 @@ pub(super) fn create_witness_body(
     deadline: Instant,
     slot: Arc<ResponseSlot>,
 ) -> Body {
-    let block = CommitmentKey::from(&commitment).get_block();
+    let block = BlockId::from(&commitment);
     let batch = VecDeque::new();
     let reader = WitnessReader { api, block, commitment, deadline, next_index: 0, batch, slot };
     Body::from_stream(futures_util::stream::try_unfold(reader, async |mut reader| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tracing::{debug, info};
 use witness_client::types::{RelayEvent, StateChange};
 use witness_commitment::{Commitment, RawChunk};
-use witness_protocol::{Action, Blake3Chunks, CloseReason, CommitmentKey, ConnectionId, Message};
+use witness_protocol::{Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Message};
 
 use super::{Driver, READ_BYTES_AFTER_PAUSE};
 use crate::api::{Interest, describe_commitment};
@@ -65,7 +65,7 @@ impl Driver {
             Action::CommitmentAccepted(announcement) => {
                 let commitment =
                     relay.engine.query_node(|node| describe_commitment(node, &announcement));
-                let block = CommitmentKey::from(&announcement.commitment).get_block();
+                let block = BlockId::from(&announcement.commitment);
                 relay.waiters.wake_block(block, Interest::State);
                 relay.events.push_event(RelayEvent::Commitment(commitment.into()));
             }

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::Context;
 use parking_lot::Mutex;
 use witness_commitment::{ChainId, Commitment, Hash, SecretKey, VerifiedAnnouncement};
-use witness_protocol::{BlockId, CommitmentKey};
+use witness_protocol::BlockId;
 
 use super::database::{Changes, Database, DatabaseError};
 use crate::data_directory::format_chain_digest;
@@ -60,7 +60,7 @@ impl Signer {
                 state.finalized_height = Some(value.parse().with_context(describe_file)?);
             } else {
                 let commitment = serde_json::from_str(&value).with_context(describe_file)?;
-                state.commitments.insert(CommitmentKey::from(&commitment).get_block(), commitment);
+                state.commitments.insert(BlockId::from(&commitment), commitment);
             }
         }
         Ok(Self {
@@ -81,7 +81,7 @@ impl Signer {
         commitment: Commitment,
         finalized_height: Option<u64>,
     ) -> Result<VerifiedAnnouncement, SignError> {
-        let block = CommitmentKey::from(&commitment).get_block();
+        let block = BlockId::from(&commitment);
         let mut database = self.database.lock();
         let state = self.state.lock();
         let finalized_height = finalized_height.max(state.finalized_height);
