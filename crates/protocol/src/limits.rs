@@ -68,6 +68,9 @@ pub const PARKED_REPEAT_BURST_FRAMES: u64 = 16;
 pub const PARKED_REPEAT_FRAMES_PER_S: u64 = 4;
 /// Requested chunks that a peer can save up by being served. Further requests are control traffic.
 pub const REQUEST_ALLOWANCE_CHUNKS_MAX: usize = 1024;
+/// Two members sometimes import the same chunk, and both push it. A peer may send duplicates up to
+/// half of its useful bytes, and save up this many.
+pub const DUPLICATE_ALLOWANCE_BYTES_MAX: u64 = 8 * MIB;
 /// Duplicates of chunks whose duty came from one peer. At zero, all members hand each duty of
 /// that peer on to the same member.
 pub const SHARED_DUTY_BURST_CHUNKS: u64 = 16;

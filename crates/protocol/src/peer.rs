@@ -57,6 +57,18 @@ impl Account {
         self.useless.charge(now, len);
         self.useless_bytes_received += len;
     }
+
+    pub fn add_duplicate_allowance(&mut self, useful_len: u64) {
+        self.duplicate_allowance_bytes =
+            (self.duplicate_allowance_bytes + useful_len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
+    }
+
+    /// Returns false, and spends nothing, if the allowance is below `len` bytes.
+    pub fn try_spend_duplicate_allowance(&mut self, len: u64) -> bool {
+        let rest = self.duplicate_allowance_bytes.checked_sub(len);
+        self.duplicate_allowance_bytes = rest.unwrap_or(self.duplicate_allowance_bytes);
+        rest.is_some()
+    }
 }
 
 /// This node's subscription at the peer.

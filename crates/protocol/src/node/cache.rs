@@ -1,5 +1,6 @@
 //! The memory cache of bodies, and what the core knows of the disk cache below it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use witness_commitment::{Commitment, CommitmentId, Hash};
@@ -18,6 +19,18 @@ const READER_PROTECTION_US: u64 = SECOND_US;
 const HEADER_PROTECTION_US: u64 = 15 * SECOND_US;
 /// What a body costs at least, which bounds the number of tiny ones.
 const BODY_COST_BYTES_MIN: u64 = 128 << 10;
+
+/// Bodies are evicted in ascending order, and within one rank the least recently used first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct EvictionRank {
+    is_in_use: bool,
+    /// In use, and neither stored nor superseded.
+    is_needed: bool,
+    /// The only copy, and its header has not arrived.
+    is_awaited: bool,
+    busy_priority: Option<Reverse<Priority>>,
+    is_at_tip: bool,
+}
 
 #[derive(Debug)]
 pub(super) struct Body<V> {
@@ -122,26 +135,8 @@ impl<S: ChunkScheme> Node<S> {
         let mut candidates: Vec<_> = (self.cache.bodies.iter())
             .filter(|(id, body)| !body.is_pinned && !self.is_entering(id))
             .filter_map(|(id, body)| {
-                let transfer = self.find_transfer(id).map(|index| &self.transfers[index]);
-                let busy = transfer.filter(|transfer| {
-                    transfer.is_downloading() || (transfer.is_live() && transfer.is_complete())
-                });
-                let is_awaited = !is_catch_up && self.is_awaiting_header(now, id, body);
-                let is_in_use = busy.is_some() || now < body.protected_until || is_awaited;
-                // A stored or superseded body gives way, so a small cache starves no fetch.
-                let is_redundant = now >= body.protected_until
-                    && !is_awaited
-                    && body.is_complete()
-                    && self.ledger.find_entry(id).is_some_and(|entry| {
-                        entry.is_stored || self.ledger.get_tip_distance(id.height) > 0
-                    });
-                let outranks = is_redundant
-                    || (!priority.is_background && busy.is_none_or(|t| priority < t.priority));
-                let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
-                let busy_priority = busy.map(|t| std::cmp::Reverse(t.priority));
-                let order =
-                    (is_in_use, is_in_use && !is_redundant, is_awaited, busy_priority, is_at_tip);
-                (!is_in_use || outranks).then_some((order, body.used_at, *id, body.cost_bytes))
+                let rank = self.rank_eviction(now, id, body, priority, is_catch_up)?;
+                Some((rank, body.used_at, *id, body.cost_bytes))
             })
             .collect();
         if candidates.iter().map(|candidate| candidate.3).sum::<u64>() < excess_bytes {
@@ -164,6 +159,40 @@ impl<S: ChunkScheme> Node<S> {
     fn is_entering(&self, id: &CommitmentId) -> bool {
         let first = self.transfers.iter().find(|transfer| transfer.origin.is_some());
         first.is_some_and(|transfer| transfer.id == *id)
+    }
+
+    /// Returns `None` if the body must not be evicted for a transfer with `priority`.
+    fn rank_eviction(
+        &self,
+        now: Timestamp,
+        id: &CommitmentId,
+        body: &Body<S::Verified>,
+        priority: Priority,
+        is_catch_up: bool,
+    ) -> Option<EvictionRank> {
+        let transfer = self.find_transfer(id).map(|index| &self.transfers[index]);
+        let busy = transfer.filter(|transfer| {
+            transfer.is_downloading() || (transfer.is_live() && transfer.is_complete())
+        });
+        let is_awaited = !is_catch_up && self.is_awaiting_header(now, id, body);
+        let is_in_use = busy.is_some() || now < body.protected_until || is_awaited;
+        // A stored or superseded body gives way, so a small cache starves no fetch.
+        let is_redundant = now >= body.protected_until
+            && !is_awaited
+            && body.is_complete()
+            && self.ledger.find_entry(id).is_some_and(|entry| {
+                entry.is_stored || self.ledger.get_tip_distance(id.height) > 0
+            });
+        let outranks =
+            is_redundant || (!priority.is_background && busy.is_none_or(|t| priority < t.priority));
+        let is_at_tip = body.is_complete() && self.ledger.get_tip_distance(id.height) == 0;
+        (!is_in_use || outranks).then_some(EvictionRank {
+            is_in_use,
+            is_needed: is_in_use && !is_redundant,
+            is_awaited,
+            busy_priority: busy.map(|transfer| Reverse(transfer.priority)),
+            is_at_tip,
+        })
     }
 
     /// Returns true if the validator may still ask for the only copy of a body, once its header comes.

@@ -436,22 +436,7 @@ impl<S: ChunkScheme> Node<S> {
             .collect();
         let is_origin = self.transfers[transfer_index].origin.is_some();
         for check @ DutyCheck { slot, index, .. } in due {
-            let (cell, is_live) = (self.peers[slot].cell, self.peers[slot].is_live(now));
-            let is_observer = |other_slot, other: &Peer| {
-                other_slot != slot
-                    && other.cell.is_some()
-                    && if is_origin { self.is_entry_observer(other) } else { other.cell == cell }
-            };
-            // Outside the plan, a node's peers are not expected to be connected to each other.
-            let is_observable = cell.is_some()
-                && self.peers.iter().any(|(other_slot, other)| {
-                    is_observer(other_slot, other) && (is_origin || other.is_reliable(now))
-                });
-            let origin = self.transfers[transfer_index].origin.as_ref();
-            let attempt_count = origin.map_or(1, |origin| origin.attempt_counts[index as usize]);
-            if (is_live && !is_observable)
-                || self.count_holders(now, transfer_index, index, is_observer) >= attempt_count
-            {
+            if self.is_duty_confirmed(now, transfer_index, check) {
                 continue;
             }
             // The fault may be that of a delegate. In a large witness `activity` tells them apart.
@@ -459,7 +444,7 @@ impl<S: ChunkScheme> Node<S> {
             let is_excused = (is_origin || !self.peers[slot].is_cell_member())
                 && transfer.chunk_count >= ACTIVITY_CHUNK_COUNT_MIN
                 && transfer.exchanges[slot].has_offered(index);
-            if is_live && !is_excused {
+            if self.peers[slot].is_live(now) && !is_excused {
                 self.demote_peer(now, slot);
             }
             self.transfers[transfer_index].failed_duties.push(check);
@@ -470,6 +455,31 @@ impl<S: ChunkScheme> Node<S> {
         if is_origin {
             self.check_origin(now, transfer_index);
         }
+    }
+
+    /// Returns true if other peers offer the chunk, or if none is in a position to.
+    fn is_duty_confirmed(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        DutyCheck { slot, index, .. }: DutyCheck,
+    ) -> bool {
+        let is_origin = self.transfers[transfer_index].origin.is_some();
+        let (cell, is_live) = (self.peers[slot].cell, self.peers[slot].is_live(now));
+        let is_observer = |other_slot, other: &Peer| {
+            other_slot != slot
+                && other.cell.is_some()
+                && if is_origin { self.is_entry_observer(other) } else { other.cell == cell }
+        };
+        // Outside the plan, a node's peers are not expected to be connected to each other.
+        let is_observable = cell.is_some()
+            && self.peers.iter().any(|(other_slot, other)| {
+                is_observer(other_slot, other) && (is_origin || other.is_reliable(now))
+            });
+        let origin = self.transfers[transfer_index].origin.as_ref();
+        let attempt_count = origin.map_or(1, |origin| origin.attempt_counts[index as usize]);
+        (is_live && !is_observable)
+            || self.count_holders(now, transfer_index, index, is_observer) >= attempt_count
     }
 
     /// Moves duties that wait for a silent or blocked link to a ready one into the same cell.

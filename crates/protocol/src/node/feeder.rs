@@ -5,7 +5,6 @@
 //! share of the remaining chunks there ahead of their offers. Members need not agree on a feeder,
 //! and a wrong one costs nothing: a parked request ends when the requester offers the chunk.
 
-use super::pull::score_importer;
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
@@ -110,10 +109,9 @@ impl<S: ChunkScheme> Node<S> {
             if is_in_cell || transfer.held.contains(index) || transfer.importing.contains(index) {
                 continue;
             }
-            let own_score = score_importer(&self.config.identity, index);
             let link_index = index as usize % requests.len();
             let (slot, indexes) = &mut requests[link_index];
-            if pass.reliable_members.iter().all(|member| score_importer(member, index) >= own_score)
+            if pass.rank_importer(&self.config.identity, index) == 0
                 && transfer.exchanges[*slot].requested.insert(index)
             {
                 transfer.importing.insert(index);

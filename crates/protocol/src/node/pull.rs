@@ -80,6 +80,16 @@ pub(super) struct Pass {
     parent_waits: Option<ParentWaits>,
 }
 
+impl Pass {
+    /// Returns how many members import the chunk before `identity`, up to `IMPORTER_COUNT`.
+    pub fn rank_importer(&self, identity: &PublicKey, index: u32) -> u64 {
+        let own_score = score_importer(identity, index);
+        let earlier =
+            self.reliable_members.iter().filter(|member| score_importer(member, index) < own_score);
+        earlier.take(IMPORTER_COUNT as usize).count() as u64
+    }
+}
+
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if the chunks of this transfer normally arrive without a request.
     pub(super) fn waits_for_pushes(&self, transfer_index: TransferIndex) -> bool {
@@ -136,14 +146,40 @@ impl<S: ChunkScheme> Node<S> {
         let overdue_us = waits.then(|| {
             OVERDUE_US + self.cell_load.slack_us + self.get_cell_lag_us(now, transfer_index)
         });
-        let transfer = &mut self.transfers[transfer_index];
         if waits {
-            let members = self.peers.iter_live_members(now);
-            let counts =
-                members.map(|(slot, _)| transfer.exchanges[slot].summary_count.into()).collect();
-            let count = get_quantile(counts, 49).unwrap_or(0).max(transfer.held_count.into());
-            transfer.is_cell_behind = count + BEHIND_CHUNK_COUNT < u64::from(transfer.chunk_count);
+            self.update_cell_progress(now, transfer_index);
         }
+        let servers = self.rank_servers(now, transfer_index, overdue_us);
+        if servers.is_empty() {
+            return;
+        }
+        let needs_offers =
+            waits || servers.last().is_some_and(|&(is_last_resort, ..)| is_last_resort);
+        let pass = self.prepare_pass(now, transfer_index, overdue_us, needs_offers);
+        for (_, _, slot) in servers {
+            self.request_from_peer(now, transfer_index, slot, &pass);
+        }
+    }
+
+    fn update_cell_progress(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let transfer = &mut self.transfers[transfer_index];
+
+        let members = self.peers.iter_live_members(now);
+        let counts =
+            members.map(|(slot, _)| transfer.exchanges[slot].summary_count.into()).collect();
+        let count = get_quantile(counts, 49).unwrap_or(0).max(transfer.held_count.into());
+        transfer.is_cell_behind = count + BEHIND_CHUNK_COUNT < u64::from(transfer.chunk_count);
+    }
+
+    /// Returns the peers that have a due offer and room in their window, the best first. Each item
+    /// has whether the peer is a last resort, its expected delay in microseconds, and its slot.
+    fn rank_servers(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        overdue_us: Option<u64>,
+    ) -> Vec<(bool, u64, Slot)> {
+        let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
         let mut nearest_rtt_us = u64::MAX;
         for (slot, peer) in self.peers.iter() {
@@ -172,20 +208,14 @@ impl<S: ChunkScheme> Node<S> {
                 servers.push((!is_credible(now, peer, &transfer.exchanges[slot]), delay_us, slot));
             }
         }
-        if !waits && self.topology.has_cell() {
+        if overdue_us.is_none() && self.topology.has_cell() {
             // Long links carry the next live block, so catch-up uses them only as a last resort.
             let rtt_us_max = nearest_rtt_us.saturating_add(NEAR_RTT_MARGIN_US);
             servers.retain(|(_, _, slot)| self.peers[*slot].delay.get_rtt_us() <= rtt_us_max);
         }
-        if servers.is_empty() {
-            return;
-        }
+
         servers.sort_unstable();
-        let needs_offers = waits || servers.last().is_some_and(|server| server.0);
-        let pass = self.prepare_pass(now, transfer_index, overdue_us, needs_offers);
-        for (_, _, slot) in servers {
-            self.request_from_peer(now, transfer_index, slot, &pass);
-        }
+        servers
     }
 
     pub(super) fn prepare_pass(
@@ -294,15 +324,11 @@ impl<S: ChunkScheme> Node<S> {
                     break;
                 }
                 // Other members have no link to a peer outside the plan, so this node is first.
-                let mut rank = 0;
-                if is_import && peer.cell.is_some() {
-                    let own_score = score_importer(&self.config.identity, index);
-                    let earlier = pass
-                        .reliable_members
-                        .iter()
-                        .filter(|m| score_importer(m, index) < own_score);
-                    rank = earlier.take(IMPORTER_COUNT as usize).count() as u64;
-                }
+                let rank = if is_import && peer.cell.is_some() {
+                    pass.rank_importer(&self.config.identity, index)
+                } else {
+                    0
+                };
                 if rank <= turn && exchange.requested.insert(index) {
                     if is_import && rank < IMPORTER_COUNT && transfer.importing.insert(index) {
                         self.counters.chunks_imported += 1;

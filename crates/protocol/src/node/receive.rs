@@ -4,15 +4,10 @@ use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 
 use super::blame::{Outcome, Usefulness};
 use super::{Node, TransferIndex};
-use crate::limits::MIB;
 use crate::peer::{Slot, Subscription};
 use crate::route_table::get_stripe;
 
 use crate::*;
-
-/// Two members sometimes import the same chunk, and both push it. A peer may send duplicates up to
-/// half of its useful bytes, and save up this many.
-const DUPLICATE_ALLOWANCE_BYTES_MAX: u64 = 8 * MIB;
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn receive_chunk(
@@ -62,7 +57,6 @@ impl<S: ChunkScheme> Node<S> {
             && !(is_repeated || exchange.was_reset);
         exchange.arrival_rate.record_chunk();
 
-        let allowance = &mut peer.account.duplicate_allowance_bytes;
         if duty.is_some() && transfer.bypassed.remove(index) {
             // This node has the chunk from a private peer, and its cell still lacks it.
             self.counters.duplicate_bytes_received += len;
@@ -72,34 +66,18 @@ impl<S: ChunkScheme> Node<S> {
         } else if transfer.held.contains(index) {
             self.counters.duplicate_bytes_received += len;
             if !was_requested && !is_subscribed {
-                let rest = allowance.checked_sub(len).filter(|_| !is_repeated);
-                *allowance = rest.unwrap_or(*allowance);
+                let is_covered = !is_repeated && peer.account.try_spend_duplicate_allowance(len);
                 if duty.is_none() {
                     self.charge_shared_duty(now, transfer_index, index);
                 }
-                if rest.is_none() {
+                if !is_covered {
                     return Ok(Usefulness::Useless);
                 }
             }
         } else {
-            *allowance = (*allowance + len / 2).min(DUPLICATE_ALLOWANCE_BYTES_MAX);
+            peer.account.add_duplicate_allowance(len);
             exchange.useful_bytes += len;
-            peer.lateness.record_useful_chunk();
-            exchange.is_unresponsive = false;
-            if peer.is_cell_member() && !(was_requested && transfer.is_source(slot)) {
-                // The chunk is in the cell already, so an import of it carries no duty.
-                transfer.importing.remove(index);
-            }
-            if was_requested {
-                self.record_bypass_reply(now, transfer_index, slot, index);
-                self.record_repair(transfer_index, slot, index);
-            }
-            if self.peers[slot].is_cell_member() && duty.is_none() {
-                self.peers[slot].activity.record_chunk();
-                if !was_requested {
-                    self.advance_round(now, transfer_index, index);
-                }
-            }
+            self.record_new_chunk(now, transfer_index, slot, index, was_requested, duty);
             self.add_chunk(now, transfer_index, index, chunk);
             let duty =
                 duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
@@ -113,6 +91,35 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.record_slow_chunk(now, transfer_index, slot, index);
         Ok(Usefulness::Useful)
+    }
+
+    /// Tells the rules that judge peers and imports that the peer in `slot` has delivered a new chunk.
+    fn record_new_chunk(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+        was_requested: bool,
+        duty: Option<Duty>,
+    ) {
+        let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
+        peer.lateness.record_useful_chunk();
+        transfer.exchanges[slot].is_unresponsive = false;
+        if peer.is_cell_member() && !(was_requested && transfer.is_source(slot)) {
+            // The chunk is in the cell already, so an import of it carries no duty.
+            transfer.importing.remove(index);
+        }
+        if was_requested {
+            self.record_bypass_reply(now, transfer_index, slot, index);
+            self.record_repair(transfer_index, slot, index);
+        }
+        if self.peers[slot].is_cell_member() && duty.is_none() {
+            self.peers[slot].activity.record_chunk();
+            if !was_requested {
+                self.advance_round(now, transfer_index, index);
+            }
+        }
     }
 
     fn add_chunk(

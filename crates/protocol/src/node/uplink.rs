@@ -149,23 +149,44 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// Feeds the pacer the delay that most receivers share, which is the uplink's own.
+    /// At the pacer's interval, measures the cell and the uplink, and adjusts the rate.
     pub(super) fn adjust_pacer(&mut self, now: Timestamp) {
         if !self.pacer.is_adjustment_due(now) {
             return;
         }
+        self.update_cell_state(now);
+        let delay_us = self.measure_uplink_queue_us(now);
+        let unsent = self
+            .transfers
+            .iter()
+            .filter_map(|t| Some(t.chunk_count - t.origin.as_ref()?.next_index));
+        let is_origin_slow =
+            self.pacer.get_send_time_us(unsent.sum::<u32>() as usize) > ORIGIN_SEND_US_MAX;
+        if is_origin_slow {
+            self.pacer.allow_probe();
+        }
+        let is_behind = is_origin_slow
+            || self.get_backlog_us()
+                > BEHIND_BACKLOG_US + self.get_planned_backlog_us() + 2 * self.cell_load.slack_us;
+        self.pacer.adjust_rate(now, delay_us, is_behind);
+    }
+
+    fn update_cell_state(&mut self, now: Timestamp) {
         self.update_bypass(now);
         self.update_shares(now);
-        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
-        self.topology.live_member_count = live.clone().filter(|peer| peer.is_cell_member()).count();
+        self.topology.live_member_count = self.peers.iter_live_members(now).count();
         self.cell_load = self.measure_cell_load(now);
+    }
+
+    /// Returns the delay that most receivers share, which is the uplink's own, or `None` while idle.
+    fn measure_uplink_queue_us(&self, now: Timestamp) -> Option<u64> {
+        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
         let is_sending = live
             .clone()
             .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
         // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
 
-        let is_origin = self.is_origin();
-        let cell = if is_origin {
+        let cell = if self.is_origin() {
             self.get_entry_cell()
         } else {
             self.topology.membership.as_ref().map(|own| own.cell)
@@ -191,21 +212,8 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             50
         };
-        let delay_us = get_quantile(delays, percent)
-            .map(|delay_us| delay_us.max(u64::from(is_blocked) * BLOCKED_DELAY_US));
-        let unsent = self
-            .transfers
-            .iter()
-            .filter_map(|t| Some(t.chunk_count - t.origin.as_ref()?.next_index));
-        let is_origin_slow =
-            self.pacer.get_send_time_us(unsent.sum::<u32>() as usize) > ORIGIN_SEND_US_MAX;
-        if is_origin_slow {
-            self.pacer.allow_probe();
-        }
-        let is_behind = is_origin_slow
-            || self.get_backlog_us()
-                > BEHIND_BACKLOG_US + self.get_planned_backlog_us() + 2 * self.cell_load.slack_us;
-        self.pacer.adjust_rate(now, delay_us, is_behind);
+        get_quantile(delays, percent)
+            .map(|delay_us| delay_us.max(u64::from(is_blocked) * BLOCKED_DELAY_US))
     }
 
     /// Queues the actions for at most one chunk, if the pacer allows it.
@@ -260,31 +268,7 @@ impl<S: ChunkScheme> Node<S> {
             self.send_chunk(now, transfer_index, push.slot, push.duty, chunk);
             return true;
         }
-        let Some((_, slot)) = requester else { return false };
-        let transfer = &mut self.transfers[transfer_index];
-        transfer.pushes_since_reply = 0;
-        let loaded =
-            transfer.loads.iter().position(|load| load.slot == slot && load.chunk.is_some());
-        let chunk = match loaded.and_then(|position| transfer.loads.remove(position).chunk) {
-            Some(chunk) => S::to_raw(&chunk),
-            None => {
-                let Some(index) = transfer.exchanges[slot].servable.pop_front() else {
-                    return false;
-                };
-                let Some(chunk) = self.read_cached_chunk(transfer_index, index) else {
-                    let transfer = &mut self.transfers[transfer_index];
-                    transfer.loads.push(Load { slot, index, chunk: None });
-                    self.cache.disk_read_count += 1;
-                    self.actions.push_back(Action::LoadChunk { id: transfer.id, index });
-                    return true;
-                };
-                chunk
-            }
-        };
-        let exchange = &mut self.transfers[transfer_index].exchanges[slot];
-        exchange.served_count = exchange.served_count.saturating_add(1);
-        self.send_chunk(now, transfer_index, slot, None, chunk);
-        true
+        requester.is_some_and(|(_, slot)| self.send_reply(now, transfer_index, slot))
     }
 
     pub(super) fn read_cached_chunk(
@@ -393,6 +377,40 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         best.map(|(class, _, slot)| (class, slot))
+    }
+
+    /// Sends the next chunk that the peer in `slot` has requested, or starts to read it from disk.
+    /// Returns true if it queued an action.
+    pub(super) fn send_reply(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> bool {
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.pushes_since_reply = 0;
+        let loaded =
+            transfer.loads.iter().position(|load| load.slot == slot && load.chunk.is_some());
+        let chunk = match loaded.and_then(|position| transfer.loads.remove(position).chunk) {
+            Some(chunk) => S::to_raw(&chunk),
+            None => {
+                let Some(index) = transfer.exchanges[slot].servable.pop_front() else {
+                    return false;
+                };
+                let Some(chunk) = self.read_cached_chunk(transfer_index, index) else {
+                    let transfer = &mut self.transfers[transfer_index];
+                    transfer.loads.push(Load { slot, index, chunk: None });
+                    self.cache.disk_read_count += 1;
+                    self.actions.push_back(Action::LoadChunk { id: transfer.id, index });
+                    return true;
+                };
+                chunk
+            }
+        };
+        let exchange = &mut self.transfers[transfer_index].exchanges[slot];
+        exchange.served_count = exchange.served_count.saturating_add(1);
+        self.send_chunk(now, transfer_index, slot, None, chunk);
+        true
     }
 
     pub(super) fn send_chunk(
