@@ -24,19 +24,24 @@ mod bypass;
 mod cache;
 mod connection;
 mod duty;
+mod duty_check;
 mod feeder;
 mod fetch;
 mod handover;
 mod hedge;
 mod lateness;
+mod load;
 mod loss;
+mod offers;
 mod origin;
 mod padding;
 mod pull;
 mod query;
 mod receive;
+mod requests;
 mod routes;
 mod sentry;
+mod serve;
 mod shared_duty;
 mod shortcuts;
 mod slow_link;
@@ -108,7 +113,7 @@ pub struct Node<S: ChunkScheme> {
     transfers: Vec<Transfer<S::Verified>>,
     pacer: Pacer,
     downlink: Downlink,
-    cell_load: uplink::CellLoad,
+    cell_load: load::CellLoad,
     shares: sentry::Shares,
     bypass: bypass::BypassState,
     /// Until then this sentry advises its private peers against handing it a witness.
@@ -153,7 +158,7 @@ impl<S: ChunkScheme> Node<S> {
             transfers: Vec::new(),
             pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
             downlink: Downlink::default(),
-            cell_load: uplink::CellLoad::default(),
+            cell_load: load::CellLoad::default(),
             shares: sentry::Shares::default(),
             bypass: bypass::BypassState::default(),
             isolated_until: 0,

@@ -5,8 +5,10 @@
 //! then, the members take turns, in an order that each computes alone, to import it for all.
 
 use rand::Rng;
-use witness_commitment::{CommitmentId, PublicKey};
+use witness_commitment::PublicKey;
 
+use super::load::SATURATED_DOWNLINK_US;
+use super::requests::get_window;
 use super::sentry::get_load_penalty_us;
 use super::shortcuts::ParentWaits;
 use super::{Node, TransferIndex};
@@ -15,42 +17,23 @@ use crate::delay::get_quantile;
 use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
 use crate::transfer::{Exchange, Offer, OpenRequest, ServerKind};
-use crate::{ChunkScheme, Message, Stall, Timestamp};
+use crate::{ChunkScheme, Timestamp};
 
 /// An offered chunk is overdue after this time, plus the current lag of the cell.
 const OVERDUE_US: u64 = 45 * MILLISECOND_US;
 /// How long an overdue offer is believed if its member has sent no chunk of this witness.
 const UNPROVEN_OFFER_US: u64 = 30 * MILLISECOND_US;
-/// With a longer queue on the downlink, late pushes are on their way and repair would repeat them.
-const SATURATED_DOWNLINK_US: u64 = 25 * MILLISECOND_US;
 const LAG_PERCENTILE: usize = 75;
 const CELL_LAG_US_MAX: u64 = 1500 * MILLISECOND_US;
 /// Each importer in turn gets this time, plus the round trip to the source.
 const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
 /// Members later in the order request the chunk only for themselves.
 const IMPORTER_COUNT: u64 = 3;
-/// A request expires if the server answers none for this time, or not this one for the longer time,
-/// each beyond the round trip and the queueing delay.
-const PROGRESS_TIMEOUT_US: u64 = 90 * MILLISECOND_US;
-const REQUEST_TIMEOUT_US: u64 = 250 * MILLISECOND_US;
-/// The request window grows while replies wait less than the first time, and shrinks beyond the
-/// second.
-const REPLY_WAIT_BAND_US: (u64, u64) = (30 * MILLISECOND_US, 60 * MILLISECOND_US);
-const WINDOW_CHUNKS_MIN: usize = 2;
-pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
 /// A cell that lacks more chunks is not about to complete.
 const BEHIND_CHUNK_COUNT: u64 = 32;
 const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
-const STALLS_PER_TIMELINE_MAX: usize = 16;
-
-fn get_window(peer: &Peer) -> usize {
-    match peer.request_window {
-        0 => 8 + (peer.delay.get_rtt_us() / (4 * MILLISECOND_US)) as usize,
-        window => window,
-    }
-}
 
 /// Returns false if the peer's offers must not keep this node from asking others. A member is
 /// expected to push, so one that has long offered missing chunks and never sent any may withhold.
@@ -107,25 +90,6 @@ impl<S: ChunkScheme> Node<S> {
             .map(|(_, peer)| peer.get_lag_us() + peer.delay.get_rtt_us())
             .collect();
         get_quantile(lags, LAG_PERCENTILE).unwrap_or(0).min(CELL_LAG_US_MAX)
-    }
-
-    /// Returns the queueing delay that most members' heartbeats share, which is the downlink's own.
-    /// Behind a very long queue most members seem silent, and then the other peers show the delay.
-    pub(super) fn get_downlink_queue_us(&self, now: Timestamp) -> u64 {
-        let peers = self.peers.iter().map(|(_, peer)| peer);
-        let members = peers.clone().filter(|peer| peer.is_cell_member());
-        let is_cell_silent =
-            members.clone().filter(|peer| peer.is_live(now)).count() * 2 < members.count();
-        let samples =
-            peers.filter(|peer| peer.is_live(now) && (is_cell_silent || peer.is_cell_member()));
-        let queues = samples.map(|peer| peer.loss.discount_holds(now, peer.delay.inbound_queue_us));
-        get_quantile(queues.collect(), 33).unwrap_or(0)
-    }
-
-    pub(super) fn measure_downlink(&mut self, now: Timestamp) {
-        let is_receiving = self.transfers.iter().any(|transfer| !transfer.is_complete());
-        let is_saturated = is_receiving && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US;
-        self.downlink.record_sample(now, is_saturated, self.count_received_bytes());
     }
 
     pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
@@ -349,95 +313,6 @@ impl<S: ChunkScheme> Node<S> {
             self.downlink.record_requests(now, indexes.len());
             let id = transfer.id;
             self.send_request(slot, id, indexes);
-        }
-    }
-
-    pub(super) fn send_request(&mut self, slot: Slot, id: CommitmentId, indexes: Vec<u32>) {
-        if !indexes.is_empty() {
-            self.counters.chunks_requested += indexes.len() as u64;
-            self.send(slot, Message::Request { id, indexes });
-        }
-    }
-
-    /// Adapts the request window to a reply, and refills it.
-    pub(super) fn finish_request(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        slot: Slot,
-        index: u32,
-    ) {
-        let (peer, exchange) =
-            (&mut self.peers[slot], &mut self.transfers[transfer_index].exchanges[slot]);
-        (exchange.replied_at, exchange.is_unresponsive) = (now, false);
-        let open_count = exchange.open_requests.len();
-        let position = exchange.open_requests.iter().position(|request| request.index == index);
-        let Some(request) = position.and_then(|position| exchange.open_requests.remove(position))
-        else {
-            return;
-        };
-        let wait_us = (now - request.requested_at).saturating_sub(peer.delay.get_rtt_us());
-        let window = get_window(peer);
-        if wait_us > REPLY_WAIT_BAND_US.1 {
-            peer.request_window = (window - 1).max(WINDOW_CHUNKS_MIN);
-        } else if wait_us < REPLY_WAIT_BAND_US.0 && open_count * 2 > window {
-            peer.request_window = (window + 1).min(WINDOW_CHUNKS_MAX);
-        }
-        if open_count <= window * 3 / 4 + 1 && !self.waits_for_pushes(transfer_index) {
-            self.request_chunks(now, transfer_index);
-        }
-    }
-
-    /// Lets other peers be asked for chunks whose requests are late.
-    pub(super) fn expire_requests(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        if self.transfers[transfer_index].is_complete() {
-            return;
-        }
-        // Servers answer background requests only between live blocks.
-        let is_live = self.transfers[transfer_index].is_live();
-        let is_preempted = self.is_preempted(transfer_index);
-        for slot in 0..self.peers.get_slot_count() {
-            let transfer = &mut self.transfers[transfer_index];
-            let exchange = &mut transfer.exchanges[slot];
-            if exchange.open_requests.is_empty() {
-                continue;
-            }
-            exchange.open_requests.retain(|request| !transfer.held.contains(request.index));
-            if is_preempted {
-                exchange.replied_at = now;
-                continue;
-            }
-            let peer = &self.peers[slot];
-            let path_us = peer.delay.get_rtt_us()
-                + peer.delay.inbound_queue_us
-                + peer.delay.outbound_queue_us;
-            let mut unanswered_since = None;
-            for request in exchange.open_requests.iter_mut().filter(|request| !request.is_expired) {
-                let waiting_since = request.requested_at.max(exchange.replied_at);
-                let timeout_us = if is_live { PROGRESS_TIMEOUT_US } else { REQUEST_TIMEOUT_US };
-                let has_stopped = now > waiting_since + path_us + timeout_us;
-                let is_late = now
-                    > request.requested_at
-                        + path_us
-                        + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
-                if has_stopped || is_late || !peer.is_live(now) {
-                    request.is_expired = true;
-                    transfer.pending[request.server_kind as usize].remove(request.index);
-                    self.counters.requests_expired += 1;
-                    unanswered_since = unanswered_since.or(has_stopped.then_some(waiting_since));
-                }
-            }
-            if let Some(started_at) = unanswered_since.filter(|_| is_live) {
-                transfer.exchanges[slot].is_unresponsive =
-                    peer.is_cell_member() && peer.is_live(now);
-                if let Some(timeline) = self.timelines.get_mut(&transfer.id)
-                    && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
-                {
-                    let duration_us = now - started_at;
-                    timeline.stalls.push(Stall { peer: peer.identity, started_at, duration_us });
-                }
-                self.demote_peer(now, slot);
-            }
         }
     }
 }

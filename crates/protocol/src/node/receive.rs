@@ -1,6 +1,6 @@
 //! The path of a chunk into a node: credit, verification, cache, forwarding and delivery.
 
-use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+use witness_commitment::CommitmentId;
 
 use super::blame::{Outcome, Usefulness};
 use super::{Node, TransferIndex};
@@ -159,7 +159,7 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn complete_body(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+    pub(super) fn complete_body(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         self.record_all_sources(transfer_index);
         let transfer = &mut self.transfers[transfer_index];
         for exchange in &mut transfer.exchanges {
@@ -204,46 +204,5 @@ impl<S: ChunkScheme> Node<S> {
         for slot in self.peers.list_slots() {
             self.record_source(transfer_index, slot);
         }
-    }
-
-    /// Takes the body that this node's producer signed, and starts to distribute it.
-    pub(super) fn publish(
-        &mut self,
-        now: Timestamp,
-        announcement: VerifiedAnnouncement,
-        chunks: Vec<S::Verified>,
-    ) {
-        let commitment = announcement.commitment;
-        let (id, key) = (commitment.compute_id(), CommitmentKey::from(&commitment));
-        assert_eq!(chunks.len(), commitment.get_chunk_count() as usize, "the body must be whole");
-        let is_new = match self.ledger.entries.get(&key).map(|entry| entry.choice) {
-            None => true,
-            Some(Some((chosen_id, _))) if chosen_id == id => false,
-            // Another commitment arrived since `check_publish`.
-            Some(_) => return,
-        };
-        if is_new {
-            self.reserve_commitment(now, None, announcement, true);
-        } else if self.cache.get(&id).is_some_and(|body| body.is_complete()) {
-            return;
-        }
-        if let Some(transfer_index) = self.find_transfer(&id) {
-            self.close_transfer(transfer_index, false);
-        }
-        // The body is in memory already and cannot be fetched, so it is kept even without room.
-        self.make_room(now, commitment.witness_len, self.get_priority(&key, true), false);
-        self.cache.insert_empty(now, id, &commitment);
-        let body = self.cache.get_mut(&id).expect("the body was just inserted");
-        body.is_pinned = true;
-        for (index, chunk) in (0..).zip(chunks) {
-            body.insert_chunk(index, chunk);
-        }
-        let Some(transfer_index) = self.open_transfer(now, key, true) else { return };
-        if is_new {
-            self.start_origin(now, transfer_index);
-        }
-        self.complete_body(now, transfer_index);
-        self.actions.push_back(Action::ChunksReadable(key.get_block()));
-        self.send_due_statuses(now);
     }
 }

@@ -7,7 +7,7 @@
 
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
-use super::pull::WINDOW_CHUNKS_MAX;
+use super::requests::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::downlink::Downlink;

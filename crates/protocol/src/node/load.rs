@@ -1,0 +1,160 @@
+//! Measuring the load of this node's uplink and downlink, and of its cell.
+//!
+//! A link's queue is the delay that the heartbeats of most peers share. The uplink's steers the
+//! pacer, and the downlink's limits requests.
+
+use super::Node;
+use crate::delay::get_quantile;
+use crate::limits::MILLISECOND_US;
+use crate::peer::Slot;
+use crate::*;
+
+/// With this many members, they alone measure the uplink's queue: their reports are the freshest.
+const SAMPLE_MEMBER_COUNT_MIN: usize = 4;
+/// The uplink's queue is measured until this long after the last chunk.
+const DELAY_SAMPLE_AGE_US: u64 = 60 * MILLISECOND_US;
+/// A full uplink blocks some sockets long before it delays the heartbeats on the others. If it
+/// blocks more than this share, the queue counts as at least that long.
+const BLOCKED_PERCENT: usize = 30;
+const BLOCKED_DELAY_US: u64 = 10 * MILLISECOND_US;
+/// Without a cell, this many blocked sockets show the same. Idle peers see no queue, and a rate that
+/// rose regardless would be advertised to subscribers as spare capacity.
+const MESH_BLOCKED_COUNT_MIN: usize = 2;
+/// Beyond these, the configured rate may be far too low, and the pacer probes in large steps.
+const BEHIND_BACKLOG_US: u64 = 80 * MILLISECOND_US;
+const ORIGIN_SEND_US_MAX: u64 = 700 * MILLISECOND_US;
+/// The margins of `duty` and `pull` are sized for a duty that takes this long.
+const TYPICAL_DUTY_COST_US: u64 = 20 * MILLISECOND_US;
+
+/// With a longer queue on the downlink, late pushes are on their way and repair would repeat them.
+pub(super) const SATURATED_DOWNLINK_US: u64 = 25 * MILLISECOND_US;
+
+/// What most reliable members have in common, so that a few slow or dishonest ones do not change it.
+#[derive(Debug, Default)]
+pub(super) struct CellLoad {
+    /// Pushes that wait for a socket. If most members have them, they wait for the uplink.
+    pub deferred_count: usize,
+    /// How much longer than typical a duty takes. It is added to each margin.
+    pub slack_us: u64,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns how long the uplink needs for what a new duty would wait behind.
+    pub(super) fn get_backlog_us(&self) -> u64 {
+        let Some(first) = self.transfers.first() else { return 0 };
+        let transfers = self.transfers.iter().take_while(|transfer| {
+            transfer.is_live() && transfer.priority.tip_distance <= first.priority.tip_distance
+        });
+        let counts = transfers.map(|it| it.duty_pushes.len() + it.member_pushes.len());
+        let chunk_count =
+            counts.sum::<usize>() + self.cell_load.deferred_count + self.count_stripe_backlog();
+        self.shares.scale_send_time_us(self.pacer.get_send_time_us(chunk_count))
+            + self.pacer.queue_delay_us
+    }
+
+    fn measure_cell_load(&self, now: Timestamp) -> CellLoad {
+        let members =
+            self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && peer.is_reliable(now));
+        let count_deferred = |slot: Slot| {
+            self.transfers
+                .first()
+                .filter(|_| self.peers[slot].is_blocked)
+                .map_or(0, |first| first.exchanges[slot].deferred.len() as u64)
+        };
+        let (deferred_counts, duty_costs_us): (Vec<_>, Vec<_>) =
+            members.map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
+        CellLoad {
+            deferred_count: deferred_counts.len()
+                * get_quantile(deferred_counts, 50).unwrap_or(0) as usize,
+            slack_us: get_quantile(duty_costs_us, 50)
+                .unwrap_or(0)
+                .saturating_sub(TYPICAL_DUTY_COST_US),
+        }
+    }
+
+    /// At the pacer's interval, measures the cell and the uplink, and adjusts the rate.
+    pub(super) fn adjust_pacer(&mut self, now: Timestamp) {
+        if !self.pacer.is_adjustment_due(now) {
+            return;
+        }
+        self.update_cell_state(now);
+        let delay_us = self.measure_uplink_queue_us(now);
+        let unsent = self
+            .transfers
+            .iter()
+            .filter_map(|t| Some(t.chunk_count - t.origin.as_ref()?.next_index));
+        let is_origin_slow =
+            self.pacer.get_send_time_us(unsent.sum::<u32>() as usize) > ORIGIN_SEND_US_MAX;
+        if is_origin_slow {
+            self.pacer.allow_probe();
+        }
+        let is_behind = is_origin_slow
+            || self.get_backlog_us()
+                > BEHIND_BACKLOG_US + self.get_planned_backlog_us() + 2 * self.cell_load.slack_us;
+        self.pacer.adjust_rate(now, delay_us, is_behind);
+    }
+
+    fn update_cell_state(&mut self, now: Timestamp) {
+        self.update_bypass(now);
+        self.update_shares(now);
+        self.topology.live_member_count = self.peers.iter_live_members(now).count();
+        self.cell_load = self.measure_cell_load(now);
+    }
+
+    /// Returns the delay that most receivers share, which is the uplink's own, or `None` while idle.
+    fn measure_uplink_queue_us(&self, now: Timestamp) -> Option<u64> {
+        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
+        let is_sending = live
+            .clone()
+            .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
+        // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
+
+        let cell = if self.is_origin() {
+            self.get_entry_cell()
+        } else {
+            self.topology.membership.as_ref().map(|own| own.cell)
+        };
+        let has_cell = cell.is_some()
+            && live.clone().filter(|peer| peer.cell == cell).count() >= SAMPLE_MEMBER_COUNT_MIN;
+        let samples = live.filter(|peer| is_sending && (peer.cell == cell || !has_cell));
+        let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
+        let is_blocked = match (has_cell, &self.topology.membership) {
+            (true, _) => blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT,
+            (false, None) => blocked_count >= MESH_BLOCKED_COUNT_MIN,
+            (false, Some(_)) => false,
+        };
+        let is_blocked = is_blocked || self.has_private_queue(now);
+        let delays = samples
+            .map(|peer| peer.loss.discount_holds(now, peer.delay.outbound_queue_us))
+            .collect();
+        // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
+        let percent = if !self.topology.has_cell() {
+            20
+        } else if has_cell {
+            33
+        } else {
+            50
+        };
+        get_quantile(delays, percent)
+            .map(|delay_us| delay_us.max(u64::from(is_blocked) * BLOCKED_DELAY_US))
+    }
+
+    /// Returns the queueing delay that most members' heartbeats share, which is the downlink's own.
+    /// Behind a very long queue most members seem silent, and then the other peers show the delay.
+    pub(super) fn get_downlink_queue_us(&self, now: Timestamp) -> u64 {
+        let peers = self.peers.iter().map(|(_, peer)| peer);
+        let members = peers.clone().filter(|peer| peer.is_cell_member());
+        let is_cell_silent =
+            members.clone().filter(|peer| peer.is_live(now)).count() * 2 < members.count();
+        let samples =
+            peers.filter(|peer| peer.is_live(now) && (is_cell_silent || peer.is_cell_member()));
+        let queues = samples.map(|peer| peer.loss.discount_holds(now, peer.delay.inbound_queue_us));
+        get_quantile(queues.collect(), 33).unwrap_or(0)
+    }
+
+    pub(super) fn measure_downlink(&mut self, now: Timestamp) {
+        let is_receiving = self.transfers.iter().any(|transfer| !transfer.is_complete());
+        let is_saturated = is_receiving && self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US;
+        self.downlink.record_sample(now, is_saturated, self.count_received_bytes());
+    }
+}

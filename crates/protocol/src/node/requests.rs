@@ -1,0 +1,117 @@
+//! The requests of this node: each peer's window, and their timeouts.
+
+use witness_commitment::CommitmentId;
+
+use super::{Node, TransferIndex};
+use crate::limits::MILLISECOND_US;
+use crate::peer::{Peer, Slot};
+use crate::{ChunkScheme, Message, Stall, Timestamp};
+
+/// A request expires if the server answers none for this time, or not this one for the longer time,
+/// each beyond the round trip and the queueing delay.
+const PROGRESS_TIMEOUT_US: u64 = 90 * MILLISECOND_US;
+const REQUEST_TIMEOUT_US: u64 = 250 * MILLISECOND_US;
+/// The request window grows while replies wait less than the first time, and shrinks beyond the
+/// second.
+const REPLY_WAIT_BAND_US: (u64, u64) = (30 * MILLISECOND_US, 60 * MILLISECOND_US);
+const WINDOW_CHUNKS_MIN: usize = 2;
+pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
+const STALLS_PER_TIMELINE_MAX: usize = 16;
+
+pub(super) fn get_window(peer: &Peer) -> usize {
+    match peer.request_window {
+        0 => 8 + (peer.delay.get_rtt_us() / (4 * MILLISECOND_US)) as usize,
+        window => window,
+    }
+}
+
+impl<S: ChunkScheme> Node<S> {
+    pub(super) fn send_request(&mut self, slot: Slot, id: CommitmentId, indexes: Vec<u32>) {
+        if !indexes.is_empty() {
+            self.counters.chunks_requested += indexes.len() as u64;
+            self.send(slot, Message::Request { id, indexes });
+        }
+    }
+
+    /// Adapts the request window to a reply, and refills it.
+    pub(super) fn finish_request(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        index: u32,
+    ) {
+        let (peer, exchange) =
+            (&mut self.peers[slot], &mut self.transfers[transfer_index].exchanges[slot]);
+        (exchange.replied_at, exchange.is_unresponsive) = (now, false);
+        let open_count = exchange.open_requests.len();
+        let position = exchange.open_requests.iter().position(|request| request.index == index);
+        let Some(request) = position.and_then(|position| exchange.open_requests.remove(position))
+        else {
+            return;
+        };
+        let wait_us = (now - request.requested_at).saturating_sub(peer.delay.get_rtt_us());
+        let window = get_window(peer);
+        if wait_us > REPLY_WAIT_BAND_US.1 {
+            peer.request_window = (window - 1).max(WINDOW_CHUNKS_MIN);
+        } else if wait_us < REPLY_WAIT_BAND_US.0 && open_count * 2 > window {
+            peer.request_window = (window + 1).min(WINDOW_CHUNKS_MAX);
+        }
+        if open_count <= window * 3 / 4 + 1 && !self.waits_for_pushes(transfer_index) {
+            self.request_chunks(now, transfer_index);
+        }
+    }
+
+    /// Lets other peers be asked for chunks whose requests are late.
+    pub(super) fn expire_requests(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        if self.transfers[transfer_index].is_complete() {
+            return;
+        }
+        // Servers answer background requests only between live blocks.
+        let is_live = self.transfers[transfer_index].is_live();
+        let is_preempted = self.is_preempted(transfer_index);
+        for slot in 0..self.peers.get_slot_count() {
+            let transfer = &mut self.transfers[transfer_index];
+            let exchange = &mut transfer.exchanges[slot];
+            if exchange.open_requests.is_empty() {
+                continue;
+            }
+            exchange.open_requests.retain(|request| !transfer.held.contains(request.index));
+            if is_preempted {
+                exchange.replied_at = now;
+                continue;
+            }
+            let peer = &self.peers[slot];
+            let path_us = peer.delay.get_rtt_us()
+                + peer.delay.inbound_queue_us
+                + peer.delay.outbound_queue_us;
+            let mut unanswered_since = None;
+            for request in exchange.open_requests.iter_mut().filter(|request| !request.is_expired) {
+                let waiting_since = request.requested_at.max(exchange.replied_at);
+                let timeout_us = if is_live { PROGRESS_TIMEOUT_US } else { REQUEST_TIMEOUT_US };
+                let has_stopped = now > waiting_since + path_us + timeout_us;
+                let is_late = now
+                    > request.requested_at
+                        + path_us
+                        + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
+                if has_stopped || is_late || !peer.is_live(now) {
+                    request.is_expired = true;
+                    transfer.pending[request.server_kind as usize].remove(request.index);
+                    self.counters.requests_expired += 1;
+                    unanswered_since = unanswered_since.or(has_stopped.then_some(waiting_since));
+                }
+            }
+            if let Some(started_at) = unanswered_since.filter(|_| is_live) {
+                transfer.exchanges[slot].is_unresponsive =
+                    peer.is_cell_member() && peer.is_live(now);
+                if let Some(timeline) = self.timelines.get_mut(&transfer.id)
+                    && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
+                {
+                    let duration_us = now - started_at;
+                    timeline.stalls.push(Stall { peer: peer.identity, started_at, duration_us });
+                }
+                self.demote_peer(now, slot);
+            }
+        }
+    }
+}
