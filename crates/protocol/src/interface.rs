@@ -162,7 +162,7 @@ pub enum Event<S: ChunkScheme> {
         identity: PublicKey,
         len: usize,
     },
-    /// The driver holds about three chunks that the socket has not taken. The core sends only
+    /// The socket is full, and the driver has queued one more chunk. The core sends only
     /// control messages until [`Event::SendUnblocked`].
     SendBlocked {
         connection: ConnectionId,

@@ -75,7 +75,7 @@ pub(crate) struct DutyCheck {
 
 /// A requested chunk on its way from the disk cache.
 #[derive(Debug)]
-pub(crate) struct Load<V> {
+pub(crate) struct DiskRead<V> {
     pub slot: Slot,
     pub index: u32,
     pub chunk: Option<V>,
@@ -109,7 +109,7 @@ pub(crate) struct Exchange {
     pub is_unresponsive: bool,
     pub useful_bytes: u64,
     /// Chunks of the stripes subscribed at the peer that another peer delivered first, on request.
-    pub bypassed_bytes: u64,
+    pub repaired_bytes: u64,
     pub arrival_rate: ArrivalRate,
     /// The stripes that this node has subscribed to at the peer during the transfer.
     pub credited_stripes: StripeMask,
@@ -218,7 +218,7 @@ pub(crate) struct Transfer<V> {
     pub public_sent_at: Timestamp,
     /// Chunks that this node gave to the child cells.
     pub export_count: u32,
-    pub loads: Vec<Load<V>>,
+    pub disk_reads: Vec<DiskRead<V>>,
     /// By chunk index: who gave this node the duty.
     pub duty_givers: BTreeMap<u32, PublicKey>,
     pub duty_checks: Vec<DutyCheck>,
@@ -271,7 +271,7 @@ impl<V> Transfer<V> {
             pushes_since_reply: 0,
             public_sent_at: 0,
             export_count: 0,
-            loads: Vec::new(),
+            disk_reads: Vec::new(),
             duty_givers: BTreeMap::new(),
             duty_checks: Vec::new(),
             failed_duties: Vec::new(),
@@ -363,7 +363,7 @@ impl<V> Transfer<V> {
         self.member_pushes.retain(|push| push.slot != slot);
         self.spare_pushes.retain(|push| push.slot != slot);
         self.requesters.retain(|requester| *requester != slot);
-        self.loads.retain(|load| load.slot != slot);
+        self.disk_reads.retain(|read| read.slot != slot);
         self.failed_duties.extend(self.duty_checks.extract_if(.., |check| check.slot == slot));
         // What a peer has cost so far must not be reset by a message of its own.
         self.exchanges[slot] = Exchange {

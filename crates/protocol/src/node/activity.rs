@@ -18,7 +18,7 @@ use crate::{ChunkScheme, Timestamp};
 const ACTIVE_MISS_COUNT_MAX: u32 = 3;
 const MISS_COUNT_MAX: u32 = 8;
 /// A round ends when the indexes have advanced, and one in this many of its chunks has arrived.
-const ROUND_SHARE: u32 = 4;
+const ROUND_DIVISOR: u32 = 4;
 /// A chunk makes up for this many missed turns, so a member stays active while it takes half of them.
 const TURNS_PER_CHUNK: u32 = 2;
 
@@ -64,7 +64,7 @@ impl<S: ChunkScheme> Node<S> {
         let round_len = self.topology.live_member_count as u32 + 1;
         let round = &mut self.transfers[transfer_index].round;
         round.chunk_count += 1;
-        if round.chunk_count < round_len / ROUND_SHARE || index / round_len <= round.index {
+        if round.chunk_count < round_len / ROUND_DIVISOR || index / round_len <= round.index {
             return;
         }
         let ended_index =
@@ -85,7 +85,8 @@ impl<S: ChunkScheme> Node<S> {
             self.peers.iter().filter(|(_, peer)| peer.is_cell_member() && !peer.is_flooding(now));
         let active = members.filter(|(_, peer)| !peer.activity.is_inactive);
         let identities = active.map(|(_, peer)| &peer.identity).chain([&self.config.identity]);
-        self.inactive_members = !identities.fold(0, |mask, identity| mask | self.get_bit(identity));
+        self.inactive_members =
+            !identities.fold(0, |mask, identity| mask | self.get_member_bit(identity));
     }
 
     /// Applies the report of the peer in `slot` about its own cell.
@@ -102,7 +103,9 @@ impl<S: ChunkScheme> Node<S> {
         let reporters =
             self.peers.iter().filter(|(_, peer)| peer.cell == cell && peer.is_live(now));
         let reports: Vec<_> = reporters
-            .map(|(slot, peer)| (slot, self.get_bit(&peer.identity), peer.activity.reported_mask))
+            .map(|(slot, peer)| {
+                (slot, self.get_member_bit(&peer.identity), peer.activity.reported_mask)
+            })
             .collect();
         for &(slot, bit, _) in &reports {
             let count = reports.iter().filter(|(_, _, mask)| mask & bit != 0).count();
@@ -110,7 +113,7 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn get_bit(&self, identity: &PublicKey) -> MemberMask {
+    fn get_member_bit(&self, identity: &PublicKey) -> MemberMask {
         let position = (self.topology.membership.as_ref())
             .and_then(|own| Some(own.plan.get_position(own.plan.find_node(identity)?)));
         position.map_or(0, |position| 1 << position)

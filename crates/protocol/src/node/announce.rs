@@ -101,7 +101,10 @@ impl<S: ChunkScheme> Node<S> {
         {
             self.ledger.entries.entry(key).or_default().is_awaited_live = true;
             let announcement = Box::new(*chosen);
-            self.broadcast(Some(source), &Message::Announce { announcement, is_live: true });
+            self.broadcast_message(
+                Some(source),
+                &Message::Announce { announcement, is_live: true },
+            );
             self.start_fetch(now, key, true);
         }
     }
@@ -118,7 +121,7 @@ impl<S: ChunkScheme> Node<S> {
         let (id, key) = (commitment.compute_id(), CommitmentKey::from(&commitment));
         if key.height.saturating_add(RECENT_HEIGHT_COUNT) >= self.ledger.tip_height {
             let announcement = Box::new(*announcement);
-            self.broadcast(source, &Message::Announce { announcement, is_live });
+            self.broadcast_message(source, &Message::Announce { announcement, is_live });
         }
         if is_live {
             // Every live peer answers with a heartbeat, which exposes one that has just failed.
@@ -135,7 +138,7 @@ impl<S: ChunkScheme> Node<S> {
         entry.is_stored = self.catch_up.unclaimed_bodies.remove(&id);
         if self.catch_up.is_ready {
             entry.acceptance = Acceptance::Reserved;
-            self.persist(Record::Commitment(*announcement));
+            self.persist_record(Record::Commitment(*announcement));
         }
         if self.timelines.len() >= TIMELINES_MAX {
             self.timelines.pop_first();
@@ -203,9 +206,9 @@ impl<S: ChunkScheme> Node<S> {
         {
             self.discard_commitment(key, id);
         }
-        self.persist(Record::Equivocation(proof));
+        self.persist_record(Record::Equivocation(proof));
         if is_first {
-            self.broadcast(source, &Message::Equivocation(Box::new(proof)));
+            self.broadcast_message(source, &Message::Equivocation(Box::new(proof)));
             self.record_evidence(key.producer, Offense::Equivocation(proof));
         }
         self.report_state(key.get_block());
@@ -214,7 +217,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Removes everything that depends on a commitment that is no longer this node's choice.
     fn discard_commitment(&mut self, key: CommitmentKey, id: CommitmentId) {
         self.ledger.keys.remove(&id);
-        self.fetcher.cancel(&key);
+        self.fetcher.cancel_fetch(&key);
         self.remove_body(id);
     }
 
@@ -255,7 +258,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.ledger.headers.remove(&key.get_block());
             self.reported_states.remove(&key.get_block());
-            self.persist(Record::Prune(key));
+            self.persist_record(Record::Prune(key));
         }
     }
 }

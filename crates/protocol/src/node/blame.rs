@@ -18,7 +18,7 @@ use crate::{Action, ChunkScheme, CloseReason, Evidence, Message, Offense, Record
 const BAN_US: u64 = 2 * SECOND_US;
 const BAN_LEVEL_MAX: u32 = 8;
 /// A ban this long after the end of the previous one starts again at `BAN_US`.
-const FORGIVENESS_US: u64 = 600 * SECOND_US;
+const BAN_RESET_US: u64 = 600 * SECOND_US;
 /// Shares of the useless budget at which the subscription is withdrawn and renewed.
 const WITHDRAWAL_PERCENT: u64 = 50;
 const RENEWAL_PERCENT: u64 = 40;
@@ -155,7 +155,7 @@ impl<S: ChunkScheme> Node<S> {
         self.counters.invalid_bytes_received += len;
         let is_over_budget = account.invalid.get_debt_end() > now;
         if is_over_budget {
-            if now > account.banned_until + FORGIVENESS_US {
+            if now > account.banned_until + BAN_RESET_US {
                 account.ban_level = 0;
             }
             account.banned_until = now + (BAN_US << account.ban_level);
@@ -182,7 +182,7 @@ impl<S: ChunkScheme> Node<S> {
         if self.evidence.len() >= EVIDENCE_ITEMS_MAX {
             self.remove_surplus_evidence();
         }
-        self.persist(Record::Evidence(evidence.clone()));
+        self.persist_record(Record::Evidence(evidence.clone()));
         self.actions.push_back(Action::EvidenceRecorded(evidence.clone()));
         self.evidence.insert(evidence.id, evidence);
     }
@@ -201,7 +201,7 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(super) fn remove_evidence(&mut self, id: u64) {
         self.evidence.remove(&id);
-        self.persist(Record::RemoveEvidence(id));
+        self.persist_record(Record::RemoveEvidence(id));
     }
 
     /// Ranks a peer last for a while. This is no penalty.

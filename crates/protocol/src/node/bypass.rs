@@ -12,10 +12,10 @@ use crate::{Bypass, ChunkScheme, PeerRole, Timestamp};
 
 /// A bypassed chunk passes another cell, which may be this much earlier or later than this node's.
 const SKEW_US: u64 = 100 * MILLISECOND_US;
-/// If more chunks than the minimum, and more than one part in `REPAIR_SHARE` of a witness, had to
+/// If more chunks than the minimum, and more than one part in `REPAIR_DIVISOR` of a witness, had to
 /// be repaired from the plan, the private peers are too slow and the bypass is suspended.
 const REPAIR_COUNT_MIN: u32 = 16;
-const REPAIR_SHARE: u32 = 8;
+const REPAIR_DIVISOR: u32 = 8;
 const SUSPENSION_US: u64 = 30 * SECOND_US;
 
 /// This node's use of its private peers as a source.
@@ -82,7 +82,7 @@ impl<S: ChunkScheme> Node<S> {
         } else if self.bypass.words.contains(index) {
             transfer.bypass_repair_count += 1;
             if transfer.bypass_repair_count
-                > REPAIR_COUNT_MIN.max(transfer.chunk_count / REPAIR_SHARE)
+                > REPAIR_COUNT_MIN.max(transfer.chunk_count / REPAIR_DIVISOR)
             {
                 self.bypass.suspended_until = now + SUSPENSION_US;
             }

@@ -65,7 +65,7 @@ impl<V> Body<V> {
         (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_some()).map(|(i, _)| i).collect()
     }
 
-    pub fn protect(&mut self, now: Timestamp) {
+    pub fn protect_for_reader(&mut self, now: Timestamp) {
         (self.used_at, self.protected_until) = (now, now + READER_PROTECTION_US);
     }
 }
@@ -118,7 +118,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Evicts bodies until one of `witness_len` bytes fits. Evicts nothing and returns false if
     /// that would displace something more important than `priority`. `is_catch_up` marks a body that
     /// the validator has never had, and needs before any whose header has not come.
-    pub(super) fn make_room(
+    pub(super) fn reserve_memory(
         &mut self,
         now: Timestamp,
         witness_len: u64,
@@ -255,11 +255,11 @@ impl<S: ChunkScheme> Node<S> {
         // A published body that found no room stays in memory only until its write ends. One that is still
         // being pushed leaves when the next body needs room.
         let (used_bytes, is_entering) = (self.cache.used_bytes, self.is_entering(&id));
-        let must_leave = self.cache.get_mut(&id).is_none_or(|body| {
+        let must_evict = self.cache.get_mut(&id).is_none_or(|body| {
             let capacity = self.config.memory_cache_bytes.max(2 * body.cost_bytes);
             std::mem::take(&mut body.is_pinned) && used_bytes > capacity && !is_entering
         });
-        if must_leave {
+        if must_evict {
             self.remove_body(id);
         }
         self.report_state(key.get_block());

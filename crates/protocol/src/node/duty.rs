@@ -19,7 +19,7 @@ use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 /// A member whose uplink is further behind leaves the export to its delegate as well.
 const EXPORT_BACKLOG_US_MAX: u64 = 60 * MILLISECOND_US;
 /// So does one that has exported more than one in this many chunks.
-const EXPORT_SHARE: u32 = 12;
+const EXPORT_DIVISOR: u32 = 12;
 /// Round trips from the handshake until the padding of a connection is acknowledged.
 const WARM_UP_RTT_COUNT: u64 = 12;
 const DELEGATION_COUNT_MAX: u8 = 2;
@@ -28,7 +28,7 @@ const DELEGATION_MARGIN_US: u64 = 40 * MILLISECOND_US;
 /// Added at random to each candidate, so that members do not all choose the same delegate.
 const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
 /// If more than one in this many members is inactive, the others are served first.
-const OVERLOAD_SHARE: usize = 5;
+const OVERLOAD_DIVISOR: usize = 5;
 /// An announcement that is read this soon after a pause has waited in a socket.
 const RESUMPTION_US: u64 = 150 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
@@ -62,7 +62,7 @@ pub(super) fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
 }
 
 /// Returns the best recipient of a duty. Ties go to the one that was chosen least recently. No
-/// claimed load counts as lower than the median, or a peer that feigns idleness would get every duty.
+/// claimed load counts as lower than the median, or a peer that falsely reports idleness would get every duty.
 pub(super) fn select_recipient<'a>(
     now: Timestamp,
     peers: impl Iterator<Item = (Slot, &'a Peer)> + Clone,
@@ -213,7 +213,7 @@ impl<S: ChunkScheme> Node<S> {
             + slow_link_us
             + get_load_penalty_us(self.shares.private_percent);
         let exchanges = &self.transfers[transfer_index].exchanges;
-        // A member that has pushed nothing although it has had turns may only feign idleness.
+        // A member that has pushed nothing although it has had turns may report idleness falsely.
         let held_count = self.transfers[transfer_index].held_count as usize;
         let has_turn_passed = held_count > 2 * self.topology.live_member_count;
         let round = index / (self.topology.live_member_count as u32 + 1);
@@ -306,7 +306,7 @@ impl<S: ChunkScheme> Node<S> {
     ) -> bool {
         let transfer = &self.transfers[transfer_index];
         let is_usable = |slot: Slot| get_readiness(now, &self.peers[slot]) == Readiness::Ready;
-        transfer.export_count * EXPORT_SHARE <= transfer.held_count + 3 * EXPORT_SHARE
+        transfer.export_count * EXPORT_DIVISOR <= transfer.held_count + 3 * EXPORT_DIVISOR
             && self.get_backlog_us() + get_load_penalty_us(self.shares.private_percent)
                 <= EXPORT_BACKLOG_US_MAX + self.cell_load.slack_us
             && exports.iter().all(|slot| slot.is_some_and(is_usable))
@@ -317,7 +317,7 @@ impl<S: ChunkScheme> Node<S> {
         self.counters.duties_performed += 1;
         let members = self.peers.iter_live_members(now);
         let inactive_count = members.filter(|(_, peer)| peer.activity.is_inactive).count();
-        let is_overloaded = inactive_count * OVERLOAD_SHARE > self.topology.live_member_count;
+        let is_overloaded = inactive_count * OVERLOAD_DIVISOR > self.topology.live_member_count;
         let transfer = &mut self.transfers[transfer_index];
         let slot_count = self.peers.get_slot_count();
         let first_slot = self.random.random_range(0..slot_count);

@@ -23,7 +23,7 @@ const DEFERRAL_US_MAX: u64 = 20 * MILLISECOND_US;
 
 impl<S: ChunkScheme> Node<S> {
     /// Starts the check of a duty that is being sent.
-    pub(super) fn watch_duty(
+    pub(super) fn start_duty_check(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -92,10 +92,10 @@ impl<S: ChunkScheme> Node<S> {
             }
             // The fault may be that of a delegate. In a large witness `activity` tells them apart.
             let transfer = &self.transfers[transfer_index];
-            let is_excused = (is_origin || !self.peers[slot].is_cell_member())
+            let may_have_delegated = (is_origin || !self.peers[slot].is_cell_member())
                 && transfer.chunk_count >= ACTIVITY_CHUNK_COUNT_MIN
                 && transfer.exchanges[slot].has_offered(index);
-            if self.peers[slot].is_live(now) && !is_excused {
+            if self.peers[slot].is_live(now) && !may_have_delegated {
                 self.demote_peer(now, slot);
             }
             self.transfers[transfer_index].failed_duties.push(check);

@@ -88,7 +88,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         self.feeder.next_request_at = now + REQUEST_INTERVAL_US;
-        let pass = self.prepare_pass(now, transfer_index, None, true);
+        let scan = self.scan_offers(now, transfer_index, None, true);
         let transfer = &mut self.transfers[transfer_index];
         let mut requests: Vec<(Slot, Vec<u32>)> = (self.peers.iter())
             .filter(|(slot, peer)| {
@@ -100,18 +100,18 @@ impl<S: ChunkScheme> Node<S> {
         let offered_count =
             requests.iter().map(|(slot, _)| transfer.exchanges[*slot].summary_count).min();
         let Some(offered_count) =
-            offered_count.filter(|_| pass.reliable_members.len() >= MEMBER_COUNT_MIN)
+            offered_count.filter(|_| scan.reliable_members.len() >= MEMBER_COUNT_MIN)
         else {
             return;
         };
         for index in 0..transfer.chunk_count.min(offered_count + LEAD_CHUNKS) {
-            let is_in_cell = pass.offered_in_cell[index as usize / 64] >> (index % 64) & 1 == 1;
+            let is_in_cell = scan.offered_in_cell[index as usize / 64] >> (index % 64) & 1 == 1;
             if is_in_cell || transfer.held.contains(index) || transfer.importing.contains(index) {
                 continue;
             }
             let link_index = index as usize % requests.len();
             let (slot, indexes) = &mut requests[link_index];
-            if pass.rank_importer(&self.config.identity, index) == 0
+            if scan.rank_importer(&self.config.identity, index) == 0
                 && transfer.exchanges[*slot].requested.insert(index)
             {
                 transfer.importing.insert(index);

@@ -55,7 +55,7 @@ pub(super) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn cancel(&mut self, key: &CommitmentKey) {
+    pub fn cancel_fetch(&mut self, key: &CommitmentKey) {
         self.queue.remove(key);
     }
 
@@ -117,7 +117,7 @@ impl<S: ChunkScheme> Node<S> {
         let Some(key) = self.ledger.get_scheduled_key(block) else { return };
         let Some((id, _)) = self.ledger.get_choice(&key) else { return };
         if let Some(body) = self.cache.get_mut(&id) {
-            body.protect(now);
+            body.protect_for_reader(now);
         }
         if !self.holds_body(&key) && !self.ledger.is_finalized(key.height) {
             let fetch = self.fetcher.queue.entry(key).or_default();
@@ -134,14 +134,14 @@ impl<S: ChunkScheme> Node<S> {
         let is_proxy = self.fetcher.queue.get(&key).is_some_and(|fetch| fetch.is_proxy);
         let is_metered = is_proxy || (priority.lacks_header && priority.tip_distance > 0);
         if (is_metered && self.fetcher.headerless_budget.get_debt_end() > now)
-            || !self.make_transfer_room(priority)
+            || !self.reserve_transfer(priority)
         {
             return false;
         }
         if self.cache.get(&id).is_none() {
             let was_available = self.ledger.entries.get(&key).is_some_and(|it| it.was_available);
             let is_catch_up = !(is_live || is_proxy || was_available || priority.lacks_header);
-            if !self.make_room(now, witness_len, priority, is_catch_up) {
+            if !self.reserve_memory(now, witness_len, priority, is_catch_up) {
                 return false;
             }
             self.cache.insert_empty(now, id, &announcement.commitment);
@@ -195,7 +195,7 @@ impl<S: ChunkScheme> Node<S> {
         transfer.live_until = now + LIVE_US + witness_len * SECOND_US / LIVE_BYTES_PER_S;
     }
 
-    fn make_transfer_room(&mut self, priority: Priority) -> bool {
+    fn reserve_transfer(&mut self, priority: Priority) -> bool {
         if self.transfers.len() >= TRANSFERS_MAX {
             let is_replaceable = |transfer: &Transfer<_>| {
                 priority < transfer.priority
@@ -264,8 +264,8 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = self.transfers.remove(transfer_index);
         for slot in self.peers.list_slots() {
             let exchange = &transfer.exchanges[slot];
-            let is_waiting =
-                !exchange.servable.is_empty() || transfer.loads.iter().any(|l| l.slot == slot);
+            let is_waiting = !exchange.servable.is_empty()
+                || transfer.disk_reads.iter().any(|read| read.slot == slot);
             let is_offer_void = !transfer.is_complete()
                 || (is_body_gone && exchange.summary_count < transfer.chunk_count);
             if is_waiting || (is_offer_void && exchange.sent_version.is_some()) {
@@ -339,7 +339,7 @@ impl<S: ChunkScheme> Node<S> {
         fetch.retry_at = now + (RETRY_US << fetch.failure_count.min(RETRY_DOUBLING_COUNT_MAX));
         fetch.failure_count += 1;
         if fetch.is_proxy {
-            self.fetcher.cancel(&key);
+            self.fetcher.cancel_fetch(&key);
         }
     }
 
@@ -361,7 +361,7 @@ impl<S: ChunkScheme> Node<S> {
                 return;
             }
             if self.holds_body(&key) {
-                self.fetcher.cancel(&key);
+                self.fetcher.cancel_fetch(&key);
             } else if !self.open_download(now, key, false) {
                 let fetch = self.fetcher.queue.entry(key).or_default();
                 fetch.retry_at = now + RETRY_US / 4;

@@ -121,8 +121,8 @@ impl<S: ChunkScheme> Node<S> {
         let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
         let Some(slot) = parent.filter(|slot| *slot != server) else { return };
         let exchange = &mut self.transfers[transfer_index].exchanges[slot];
-        exchange.bypassed_bytes += CHUNK_LEN as u64;
-        if exchange.bypassed_bytes > exchange.useful_bytes {
+        exchange.repaired_bytes += CHUNK_LEN as u64;
+        if exchange.repaired_bytes > exchange.useful_bytes {
             let lateness = &mut self.peers[slot].lateness;
             let room_us = STALLED_US_MIN.saturating_sub(lateness.penalty_us);
             lateness.add_penalty(REPAIR_LATENESS_US.min(room_us));

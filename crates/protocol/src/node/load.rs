@@ -107,18 +107,17 @@ impl<S: ChunkScheme> Node<S> {
         let is_sending = live
             .clone()
             .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
-        // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
-
         let cell = if self.is_origin() {
             self.get_entry_cell()
         } else {
             self.topology.membership.as_ref().map(|own| own.cell)
         };
-        let has_cell = cell.is_some()
+        let is_cell_sampled = cell.is_some()
             && live.clone().filter(|peer| peer.cell == cell).count() >= SAMPLE_MEMBER_COUNT_MIN;
-        let samples = live.filter(|peer| is_sending && (peer.cell == cell || !has_cell));
+        // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
+        let samples = live.filter(|peer| is_sending && (peer.cell == cell || !is_cell_sampled));
         let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
-        let is_blocked = match (has_cell, &self.topology.membership) {
+        let is_blocked = match (is_cell_sampled, &self.topology.membership) {
             (true, _) => blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT,
             (false, None) => blocked_count >= MESH_BLOCKED_COUNT_MIN,
             (false, Some(_)) => false,
@@ -130,7 +129,7 @@ impl<S: ChunkScheme> Node<S> {
         // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
         let percent = if !self.topology.has_cell() {
             20
-        } else if has_cell {
+        } else if is_cell_sampled {
             33
         } else {
             50

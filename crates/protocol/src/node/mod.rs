@@ -186,13 +186,13 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Sends `message` to every peer other than `source`.
-    fn broadcast(&mut self, source: Option<Slot>, message: &Message<S::Raw>) {
+    fn broadcast_message(&mut self, source: Option<Slot>, message: &Message<S::Raw>) {
         for slot in self.peers.list_slots().into_iter().filter(|slot| Some(*slot) != source) {
             self.send(slot, message.clone());
         }
     }
 
-    fn persist(&mut self, record: Record) {
+    fn persist_record(&mut self, record: Record) {
         self.actions.push_back(Action::Persist(record));
     }
 
@@ -335,10 +335,10 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             Event::SendBlocked { connection } => self.set_blocked(connection, true),
             Event::SendUnblocked { connection } => self.set_blocked(connection, false),
             Event::CommitmentPersisted(id) => self.accept_commitment(now, id),
-            Event::Publish { announcement, chunks } => self.publish(now, announcement, chunks),
+            Event::Publish { announcement, chunks } => self.publish_body(now, announcement, chunks),
             Event::BodyStored(id) => self.set_body_stored(id, true),
             Event::BodyLost(id) => self.set_body_stored(id, false),
-            Event::ChunkLoaded { id, index, chunk } => self.finish_load(id, index, chunk),
+            Event::ChunkLoaded { id, index, chunk } => self.finish_disk_read(id, index, chunk),
         }
     }
 

@@ -28,17 +28,21 @@ impl<S: ChunkScheme> Node<S> {
         let is_first = transfer.exchanges[slot].summary.is_none();
         // A peer can make its offers new again by a reset, or by reopening stored bodies.
         let is_live_exchange = transfer.is_live() && !transfer.exchanges[slot].was_reset;
-        let is_news = self.record_offers(now, transfer_index, slot, have);
+        let has_new_chunks = self.record_offers(now, transfer_index, slot, have);
         let transfer = &mut self.transfers[transfer_index];
         if is_first && transfer.held_count > 0 {
             // The peer may have discarded what it was sent before it opened its own transfer.
             transfer.exchanges[slot].sent_version = None;
             self.next_tick_at = self.next_tick_at.min(now + super::SWARM_TICK_US);
         }
-        if is_news && !self.waits_for_pushes(transfer_index) {
+        if has_new_chunks && !self.waits_for_pushes(transfer_index) {
             self.request_chunks(now, transfer_index);
         }
-        Ok(if is_news && is_live_exchange { Usefulness::Useful } else { Usefulness::Routine })
+        Ok(if has_new_chunks && is_live_exchange {
+            Usefulness::Useful
+        } else {
+            Usefulness::Routine
+        })
     }
 
     /// Returns true if the peer holds more chunks than before.
@@ -79,10 +83,10 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         // An honest peer answers the announcement with an empty offer, before it gets any chunk.
-        let is_answer =
+        let is_first_offer =
             previous.is_none() && self.peers[slot].connected_at < transfer.progressed_at;
         (exchange.summary, exchange.summary_count) = (Some(have.chunks), summary_count);
-        self.check_offer(now, transfer_index, slot, is_answer);
+        self.check_offer(now, transfer_index, slot, is_first_offer);
         true
     }
 }

@@ -261,21 +261,21 @@ impl<S: ChunkScheme> Node<S> {
         });
     }
 
-    /// Demotes a peer that offers chunks which the origin has not sent. `is_answer` marks its first
+    /// Demotes a peer that offers chunks which the origin has not sent. `is_first_offer` marks its first
     /// offer after the announcement.
     pub(super) fn check_offer(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
         slot: Slot,
-        is_answer: bool,
+        is_first_offer: bool,
     ) {
         let transfer = &mut self.transfers[transfer_index];
         let Some(origin) = &transfer.origin else { return };
         let count_max = match () {
             // Another sentry may have been first, but then this one is not far behind its peers.
             () if origin.is_handed_over => transfer.held_count + transfer.chunk_count / 2,
-            () if is_answer => 0,
+            () if is_first_offer => 0,
             () => origin.next_index,
         };
         if transfer.exchanges[slot].summary_count > count_max {

@@ -8,7 +8,7 @@ use rand::Rng;
 use witness_commitment::PublicKey;
 
 use super::load::SATURATED_DOWNLINK_US;
-use super::requests::get_window;
+use super::requests::get_request_window;
 use super::sentry::get_load_penalty_us;
 use super::shortcuts::ParentWaits;
 use super::{Node, TransferIndex};
@@ -52,8 +52,8 @@ pub(super) fn score_importer(identity: &PublicKey, index: u32) -> u64 {
     (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)
 }
 
-/// What one pass over the offers needs to know about the other peers.
-pub(super) struct Pass {
+/// What one scan of the offers needs to know about the other peers.
+pub(super) struct OfferScan {
     /// `None` if offers are requested at once.
     overdue_us: Option<u64>,
     /// Bitmaps of the chunks that reliable members offer, and that any reliable peer offers.
@@ -63,7 +63,7 @@ pub(super) struct Pass {
     parent_waits: Option<ParentWaits>,
 }
 
-impl Pass {
+impl OfferScan {
     /// Returns how many members import the chunk before `identity`, up to `IMPORTER_COUNT`.
     pub fn rank_importer(&self, identity: &PublicKey, index: u32) -> u64 {
         let own_score = score_importer(identity, index);
@@ -119,9 +119,9 @@ impl<S: ChunkScheme> Node<S> {
         }
         let needs_offers =
             waits || servers.last().is_some_and(|&(is_last_resort, ..)| is_last_resort);
-        let pass = self.prepare_pass(now, transfer_index, overdue_us, needs_offers);
+        let scan = self.scan_offers(now, transfer_index, overdue_us, needs_offers);
         for (_, _, slot) in servers {
-            self.request_from_peer(now, transfer_index, slot, &pass);
+            self.request_from_peer(now, transfer_index, slot, &scan);
         }
     }
 
@@ -163,7 +163,7 @@ impl<S: ChunkScheme> Node<S> {
             {
                 nearest_rtt_us = nearest_rtt_us.min(peer.delay.get_rtt_us());
             }
-            if is_due && peer.is_live(now) && open_requests.len() < get_window(peer) {
+            if is_due && peer.is_live(now) && open_requests.len() < get_request_window(peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
                 let delay_us = peer.delay.get_rtt_us()
                     + peer.get_lag_us()
@@ -182,16 +182,16 @@ impl<S: ChunkScheme> Node<S> {
         servers
     }
 
-    pub(super) fn prepare_pass(
+    pub(super) fn scan_offers(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
         overdue_us: Option<u64>,
         needs_offers: bool,
-    ) -> Pass {
+    ) -> OfferScan {
         let transfer = &self.transfers[transfer_index];
         let word_count = if needs_offers { transfer.get_word_count() } else { 0 };
-        let mut pass = Pass {
+        let mut scan = OfferScan {
             overdue_us,
             offered_in_cell: vec![0; word_count],
             offered_reliably: vec![0; word_count],
@@ -205,18 +205,18 @@ impl<S: ChunkScheme> Node<S> {
             }
             let is_member = peer.is_cell_member() && !transfer.is_source(slot);
             for offer in &exchange.offers {
-                pass.offered_reliably[offer.word_index] |= offer.bits;
+                scan.offered_reliably[offer.word_index] |= offer.bits;
                 if is_member && !peer.bypass.contains_word(offer.word_index) {
-                    pass.offered_in_cell[offer.word_index] |= offer.bits;
+                    scan.offered_in_cell[offer.word_index] |= offer.bits;
                 }
             }
             let is_receiving = exchange.summary_count > 0
                 || (transfer.held_count == 0 && exchange.summary.is_some());
             if is_member && is_receiving {
-                pass.reliable_members.push(peer.identity);
+                scan.reliable_members.push(peer.identity);
             }
         }
-        pass
+        scan
     }
 
     fn request_from_peer(
@@ -224,15 +224,15 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         transfer_index: TransferIndex,
         slot: Slot,
-        pass: &Pass,
+        scan: &OfferScan,
     ) {
         let is_tree_neighbor =
             self.is_tree_neighbor(self.transfers[transfer_index].tree, self.peers[slot].cell);
-        let expected = (pass.parent_waits.as_ref())
+        let expected = (scan.parent_waits.as_ref())
             .map(|waits| self.find_expected_chunks(now, transfer_index, slot, waits));
         let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
         let is_import =
-            pass.overdue_us.is_some() && (!peer.is_cell_member() || transfer.is_source(slot));
+            scan.overdue_us.is_some() && (!peer.is_cell_member() || transfer.is_source(slot));
         let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
         let is_supplier = is_import && !is_last_resort && self.bypass.is_supplier(peer);
@@ -245,13 +245,13 @@ impl<S: ChunkScheme> Node<S> {
         // A peer off the tree is ahead of this cell by design, and a demoted one may offer falsely.
         let extra_us =
             if is_tree_neighbor && !is_last_resort { 0 } else { OVERDUE_US + rtt_us / 2 };
-        let wait_us = pass.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
-        let window_room = get_window(peer).saturating_sub(exchange.open_requests.len());
+        let wait_us = scan.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
+        let window_room = get_request_window(peer).saturating_sub(exchange.open_requests.len());
         let mut count_max = window_room.min(self.downlink.get_request_allowance(now));
         // The first importer does not wait at the feeder. The others keep their turns.
         let is_feeder = self.feeder.is_feeding(peer) && !is_last_resort;
         let first_wait_us = if is_feeder || is_supplier { 0 } else { wait_us };
-        if pass.overdue_us.is_some() && !is_import {
+        if scan.overdue_us.is_some() && !is_import {
             count_max = count_max.min(REPAIR_BATCH_CHUNKS);
         }
         let mut indexes = Vec::new();
@@ -261,7 +261,7 @@ impl<S: ChunkScheme> Node<S> {
             let word = offer.word_index;
             let is_bypassed = is_supplier && self.bypass.words.contains_word(word);
             let is_import = is_import && !is_bypassed;
-            let skew_us = pass.overdue_us.map_or(0, |_| self.bypass.get_skew_us(peer, word));
+            let skew_us = scan.overdue_us.map_or(0, |_| self.bypass.get_skew_us(peer, word));
             if !is_bypassed
                 && (is_supplier || skew_us > 0)
                 && now < offer.offered_at + wait_us + skew_us
@@ -273,11 +273,11 @@ impl<S: ChunkScheme> Node<S> {
                 excluded |= pending.get_word(word);
             }
             if !peer.is_reliable(now) {
-                excluded |= pass.offered_reliably[word];
+                excluded |= scan.offered_reliably[word];
             }
             excluded |= expected.as_ref().map_or(0, |expected| expected.get_word(word));
             if is_import {
-                excluded |= pass.offered_in_cell[word];
+                excluded |= scan.offered_in_cell[word];
             }
             if now < offer.offered_at + wait_us {
                 excluded |= transfer.importing.get_word(word);
@@ -289,7 +289,7 @@ impl<S: ChunkScheme> Node<S> {
                 }
                 // Other members have no link to a peer outside the plan, so this node is first.
                 let rank = if is_import && peer.cell.is_some() {
-                    pass.rank_importer(&self.config.identity, index)
+                    scan.rank_importer(&self.config.identity, index)
                 } else {
                     0
                 };

@@ -179,7 +179,7 @@ impl<S: ChunkScheme> Node<S> {
         if let Some(entry) = self.ledger.entries.get_mut(&key) {
             entry.is_awaited_live = false;
         }
-        self.fetcher.cancel(&key);
+        self.fetcher.cancel_fetch(&key);
         self.report_state(key.get_block());
         self.store_body(id);
     }

@@ -18,7 +18,7 @@ const WINDOW_CHUNKS_MIN: usize = 2;
 pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 const STALLS_PER_TIMELINE_MAX: usize = 16;
 
-pub(super) fn get_window(peer: &Peer) -> usize {
+pub(super) fn get_request_window(peer: &Peer) -> usize {
     match peer.request_window {
         0 => 8 + (peer.delay.get_rtt_us() / (4 * MILLISECOND_US)) as usize,
         window => window,
@@ -51,7 +51,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         };
         let wait_us = (now - request.requested_at).saturating_sub(peer.delay.get_rtt_us());
-        let window = get_window(peer);
+        let window = get_request_window(peer);
         if wait_us > REPLY_WAIT_BAND_US.1 {
             peer.request_window = (window - 1).max(WINDOW_CHUNKS_MIN);
         } else if wait_us < REPLY_WAIT_BAND_US.0 && open_count * 2 > window {

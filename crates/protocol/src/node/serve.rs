@@ -9,11 +9,11 @@ use super::requests::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::limits::{DISK_READS_MAX, LOADED_CHUNKS_MAX, MILLISECOND_US};
 use crate::peer::Slot;
-use crate::transfer::Load;
+use crate::transfer::DiskRead;
 use crate::*;
 
 /// A peer that has requested more than one part in this many of a witness is answered less often.
-const MODEST_SHARE: u32 = 12;
+const GREEDY_DIVISOR: u32 = 12;
 /// Flooders wait this long after the last chunk of a live block, which other nodes still download.
 const FLOODER_DELAY_US: u64 = 500 * MILLISECOND_US;
 
@@ -114,25 +114,26 @@ impl<S: ChunkScheme> Node<S> {
                 exchange.servable.pop_front();
                 exchange.parked.remove(index);
             }
-            let loads = transfer.loads.iter().filter(|load| load.slot == slot);
+            let reads = transfer.disk_reads.iter().filter(|read| read.slot == slot);
             let can_start = !exchange.servable.is_empty()
                 && can_read
-                && transfer.loads.len() < LOADED_CHUNKS_MAX
-                && loads.clone().count() < LOADED_CHUNKS_MAX / 4;
-            let can_send = can_start || loads.clone().any(|load| load.chunk.is_some());
+                && transfer.disk_reads.len() < LOADED_CHUNKS_MAX
+                && reads.clone().count() < LOADED_CHUNKS_MAX / 4;
+            let can_send = can_start || reads.clone().any(|read| read.chunk.is_some());
             if peer.is_blocked || !peer.is_live(now) {
                 // A peer that does not read must not hold loaded chunks that others could use.
-                if transfer.loads.len() >= LOADED_CHUNKS_MAX {
-                    for load in
-                        transfer.loads.extract_if(.., |l| l.slot == slot && l.chunk.is_some())
+                if transfer.disk_reads.len() >= LOADED_CHUNKS_MAX {
+                    for read in transfer
+                        .disk_reads
+                        .extract_if(.., |read| read.slot == slot && read.chunk.is_some())
                     {
-                        exchange.servable.push_front(load.index);
+                        exchange.servable.push_front(read.index);
                     }
                 }
             } else if can_send && (can_serve_flooders || !peer.is_flooding(now)) {
                 let is_greedy = exchange.is_unresponsive
                     || exchange.is_served_last
-                    || exchange.request_count > transfer.chunk_count / MODEST_SHARE + 4;
+                    || exchange.request_count > transfer.chunk_count / GREEDY_DIVISOR + 4;
                 let class =
                     if peer.role == PeerRole::Private { 0 } else { 1 + usize::from(is_greedy) };
                 let candidate = (class, exchange.served_count, slot);
@@ -153,8 +154,8 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &mut self.transfers[transfer_index];
         transfer.pushes_since_reply = 0;
         let loaded =
-            transfer.loads.iter().position(|load| load.slot == slot && load.chunk.is_some());
-        let chunk = match loaded.and_then(|position| transfer.loads.remove(position).chunk) {
+            transfer.disk_reads.iter().position(|read| read.slot == slot && read.chunk.is_some());
+        let chunk = match loaded.and_then(|position| transfer.disk_reads.remove(position).chunk) {
             Some(chunk) => S::to_raw(&chunk),
             None => {
                 let Some(index) = transfer.exchanges[slot].servable.pop_front() else {
@@ -162,7 +163,7 @@ impl<S: ChunkScheme> Node<S> {
                 };
                 let Some(chunk) = self.read_cached_chunk(transfer_index, index) else {
                     let transfer = &mut self.transfers[transfer_index];
-                    transfer.loads.push(Load { slot, index, chunk: None });
+                    transfer.disk_reads.push(DiskRead { slot, index, chunk: None });
                     self.cache.disk_read_count += 1;
                     self.actions.push_back(Action::LoadChunk { id: transfer.id, index });
                     return true;
@@ -177,7 +178,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Verifies a chunk from the disk cache. A body with a damaged chunk is deleted.
-    pub(super) fn finish_load(&mut self, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
+    pub(super) fn finish_disk_read(&mut self, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
         self.cache.disk_read_count = self.cache.disk_read_count.saturating_sub(1);
         let Some(transfer_index) = self.find_transfer(&id) else { return };
         let transfer = &mut self.transfers[transfer_index];
@@ -185,9 +186,9 @@ impl<S: ChunkScheme> Node<S> {
         match chunk.and_then(|chunk| S::verify_chunk(&transfer.announcement.commitment, chunk).ok())
         {
             Some(chunk) => {
-                let mut loads = transfer.loads.iter_mut();
-                if let Some(load) = loads.find(|load| load.index == index && load.chunk.is_none()) {
-                    load.chunk = Some(chunk);
+                let mut reads = transfer.disk_reads.iter_mut();
+                if let Some(read) = reads.find(|read| read.index == index && read.chunk.is_none()) {
+                    read.chunk = Some(chunk);
                 }
             }
             None => {

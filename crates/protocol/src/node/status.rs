@@ -28,15 +28,15 @@ const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
 
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if the peer in `slot` should get this node's current `Have`.
-    fn has_news(transfer: &Transfer<S::Verified>, slot: Slot, peer: &Peer) -> bool {
+    fn has_unsent_offer(transfer: &Transfer<S::Verified>, slot: Slot, peer: &Peer) -> bool {
         let exchange = &transfer.exchanges[slot];
         if exchange.is_corrupt || exchange.sent_version == Some(transfer.get_have_version(peer)) {
             return false;
         }
         // A background download introduces itself once, and once more if it stalls.
-        let is_seeking =
+        let needs_sources =
             !transfer.is_complete() && (exchange.sent_version.is_none() || transfer.is_stalled);
-        is_seeking || exchange.summary.is_some() || transfer.is_live()
+        needs_sources || exchange.summary.is_some() || transfer.is_live()
     }
 
     fn get_status_interval_us(&self, slot: Slot) -> u64 {
@@ -74,7 +74,7 @@ impl<S: ChunkScheme> Node<S> {
                 let is_first = transfer.exchanges[slot].sent_version.is_none();
                 let is_awaited = peer.cell.is_none() && transfer.is_live() && peer.is_live(now);
                 (is_first || is_awaited || transfer.is_complete())
-                    && Self::has_news(transfer, slot, peer)
+                    && Self::has_unsent_offer(transfer, slot, peer)
             };
             if now >= peer.status_due_at || self.transfers.iter().any(is_urgent) {
                 let backlog_us = *backlog_us.get_or_insert_with(|| self.get_backlog_us());
@@ -136,7 +136,7 @@ impl<S: ChunkScheme> Node<S> {
         for transfer_index in 0..self.transfers.len() {
             let transfer = &mut self.transfers[transfer_index];
             let peer = &self.peers[slot];
-            if Self::has_news(transfer, slot, peer) {
+            if Self::has_unsent_offer(transfer, slot, peer) {
                 transfer.exchanges[slot].sent_version = Some(transfer.get_have_version(peer));
                 if transfer.origin.is_some() && peer.cell.is_some() {
                     // An empty offer would attract pushes and duties.

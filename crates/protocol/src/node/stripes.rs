@@ -15,7 +15,7 @@ use crate::transfer::Transfer;
 use crate::*;
 
 /// A peer that has requested more than one part in this many of a witness is served last.
-const GREEDY_SHARE: u32 = 4;
+const GREEDY_DIVISOR: u32 = 4;
 /// From this round trip on, a peer's parents together use the first share of its link, and each at
 /// least the second.
 const LIMITED_RTT_US_MIN: u64 = 100 * MILLISECOND_US;
@@ -131,7 +131,7 @@ impl<S: ChunkScheme> Node<S> {
         let indexes = list_owed_words(table, transfer, slot, peer)
             .flat_map(|(word, bits)| iterate_word(word, bits));
         let exchange = &transfer.exchanges[slot];
-        let is_greedy = exchange.request_count > transfer.chunk_count / GREEDY_SHARE;
+        let is_greedy = exchange.request_count > transfer.chunk_count / GREEDY_DIVISOR;
         let chunk_us = self.pacer.get_send_time_us(1) as i64;
         let mut seen: StripeMask = 0;
         let firsts = indexes.take(4 * STRIPE_COUNT).filter(|index| {

@@ -30,7 +30,7 @@ pub(super) struct CatchUp {
     pub unclaimed_bodies: BTreeSet<CommitmentId>,
     pub unscheduled: super::unscheduled::Unscheduled,
     /// The ready peers that have replied. Nodes that lost their disks together would otherwise
-    /// confirm each other's ignorance; their replies only start the timeout.
+    /// confirm each other's empty ledgers; their replies only start the timeout.
     replied_peers: BTreeSet<witness_commitment::PublicKey>,
     first_reply_at: Option<Timestamp>,
     /// Headers without a commitment, each with the time of its next query and the last interval.

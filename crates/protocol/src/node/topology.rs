@@ -159,7 +159,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             _ => {
                 self.topology.rosters.push(roster.clone());
-                self.persist(Record::Roster(roster));
+                self.persist_record(Record::Roster(roster));
                 self.apply_rosters(now);
                 // A raised witness limit can admit announcements that were refused.
                 self.peers.list_slots().into_iter().for_each(|slot| self.start_sync(slot));

@@ -63,7 +63,7 @@ impl<S: ChunkScheme> Node<S> {
             transfer.pushes_since_reply = push_count.saturating_add(1);
             transfer.exchanges[push.slot].push_count += 1;
             if push.duty.is_some() {
-                self.watch_duty(now, transfer_index, &push);
+                self.start_duty_check(now, transfer_index, &push);
             }
             self.send_chunk(now, transfer_index, push.slot, push.duty, chunk);
             return true;

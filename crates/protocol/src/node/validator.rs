@@ -23,7 +23,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         let changed_heights = merged.find_changed_heights(&self.ledger.schedule);
         self.ledger.schedule = merged.clone();
-        self.persist(Record::Schedule(merged));
+        self.persist_record(Record::Schedule(merged));
         for transfer_index in (0..self.transfers.len()).rev() {
             if !self.ledger.is_scheduled(&self.transfers[transfer_index].get_key()) {
                 self.close_transfer(transfer_index, true);
@@ -75,7 +75,7 @@ impl<S: ChunkScheme> Node<S> {
             BlockId { height: self.ledger.get_first_open_height(), block_hash: Hash([0; 32]) };
         self.ledger.finalized_height = Some(height);
         self.ledger.tip_height = self.ledger.tip_height.max(height);
-        self.persist(Record::Finalized(height));
+        self.persist_record(Record::Finalized(height));
         let blocks = self.reported_states.range(first_block..).map(|(block, _)| *block);
         for block in blocks.take_while(|block| block.height <= height).collect::<Vec<_>>() {
             self.report_state(block);
@@ -167,7 +167,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Takes the body that this node's producer signed, and starts to distribute it.
-    pub(super) fn publish(
+    pub(super) fn publish_body(
         &mut self,
         now: Timestamp,
         announcement: VerifiedAnnouncement,
@@ -191,7 +191,7 @@ impl<S: ChunkScheme> Node<S> {
             self.close_transfer(transfer_index, false);
         }
         // The body is in memory already and cannot be fetched, so it is kept even without room.
-        self.make_room(now, commitment.witness_len, self.get_priority(&key, true), false);
+        self.reserve_memory(now, commitment.witness_len, self.get_priority(&key, true), false);
         self.cache.insert_empty(now, id, &commitment);
         let body = self.cache.get_mut(&id).expect("the body was just inserted");
         body.is_pinned = true;

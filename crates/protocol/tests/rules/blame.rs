@@ -144,7 +144,7 @@ fn failed_execution_blames_the_producer_and_relaying_continues() {
 }
 
 #[test]
-fn local_execution_error_blames_nobody() {
+fn local_execution_error_blames_no_node() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);
     network.assert_on_time(&block);
@@ -177,7 +177,7 @@ fn refuses_verdict_on_a_witness_that_was_not_delivered() {
 }
 
 #[test]
-fn paused_node_blames_nobody_and_catches_up() {
+fn paused_node_blames_no_node_and_catches_up() {
     let mut network = Network::start_managed(10);
     let blocks: Vec<Block> = (1..=5).map(|height| Block::new(PRODUCER, height, 8 * MIB)).collect();
     network.publish_block(&blocks[0]);

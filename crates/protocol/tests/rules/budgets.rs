@@ -104,7 +104,7 @@ fn flood_of_any_well_formed_message_is_capped() {
 }
 
 #[test]
-fn banned_peer_is_forgiven_in_time() {
+fn ban_expires() {
     let mut network = Network::start_line(2);
     network.hosts[1].is_faulty = true;
     (0..400).for_each(|_| network.inject_frame(1, 0, vec![255; CHUNK_LEN].into()));

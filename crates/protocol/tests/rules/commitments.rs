@@ -221,7 +221,7 @@ fn sibling_blocks_do_not_conflict() {
 }
 
 #[test]
-fn failover_delivers_the_new_block_and_blames_nobody() {
+fn failover_delivers_the_new_block_and_blames_no_node() {
     let (mut network, replaced) = deliver_first_block();
     network.schedule_producer(0..4, 2, 1..=10, 3);
     network.assert_on_time(&Block::new(3, 1, 2 * MIB));

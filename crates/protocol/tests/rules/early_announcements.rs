@@ -40,7 +40,7 @@ fn holds_announcement_while_later_blocks_pass() {
 }
 
 #[test]
-fn lagging_schedule_blames_nobody_and_delivers_after_the_update() {
+fn lagging_schedule_blames_no_node_and_delivers_after_the_update() {
     let mut network = Network::start_line(4);
     network.schedule_producer([0, 1, 3], 2, 1..=10, 3);
     let block = Block::new(3, 1, MIB);
@@ -58,7 +58,7 @@ fn lagging_schedule_blames_nobody_and_delivers_after_the_update() {
 }
 
 #[test]
-fn schedule_that_lags_across_a_rotation_blames_nobody_and_delivers_after_the_update() {
+fn schedule_that_lags_across_a_rotation_blames_no_node_and_delivers_after_the_update() {
     let mut network = Network::start_managed(8);
     network.schedule_producer(0..8, 2, 20_000..=20_001, PRODUCER);
     network.schedule_producer(0..7, 3, 20_002..=20_010, 3);

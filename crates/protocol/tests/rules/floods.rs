@@ -67,7 +67,7 @@ fn peer_that_repeats_a_parked_request_once_is_no_flooder() {
 }
 
 #[test]
-fn stalled_flooder_makes_nobody_fetch_an_evicted_body() {
+fn stalled_flooder_makes_no_node_fetch_an_evicted_body() {
     let mut network = Network::configure_line(3);
     (network.hosts[1].config.memory_cache_bytes, network.hosts[1].has_disk_cache) =
         (4 * MIB as u64, false);

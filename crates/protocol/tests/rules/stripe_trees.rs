@@ -114,17 +114,17 @@ fn assert_survives_false_routes(edit_have: fn(&mut Have)) {
 }
 
 #[test]
-fn false_route_with_true_offers_stalls_nobody() {
+fn false_route_with_true_offers_stalls_no_node() {
     assert_survives_false_routes(|_| {});
 }
 
 #[test]
-fn false_route_without_offers_stalls_nobody() {
+fn false_route_without_offers_stalls_no_node() {
     assert_survives_false_routes(|have| have.chunks = Arc::default());
 }
 
 #[test]
-fn false_route_with_one_offer_stalls_nobody() {
+fn false_route_with_one_offer_stalls_no_node() {
     assert_survives_false_routes(|have| have.chunks = Arc::new(ChunkSummary::build_full(1)));
 }
 

@@ -189,7 +189,7 @@ fn late_body_is_delivered_when_it_comes() {
 }
 
 #[test]
-fn peer_that_never_reads_delays_nobody() {
+fn peer_that_never_reads_delays_no_node() {
     let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (1, 3)]).start();
     let block = Block::new(PRODUCER, 1, 40 * MIB);
     network.publish_block(&block);
@@ -202,7 +202,7 @@ fn peer_that_never_reads_delays_nobody() {
 }
 
 #[test]
-fn peer_that_reads_slowly_delays_nobody() {
+fn peer_that_reads_slowly_delays_no_node() {
     let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (1, 3)]).start();
     network.hosts[2].is_faulty = true;
     for height in 1..=3 {
