@@ -119,6 +119,17 @@ experiments: each run draws every switch, the fault and the seed at random, and 
 Letting an empty offer lift the initial credit gave −13 ± 7 with adversaries and nothing overall. Asking distant peers only
 while the downlink has room lowers the download ratio by 0.02 and leaves the time unchanged.
 
+All changes together, at 200 nodes with seeds that were not used for tuning (11 to 13), as mean and worst of nine blocks.
+The second column also has the other changes of the same period to the relay and the simulator.
+
+| Case | 0fcd528 | 71fee67 |
+|---|---|---|
+| No fault | 1078; 1200 | 987; 1061 |
+| Paused | 1331; 1483 | 1132; 1276 |
+| Withholding | 1436; 1492 | 1194; 1319 |
+| Trickling | 1487; 1626 | 1304; 1405 |
+| 0.1% loss | 2241; 2699 | 1413; 1655 |
+
 ### Tried and removed
 
 | Option | Result |
