@@ -99,6 +99,20 @@ waiting for its header (seed 408120). That body is now evicted last, and not for
 body. Catch-up is exempt: a validator that is behind has no header for any live block, and would starve. A body that
 is fetched only for a peer is not written to disk, where it had done the same.
 
+## Result
+
+Two runs of `witness-testnet sweep --count 10000 --deadline`, on seeds that I had not used. Neither had any other
+violation. The checker has fewer exemptions than it had for the 204 of 28,644 at the top.
+
+| `--seed` | Commit | Late blocks | With forced CUBIC | Others | Failed scenarios |
+|---|---|---|---|---|---|
+| 700000 | 047afbb | 145 of 28,747 | 130 of 7,153 | 15 of 21,594 | 81 |
+| 710000 | 2b85260 | 157 of 29,103 | 123 of 7,353 | 34 of 21,750 | 90 |
+
+At 047afbb, the worst block of `scenarios/hard/catch-up-and-readers.toml` takes 1,097 ms. In
+`beyond-twenty-percent.toml` the block in flight when the pause ends takes 1,373 ms, the next
+one 1,230 ms at the 499 due nodes, and all later ones at most 875 ms at all nodes.
+
 ## What is still late
 
 - **CUBIC on a long path.** At 0.1% loss one connection carries about 56 KB per round trip, so 3.5 MiB need 6 s over
