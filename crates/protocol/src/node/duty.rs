@@ -62,7 +62,7 @@ pub(super) fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
 }
 
 /// Returns the best recipient of a duty. Ties go to the one that was chosen least recently. No
-/// claimed load counts as lower than the median, or a peer that falsely reports idleness would get every duty.
+/// claimed load counts as lower than the median, or a falsely idle peer would get every duty.
 pub(super) fn select_recipient<'a>(
     now: Timestamp,
     peers: impl Iterator<Item = (Slot, &'a Peer)> + Clone,

@@ -2,20 +2,31 @@
 //!
 //! | Module | Owns |
 //! |---|---|
-//! | `validator`, `query` | the validator's calls; states and delivery |
-//! | `announce`, `sync`, `unscheduled` | which commitments are accepted; reconciliation and catch-up |
-//! | `topology`, `connection` | whom to dial; which connections to keep |
-//! | `fetch`, `cache` | which witnesses to transfer; which bodies to keep in memory |
-//! | `status`, `padding` | heartbeats and offers; the warm-up of new connections |
-//! | `receive`, `pull`, `hedge` | verifying chunks; requesting what is missing |
-//! | `slow_link` | downloading without pushes, over a link of a few Mbit/s |
-//! | `duty`, `uplink` | forwarding through cells; the order in which chunks are sent |
-//! | `origin`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
-//! | `activity` | which members do their share of the forwarding |
-//! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
-//! | `shared_duty` | a peer that gives one duty to many members |
-//! | `routes`, `stripes`, `lateness`, `loss`, `shortcuts` | stripe trees without a cell: building, forwarding, repair |
+//! | **The chain** | |
+//! | `validator`, `query` | the validator's calls, publishing included; states and delivery |
+//! | `announce` | which commitments are accepted; equivocation; pruning |
+//! | `sync`, `unscheduled` | reconciliation and catch-up, also beyond the schedule |
+//! | **Peers** | |
+//! | `topology`, `connection` | whom to admit and dial; which connections to keep |
+//! | `status`, `offers` | heartbeats and this node's offers; the offers of peers |
+//! | `padding` | the warm-up of new connections |
 //! | `blame` | offenses, budgets, bans and flooders |
+//! | **Downloading** | |
+//! | `fetch`, `cache` | which witnesses to transfer; which bodies to keep in memory |
+//! | `receive` | credit and verification of a chunk |
+//! | `pull`, `requests` | which chunks to request from whom; windows and timeouts |
+//! | `hedge`, `slow_link` | the last chunks of a slow download; a link of a few Mbit/s |
+//! | **Uploading** | |
+//! | `uplink`, `serve` | the order in which chunks are sent; the requests of peers |
+//! | `load` | the queues of both links, which steer the pacer |
+//! | **Cells** | |
+//! | `duty`, `duty_check` | forwarding and delegation; confirming a duty that was given away |
+//! | `origin`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
+//! | `activity`, `shared_duty` | members that do not forward; a peer that gives one duty to many members |
+//! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
+//! | **Without a cell** | |
+//! | `routes`, `stripes` | building stripe trees; forwarding along them |
+//! | `lateness`, `loss`, `shortcuts` | slow parents; lossy paths; requests beside a parent |
 
 mod activity;
 mod announce;

@@ -261,8 +261,8 @@ impl<S: ChunkScheme> Node<S> {
         });
     }
 
-    /// Demotes a peer that offers chunks which the origin has not sent. `is_first_offer` marks its first
-    /// offer after the announcement.
+    /// Demotes a peer that offers chunks which the origin has not sent. `is_first_offer` marks its
+    /// first offer after the announcement.
     pub(super) fn check_offer(
         &mut self,
         now: Timestamp,
