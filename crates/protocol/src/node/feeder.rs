@@ -121,7 +121,7 @@ impl<S: ChunkScheme> Node<S> {
         let id = transfer.id;
         for (slot, indexes) in requests {
             self.counters.chunks_imported += indexes.len() as u64;
-            self.send_request(slot, id, indexes);
+            self.send_request(slot, id, &indexes);
         }
     }
 }

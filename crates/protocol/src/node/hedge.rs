@@ -143,6 +143,6 @@ impl<S: ChunkScheme> Node<S> {
         let (id, requested) = (transfer.id, &mut transfer.exchanges[slot].requested);
         let indexes: Vec<u32> =
             indexes.iter().copied().filter(|it| requested.insert(*it)).collect();
-        self.send_request(slot, id, indexes);
+        self.send_request(slot, id, &indexes);
     }
 }

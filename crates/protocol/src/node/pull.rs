@@ -312,7 +312,7 @@ impl<S: ChunkScheme> Node<S> {
         if !indexes.is_empty() {
             self.downlink.record_requests(now, indexes.len());
             let id = transfer.id;
-            self.send_request(slot, id, indexes);
+            self.send_request(slot, id, &indexes);
         }
     }
 }

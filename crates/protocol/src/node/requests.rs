@@ -26,10 +26,11 @@ pub(super) fn get_request_window(peer: &Peer) -> usize {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    pub(super) fn send_request(&mut self, slot: Slot, id: CommitmentId, indexes: Vec<u32>) {
-        if !indexes.is_empty() {
-            self.counters.chunks_requested += indexes.len() as u64;
-            self.send(slot, Message::Request { id, indexes });
+    /// Splits `indexes` into frames of at most `WINDOW_CHUNKS_MAX`, because a longer one is a flood.
+    pub(super) fn send_request(&mut self, slot: Slot, id: CommitmentId, indexes: &[u32]) {
+        self.counters.chunks_requested += indexes.len() as u64;
+        for batch in indexes.chunks(WINDOW_CHUNKS_MAX) {
+            self.send(slot, Message::Request { id, indexes: batch.to_vec() });
         }
     }
 
@@ -113,5 +114,44 @@ impl<S: ChunkScheme> Node<S> {
                 self.demote_peer(now, slot);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::PublicKey;
+
+    use super::*;
+    use crate::{Action, Blake3Chunks, ConnectionId, NodeConfig, StoredState};
+
+    #[test]
+    fn splits_a_request_that_a_peer_would_count_as_a_flood() {
+        let peer = PublicKey([2; 32]);
+        let config = NodeConfig {
+            chain_id: "test".parse().unwrap(),
+            identity: PublicKey([1; 32]),
+            producers: Vec::new(),
+            roster: None,
+            peers: Vec::new(),
+            private_peers: vec![peer],
+            uplink_mbit: None,
+            memory_cache_bytes: 0,
+            max_witness_bytes: 0,
+            seed: [0; 32],
+        };
+        let mut node = Node::<Blake3Chunks>::new(0, config, StoredState::default());
+        node.add_connection(0, ConnectionId(1), peer, false);
+        let indexes: Vec<u32> = (0..600).collect();
+        node.send_request(0, CommitmentId { height: 1, digest: [0; 24] }, &indexes);
+
+        let requests: Vec<_> = node
+            .actions
+            .into_iter()
+            .filter_map(|action| match action {
+                Action::Send { message: Message::Request { indexes, .. }, .. } => Some(indexes),
+                _ => None,
+            })
+            .collect();
+        assert_eq!(requests, [&indexes[..256], &indexes[256..512], &indexes[512..]]);
     }
 }

@@ -321,7 +321,7 @@ impl<S: ChunkScheme> Node<S> {
             requested_at: now,
             chunk_count: link.chunk_count,
         });
-        self.send_request(slot, id, vec![index]);
+        self.send_request(slot, id, &[index]);
         true
     }
 }
