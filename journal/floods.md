@@ -111,5 +111,6 @@ sender's behalf. Each such fetch stores an old body and evicts another, which th
 | Not for flooders (kept) | 1.049 |
 | Only for peers outside the plan | 1.044, but a body that only a distant node still stores is then unreachable |
 
-With real processes the whole run then downloaded 1.065 copies. A peer that sends stalled offers without
+With real processes the whole run then downloaded 1.065 copies at 3f1be0a, and 1.066 at 64611e5.
+A peer that sends stalled offers without
 flooding can still cause such fetches, up to the 90 MiB/s of their budget, between live blocks.

@@ -72,8 +72,8 @@ Thirty minutes of `scenarios/soak.toml`, before the throttle fix, broke no promi
 809 blocks with a deadline. One was the blocked link above. The other coincided with the first
 1,000-process run on the same machine. Resident memory stayed between 54 and 57 MiB.
 
-The second run had no violation (`docs/testnet.md`), but its download ratio was 1.40 against the
+The second run had no violation, but its download ratio was 1.40 against the
 first run's 1.14. The median node downloaded 1.0 to 1.1 copies in each of the first ten minutes, and
 1.1 to 2.0 in each later one. The rise began around the time that two 1,000-process runs loaded the
 machine, and it outlasted them by 15 minutes. It came long before the last four adversaries. The
-cause was not isolated.
+load was a coincidence: [floods.md](floods.md) has the cause.
