@@ -128,3 +128,20 @@ fn resumes_the_file_of_a_killed_runner() {
     writer.finish().unwrap();
     assert_eq!(History::read(&[directory.path()]).unwrap().records, [record(1), record(2)]);
 }
+
+#[test]
+fn resume_replaces_a_file_of_another_format_version() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = std::fs::File::create(directory.path().join("history-0.jsonl.gz")).unwrap();
+    let mut stream = flate2::write::GzEncoder::new(file, flate2::Compression::default());
+    let header = serde_json::json!({ "format_version": 1, "manifest": build_manifest() });
+    serde_json::to_writer(&mut stream, &header).unwrap();
+    stream.finish().unwrap();
+    let error = History::read(&[directory.path()]).unwrap_err();
+    assert!(matches!(error, HistoryError::UnsupportedVersion { version: 1, .. }), "{error}");
+
+    let (writer, records) = HistoryWriter::resume(directory.path(), 0, &build_manifest()).unwrap();
+    assert_eq!(records, []);
+    writer.finish().unwrap();
+    assert_eq!(History::read(&[directory.path()]).unwrap().records, []);
+}

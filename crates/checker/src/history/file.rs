@@ -88,7 +88,11 @@ impl HistoryWriter {
         manifest: &Manifest,
     ) -> Result<(Self, Vec<Record>), HistoryError> {
         let path = build_path(output_directory, host_index);
-        let previous = path.exists().then(|| read_file(&path)).transpose()?;
+        let previous = match path.exists().then(|| read_file(&path)).transpose() {
+            // Another build wrote the file, so it belongs to another run.
+            Err(HistoryError::UnsupportedVersion { .. }) => None,
+            result => result?,
+        };
         let records = previous.filter(|(found, _)| found == manifest).map(|(_, records)| records);
         let records = records.unwrap_or_default();
         Ok((Self::replace_file(path, manifest, &records)?, records))
