@@ -33,6 +33,9 @@ enum Step {
     Restart { has_roster: bool },
 }
 
+/// The tree, `delegation_count` and `is_exported`.
+type DutyFields = (Option<(u8, u8)>, u8, bool);
+
 #[derive(Arbitrary, Debug)]
 enum PeerMessage {
     Subscribe,
@@ -56,7 +59,7 @@ enum PeerMessage {
         witness: u8,
         chunk: u8,
         index: Option<u32>,
-        duty: Option<(Option<(u8, u8)>, u8, bool)>,
+        duty: Option<DutyFields>,
     },
     Decline(u8),
     PaddingRequest(u32),
