@@ -69,6 +69,8 @@ def draw_bars(axes: Axes, rows: Rows) -> None:
     medians_ms, worsts_ms = get_numbers(rows, "median_ms"), get_numbers(rows, "worst_ms")
     end_ms = 1.2 * max(value for value in [DEADLINE_MS, *medians_ms, *worsts_ms] if math.isfinite(value))
     positions = range(len(rows))
+    if isinstance(axes.figure, Figure):
+        axes.figure.set_figheight(1.8 + 0.2 * len(rows))
     axes.barh(positions, [min(value, end_ms) for value in worsts_ms], 0.6, color=ORANGE, label="worst block")
     axes.barh(positions, [min(value, end_ms) for value in medians_ms], 0.6, color=BLUE, label="median")
     axes.scatter(get_numbers(rows, "floor_ms"), positions, 170, "black", marker="|", label="floor")
@@ -93,14 +95,35 @@ def draw_witness_sizes(axes: Axes, rows: Rows) -> None:
     axes.yaxis.set_minor_formatter("")
 
 
-def draw_blocks(axes: Axes, rows: Rows) -> None:
+def draw_run(axes: Axes, rows: Rows, label: str) -> None:
+    """Draws the blocks of the run `label`, and shades those that have fewer due nodes than others."""
+    rows = [row for row in rows if row["label"] == label]
+    if not rows:
+        raise ValueError(f"it has no rows with the label {label!r}")
     series = {"last_node_ms": ("last validator", BLUE), "two_thirds_ms": ("2/3 of validators", GREEN)}
     draw_latency_lines(axes, rows, "index", series)
-    axes.set(title="Latency of each block (simulated, 1,000 nodes, 60 MiB)", xlabel="block", ylim=(0, None))
+    due_counts = get_numbers(rows, "due_node_count")
+    legend_label = "some nodes not due"
+    for index, due_count in zip(get_numbers(rows, "index"), due_counts, strict=True):
+        if due_count < max(due_counts):
+            axes.axvspan(index - 0.5, index + 0.5, color=ORANGE, alpha=0.2, linewidth=0, label=legend_label)
+            legend_label = ""
+    axes.set(xlabel="block", ylim=(0, None))
+
+
+def draw_blocks(axes: Axes, rows: Rows) -> None:
+    draw_run(axes, rows, "reference")
+    axes.set_title("Latency of each block (simulated, 1,000 nodes, 60 MiB)")
+
+
+def draw_host_blocks(axes: Axes, rows: Rows) -> None:
+    draw_run(axes, rows, "801/large")
+    axes.set_title("Latency of each block (801 real hosts, 60 MiB)")
 
 
 def draw_cases(axes: Axes, rows: Rows) -> None:
-    draw_bars(axes, rows)
+    """Draws the cases on the reference network; the others have other node counts or sizes."""
+    draw_bars(axes, [row for row in rows if row["label"] == "reference" or row["label"].startswith("hard/")])
     axes.set_title("Faults and hard cases (simulated, 1,000 nodes)")
 
 
@@ -112,6 +135,7 @@ def draw_systems(axes: Axes, rows: Rows) -> None:
 PLOTS = {
     "blocks": draw_blocks,
     "cases": draw_cases,
+    "host-blocks": draw_host_blocks,
     "node-counts": draw_node_counts,
     "systems": draw_systems,
     "witness-sizes": draw_witness_sizes,
@@ -132,7 +156,7 @@ def draw_plot(csv_path: Path) -> None:
             raise SystemExit(f"{csv_path} lacks the column {error}") from error
         except (OSError, ValueError) as error:
             raise SystemExit(f"cannot draw {csv_path}: {error}") from error
-        figure.legend(loc="outside lower center", ncols=4)
+        figure.legend(loc="outside lower center", ncols=5)
         figure.savefig(csv_path.with_suffix(".svg"), metadata={"Date": None, "Creator": None})
 
 
