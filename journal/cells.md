@@ -22,7 +22,7 @@ load on every uplink, one-way latency per hop, and recovery from a fifth of the 
 A duty is a flag on a chunk: forward this to your cell and its children. It can be handed on for free,
 because the delegate needs the chunk anyway. That one mechanism covers failed members, uneven links, sentries
 and a wrong `uplink_mbit`. The price is a wider subscription: a peer may push any chunk once, not one stripe.
-So duplicates need their own allowance, and a hostile member can multiply them, which is still open.
+So duplicates need their own allowance, and a hostile member can multiply them ([floods.md](floods.md)).
 
 ## Without faults
 
@@ -84,4 +84,5 @@ On 65 virtual machines the first five blocks took 1,250 to 1,580 and later ones 
 CUBIC and with idle decay off. The cause was the first touch of memory, not the transport. After the daemon
 began to touch chunk memory ahead, the first blocks took 890 to 910.
 
-A run on 801 hosts was prepared but never started, so there is no result at that size.
+On 801 hosts the first attempt measured nothing: the hosts idled until their budget was spent. The second, at
+`5249338`, delivered all 48 blocks on time. [useless-peers.md](useless-peers.md) has what changed in between.

@@ -31,6 +31,8 @@ const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
 const IMPORTER_COUNT: u64 = 3;
 /// Requests to one peer in one pass within a cell, which spreads repair over the members.
 const REPAIR_BATCH_CHUNKS: usize = 4;
+/// Few members share this many instead, which still fill the link.
+const REPAIR_PASS_CHUNKS: usize = 40;
 /// A cell that lacks more chunks is not about to complete.
 const BEHIND_CHUNK_COUNT: u64 = 32;
 const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
@@ -252,7 +254,9 @@ impl<S: ChunkScheme> Node<S> {
         let is_feeder = self.feeder.is_feeding(peer) && !is_last_resort;
         let first_wait_us = if is_feeder || is_supplier { 0 } else { wait_us };
         if scan.overdue_us.is_some() && !is_import {
-            count_max = count_max.min(REPAIR_BATCH_CHUNKS);
+            count_max = count_max.min(
+                REPAIR_BATCH_CHUNKS.max(REPAIR_PASS_CHUNKS / (scan.reliable_members.len() + 1)),
+            );
         }
         let mut indexes = Vec::new();
         for offer in

@@ -160,7 +160,14 @@ impl ConfigInputs<'_> {
         let storage = &mut config.storage;
         let memory_share_mib = memory_mib / HOST_MEMORY_DIVISOR / local_count;
         let memory_cache_mib = memory_share_mib.clamp(1, storage.memory_cache_mib.into());
-        let disk_cache_mib = (HOST_DISK_CACHE_MIB / local_count).min(DISK_CACHE_MIB_MAX);
+        // A producer's own witnesses stay on disk until they are final.
+        let own_blocks = plan.blocks.iter().filter(|block| block.producer == node.index);
+        let own_sizes_mib = own_blocks.map(|block| block.witness_len.div_ceil(1 << 20) + 1);
+        let unfinal_count = plan.scenario.chain.finality_lag_block_count.saturating_add(2);
+        let own_mib = (own_sizes_mib.clone().max().unwrap_or(0).saturating_mul(unfinal_count))
+            .min(own_sizes_mib.sum());
+        let disk_cache_mib =
+            (HOST_DISK_CACHE_MIB / local_count).min(DISK_CACHE_MIB_MAX).max(own_mib);
         storage.memory_cache_mib =
             settings.memory_cache_mib.unwrap_or(memory_cache_mib).try_into()?;
         storage.disk_cache_mib = settings.disk_cache_mib.unwrap_or(disk_cache_mib).try_into()?;
