@@ -64,10 +64,20 @@ to 2,176, because they come back empty.
 | A duty waited at a blocked link until the child cell imported it | It moves to another link after 20 ms | 1,027 | 964 |
 | Pushes to inactive members filled the sockets (500 Mbit/s, 30 MiB) | They wait while most sockets are blocked | 1,223 | 1,016 |
 | A full memory cache evicted the witness that the producer was pushing | It stays until the push ends | 15,357 | 739 |
+| Members that missed turns only because chunks were lost upstream were served last (five cells, 500 Mbit/s) | Only those that sent under a quarter of a share | 1,261 | 1,021 |
+| With few active members, a full uplink blocked too few of all sockets to be noticed | Idle sockets of inactive members do not count | 1,301 | 1,066 |
+| A duty was repeated although an active link held its chunk (352 nodes, trickling neighbors) | It is not repeated | 1,373 | 1,249 |
+| Each new producer probed above a correct `uplink_mbit` (reference network) | In a cell only a backlog starts a probe | 835 | 801 |
+| The entry moved from one remnant cell to the next, then across oceans (80% of two regions cut off) | Another region only once, if no local peer works; what has spread is not sent again | 1,626 | 1,278 |
+| A remote entry stayed for 30 s, and recovered cells stayed excluded (another fifth paused in each block) | Both last for one witness | 7,092 | 2,538 |
 
 The own cell for four nodes costs a producer in such a region about 80 ms at 1,000 nodes (1,097 to 1,180).
 
 ## Open
+
+If a producer's whole region fails in mid-block, its relay must dial across an ocean and wait for slow start:
+2,499 in `scenarios/independent/final`'s moving pause. Warm connections to a standby cell would not help, because
+they are the producer's peers too.
 
 A producer that is killed 100 ms into its upload and restarts needs 9 s to spread that block, which has no
 deadline. Its peers all request the same chunks. Importing from a sole holder in turns helps only while the

@@ -181,7 +181,8 @@ impl<'a> Run<'a> {
                 }
                 Event::ProcessKilled => _ = kills_us.entry(node).or_insert(time_us),
                 Event::DisruptionStarted { disruption_index } => {
-                    disruptions.insert((node, disruption_index), time_us..NEVER_US);
+                    // A runner that continues after a power loss records the start again.
+                    disruptions.entry((node, disruption_index)).or_insert(time_us..NEVER_US);
                 }
                 Event::DisruptionEnded { disruption_index } => {
                     disruptions.entry((node, disruption_index)).and_modify(|it| it.end = time_us);

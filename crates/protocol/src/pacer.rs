@@ -102,7 +102,7 @@ impl Pacer {
         self.bytes_per_s = self.bytes_per_s.max(self.configured_bytes_per_s);
     }
 
-    /// Keeps traffic that only fills an idle uplink from raising the rate.
+    /// Keeps the chunks that were sent back to back so far from raising the rate.
     pub fn end_saturation(&mut self, now: Timestamp) {
         self.busy_since = now;
     }

@@ -44,6 +44,14 @@ fn adversary_is_blamed_only_after_it_starts_and_never_for_the_producer() {
 }
 
 #[test]
+fn repeated_start_record_does_not_make_an_adversary_honest_before_it() {
+    let mut fixture = Fixture::new(&build_adversary("corrupt_chunks", &[3], 3000));
+    fixture.add(4000, 5, build_penalty(3));
+    fixture.add(5000, 3, Event::DisruptionStarted { disruption_index: 0 });
+    assert_eq!(fixture.check().honest_penalty_count, 0);
+}
+
+#[test]
 fn producer_is_blamed_only_for_the_kind_and_block_of_its_fault() {
     for (fault_kind, justified_kinds) in [
         ("invalid_witness", &["invalid_witness"][..]),

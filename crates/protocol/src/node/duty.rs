@@ -6,6 +6,7 @@
 //! it balances the cell around failed members and uneven links without any agreement.
 
 use rand::Rng;
+use witness_commitment::CHUNK_LEN;
 
 use super::pull::is_credible;
 use super::sentry::{get_load_penalty_us, select_weighted_turn};
@@ -320,6 +321,8 @@ impl<S: ChunkScheme> Node<S> {
         let is_overloaded = inactive_count * OVERLOAD_DIVISOR > self.topology.live_member_count;
         let transfer = &mut self.transfers[transfer_index];
         let slot_count = self.peers.get_slot_count();
+        let held_bytes = u64::from(transfer.held_count) * CHUNK_LEN as u64;
+        let fair_share_bytes = held_bytes / (self.topology.live_member_count as u64 + 1);
         let first_slot = self.random.random_range(0..slot_count);
         for slot in (first_slot..slot_count).chain(0..first_slot) {
             let member = self.peers.get(slot).filter(|peer| peer.is_cell_member());
@@ -327,8 +330,11 @@ impl<S: ChunkScheme> Node<S> {
                 member.filter(|peer| !peer.is_flooding(now) && !peer.bypass.contains(index))
             {
                 let exchange = &mut transfer.exchanges[slot];
-                exchange.is_served_last =
-                    peer.activity.is_inactive && (is_overloaded || exchange.is_unresponsive);
+                // Chunks that were lost before the cell can make a member miss turns without its fault.
+                let is_idle = exchange.useful_bytes <= fair_share_bytes / 4;
+                exchange.is_served_last = peer.activity.is_inactive
+                    && is_idle
+                    && (is_overloaded || exchange.is_unresponsive);
                 transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
             }
         }

@@ -98,7 +98,10 @@ impl<S: ChunkScheme> Node<S> {
             if self.peers[slot].is_live(now) && !may_have_delegated {
                 self.demote_peer(now, slot);
             }
-            self.transfers[transfer_index].failed_duties.push(check);
+            // If an active link holds the chunk, its cell is only behind, or repairs it by itself.
+            if is_origin || !(may_have_delegated && self.peers[slot].is_reliable(now)) {
+                self.transfers[transfer_index].failed_duties.push(check);
+            }
         }
         for check in std::mem::take(&mut self.transfers[transfer_index].failed_duties) {
             self.repeat_duty(now, transfer_index, check);

@@ -91,6 +91,10 @@ impl<S: ChunkScheme> Node<S> {
         let is_behind = is_origin_slow
             || self.get_backlog_us()
                 > BEHIND_BACKLOG_US + self.get_planned_backlog_us() + 2 * self.cell_load.slack_us;
+        // In a cell every uplink is full during a block, so only a backlog is a reason to probe.
+        if self.topology.has_cell() {
+            self.pacer.end_saturation(now);
+        }
         self.pacer.adjust_rate(now, delay_us, is_behind);
     }
 
@@ -116,9 +120,11 @@ impl<S: ChunkScheme> Node<S> {
             && live.clone().filter(|peer| peer.cell == cell).count() >= SAMPLE_MEMBER_COUNT_MIN;
         // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
         let samples = live.filter(|peer| is_sending && (peer.cell == cell || !is_cell_sampled));
-        let blocked_count = samples.clone().filter(|peer| peer.is_blocked).count();
+        // Inactive members may get no pushes, and then their sockets say nothing.
+        let served = samples.clone().filter(|peer| peer.is_blocked || !peer.activity.is_inactive);
+        let blocked_count = served.clone().filter(|peer| peer.is_blocked).count();
         let is_blocked = match (is_cell_sampled, &self.topology.membership) {
-            (true, _) => blocked_count * 100 > samples.clone().count() * BLOCKED_PERCENT,
+            (true, _) => blocked_count * 100 > served.count() * BLOCKED_PERCENT,
             (false, None) => blocked_count >= MESH_BLOCKED_COUNT_MIN,
             (false, Some(_)) => false,
         };

@@ -21,7 +21,7 @@
 //! | `load` | the queues of both links, which steer the pacer |
 //! | **Cells** | |
 //! | `duty`, `duty_check` | forwarding and delegation; confirming a duty that was given away |
-//! | `origin`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
+//! | `origin`, `entry`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
 //! | `activity`, `shared_duty` | members that do not forward; a peer that gives one duty to many members |
 //! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
 //! | **Without a cell** | |
@@ -36,6 +36,7 @@ mod cache;
 mod connection;
 mod duty;
 mod duty_check;
+mod entry;
 mod feeder;
 mod fetch;
 mod handover;
@@ -134,7 +135,7 @@ pub struct Node<S: ChunkScheme> {
     congestion: slow_link::Congestion,
     owes_padding: bool,
     feeder: feeder::Feeder,
-    relocation: Option<origin::Relocation>,
+    relocation: Option<entry::Relocation>,
     inactive_members: activity::MemberMask,
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,

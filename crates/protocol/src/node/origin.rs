@@ -1,43 +1,30 @@
 //! How a witness enters the network.
 //!
 //! The producer's relay gives each chunk, as a duty, to one member of the entry cell, which is the
-//! root of the tree. That is its own cell, unless the members stop passing chunks on. The plan is
-//! public, so they and the links may all be hostile: the relay then dials the members of another
-//! cell, chosen only at that moment, and gives them everything that has not left the failed one.
+//! root of the tree, and gives again what does not spread from there. `entry` chooses that cell.
 
 use std::collections::VecDeque;
-
-use rand::Rng;
 
 use super::duty::select_recipient;
 use super::{Node, TransferIndex};
 use crate::chunk_set::ChunkSet;
-use crate::delay::get_quantile;
-use crate::limits::{MILLISECOND_US, SECOND_US};
+use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
-use crate::transfer::{Push, Transfer};
-use crate::{ChunkScheme, Duty, Timestamp, TreeId};
+use crate::transfer::Push;
+use crate::{ChunkScheme, Duty, Timestamp};
 
 /// No duty goes to a peer whose uplink is further behind.
 const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
 pub(super) const ATTEMPT_COUNT_MAX: u8 = 4;
 /// With fewer reliable members in the entry cell, any reliable peer gets duties.
-const ENTRY_MEMBER_COUNT_MIN: usize = 4;
+pub(super) const ENTRY_MEMBER_COUNT_MIN: usize = 4;
 /// With fewer reliable peers than this, the relay dials more.
 const ENTRY_PEER_COUNT_MIN: usize = 12;
 /// If it can send nothing for this long, it offers the body and serves requests instead.
 const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 /// It does so at once for a witness up to this size if most peers have unsubscribed, as on slow links.
 const PULLED_CHUNKS_MAX: u32 = 64;
-/// The entry cell has failed if in this time, plus two round trips, its median member gains less
-/// than this share of the chunks that it was given in the same time before.
-const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
-const SPREAD_PERCENT_MIN: u32 = 40;
 pub(super) const SPREAD_SAMPLE_CHUNKS_MIN: u32 = 16;
-/// Round trips from a dial until the member has subscribed.
-const CONNECT_RTT_COUNT: u64 = 6;
-/// After this time the relay tries its own cell again.
-const RELOCATION_US: u64 = 30 * SECOND_US;
 
 /// The state of the producer's relay for one witness.
 #[derive(Debug, Default)]
@@ -87,43 +74,15 @@ impl Origin {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SpreadSample {
     sampled_at: Timestamp,
-    sent_count: u32,
+    pub sent_count: u32,
     /// The chunks that the median member of the entry cell offers.
     pub offered_count: u32,
 }
 
-/// An entry cell other than the relay's own. It outlasts a witness.
-#[derive(Debug)]
-pub(super) struct Relocation {
-    cell: u16,
-    failed_cells: Vec<u16>,
-    /// When the members should be connected.
-    ready_at: Timestamp,
-    expires_at: Timestamp,
-}
-
 impl<S: ChunkScheme> Node<S> {
-    pub(super) fn get_entry_cell(&self) -> Option<u16> {
-        let own = self.topology.membership.as_ref()?;
-        Some(self.relocation.as_ref().map_or(own.cell, |relocation| relocation.cell))
-    }
-
-    fn get_entry_tree(&self) -> Option<TreeId> {
-        Some(TreeId {
-            root_cell: self.get_entry_cell()?,
-            leaf_cell: self.topology.membership.as_ref()?.cell,
-        })
-    }
-
-    /// Returns false if a chunk that only `peer` holds must count as lost.
-    pub(super) fn is_entry_observer(&self, peer: &Peer) -> bool {
-        let failed_cells = self.relocation.as_ref().map_or(&[][..], |it| &it.failed_cells);
-        !peer.activity.is_inactive && !peer.cell.is_some_and(|cell| failed_cells.contains(&cell))
-    }
-
     /// Starts to distribute a witness that this node's producer has signed.
     pub(super) fn start_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        self.relocation.take_if(|relocation| now >= relocation.expires_at);
+        self.reset_entry(now);
         let tree = self.get_entry_tree();
         let is_split = self.needs_split(now, transfer_index);
         let transfer = &mut self.transfers[transfer_index];
@@ -153,7 +112,9 @@ impl<S: ChunkScheme> Node<S> {
             .filter(|(_, peer)| !self.is_sentry_of(peer));
         let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
         let has_usable = usable.clone().next().is_some();
-        let has_cell = usable.filter(|(_, peer)| is_member(peer)).count() >= ENTRY_MEMBER_COUNT_MIN;
+        let member_count = usable.filter(|(_, peer)| is_member(peer)).count();
+        let has_cell =
+            member_count >= ENTRY_MEMBER_COUNT_MIN && self.has_enough_members(member_count);
         let candidates = recipients.filter(|(slot, peer)| {
             (is_usable(peer) || !has_usable)
                 && (is_member(peer) || !has_cell)
@@ -233,9 +194,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Finds other recipients if too few forward, and ends the producer's role once all is handed over.
     pub(super) fn check_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        if self.has_entry_failed(now, transfer_index) {
-            self.relocate_entry(now, transfer_index);
-        }
+        self.check_entry(now, transfer_index);
         let reliable_count = self.peers.count_reliable(now);
         if reliable_count < ENTRY_PEER_COUNT_MIN {
             self.add_extra_peers(now, ENTRY_PEER_COUNT_MIN);
@@ -282,80 +241,5 @@ impl<S: ChunkScheme> Node<S> {
             transfer.exchanges[slot].has_false_offer = true;
             self.demote_peer(now, slot);
         }
-    }
-
-    /// Returns true if two thirds of the entry cell have failed, or chunks do not spread in it.
-    fn has_entry_failed(&mut self, now: Timestamp, transfer_index: TransferIndex) -> bool {
-        let (Some(cell), Some(own)) = (self.get_entry_cell(), &self.topology.membership) else {
-            return false;
-        };
-        if self.relocation.as_ref().is_some_and(|relocation| now < relocation.ready_at) {
-            return false;
-        }
-        let members = self.peers.iter().filter(|(_, peer)| peer.cell == Some(cell));
-        let Transfer { exchanges, origin: Some(origin), .. } = &mut self.transfers[transfer_index]
-        else {
-            return false;
-        };
-        let members =
-            members.filter(|(slot, peer)| peer.is_live(now) && !exchanges[*slot].has_false_offer);
-        let active_count = members.clone().filter(|(_, peer)| !peer.activity.is_inactive).count();
-        if (active_count + 1) * 3 < own.plan.list_members(cell).len() {
-            return true;
-        }
-        let (offered_counts, rtts_us): (Vec<_>, Vec<_>) = members
-            .map(|(slot, peer)| (u64::from(exchanges[slot].summary_count), peer.delay.get_rtt_us()))
-            .unzip();
-        let rtt_us = get_quantile(rtts_us, 50).unwrap_or(0);
-        let window_us = SPREAD_WINDOW_US + 2 * (rtt_us + self.cell_load.slack_us);
-        let offered_count = get_quantile(offered_counts, 50).unwrap_or(0) as u32;
-        let middle = origin.record_spread(now, offered_count, window_us);
-        middle.is_some_and(|middle| {
-            let sent_count = middle.sent_count - origin.samples[0].sent_count;
-            sent_count >= SPREAD_SAMPLE_CHUNKS_MIN
-                && offered_count.saturating_sub(middle.offered_count) * 100
-                    < sent_count * SPREAD_PERCENT_MIN
-                && offered_count < middle.sent_count
-        })
-    }
-
-    /// Moves the entry to a random cell of the relay's region, or else to the nearest other one.
-    fn relocate_entry(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        let (Some(failed_cell), Some(own)) = (self.get_entry_cell(), &self.topology.membership)
-        else {
-            return;
-        };
-        let (plan, own_cell) = (own.plan.clone(), own.cell);
-        let mut failed_cells =
-            self.relocation.as_ref().map_or(vec![], |it| it.failed_cells.clone());
-        failed_cells.push(failed_cell);
-        let candidates = (0..plan.get_cell_count()).filter(|cell| !failed_cells.contains(cell));
-        let ranked = candidates.filter_map(|cell| {
-            let peers = self.peers.iter().filter(|(_, peer)| {
-                peer.cell.is_some_and(|other| plan.is_same_region(other, cell))
-            });
-            let rtt_us = peers.map(|(_, peer)| peer.delay.get_rtt_us()).min();
-            let is_local = plan.is_same_region(cell, own_cell);
-            let rtt_us = rtt_us.or(is_local.then_some(0))?;
-            // Whatever has taken the members may have taken the links too.
-            let link_count = self.peers.iter().filter(|(_, peer)| peer.cell == Some(cell)).count();
-            Some((!is_local, rtt_us, (link_count, self.random.random::<u32>()), cell))
-        });
-        let Some((_, rtt_us, _, cell)) = ranked.min() else { return };
-        let ready_at = now + SPREAD_WINDOW_US / 2 + CONNECT_RTT_COUNT * rtt_us;
-        self.relocation =
-            Some(Relocation { cell, failed_cells, ready_at, expires_at: now + RELOCATION_US });
-        self.add_extra_nodes(now, plan.list_members(cell));
-        // The delays that lowered the rate may have been those of the failed cell's downlinks.
-        self.pacer.restore_rate();
-        let tree = self.get_entry_tree();
-        let transfer = &mut self.transfers[transfer_index];
-        transfer.tree = tree;
-        transfer.duty_checks.clear();
-        let Some(origin) = &mut transfer.origin else { return };
-        origin.retries = (0..origin.next_index).collect();
-        origin.attempt_counts[..origin.next_index as usize].fill(0);
-        origin.sent_at = ready_at;
-        origin.samples.clear();
     }
 }

@@ -93,11 +93,7 @@ impl<S: ChunkScheme> Node<S> {
                 .or_else(|| transfer.member_pushes.pop_front())
                 .or_else(|| {
                     // The kernel shares the uplink evenly, so these must not fill it.
-                    let push = transfer
-                        .spare_pushes
-                        .pop_front_if(|_| self.cell_load.deferred_count == 0)?;
-                    self.pacer.end_saturation(now);
-                    Some(push)
+                    transfer.spare_pushes.pop_front_if(|_| self.cell_load.deferred_count == 0)
                 });
             let push = queued.or_else(|| self.select_origin_push(now, transfer_index))?;
             let peer = &self.peers[push.slot];
