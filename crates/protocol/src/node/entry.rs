@@ -187,9 +187,8 @@ impl<S: ChunkScheme> Node<S> {
         let outside_count = outside.clone().count();
         origin.retries.clear();
         for index in 0..origin.next_index {
-            let has_spread = outside.clone().filter(|it| it.has_offered(index)).count() * 2
-                > outside_count
-                ;
+            let has_spread =
+                outside.clone().filter(|it| it.has_offered(index)).count() * 2 > outside_count;
             origin.attempt_counts[index as usize] = if has_spread { ATTEMPT_COUNT_MAX } else { 0 };
             origin.retries.extend((!has_spread).then_some(index));
         }
