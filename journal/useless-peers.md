@@ -79,6 +79,8 @@ If a producer's whole region fails in mid-block, its relay must dial across an o
 2,499 in `scenarios/independent/final`'s moving pause. Warm connections to a standby cell would not help, because
 they are the producer's peers too.
 
-A producer that is killed 100 ms into its upload and restarts needs 9 s to spread that block, which has no
-deadline. Its peers all request the same chunks. Importing from a sole holder in turns helps only while the
-block is live, and a random order of requests gained nothing (9,698 to 9,993).
+A producer that is killed 100 ms into its upload and restarts needs 5 s to spread that block, which has no
+deadline. Its peers request the same chunks. Importing from a sole holder in turns helps only while the block is
+live. Rotating a peer's offers once, when they arrive, gained nothing (9,698 to 9,993); starting every pass at
+a position of the node's own gave 8,686 to 5,090, and 13,890 to 7,061 after all nodes restart. The same rule for
+slow links fixed sweep seed 282 (1,767 to 1,185).

@@ -259,9 +259,15 @@ impl<S: ChunkScheme> Node<S> {
             );
         }
         let mut indexes = Vec::new();
-        for offer in
-            exchange.offers.iter().take_while(|offer| now >= offer.offered_at + first_wait_us)
-        {
+        // In the background each node starts elsewhere, in case the peer is the only holder.
+        let offer_count = exchange.offers.len();
+        let start = if transfer.priority.is_background {
+            (score_importer(&self.config.identity, 0) >> 32) as usize % offer_count.max(1)
+        } else {
+            0
+        };
+        let offers = exchange.offers.range(start..).chain(exchange.offers.range(..start));
+        for offer in offers.take_while(|offer| now >= offer.offered_at + first_wait_us) {
             let word = offer.word_index;
             let is_bypassed = is_supplier && self.bypass.words.contains_word(word);
             let is_import = is_import && !is_bypassed;

@@ -7,6 +7,7 @@
 
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
+use super::pull::score_importer;
 use super::requests::WINDOW_CHUNKS_MAX;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
@@ -43,6 +44,8 @@ const FAST_PUSH_WINDOW_CHUNKS: usize = 4;
 const REQUEST_MARGIN_US: u64 = 200 * MILLISECOND_US;
 /// Heartbeats show a queue at least this often while it lasts.
 const QUEUE_MEMORY_US: u64 = 600 * MILLISECOND_US;
+/// A request is for one of this many first chunks that a peer offers.
+const CHOICE_CHUNKS_MAX: usize = 64;
 /// The mode ends if the link has had no queue for this long.
 const LIFETIME_US: u64 = 60 * SECOND_US;
 
@@ -296,12 +299,15 @@ impl<S: ChunkScheme> Node<S> {
         let is_open = |index| link.requests.iter().any(|it| (it.id, it.index) == (id, index));
         let candidates = self.peers.iter().filter_map(|(slot, peer)| {
             let exchange = &transfer.exchanges[slot];
-            let mut offered = exchange.offers.iter().flat_map(|offer| {
+            let offered = exchange.offers.iter().flat_map(|offer| {
                 let word = offer.word_index;
                 let excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
                 iterate_word(word, offer.bits & !excluded)
             });
-            let index = offered.find(|index| !is_open(*index))?;
+            // Each node has its own order, or a sole holder would send the same chunks to all of them.
+            let unopened = offered.filter(|index| !is_open(*index)).take(CHOICE_CHUNKS_MAX);
+            let index =
+                unopened.min_by_key(|index| score_importer(&self.config.identity, *index))?;
             // A server's heartbeats wait behind its replies, so its silence means nothing.
             let is_serving = link.requests.iter().any(|it| it.slot == slot);
             let is_silent = !is_serving && peer.get_silence_us(now) > link.wait_us;
