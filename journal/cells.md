@@ -56,6 +56,17 @@ all (up to 1,280).
 | The same, with overload counted from 40 ms | 789, 795, 788 |
 | Heartbeats every 40 ms, not 30 | unchanged, with 18% fewer control messages |
 
+After the pacer stopped probing in cells, six reference blocks were run once for each of these values, each
+by itself. The start was 793 to 817.
+
+| Value | Result |
+|---|---|
+| A turn is skipped at 55 ms behind, not 40 | 784 to 793; kept. Thirty blocks: 753 to 799. Faults were unchanged within 70 ms |
+| At 30 ms | 805 to 852 |
+| Pacing at 95% or 93% of the link | 792 to 801, and 810 to 844. 95% is above the model's own framing; rejected |
+| A burst of 2 ms | 773 to 803, but real hosts did better with longer bursts; rejected |
+| Heartbeats every 50 ms, or exports up to 120 ms of backlog | within noise |
+
 Wrong guess: that a local hop costs 2 ms. A trace of single chunks showed 9 ms, because both links of every
 hop are nearly full. Depth therefore matters as much as load.
 

@@ -25,7 +25,7 @@ const EXPORT_DIVISOR: u32 = 12;
 const WARM_UP_RTT_COUNT: u64 = 12;
 const DELEGATION_COUNT_MAX: u8 = 2;
 /// A delegate must be expected to finish this much earlier. Reports of load are up to 40 ms old.
-const DELEGATION_MARGIN_US: u64 = 40 * MILLISECOND_US;
+const DELEGATION_MARGIN_US: u64 = 55 * MILLISECOND_US;
 /// Added at random to each candidate, so that members do not all choose the same delegate.
 const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
 /// If more than one in this many members is inactive, the others are served first.
