@@ -25,6 +25,10 @@ used `FUZZ_SANITIZER=none` and the first round's corpus. Both had overflow check
 | `text_formats` | 1,030,345 | | | none |
 | `node` | 66,752 | 251,642 | 59 MiB | none |
 
+A third round, for wire protocol 2, ran every target for 621 s with AddressSanitizer from an empty corpus, and found
+nothing. Inputs: `body_file` 564,412, `commitment` 2,192,731, `database` 158,982, `frames` 3,689,118,
+`handshake` 160,107, `node` 66,053, `stored_records` 128,939, `text_formats` 1,122,362.
+
 `node` is the weakest: a few hundred inputs a second, because each verifies signatures and hashes chunks. It deserves
 hours. The scenario and history readers of the test tools have no target.
 
