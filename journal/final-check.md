@@ -78,3 +78,63 @@ Times are the milliseconds until the last due validator had read the witness; **
   after the restart. No deadline covers that. It arrived only after the last block, so the first guess was that live
   blocks starve it. Simulated with a longer chain, it arrived after 15 to 23 s while blocks continued: slow, not starved.
 - The hosts' partitions and pause began 0.4 to 1.4 s after the scenario's times, and partitions ended up to 0.6 s after them.
+
+## Second pass, at e3c086b
+
+After the last change of behavior, with the same files and seeds. The first pass had been known to the authors
+of the fixes, so each simulated scenario also ran with `--seed` 100 higher. Every scenario ran once per seed.
+
+| Simulated | Same seed | New seed |
+|---|---|---|
+| `sim-partition-at-rotation` | 774, 1,010, 863, 793 | 775, 1,062, 882, 772 |
+| `sim-mixed-adversaries` | 766, 1,266, 1,254, 1,240 | 750, 1,285, 1,126, 1,137 |
+| `sim-producer-faults` | 778, 776, 1,195, 1,076 | 753, 749, 1,084, 1,069 |
+| `sim-mixed-faults` | 789, 1,448, 1,272, 1,132 | 793, 1,378, 1,343, 942 |
+| `sim-transit-regions` | 794, 1,146, 1,274, 1,180 | 788, 1,185, 1,297, 1,373 |
+| `sim-sentries-and-schedule` | 857, 866, 1,387, **1,564** at 2 nodes | 819, 822, then 2 `no_due_node` |
+| `sim-moving-pause`, held | 1,085, 1,382, 1,159, **2,528**; every due node late | 1,014, 1,390, 1,253, **1,823**; every due node late |
+| `hosts-faults` | **1,588** at 2 nodes, **1,509** at 3; the other 35 blocks on time | |
+| The other seven files | worst 901 | |
+
+| Real processes | Where | Median or worst | Result |
+|---|---|---|---|
+| `local-damaged-disks` | one machine | worst 405 | passed; download ratio 1.30 |
+| `local-lying-producers` | one machine | worst 914 | passed |
+| `local-full-size` | one machine | worst 384 | passed |
+| `netns-mesh` | one machine | worst 767 | passed |
+| `netns-partitions` | one machine | worst 1,251 | passed |
+| `netns-adversaries` | one machine | worst 962 | passed; 354 MiB, at most 3.2 MiB read from a flooder |
+| `hosts-faults`, as recorded | 65 hosts | **9,631** and **7,410** | failed at the 13 paused nodes; see below |
+| `hosts-faults`, start of the pause corrected | 65 hosts | median 954, worst 1,491 | all 37 blocks passed; 341 MiB, download ratio 1.35 |
+| `hosts-blackout` | 65 hosts | worst 1,262 | 2 `no_due_node` as before, and nothing else |
+| `tests/power_loss.py` | 6 hosts | 24 power losses | 2,962 commitments, 495 witnesses, 240 signatures: none lost |
+
+- **The failure of `hosts-faults` is an error of this check's timing.** The faults were moved earlier, to strike in the
+  middle of a block. The pause then froze the 13 runners at about 18.1 s, before they could record its start at 18.2 s.
+  Their histories are silent from 18.1 s until they record that start at 23.2 s, so frozen nodes counted as due. The corrected row
+  is a copy with those 13 records at the scenario's 18.2 s, and no other change. The run was not repeated.
+  A pause from outside must begin after the scenario's time.
+- A fault's end is recorded just after its time, so some returning nodes were not due for the block 2 s later. Counting
+  all 65 nodes, the first block after each of the six faults was read within 1,360 ms.
+- With the new seed of `sim-sentries-and-schedule` the producer of the second turn appears to be a private node whose
+  two sentries crash. Nobody is connected to it, so those two blocks test nothing.
+- The load average during `netns` was 30 to 39, so its improvement cannot be credited to the code.
+- The corrected checker gives no P1 or P2 report for the unchanged histories of the first blackout.
+- The last witness before the blackout was read everywhere 5.4 s after the restart. Few nodes needed it again this
+  time, so that does not show that the 19 to 22 s are gone.
+
+## Three changed tests, read a second time
+
+| Change | Judgment |
+|---|---|
+| `budgets.rs`: a flood must be at least 256 KiB instead of 1 MiB | As strict. The bound only excludes an empty flood, the caps are unchanged, and relays now read 261 to 592 KiB |
+| The simulator's test of a paused connection expects a buffer of 128 KiB | As strict. The tolerance and the case of a stopped process are unchanged |
+| `floods.rs`: the forger test has 11 nodes instead of 10 | **Weaker.** At 40c25d6 its assertion does not hold with 7, 10, 13 or 16 nodes, of 13 sizes tried. The producer sends the forger 9 to 22 of 320 chunks from the start, although `docs/protocol.md` says that a flooder gets no pushes. Delivery still took at most 235 ms. Not fixed |
+
+## Verdict
+
+- **P1, P2, P4 and P5** held in every run, and nothing that was confirmed was lost in a power loss.
+- **P3 does not hold everywhere.** At e3c086b it is missed in three simulated scenarios: widely when another fifth is
+  paused in every block, and by up to 88 ms at a few nodes in two others. On 65 hosts its margin was 9 ms.
+- **Targets:** 1.1 s with 20% failed is missed in 10 of the 14 simulated runs at 1,000 nodes, which combine faults. The
+  download ratio of 1.3 is missed on hosts, with 1.35. Resident memory stayed at or below 354 MiB.
