@@ -60,7 +60,8 @@ impl FloodSource {
                 // The next height: this forgery precedes the real announcement.
                 let mut template = self.get_latest()?.1;
                 template.commitment.height += 1;
-                Some(self.forge_announcement(template))
+                // The connection's own count selects the kind, so that every peer gets all three.
+                Some(self.build_forgery(template, sequence))
             }
             Adversary::ReplayAnnouncements => self.build_replay(sequence),
             Adversary::FloodInvalid => Some(self.build_invalid::<S>(sequence)),
@@ -71,11 +72,15 @@ impl FloodSource {
     /// Returns an announcement of another root for the block of `real`. The kinds of forgery
     /// rotate: the real signature, a valid signature of an unscheduled key, and a zero signature.
     pub fn forge_announcement<R>(&mut self, real: Announcement) -> Message<R> {
+        self.build_forgery(real, self.forgery_count + 1)
+    }
+
+    fn build_forgery<R>(&mut self, real: Announcement, kind_index: u64) -> Message<R> {
         self.forgery_count += 1;
         let witness_root = derive_hash(real.commitment.witness_root, self.forgery_count);
         let commitment = Commitment { witness_root, ..real.commitment };
         let producer = self.forging_key.get_public_key();
-        build_announce(match self.forgery_count % 3 {
+        build_announce(match kind_index % 3 {
             0 => Announcement { commitment, ..real },
             // This key may have produced the block, and would then equivocate.
             1 if producer != commitment.producer => {

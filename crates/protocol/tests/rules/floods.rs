@@ -10,7 +10,7 @@ fn sum_counter(network: &Network, select: impl Fn(&Counters) -> u64) -> u64 {
 }
 
 fn assert_left_out(adversary: Adversary) {
-    let mut network = Network::start_managed(11);
+    let mut network = Network::start_managed(10);
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
     network.start_adversary(FLOODER, adversary);
     network.advance_time(5000);
