@@ -138,3 +138,10 @@ of the fixes, so each simulated scenario also ran with `--seed` 100 higher. Ever
   paused in every block, and by up to 88 ms at a few nodes in two others. On 65 hosts its margin was 9 ms.
 - **Targets:** 1.1 s with 20% failed is missed in 10 of the 14 simulated runs at 1,000 nodes, which combine faults. The
   download ratio of 1.3 is missed on hosts, with 1.35. Resident memory stayed at or below 354 MiB.
+
+## After the check
+
+The forger test runs with 10 nodes again. The cause was in the adversary: with a multiple of three connections,
+each peer always got the same kind of forgery, and one kind looks like a newer schedule, which no relay may blame.
+The kinds now rotate per connection. A second model-run reading confirmed the cause, and the test passes with 5, 7,
+10, 11, 13 and 16 nodes. The relay did not change.
