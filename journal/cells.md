@@ -61,7 +61,7 @@ by itself. The start was 793 to 817.
 
 | Value | Result |
 |---|---|
-| A turn is skipped at 55 ms behind, not 40 | 784 to 793; kept. Thirty blocks: 753 to 799. Faults were unchanged within 70 ms |
+| A turn is skipped at 55 ms behind, not 40 | 784 to 793; kept. Thirty blocks gave 753 to 799 in the experimental build, whose nodes share one clock, but 751 to 808 in the real one: one block still exceeds 1.3 times its floor, whatever the commit message says. Faults were unchanged within 70 ms |
 | At 30 ms | 805 to 852 |
 | Pacing at 95% or 93% of the link | 792 to 801, and 810 to 844. 95% is above the model's own framing; rejected |
 | A burst of 2 ms | 773 to 803, but real hosts did better with longer bursts; rejected |
