@@ -157,6 +157,13 @@ impl<S: ChunkScheme> Node<S> {
             sources: Vec::new(),
             stalls: Vec::new(),
         };
+        // A choice that was given up during catch-up has left a timeline for the same block.
+        let [first, last] =
+            [0, u8::MAX].map(|byte| CommitmentId { height: id.height, digest: [byte; 24] });
+        let is_replaced = |_: &CommitmentId, other: &mut Timeline| {
+            other.block_hash == timeline.block_hash && other.producer == timeline.producer
+        };
+        self.timelines.extract_if(first..=last, is_replaced).for_each(drop);
         self.timelines.insert(id, timeline);
         self.report_state(key.get_block());
     }
