@@ -218,8 +218,8 @@ fn peer_that_reads_slowly_delays_no_node() {
     }
 }
 
-#[test]
-fn evicted_body_is_fetched_again_on_demand() {
+/// Delivers eight blocks along a line whose last two nodes can cache only four.
+fn overfill_caches() -> (Network, Vec<Block>) {
     let mut network = Network::configure_line(3);
     for host in &mut network.hosts[1..] {
         (host.config.memory_cache_bytes, host.has_disk_cache) = (4 * MIB as u64, false);
@@ -227,6 +227,12 @@ fn evicted_body_is_fetched_again_on_demand() {
     let mut network = network.start();
     let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, MIB)).collect();
     blocks.iter().for_each(|block| network.assert_on_time(block));
+    (network, blocks)
+}
+
+#[test]
+fn evicted_body_is_fetched_again_on_demand() {
+    let (mut network, blocks) = overfill_caches();
     assert!(!network.is_delivered(2, &blocks[0]));
     // Only the producer has the body, two hops away.
     network.demand_witness(2, &blocks[0]);
@@ -255,13 +261,7 @@ fn bodies_that_await_headers_do_not_starve_catch_up() {
 
 #[test]
 fn body_that_only_a_peer_needs_is_not_stored() {
-    let mut network = Network::configure_line(3);
-    for host in &mut network.hosts[1..] {
-        (host.config.memory_cache_bytes, host.has_disk_cache) = (4 * MIB as u64, false);
-    }
-    let mut network = network.start();
-    let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, MIB)).collect();
-    blocks.iter().for_each(|block| network.assert_on_time(block));
+    let (mut network, blocks) = overfill_caches();
     network.hosts.iter_mut().for_each(|host| host.has_disk_cache = true);
     network.demand_witness(2, &blocks[0]);
     network.advance_time(5000);
