@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 
 use witness_commitment::{CommitmentId, Hash, PublicKey, VerifiedAnnouncement};
 
-use crate::limits::{BLOCKS_PER_HEIGHT_MAX, COMMITMENTS_MAX, SECOND_US};
+use crate::limits::*;
+use crate::token_bucket::TokenBucket;
 use crate::{BlockId, CommitmentKey, Equivocation, Schedule, Timestamp};
 
 /// With no new header for this long, the tip follows completed bodies.
@@ -15,7 +16,7 @@ const TIP_STEP_HEIGHTS: u64 = 3;
 const TIP_STEP_US: u64 = SECOND_US / 2;
 /// A tip that could have moved for this long and has not may be ahead of the chain.
 const TIP_STALE_US: u64 = 10 * SECOND_US;
-/// Heights above the tip that are admitted even if the ledger is full.
+/// Heights around the tip that are admitted even if the ledger is full, and at any rate.
 const NEAR_HEIGHT_COUNT: u64 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,6 +60,9 @@ pub(crate) struct Ledger {
     pub tip_height: u64,
     /// A completed body does not move the tip before this time.
     tip_held_until: Timestamp,
+    /// By signer. Only a scheduled one gets an entry.
+    distant_budgets:
+        BTreeMap<PublicKey, TokenBucket<DISTANT_BURST_COMMITMENTS, DISTANT_COMMITMENTS_PER_S>>,
 }
 
 pub(crate) fn get_key_range(first_height: u64, last_height: u64) -> RangeInclusive<CommitmentKey> {
@@ -115,11 +119,26 @@ impl Ledger {
 
     /// Returns true if an entry exists or may be created for `key`.
     pub fn has_room(&self, key: &CommitmentKey) -> bool {
-        let is_near = key.height.abs_diff(self.tip_height) <= NEAR_HEIGHT_COUNT;
         self.entries.contains_key(key)
             || self.has_header(key)
             || (self.list_siblings(key).count() < BLOCKS_PER_HEIGHT_MAX
-                && (self.entries.len() < COMMITMENTS_MAX || is_near))
+                && (self.entries.len() < COMMITMENTS_MAX || !self.is_distant(key)))
+    }
+
+    fn is_distant(&self, key: &CommitmentKey) -> bool {
+        key.height.abs_diff(self.tip_height) > NEAR_HEIGHT_COUNT && !self.has_header(key)
+    }
+
+    /// Returns true if `key` is far from the tip, and its signer has used up its budget for those.
+    pub fn exceeds_rate(&self, now: Timestamp, key: &CommitmentKey) -> bool {
+        let budget = self.distant_budgets.get(&key.producer);
+        budget.is_some_and(|budget| budget.get_debt_end() > now) && self.is_distant(key)
+    }
+
+    /// Counts a new commitment or proof for `key`. Returns false if it exceeds the signer's rate.
+    pub fn try_charge_rate(&mut self, now: Timestamp, key: &CommitmentKey) -> bool {
+        !self.is_distant(key)
+            || self.distant_budgets.entry(key.producer).or_default().try_charge(now, 1)
     }
 
     /// Returns 0 for the tip and the next height, and the number of heights beyond those otherwise.

@@ -22,6 +22,10 @@ pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
 /// 18 hours of blocks without finality. Beyond it, finality is assumed for the oldest heights, and
 /// commitments far above the tip are refused.
 pub const COMMITMENTS_MAX: usize = 32_768;
+/// One signer's new commitments that have no header and are more than 16 heights from the tip: 16
+/// times the chain's rate. At zero, a ready node refuses them, and any other does not forward them.
+pub const DISTANT_BURST_COMMITMENTS: u64 = 512;
+pub const DISTANT_COMMITMENTS_PER_S: u64 = 8;
 /// Beyond it, the lowest headers are forgotten.
 pub const HEADERS_MAX: usize = 2 * COMMITMENTS_MAX;
 /// Finalized commitments are kept for this many heights, and for as long as their bodies.
@@ -52,8 +56,8 @@ pub const DISK_READS_MAX: usize = 4 * LOADED_CHUNKS_MAX;
 /// bytes in flight to a node that cannot use them.
 pub const INITIAL_CREDIT_CHUNKS: u32 = 32;
 
-/// Invalid and useless bytes together: 8.4 MiB in the first minute, which leaves room for socket
-/// buffers below 16 MiB. At half the burst the subscription is withdrawn; at zero, reads pause.
+/// Invalid and useless bytes together: 8.4 MiB in the first minute. At zero, reads pause. Once
+/// chunks alone have used half of the burst, the subscription is withdrawn.
 pub const USELESS_BURST_BYTES: u64 = 6 * MIB;
 pub const USELESS_BYTES_PER_S: u64 = 40 * KIB;
 /// Heartbeats, repeated announcements, and offers and requests that move no live witness: about four

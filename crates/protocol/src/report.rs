@@ -140,6 +140,17 @@ pub struct Timeline {
     pub stalls: Vec<Stall>,
 }
 
+impl Timeline {
+    /// Adds `byte_count` useful bytes to the one item of `sources` for `peer`.
+    pub(crate) fn add_source(&mut self, peer: PublicKey, byte_count: u64) {
+        match self.sources.iter_mut().find(|source| source.peer == peer) {
+            Some(source) => source.byte_count += byte_count,
+            None if byte_count > 0 => self.sources.push(ChunkSource { peer, byte_count }),
+            None => {}
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkSource {
     pub peer: PublicKey,

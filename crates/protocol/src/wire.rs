@@ -17,6 +17,8 @@ pub const PROTOCOL_VERSION: u16 = 2;
 pub const FRAME_PREFIX_LEN: usize = 4;
 /// One chunk with its fields and the longest Merkle path.
 pub const FRAME_LEN_MAX: usize = CHUNK_LEN + 2048;
+/// The header, content type and tag of a TLS 1.3 record. A peer can give each frame its own record.
+pub const RECORD_OVERHEAD_LEN: usize = 22;
 
 const SUBSCRIBE: u8 = 1;
 const UNSUBSCRIBE: u8 = 2;

@@ -50,6 +50,14 @@ impl<S: ChunkScheme> Node<S> {
                 && self.ledger.has_room(key))
     }
 
+    /// Like `is_admissible`, for what a peer sends. Every node forwards a new commitment to all of its
+    /// peers, so without a rate limit one signer could exhaust the budgets between honest nodes.
+    /// Catch-up has none, because it must find the node's earlier choices.
+    fn is_admissible_from_peer(&self, now: Timestamp, key: &CommitmentKey) -> bool {
+        let is_limited = self.catch_up.is_ready && !self.ledger.entries.contains_key(key);
+        self.is_admissible(key) && !(is_limited && self.ledger.exceeds_rate(now, key))
+    }
+
     pub(super) fn has_valid_len(&self, commitment: &Commitment) -> bool {
         (1..=self.get_max_witness_len()).contains(&commitment.witness_len)
     }
@@ -73,7 +81,10 @@ impl<S: ChunkScheme> Node<S> {
         }
         let is_pinned = entry.is_some_and(|e| e.pinned_root == Some(commitment.witness_root));
         let is_settled = entry.is_some_and(|entry| entry.equivocation.is_some()) && !is_pinned;
-        if is_settled || !self.has_valid_len(&commitment) || !self.is_admissible(&key) {
+        if is_settled
+            || !self.has_valid_len(&commitment)
+            || !self.is_admissible_from_peer(now, &key)
+        {
             return Ok(Usefulness::Useless);
         }
         let verified = announcement
@@ -81,7 +92,11 @@ impl<S: ChunkScheme> Node<S> {
             .map_err(|_| Offense::InvalidSignature { commitment: *announcement })?;
         match chosen {
             Some(chosen) => {
-                self.add_equivocation(None, Equivocation { first: *chosen, second: *verified });
+                self.add_equivocation(
+                    now,
+                    None,
+                    Equivocation { first: *chosen, second: *verified },
+                );
             }
             None => {
                 self.reserve_commitment(now, Some(slot), verified, is_live);
@@ -119,7 +134,9 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let commitment = announcement.commitment;
         let (id, key) = (commitment.compute_id(), CommitmentKey::from(&commitment));
-        if key.height.saturating_add(RECENT_HEIGHT_COUNT) >= self.ledger.tip_height {
+        if self.ledger.try_charge_rate(now, &key)
+            && key.height.saturating_add(RECENT_HEIGHT_COUNT) >= self.ledger.tip_height
+        {
             let announcement = Box::new(*announcement);
             self.broadcast_message(source, &Message::Announce { announcement, is_live });
         }
@@ -187,23 +204,33 @@ impl<S: ChunkScheme> Node<S> {
         self.actions.push_back(Action::ChunksReadable(key.get_block()));
     }
 
-    pub(super) fn receive_equivocation(&mut self, slot: Slot, proof: &Equivocation) -> Outcome {
+    pub(super) fn receive_equivocation(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        proof: &Equivocation,
+    ) -> Outcome {
         let key = proof.get_key();
         if self.ledger.entries.get(&key).is_some_and(|entry| entry.equivocation.is_some()) {
             return Ok(Usefulness::Routine);
         }
-        if !self.is_admissible(&key) {
+        if !self.is_admissible_from_peer(now, &key) {
             return Ok(Usefulness::Useless);
         }
         proof.verify(&self.config.chain_id).map_err(|error| {
             build_malformed(format!("the proof of equivocation is invalid: {error}"))
         })?;
-        self.add_equivocation(Some(slot), *proof);
+        self.add_equivocation(now, Some(slot), *proof);
         Ok(Usefulness::Useful)
     }
 
     /// Records a verified proof. The first one per (signer, height) is spread and becomes evidence.
-    pub(super) fn add_equivocation(&mut self, source: Option<Slot>, proof: Equivocation) {
+    pub(super) fn add_equivocation(
+        &mut self,
+        now: Timestamp,
+        source: Option<Slot>,
+        proof: Equivocation,
+    ) {
         let key = proof.get_key();
         let is_first = self.ledger.list_siblings(&key).all(|entry| entry.equivocation.is_none());
         let entry = self.ledger.entries.entry(key).or_default();
@@ -211,11 +238,16 @@ impl<S: ChunkScheme> Node<S> {
         if entry.acceptance == Acceptance::Tentative
             && let Some((id, _)) = entry.choice.take()
         {
+            self.catch_up
+                .unclaimed_bodies
+                .extend(std::mem::take(&mut entry.is_stored).then_some(id));
             self.discard_commitment(key, id);
         }
         self.persist_record(Record::Equivocation(proof));
-        if is_first {
+        if self.ledger.try_charge_rate(now, &key) && is_first {
             self.broadcast_message(source, &Message::Equivocation(Box::new(proof)));
+        }
+        if is_first {
             self.record_evidence(key.producer, Offense::Equivocation(proof));
         }
         self.report_state(key.get_block());

@@ -12,6 +12,7 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use super::Node;
 use crate::limits::{EVIDENCE_ITEMS_MAX, SECOND_US};
 use crate::peer::{Account, Slot, Subscription};
+use crate::wire::RECORD_OVERHEAD_LEN;
 use crate::{Action, ChunkScheme, CloseReason, Evidence, Message, Offense, Record, Timestamp};
 
 /// The first ban. Each further one doubles, up to `BAN_LEVEL_MAX` times.
@@ -19,7 +20,7 @@ const BAN_US: u64 = 2 * SECOND_US;
 const BAN_LEVEL_MAX: u32 = 8;
 /// A ban this long after the end of the previous one starts again at `BAN_US`.
 const BAN_RESET_US: u64 = 600 * SECOND_US;
-/// Shares of the useless budget at which the subscription is withdrawn and renewed.
+/// Shares of the useless budget, spent on chunks, at which the subscription is withdrawn and renewed.
 const WITHDRAWAL_PERCENT: u64 = 50;
 const RENEWAL_PERCENT: u64 = 40;
 /// Pauses last this much longer than the debt, so that they are not renewed for every frame.
@@ -42,6 +43,8 @@ pub(super) enum Usefulness {
     /// Carries nothing new, but every peer sends some: heartbeats, repeated announcements.
     Routine,
     Useless,
+    /// Useless, and the subscription is what lets the peer send more.
+    UselessChunk,
     /// Useless, and sent by no relay. It marks its sender as a flooder.
     Flood,
 }
@@ -53,7 +56,8 @@ pub(super) fn build_malformed(reason: String) -> Box<Offense> {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    /// Charges a frame of `len` bytes to its sender. The peer may be gone afterwards.
+    /// Charges a frame of `len` bytes, and a TLS record for it, to its sender. The peer may be gone
+    /// afterwards.
     pub(super) fn account_for_frame(
         &mut self,
         now: Timestamp,
@@ -61,18 +65,34 @@ impl<S: ChunkScheme> Node<S> {
         len: u64,
         outcome: Outcome,
     ) {
-        let account = &mut self.peers[slot].account;
+        let len = len + RECORD_OVERHEAD_LEN as u64;
         match outcome {
-            Ok(Usefulness::Useful) => {}
-            Ok(Usefulness::Routine) if account.control.try_charge(now, len) => {}
-            Ok(Usefulness::Routine | Usefulness::Useless) => self.charge_useless(now, slot, len),
-            Ok(Usefulness::Flood) => {
-                account.mark_flooding(now + FLOODING_US);
-                account.useless.charge(now, len * (FLOOD_COST_FACTOR - 1));
-                self.charge_useless(now, slot, len);
-            }
+            Ok(usefulness) => self.charge_bytes(now, slot, len, usefulness),
             Err(offense) => self.record_offense(now, slot, len, *offense),
         }
+    }
+
+    pub(super) fn charge_bytes(
+        &mut self,
+        now: Timestamp,
+        slot: Slot,
+        len: u64,
+        usefulness: Usefulness,
+    ) {
+        let account = &mut self.peers[slot].account;
+        match usefulness {
+            Usefulness::Useful => return,
+            Usefulness::Routine if account.control.try_charge(now, len) => return,
+            Usefulness::Routine | Usefulness::Useless => {}
+            Usefulness::UselessChunk => account.useless_chunks.charge(now, len),
+            Usefulness::Flood => {
+                account.mark_flooding(now + FLOODING_US);
+                account.useless.charge(now, len * (FLOOD_COST_FACTOR - 1));
+            }
+        }
+        account.charge_useless(now, len);
+        self.counters.useless_bytes_received += len;
+        self.enforce_budgets(now, slot);
     }
 
     /// Marks a peer whose control frames carry nothing new at a rate that no relay reaches. That
@@ -92,16 +112,10 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    pub(super) fn charge_useless(&mut self, now: Timestamp, slot: Slot, len: u64) {
-        self.peers[slot].account.charge_useless(now, len);
-        self.counters.useless_bytes_received += len;
-        self.enforce_budgets(now, slot);
-    }
-
     /// Charges bytes that became no frame. Their connection may have ended.
     pub(super) fn charge_discarded(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
         if let Some(slot) = self.peers.find_identity(identity) {
-            self.charge_useless(now, slot, len);
+            self.charge_bytes(now, slot, len, Usefulness::Useless);
         } else if let Some(account) = self.accounts.get_mut(identity) {
             account.charge_useless(now, len);
             self.counters.useless_bytes_received += len;
@@ -121,9 +135,13 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.actions.push_back(Action::PauseReads { connection: peer.connection, until });
         }
-        // A node on a slow link withdraws as if the budget were used up.
-        let used_percent =
-            if accepts_pushes { peer.account.useless.get_used_percent(now) } else { 100 };
+        // Other useless frames count half: a producer that has sent surplus commitments must still
+        // push its next block. A node on a slow link withdraws as if the budget were used up.
+        let Account { useless, useless_chunks, .. } = &peer.account;
+        let used_percent = match accepts_pushes {
+            true => useless_chunks.get_used_percent(now).max(useless.get_used_percent(now) / 2),
+            false => 100,
+        };
         match (peer.subscription, used_percent) {
             (Subscription::Active, WITHDRAWAL_PERCENT..) => {
                 peer.subscription = Subscription::Withdrawing;

@@ -247,7 +247,7 @@ impl<S: ChunkScheme> Node<S> {
             Message::Announce { announcement, is_live } => {
                 self.receive_announcement(now, slot, &announcement, is_live)
             }
-            Message::Equivocation(proof) => self.receive_equivocation(slot, &proof),
+            Message::Equivocation(proof) => self.receive_equivocation(now, slot, &proof),
             Message::SyncRequest { first_height, last_height } => {
                 self.receive_sync_request(now, slot, first_height, last_height)
             }

@@ -23,7 +23,7 @@ impl<S: ChunkScheme> Node<S> {
             // The sender may have a newer schedule, or the other side of an equivocation.
             self.counters.chunk_bytes_received += encoded_len;
             self.send(slot, Message::Decline { id });
-            return Ok(Usefulness::Useless);
+            return Ok(Usefulness::UselessChunk);
         };
         let transfer = &mut self.transfers[transfer_index];
         let commitment = transfer.announcement.commitment;
@@ -36,7 +36,7 @@ impl<S: ChunkScheme> Node<S> {
         // A reply to a request that a `Decline` voided looks the same as an unrequested chunk, so a
         // chunk without credit is discarded unverified and charged as useless.
         if exchange.is_corrupt || (!was_requested && peer.subscription == Subscription::Withdrawn) {
-            return Ok(Usefulness::Useless);
+            return Ok(Usefulness::UselessChunk);
         }
         let Ok(chunk) = S::verify_chunk(&commitment, chunk) else {
             exchange.is_corrupt = true;
@@ -71,7 +71,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.charge_shared_duty(now, transfer_index, index);
                 }
                 if !is_covered {
-                    return Ok(Usefulness::Useless);
+                    return Ok(Usefulness::UselessChunk);
                 }
             }
         } else {
@@ -188,15 +188,10 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn record_source(&mut self, transfer_index: TransferIndex, slot: Slot) {
         let transfer = &mut self.transfers[transfer_index];
         let byte_count = std::mem::take(&mut transfer.exchanges[slot].useful_bytes);
-        if byte_count > 0
-            && let Some(timeline) = self.timelines.get_mut(&transfer.id)
+        if let Some(timeline) = self.timelines.get_mut(&transfer.id)
             && timeline.completed_at.is_none()
         {
-            let peer = self.peers[slot].identity;
-            match timeline.sources.iter_mut().find(|source| source.peer == peer) {
-                Some(source) => source.byte_count += byte_count,
-                None => timeline.sources.push(ChunkSource { peer, byte_count }),
-            }
+            timeline.add_source(self.peers[slot].identity, byte_count);
         }
     }
 

@@ -16,6 +16,7 @@ use crate::*;
 
 /// Heights below the tip that a ready node still reconciles on connect, and still forwards.
 pub(super) const RECENT_HEIGHT_COUNT: u64 = 256;
+const EMPTY_REPLY_LEN: u64 = 17;
 const CATCH_UP_REPLY_COUNT: usize = 3;
 /// After the first reply, a peer that has not answered within this time counts as unreachable.
 const CATCH_UP_TIMEOUT_US: u64 = SECOND_US;
@@ -32,7 +33,8 @@ pub(super) struct CatchUp {
     /// The ready peers that have replied. Nodes that lost their disks together would otherwise
     /// confirm each other's empty ledgers; their replies only start the timeout.
     replied_peers: BTreeSet<witness_commitment::PublicKey>,
-    first_reply_at: Option<Timestamp>,
+    /// The first complete reply, or a later page with new commitments.
+    timeout_started_at: Option<Timestamp>,
     /// Headers without a commitment, each with the time of its next query and the last interval.
     header_queries: BTreeMap<BlockId, (Timestamp, u64)>,
     next_query_at: Timestamp,
@@ -102,10 +104,12 @@ impl<S: ChunkScheme> Node<S> {
             SyncReply { is_catching_up: !self.catch_up.is_ready, ..SyncReply::default() };
         let keys = get_key_range(first_height, last_height.max(first_height));
         let mut previous_height = None;
-        for (key, entry) in self.ledger.entries.range(keys).rev() {
+        for (visited_count, (key, entry)) in self.ledger.entries.range(keys).rev().enumerate() {
             let item_count = reply.equivocations.len() + reply.announcements.len();
             // A page ends between two heights, unless one height alone would overflow it.
-            if previous_height != Some(key.height) && item_count >= SYNC_PAGE_ITEMS_MAX / 2 {
+            // Descheduled entries count, or a short request could make this loop visit them all.
+            let is_full = item_count.max(visited_count) >= SYNC_PAGE_ITEMS_MAX / 2;
+            if previous_height != Some(key.height) && is_full {
                 reply.next_last_height = Some(key.height);
                 break;
             }
@@ -138,16 +142,28 @@ impl<S: ChunkScheme> Node<S> {
         if !self.catch_up.is_ready {
             self.hold_unscheduled(self.peers[slot].identity, reply);
         }
+        let entry_count = self.ledger.entries.len();
         // Proofs come first: a node without a choice must not take a side that it knows is contested.
         for proof in &reply.equivocations {
-            let usefulness = self.receive_equivocation(slot, proof)?;
+            let usefulness = self.receive_equivocation(now, slot, proof)?;
             self.charge_sync_item(now, slot, usefulness, 2 * Announcement::ENCODED_LEN);
         }
         for (announcement, is_live) in &reply.announcements {
             let usefulness = self.receive_announcement(now, slot, announcement, *is_live)?;
             self.charge_sync_item(now, slot, usefulness, Announcement::ENCODED_LEN + 1);
         }
-        let next = reply.next_last_height.filter(|next| (first_height..last_height).contains(next));
+        if self.ledger.entries.len() > entry_count {
+            // One empty reply must not cut short a long one, whose last page may hold a lost choice.
+            self.catch_up.timeout_started_at = self.catch_up.timeout_started_at.map(|_| now);
+        }
+        // After the first page a ready node skips what is far above its tip, where one signer can have
+        // filled the ledger. A header recovers any of those.
+        let height_max = match self.catch_up.is_ready {
+            true => self.ledger.tip_height.saturating_add(RECENT_HEIGHT_COUNT),
+            false => u64::MAX,
+        };
+        let next = (reply.next_last_height.map(|next| next.min(height_max)))
+            .filter(|next| (first_height..last_height).contains(next));
         let peer = &mut self.peers[slot];
         if let Some(last_height) = next {
             peer.sync.outstanding = Some((first_height, last_height));
@@ -157,11 +173,11 @@ impl<S: ChunkScheme> Node<S> {
         } else if !self.catch_up.is_ready {
             peer.sync.has_replied = true;
             self.catch_up.replied_peers.extend((!reply.is_catching_up).then_some(peer.identity));
-            self.catch_up.first_reply_at.get_or_insert(now);
+            self.catch_up.timeout_started_at.get_or_insert(now);
             self.check_readiness(now);
         }
         // The items are charged above. This bounds the number of empty pages.
-        self.account_for_frame(now, slot, 16, Ok(Usefulness::Routine));
+        self.account_for_frame(now, slot, EMPTY_REPLY_LEN, Ok(Usefulness::Routine));
         Ok(Usefulness::Useful)
     }
 
@@ -170,7 +186,7 @@ impl<S: ChunkScheme> Node<S> {
         if usefulness == Usefulness::Routine && *allowance > 0 {
             *allowance -= 1;
         } else {
-            self.account_for_frame(now, slot, len as u64, Ok(usefulness));
+            self.charge_bytes(now, slot, len as u64, usefulness);
         }
     }
 
@@ -221,7 +237,8 @@ impl<S: ChunkScheme> Node<S> {
         let is_reply_expected = self.topology.is_first_dial_pending()
             || self.peers.iter().any(|(_, peer)| peer.is_live(now) && !peer.sync.has_replied);
         let timeout_us = if is_reply_expected { CATCH_UP_TIMEOUT_US } else { HEADER_QUERY_US };
-        let has_timed_out = self.catch_up.first_reply_at.is_some_and(|at| now >= at + timeout_us);
+        let has_timed_out =
+            self.catch_up.timeout_started_at.is_some_and(|at| now >= at + timeout_us);
         if self.catch_up.replied_peers.len() < expected_count && !has_timed_out {
             return;
         }

@@ -33,7 +33,7 @@ impl<S: ChunkScheme> Node<S> {
                 continue;
             }
             if let Some(second) = second {
-                self.add_equivocation(None, Equivocation { first: *first, second: *second });
+                self.add_equivocation(now, None, Equivocation { first: *first, second: *second });
             } else if self.has_valid_len(&first.commitment) {
                 self.reserve_commitment(now, None, first, false);
                 self.start_fetch(now, key, false);

@@ -10,4 +10,5 @@ mod floods;
 mod harness;
 mod restart;
 mod stripe_trees;
+mod surplus;
 mod transfer;

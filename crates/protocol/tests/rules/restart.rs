@@ -309,3 +309,27 @@ fn restarted_node_is_not_sent_the_live_blocks_that_it_has_stored() {
     network.restart_node(1);
     assert_eq!(network.get_node(1).get_counters().chunk_bytes_received, 0);
 }
+
+#[test]
+fn stored_body_of_a_choice_that_catch_up_discards_is_deleted() {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    // Node 1 keeps the body, loses its records, and learns of both sides before it is ready.
+    network.crash_node(1);
+    network.hosts[1].stored = StoredState::default();
+    for peer in [0, 2] {
+        network.set_filter(peer, |_, message| !matches!(message, Message::SyncReply(_)));
+    }
+    network.restart_node(1);
+    for side in [&block, &block.build_conflict()] {
+        network.inject_message(0, 1, &side.build_announce());
+    }
+    network.inject_message(0, 1, &Message::SyncReply(Box::default()));
+    network.advance_time(2000);
+    assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
+    assert_eq!(network.hosts[1].stored_bodies.len(), 0);
+
+    network.call_node(1, |node, now| node.set_finalized_height(now, 2000));
+    assert_eq!(network.get_node(1).get_status().commitment_count, 0);
+}

@@ -314,7 +314,8 @@ impl Network {
                 self.schedule_event(peer, 0, Event::SendUnblocked { connection });
             }
             let len = wire::FRAME_PREFIX_LEN + body.len();
-            *self.hosts[node].read_byte_counts.entry(peer).or_default() += len as u64;
+            *self.hosts[node].read_byte_counts.entry(peer).or_default() +=
+                (len + wire::RECORD_OVERHEAD_LEN) as u64;
             let event = match wire::decode_message(body) {
                 Ok(message) => Event::Message { connection, message },
                 Err(error) => Event::MalformedFrame { connection, len, reason: error.to_string() },

@@ -28,7 +28,7 @@ pub struct Host {
     /// The peer and the reason of every connection that the node has closed.
     pub closes: Vec<(usize, CloseReason)>,
     pub completion_times: BTreeMap<CommitmentId, Timestamp>,
-    /// Frame bytes by sender.
+    /// Bytes by sender, as if each frame had a TLS record of its own.
     pub read_byte_counts: BTreeMap<usize, u64>,
     pub(super) filter: Option<MessageFilter>,
     /// `None` while the node is down.

@@ -1,0 +1,173 @@
+//! A scheduled producer that signs far more commitments than it has blocks.
+
+use witness_commitment::{Announcement, Hash};
+
+use crate::harness::*;
+
+const SIGNER: usize = 3;
+
+/// Returns an announcement of `signer` for each of `heights`, each with another block hash.
+fn sign_announcements(signer: usize, heights: impl Iterator<Item = u64>) -> Vec<Announcement> {
+    let block = Block::new(signer, 1, KIB);
+    let sign = |(height, index): (u64, u64)| {
+        let edited = block.sign_edited(signer, |commitment| {
+            commitment.height = height;
+            commitment.block_hash =
+                Hash([[0xff; 8], index.to_be_bytes(), [0; 8], [0; 8]].concat().try_into().unwrap());
+        });
+        *edited.announcement
+    };
+    heights.zip(0..).map(sign).collect()
+}
+
+/// Returns a network at height 1 in which `SIGNER` is faulty and has the heights from 100 on.
+fn start_with_later_signer() -> Network {
+    let mut network = Network::start_managed(6);
+    network.schedule_producer(0..6, 2, 100..=30_000, SIGNER);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    network.hosts[SIGNER].is_faulty = true;
+    network
+}
+
+#[track_caller]
+fn assert_useless_bytes_within(network: &Network, byte_count_max: usize) {
+    for node in network.list_honest_nodes() {
+        for peer in network.list_honest_nodes().into_iter().filter(|peer| *peer != node) {
+            let byte_count = network.get_peer(node, peer).useless_bytes_received;
+            assert!(
+                byte_count <= byte_count_max as u64,
+                "{byte_count} bytes from {peer} to {node}"
+            );
+        }
+    }
+}
+
+#[test]
+fn commitments_for_future_heights_exhaust_no_budget_between_honest_nodes() {
+    let mut network = start_with_later_signer();
+    for announcement in sign_announcements(SIGNER, 100..20_000) {
+        network.inject_message(SIGNER, 1, &build_announce(announcement));
+    }
+    network.advance_time(100);
+    network.assert_on_time(&Block::new(PRODUCER, 2, 16 * MIB));
+    assert_useless_bytes_within(&network, 0);
+}
+
+/// A node that catches up admits every commitment, but must not pass the flood on.
+#[test]
+fn future_commitments_that_one_node_holds_do_not_spread_by_reconciliation() {
+    let mut network = start_with_later_signer();
+    network.crash_node(1);
+    for announcement in sign_announcements(SIGNER, 100..5000) {
+        network.hosts[1].stored.apply_record(Record::Commitment(announcement));
+    }
+    network.restart_node(1);
+    network.advance_time(5000);
+    assert_useless_bytes_within(&network, 0);
+
+    // Node 2 catches up from node 1 alone.
+    for peer in [0, 3, 4, 5] {
+        network.set_filter(peer, |_, message| !matches!(message, Message::SyncReply(_)));
+    }
+    network.restart_node(2);
+    network.advance_time(5000);
+    assert_eq!(network.get_node(2).get_status().commitment_count, 4901);
+    // Its peers may refuse the one burst that it forwards.
+    assert_useless_bytes_within(&network, 128 * KIB);
+}
+
+/// Pages go from the highest height down, so the block in question comes after 1.3 s.
+#[test]
+fn empty_reply_does_not_end_catch_up_while_an_honest_one_makes_progress() {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, KIB);
+    network.assert_on_time(&block);
+    network.advance_time(5000);
+    (0..2).for_each(|node| network.crash_node(node));
+    for announcement in sign_announcements(PRODUCER, 100..6000) {
+        network.hosts[0].stored.apply_record(Record::Commitment(announcement));
+    }
+    network.hosts[1].wipe_disk();
+    network.hosts[2].is_faulty = true;
+    network.set_filter(2, |_, message| {
+        if let Message::SyncReply(reply) = message {
+            **reply = SyncReply::default();
+        }
+        true
+    });
+    (0..2).for_each(|node| network.start_node(node));
+    while network.get_node(1).get_status().waiting_for.is_some() {
+        network.advance_time(1);
+    }
+    let (connection, message) =
+        (network.list_connections(1, 2)[0], block.build_conflict().build_announce());
+    network
+        .call_node(1, |node, now| node.handle_event(now, Event::Message { connection, message }));
+    network.advance_time(3000);
+    assert_eq!(network.get_accepted(1, &block), Some(block.get_commitment()));
+}
+
+#[test]
+fn header_recovers_a_commitment_that_the_rate_limit_refused() {
+    let mut network = Network::start_line(3);
+    network.assert_on_time(&Block::new(PRODUCER, 1, KIB));
+    let blocks: Vec<_> = (100..700).map(|height| Block::new(PRODUCER, height, KIB)).collect();
+    blocks.iter().for_each(|block| network.publish_witness(block));
+    network.advance_time(1000);
+    let last = blocks.last().unwrap();
+    assert_eq!(network.get_accepted(2, last), None);
+
+    network.broadcast_header(last);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(last);
+}
+
+/// Sends `count` surplus commitments for height 1 from the producer to each of its peers.
+fn start_after_surplus(count: usize) -> Network {
+    let mut network = Network::start_managed(6);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    network.hosts[PRODUCER].is_faulty = true;
+    // Beyond the cap for one height no signature is verified, so the same few will do.
+    let surplus = sign_announcements(PRODUCER, [1; 8].into_iter());
+    let messages = surplus[..3].iter().chain(surplus[3..].iter().cycle()).take(count);
+    for message in messages.copied().map(build_announce) {
+        (1..6).for_each(|peer| network.inject_message(PRODUCER, peer, &message));
+    }
+    network.advance_time(1000);
+    network
+}
+
+#[test]
+fn producer_still_pushes_after_surplus_commitments_within_its_budget() {
+    let mut network = start_after_surplus(28_000);
+    let block = Block::new(PRODUCER, 2, 8 * MIB);
+    network.publish_block(&block);
+    // An origin without subscribers waits 400 ms before it serves requests.
+    network.advance_time(300);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn producer_beyond_its_budget_is_read_again_once_it_reconnects() {
+    let mut network = start_after_surplus(60_000);
+    assert!(network.hosts[1].read_byte_counts[&PRODUCER] < 8 * MIB as u64);
+    network.restart_node(PRODUCER);
+    network.assert_on_time(&Block::new(PRODUCER, 2, 8 * MIB));
+}
+
+#[test]
+fn page_of_a_sync_reply_visits_few_descheduled_commitments() {
+    let mut network = Network::start_line(2);
+    for announcement in sign_announcements(PRODUCER, 1..400) {
+        network.inject_message(0, 1, &build_announce(announcement));
+    }
+    network.advance_time(100);
+    network.schedule_producer(0..2, 2, 1..=400, 1);
+    network.advance_time(1000);
+    network.record_messages(1);
+    network.inject_message(0, 1, &Message::SyncRequest { first_height: 0, last_height: 400 });
+    network.advance_time(15);
+    let is_paged =
+        |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.next_last_height.is_some());
+    assert_eq!(network.hosts[1].count_sent(is_paged), 1);
+}
