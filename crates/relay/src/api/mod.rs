@@ -46,6 +46,9 @@ use crate::sockets::listen_on;
 
 /// Holds a roster or a schedule of the greatest size.
 const JSON_BYTES_MAX: usize = 16 << 20;
+const API_BUFFER_BYTES: usize = 256 << 10;
+/// The least that hyper allows. The metrics listener has no token, and other hosts may reach it.
+const METRICS_BUFFER_BYTES: usize = 8 << 10;
 
 /// The state of the handlers.
 struct Api {
@@ -76,9 +79,11 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         pauses: Pauses::default(),
     });
     tokio::spawn(pauses::detect_pauses(api.clone()));
-    for (key, address, routes) in [
-        ("api.listen_address", Some(&config.api.listen_address), build_api_routes()),
-        ("metrics.listen_address", config.metrics.listen_address.as_ref(), build_health_routes()),
+    let (api_address, metrics_address) =
+        (Some(&config.api.listen_address), config.metrics.listen_address.as_ref());
+    for (key, address, routes, buffer_bytes) in [
+        ("api.listen_address", api_address, build_api_routes(), API_BUFFER_BYTES),
+        ("metrics.listen_address", metrics_address, build_health_routes(), METRICS_BUFFER_BYTES),
     ] {
         let Some(address) = address else { continue };
         let router = routes
@@ -92,7 +97,8 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
             .layer(DefaultBodyLimit::max(JSON_BYTES_MAX))
             .layer(from_fn_with_state(api.clone(), handle_request))
             .with_state(api.clone());
-        tokio::spawn(server::serve_http(listen_on(key, address, server::bind_listener)?, router));
+        let listener = listen_on(key, address, server::bind_listener)?;
+        tokio::spawn(server::serve_http(listener, router, buffer_bytes));
     }
     Ok(())
 }

@@ -24,9 +24,8 @@ use crate::sockets::accept_stream;
 /// Further clients wait in the listen backlog.
 const CONNECTIONS_MAX: usize = 4096;
 
-/// What a connection buffers in each direction, and so the most that a stalled reader pins.
-const BUFFER_BYTES_MAX: usize = 256 << 10;
-
+/// A request's head is buffered before its token is checked, on every connection at once.
+const HEAD_BYTES_MAX: usize = 8 << 10;
 /// Longer than common clients keep an idle connection, so that they close it first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -61,8 +60,9 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(CONNECTIONS_MAX as u32)
 }
 
-/// Serves `router` for as long as the runtime runs.
-pub(super) async fn serve_http(listener: TcpListener, router: Router) {
+/// Serves `router` for as long as the runtime runs. A connection buffers up to `buffer_bytes` in each
+/// direction, which is the most that a stalled client pins.
+pub(super) async fn serve_http(listener: TcpListener, router: Router, buffer_bytes: usize) {
     let connection_slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         let slot = connection_slots.clone().acquire_owned().await;
@@ -77,7 +77,8 @@ pub(super) async fn serve_http(listener: TcpListener, router: Router) {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
-            .max_buf_size(BUFFER_BYTES_MAX)
+            .max_header_size(HEAD_BYTES_MAX)
+            .max_buf_size(buffer_bytes)
             .serve_connection(TokioIo::new(stream), service);
         tokio::spawn(async move {
             tokio::select! {

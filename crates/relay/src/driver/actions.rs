@@ -123,8 +123,8 @@ impl Driver {
         }
     }
 
-    /// Logs and measures the download of a witness that came from peers.
-    fn record_completion(&self, commitment: &Commitment) {
+    /// Logs and measures the first download of a witness that came from peers.
+    fn record_completion(&mut self, commitment: &Commitment) {
         let Commitment { height, block_hash, witness_len, producer, .. } = *commitment;
         let timelines = self.relay.engine.query_node(|node| node.list_timelines(height));
         let timeline = timelines
@@ -132,7 +132,10 @@ impl Driver {
             .find(|timeline| (timeline.block_hash, timeline.producer) == (block_hash, producer));
         if let Some(timeline) = timeline.filter(|timeline| timeline.announced_by.is_some())
             && let Some(completed_at) = timeline.completed_at
+            // A timeline keeps the time of the first completion if the body is fetched again.
+            && completed_at > self.last_completed_at
         {
+            self.last_completed_at = completed_at;
             let duration =
                 Duration::from_micros(completed_at.saturating_sub(timeline.announced_at));
             info!(height, %block_hash, witness_len, download_ms = duration.as_millis(), "witness held");

@@ -93,6 +93,7 @@ pub(crate) struct Driver {
     has_pending_actions: bool,
     /// When the node caught up.
     ready_at: Option<Timestamp>,
+    last_completed_at: Timestamp,
 }
 
 impl Driver {
@@ -111,6 +112,7 @@ impl Driver {
             scratch: vec![0; READ_BYTES_MAX].into(),
             has_pending_actions: true,
             ready_at: None,
+            last_completed_at: 0,
         }
     }
 

@@ -20,7 +20,7 @@ const STARTED_PER_SOURCE_MAX: usize = 64;
 const STARTED_PER_NODE_MAX: usize = 8;
 const STARTED_UNKNOWN_MAX: usize = 256;
 /// How many of a source's started handshakes expire per [`WINDOW`] and node there. One reads
-/// up to 22 KiB with the first TLS record, so a banned peer that keeps dialing stays below 64 KiB/s.
+/// up to 24 KiB with the first TLS record, so a banned peer that keeps dialing stays below 64 KiB/s.
 const SUSTAINED_PER_NODE: usize = 2;
 const WINDOW: Duration = Duration::from_secs(1);
 

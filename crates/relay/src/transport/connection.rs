@@ -6,18 +6,19 @@ use mio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_protocol::Message;
-use witness_protocol::wire::FRAME_LEN_MAX;
+use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, RECORD_OVERHEAD_LEN};
 
 use super::Session;
 use super::frame::{Frame, FrameReader};
+use super::limited_stream::unwrap_socket;
 use super::send_queue::SendQueue;
 use super::socket::{BbrRestarter, ReceiveBuffer};
 
 /// Chunks per write while the socket takes everything.
 const BATCH_CHUNKS_MAX: usize = 3;
-/// What a frame may take on the wire beyond its length: its prefix, one TLS record header and tag,
-/// and a share for further records.
-const FRAME_OVERHEAD_BYTES: usize = 4 + 22;
+/// What a frame may take on the wire beyond its length: its prefix and one TLS record, which the core
+/// charges with it, and a share for further records.
+const FRAME_OVERHEAD_BYTES: usize = FRAME_PREFIX_LEN + RECORD_OVERHEAD_LEN;
 const FRAME_OVERHEAD_DIVISOR: usize = 128;
 /// An unfinished frame and an unfinished TLS record are shorter than this.
 const UNFRAMED_LEN_MAX: usize = 2 * FRAME_LEN_MAX;
@@ -52,15 +53,14 @@ impl Connection {
         };
         // `write_queued_frames` bounds what is encrypted at a time.
         tls.set_buffer_limit(None);
-        let unframed_len =
-            tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+        let socket = unwrap_socket(socket)?;
         Ok(Self {
             bbr_restarter: BbrRestarter::new((&socket).into(), session.bbr_restart_interval),
             receive_buffer: session.receive_buffer,
             socket: TcpStream::from_std(socket.into_std()?),
             tls,
             frame_reader: FrameReader::default(),
-            unframed_len,
+            unframed_len: session.surplus_len,
             send_queue: SendQueue::default(),
             // The handshake may have read the first frames already.
             is_readable: true,

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 
+use super::limited_stream::{LimitedStream, limit_stream, remove_limit};
 use super::socket::{SocketOptions, get_rtt};
 use super::{Session, tls};
 use crate::sockets::resolve_address;
@@ -119,7 +120,8 @@ impl Endpoint {
         let stream = self.connect_tcp(address).await?;
         // An IP address as the server name omits the SNI extension.
         let server_name = stream.peer_addr()?.ip().into();
-        let session = self.complete_handshake(self.connector.connect(server_name, stream)).await?;
+        let handshake = self.connector.connect(server_name, limit_stream(stream));
+        let session = self.complete_handshake(handshake).await?;
         if session.identity != expected {
             return Err(HandshakeError::UnexpectedIdentity { expected, actual: session.identity });
         }
@@ -128,7 +130,7 @@ impl Endpoint {
 
     /// Performs the handshake on an accepted stream. The caller decides whether to admit the identity.
     pub async fn accept(&self, stream: TcpStream) -> Result<Session, HandshakeError> {
-        self.complete_handshake(self.acceptor.accept(stream)).await
+        self.complete_handshake(self.acceptor.accept(limit_stream(stream))).await
     }
 
     async fn connect_tcp(&self, address: &str) -> Result<TcpStream, HandshakeError> {
@@ -146,7 +148,7 @@ impl Endpoint {
         Err(last_error)
     }
 
-    async fn complete_handshake<S: Into<TlsStream<TcpStream>>>(
+    async fn complete_handshake<S: Into<TlsStream<LimitedStream>>>(
         &self,
         handshake: impl Future<Output = io::Result<S>>,
     ) -> Result<Session, HandshakeError> {
@@ -157,9 +159,11 @@ impl Endpoint {
 
     async fn check_peer(
         &self,
-        mut stream: TlsStream<TcpStream>,
+        mut stream: TlsStream<LimitedStream>,
     ) -> Result<Session, HandshakeError> {
+        let surplus_len = remove_limit(stream.get_mut().0);
         let (socket, tls_state) = stream.get_ref();
+        let socket: &TcpStream = socket.writer().as_ref();
         let identity = tls::get_peer_identity(tls_state).map_err(io::Error::other)?;
         if identity == self.identity {
             return Err(HandshakeError::OwnIdentity);
@@ -180,6 +184,14 @@ impl Endpoint {
         options.set_congestion_control(socket, rtt);
         let bbr_restart_interval = options.bbr_restart_interval;
         let receive_buffer = options.get_receive_buffer();
-        Ok(Session { stream, identity, address, rtt, bbr_restart_interval, receive_buffer })
+        Ok(Session {
+            stream,
+            identity,
+            address,
+            rtt,
+            surplus_len,
+            bbr_restart_interval,
+            receive_buffer,
+        })
     }
 }

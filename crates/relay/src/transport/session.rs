@@ -6,25 +6,27 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use witness_commitment::{PublicKey, RawChunk};
 use witness_protocol::Message;
 use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_frame_len, decode_message, encode_message};
 
+use super::LimitedStream;
 use crate::buffer_pool::Buffer;
 
 /// A connection whose peer has proved its identity and has the same protocol version and chain ID.
 #[derive(Debug)]
 pub struct Session {
     /// The encrypted stream, on which frames follow.
-    pub stream: TlsStream<TcpStream>,
+    pub stream: TlsStream<LimitedStream>,
     /// The peer's identity.
     pub identity: PublicKey,
     /// The peer's socket address.
     pub address: SocketAddr,
     /// The round-trip time during the handshake.
     pub rtt: Duration,
+    /// What the handshake read beyond its usual length. Frames may account for it.
+    pub(super) surplus_len: usize,
     pub(super) bbr_restart_interval: Duration,
     pub(super) receive_buffer: super::socket::ReceiveBuffer,
 }

@@ -195,3 +195,17 @@ async fn warns_about_a_congestion_control_that_the_kernel_refuses() {
     assert!(warnings.iter().any(|warning| warning.contains("modprobe tcp_missing")));
     assert_relays(&network, 1, 1).await;
 }
+
+#[tokio::test]
+async fn ends_a_handshake_that_exceeds_its_byte_limit() {
+    let key = SecretKey::from_bytes([1; 32]);
+    let endpoint = Endpoint::new(&key, PROTOCOL_VERSION, &get_chain_id(), None).unwrap();
+    let listener = endpoint.bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    // Three handshake records of 16 KiB, with the start of a ClientHello of 65,280 bytes.
+    let mut record = vec![22, 3, 1, 0x40, 0, 1, 0, 0xff, 0];
+    record.resize(5 + (16 << 10), 0);
+    let (bytes, (stream, _)) = (record.repeat(3), listener.accept().await.unwrap());
+    let (result, _) = tokio::join!(endpoint.accept(stream), client.write_all(&bytes));
+    assert!(matches!(result, Err(HandshakeError::Io(_))), "{result:?}");
+}

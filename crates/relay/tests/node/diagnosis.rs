@@ -128,3 +128,21 @@ async fn refuses_the_data_directory_of_another_chain() {
     fs::write(node.get_data_directory().join("chain-notes.txt"), "").unwrap();
     node.start_ready().await;
 }
+
+#[tokio::test]
+async fn download_histogram_counts_a_witness_once_although_it_is_fetched_again() {
+    let mut network = Network::create_line(2);
+    (network[1].config.storage.memory_cache_mib, network[1].config.storage.disk_cache_mib) = (1, 0);
+    network.start_all().await;
+    let blocks = [1, 2, 3].map(|height| Block::generate(height, 1 << 20));
+    for block in &blocks {
+        network[0].publish(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+    }
+    network[1].assert_delivers(&blocks[0]).await;
+    wait_for_metric(&network[1], "witnesses_completed_total 4").await;
+    // The driver has executed the completion's action before it answers this call.
+    network[1].client.put_finalized(0).await.unwrap();
+    let metrics = network[1].client.get_metrics().await.unwrap();
+    assert!(metrics.contains("witness_download_seconds_count 3\n"), "{metrics}");
+}

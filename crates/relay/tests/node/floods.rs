@@ -1,10 +1,11 @@
-//! Floods of small frames, of which one read of a socket holds thousands.
+//! The memory that a flood from a peer or from a client can occupy.
 
 use std::fs;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncWriteExt, copy, sink, split};
+use tokio::net::TcpStream;
 use witness_commitment::RawChunk;
 use witness_protocol::Message;
 use witness_protocol::wire::encode_message;
@@ -59,4 +60,23 @@ async fn holds_no_replies_beyond_the_sync_budget() {
     send_flood(connection, &Message::SyncRequest { first_height: 0, last_height: 100 }).await;
     let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
     assert!(growth_kib < 48 << 10, "the peak resident memory grew by {growth_kib} KiB");
+}
+
+#[tokio::test]
+async fn buffers_no_long_request_head_for_a_client_without_a_token() {
+    let mut network = Network::create(1);
+    network[0].config.storage.memory_cache_mib = 16;
+    network.start_all().await;
+    let head = [b"GET /healthz HTTP/1.1\r\nX: ", &[b'x'; 200 << 10][..]].concat();
+    let (initial_kib, mut streams) = (read_peak_rss_kib(&network[0]), Vec::new());
+    for _ in 0..400 {
+        let address = network[0].config.api.listen_address.as_str();
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        // The node may close the connection before the end.
+        let _ = stream.write_all(&head).await;
+        streams.push(stream);
+    }
+    network[0].client.get_status().await.unwrap();
+    let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
+    assert!(growth_kib < 24 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
