@@ -13,6 +13,8 @@ use crate::peer::{Peer, Slot};
 use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, PeerRole, Timestamp, TreeId};
 
+/// The time in which a witness is promised to reach every node.
+pub(crate) const DEADLINE_US: u64 = 1500 * MILLISECOND_US;
 /// A download without a new chunk for this long is stalled.
 const STALL_US: u64 = 600 * MILLISECOND_US;
 
@@ -290,6 +292,12 @@ impl<V> Transfer<V> {
 
     pub fn is_live(&self) -> bool {
         !self.priority.is_background
+    }
+
+    /// Returns the `is_live` flag for a peer that may have missed the announcement. Past the deadline
+    /// that peer only catches up, and must not compete with the next block.
+    pub fn is_announced_live(&self, now: Timestamp) -> bool {
+        self.is_live() && (now < self.opened_at + DEADLINE_US || self.is_downloading())
     }
 
     pub fn is_complete(&self) -> bool {

@@ -52,7 +52,8 @@ impl<S: ChunkScheme> Node<S> {
             // A chunk must follow its announcement on the same connection.
             if transfer.is_live() || !transfer.is_complete() {
                 let announcement = Box::new(*transfer.announcement);
-                let message = Message::Announce { announcement, is_live: transfer.is_live() };
+                let message =
+                    Message::Announce { announcement, is_live: transfer.is_announced_live(now) };
                 self.actions.push_back(Action::Send { connection, message });
             }
         }

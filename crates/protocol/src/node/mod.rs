@@ -3,7 +3,7 @@
 //! | Module | Owns |
 //! |---|---|
 //! | **The chain** | |
-//! | `validator`, `query` | the validator's calls, publishing included; states and delivery |
+//! | `validator`, `delivery`, `query` | the validator's calls, publishing included; states and delivery; status listings |
 //! | `announce` | which commitments are accepted; equivocation; pruning |
 //! | `sync`, `unscheduled` | reconciliation and catch-up, also beyond the schedule |
 //! | **Peers** | |
@@ -12,7 +12,7 @@
 //! | `padding` | the warm-up of new connections |
 //! | `blame` | offenses, budgets, bans and flooders |
 //! | **Downloading** | |
-//! | `fetch`, `cache` | which witnesses to transfer; which bodies to keep in memory |
+//! | `fetch`, `transfers`, `cache` | which bodies to download; the priority and lifetime of a transfer; which bodies to keep in memory |
 //! | `receive` | credit and verification of a chunk |
 //! | `pull`, `requests` | which chunks to request from whom; windows and timeouts |
 //! | `hedge`, `slow_link` | the last chunks of a slow download; a link of a few Mbit/s |
@@ -34,6 +34,7 @@ mod blame;
 mod bypass;
 mod cache;
 mod connection;
+mod delivery;
 mod duty;
 mod duty_check;
 mod entry;
@@ -61,6 +62,7 @@ mod status;
 mod stripes;
 mod sync;
 mod topology;
+mod transfers;
 mod unscheduled;
 mod uplink;
 mod validator;

@@ -1,7 +1,6 @@
 //! The offers of peers, which arrive in their heartbeats.
 
 use super::blame::{Outcome, Usefulness, build_malformed};
-
 use super::{Node, TransferIndex};
 use crate::peer::Slot;
 use crate::transfer::Offer;
@@ -30,8 +29,8 @@ impl<S: ChunkScheme> Node<S> {
         let is_live_exchange = transfer.is_live() && !transfer.exchanges[slot].was_reset;
         let has_new_chunks = self.record_offers(now, transfer_index, slot, have);
         let transfer = &mut self.transfers[transfer_index];
-        if is_first && transfer.held_count > 0 {
-            // The peer may have discarded what it was sent before it opened its own transfer.
+        if is_first && (transfer.held_count > 0 || !transfer.is_live()) {
+            // The peer may have discarded this node's offer before it opened its own transfer.
             transfer.exchanges[slot].sent_version = None;
             self.next_tick_at = self.next_tick_at.min(now + super::SWARM_TICK_US);
         }

@@ -7,6 +7,7 @@
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::Peer;
+use crate::transfer::Transfer;
 use crate::{Bypass, ChunkScheme, PeerRole, Timestamp};
 
 /// One copy of a witness, and the weight of a member in a cell without sentries.
@@ -95,6 +96,17 @@ impl<S: ChunkScheme> Node<S> {
         peers.filter(move |peer| self.is_sentry_of(peer) && peer.is_live(now))
     }
 
+    /// Iterates over the private peers that have requested a chunk which this node holds.
+    pub(super) fn list_waiting_private_peers<'a>(
+        &'a self,
+        transfer: &'a Transfer<S::Verified>,
+    ) -> impl Iterator<Item = &'a Peer> {
+        (transfer.requesters.iter())
+            .filter(|slot| !transfer.exchanges[**slot].servable.is_empty())
+            .map(|slot| &self.peers[*slot])
+            .filter(|peer| self.is_sentry_of(peer))
+    }
+
     pub(super) fn update_shares(&mut self, now: Timestamp) {
         let private_percent =
             self.list_private_peers(now).map(|peer| peer.private_percent.min(COPY_PERCENT)).sum();
@@ -167,13 +179,9 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
     ) -> Option<Timestamp> {
         let transfer = &self.transfers[transfer_index];
-        let is_waiting = transfer.requesters.iter().any(|slot| {
-            let peer = &self.peers[*slot];
-            self.is_sentry_of(peer)
-                && peer.is_blocked
-                && peer.is_live(now)
-                && !transfer.exchanges[*slot].servable.is_empty()
-        });
+        let is_waiting = self
+            .list_waiting_private_peers(transfer)
+            .any(|peer| peer.is_blocked && peer.is_live(now));
         (is_waiting && transfer.origin.is_none() && transfer.duty_pushes.is_empty())
             .then(|| {
                 transfer.public_sent_at

@@ -119,7 +119,9 @@ impl<S: ChunkScheme> Node<S> {
             }
             reply.equivocations.extend(entry.equivocation.as_deref());
             if let Some((id, announcement)) = entry.choice {
-                let is_live = self.find_transfer(&id).is_some_and(|t| self.transfers[t].is_live());
+                let is_live = self
+                    .find_transfer(&id)
+                    .is_some_and(|t| self.transfers[t].is_announced_live(now));
                 reply.announcements.push((*announcement, is_live));
             }
         }
