@@ -6,7 +6,7 @@ use std::time::Instant;
 use clap::Parser;
 use witness_checker::check_history;
 use witness_scenario::{Plan, Scenario};
-use witness_simulator::{Options, generate_scenario, simulate};
+use witness_simulator::{Options, generate_scenario, retain_freed_memory, simulate};
 
 /// As in `witness-testnet`.
 #[global_allocator]
@@ -38,6 +38,7 @@ struct Arguments {
 }
 
 fn main() -> anyhow::Result<()> {
+    retain_freed_memory();
     let arguments = Arguments::parse();
     let mut scenario = match &arguments.scenario {
         Some(path) => Scenario::load(path)?,

@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use clap::Parser;
 use witness_checker::{Rule, check_history};
 use witness_scenario::{Plan, Scenario, WitnessSizes};
-use witness_simulator::{Options, simulate};
+use witness_simulator::{Options, retain_freed_memory, simulate};
 
 const COLUMNS: &str = "node_count,size_kib,floor_ms,median_ms,worst_ms,mean_connection_count,\
                        max_connection_count,cpu_ms_per_block,download_ratio";
@@ -35,6 +35,7 @@ struct Arguments {
 }
 
 fn main() -> Result<()> {
+    retain_freed_memory();
     let arguments = Arguments::parse();
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.chain.block_count = arguments.block_count.get();

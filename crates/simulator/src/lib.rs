@@ -5,8 +5,9 @@
 //! Chunks are symbols instead of bytes. `docs/simulator.md` describes the models and their limits,
 //! and [`calibration`] has their constants.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
+mod allocator;
 pub mod calibration;
 mod cpu;
 mod diagnostics;
@@ -20,6 +21,7 @@ mod symbolic;
 mod time;
 mod trial;
 
+pub use allocator::retain_freed_memory;
 pub use generator::generate_scenario;
 pub use run::{NodeLoad, Options, Outcome, SimulationError, run_scenario, simulate};
 pub use trial::{Trial, run_trial};

@@ -22,7 +22,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use witness_checker::History;
 use witness_scenario::{Plan, Scenario};
-use witness_simulator::{Options, simulate};
+use witness_simulator::{Options, retain_freed_memory, simulate};
 
 use crate::cli::{Backend, CheckArguments, Cli, Command, RunArguments};
 use crate::real::Outcome;
@@ -72,6 +72,7 @@ fn run_scenario(arguments: &RunArguments) -> Result<ExitCode> {
             "the sim backend runs no processes: --data-directory, --keep-data, --relay-binary \
              and --relay-config do not apply"
         );
+        retain_freed_memory();
         let thread_count = arguments.threads.map(NonZeroUsize::get);
         let history = simulate(&plan, &Options { thread_count, ..Options::default() })?.history;
         history.write(&arguments.output)?;
