@@ -32,6 +32,33 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// Writes the configuration into a `directory` that `init` has filled.
+    fn configure(
+        binary: &Path,
+        directory: PathBuf,
+        peer_address: SocketAddr,
+        api_address: SocketAddr,
+        neighbors: &[&String],
+    ) -> Result<Self> {
+        let config = format!(
+            "chain_id = 'benchmark'
+             data_directory = 'data'
+             identity_key_file = 'identity.key'
+             producer_key_files = ['producer.key']
+             network.listen_address = '{peer_address}'
+             network.peers = {neighbors:?}
+             network.uplink_mbit = {UPLINK_MBIT}
+             network.max_witness_mib = {MAX_WITNESS_MIB}
+             storage.disk_cache_mib = {DISK_CACHE_MIB}
+             api.listen_address = '{api_address}'"
+        );
+        fs::write(directory.join("config.toml"), config)?;
+        let token = fs::read_to_string(directory.join("api.token"))?.trim().to_owned();
+        let client = Client::new(&format!("http://{api_address}"), &token)?;
+        let binary = binary.to_owned();
+        Ok(Self { client, api_address, token, directory, binary, process: None })
+    }
+
     pub fn build_command(&self) -> Command {
         build_command(&self.binary, &self.directory)
     }
@@ -93,23 +120,13 @@ impl Network {
             let neighbors = [index.checked_sub(1), Some(index + 1)].into_iter().flatten();
             let neighbors: Vec<_> = neighbors.filter_map(|index| peers.get(index)).collect();
             let (peer_address, api_address) = (peer_addresses[index], api_addresses[index]);
-            let config = format!(
-                "chain_id = 'benchmark'
-                 data_directory = 'data'
-                 identity_key_file = 'identity.key'
-                 producer_key_files = ['producer.key']
-                 network.listen_address = '{peer_address}'
-                 network.peers = {neighbors:?}
-                 network.uplink_mbit = {UPLINK_MBIT}
-                 network.max_witness_mib = {MAX_WITNESS_MIB}
-                 storage.disk_cache_mib = {DISK_CACHE_MIB}
-                 api.listen_address = '{api_address}'"
-            );
-            fs::write(directory.join("config.toml"), config)?;
-            let token = fs::read_to_string(directory.join("api.token"))?.trim().to_owned();
-            let client = Client::new(&format!("http://{api_address}"), &token)?;
-            let binary = binary.to_owned();
-            relays.push(Relay { client, api_address, token, directory, binary, process: None });
+            relays.push(Relay::configure(
+                binary,
+                directory,
+                peer_address,
+                api_address,
+                &neighbors,
+            )?);
         }
         let mut network = Self { relays, producer, last_height: 0, _directory: root };
         for index in 0..node_count {

@@ -55,87 +55,113 @@ struct NodeCounters {
     sent: Counter,
     padding: Counter,
     cpu_ms: Counter,
+    /// The part of `sent` that went to the checker's probing peer.
+    probed_bytes: u64,
+}
+
+impl NodeCounters {
+    fn get_uploaded_bytes(&self) -> u64 {
+        self.sent.total.saturating_sub(self.probed_bytes)
+    }
+}
+
+/// The samples of the honest nodes.
+struct Samples {
+    /// By node index.
+    counters: Vec<NodeCounters>,
+    /// In time order.
+    resources: Vec<(i64, Resources)>,
+    max_flood_read_bytes: u64,
+}
+
+impl Samples {
+    fn collect(run: &Run) -> Self {
+        let counters = vec![NodeCounters::default(); run.nodes.len()];
+        let mut samples = Self { counters, resources: Vec::new(), max_flood_read_bytes: 0 };
+        let records = run.records.iter().filter(|record| is_honest(run, record.node));
+        records.for_each(|record| samples.add_record(record));
+        samples
+    }
+
+    fn add_record(&mut self, record: &Record) {
+        let NodeCounters { received, sent, padding, cpu_ms, probed_bytes } =
+            &mut self.counters[record.node];
+        match record.event {
+            Event::ProcessStarted => {
+                for counter in [received, sent, padding, cpu_ms] {
+                    counter.last_sample = 0;
+                }
+            }
+            Event::TrafficSampled(traffic) => {
+                received.add_sample(traffic.payload_received_bytes);
+                sent.add_sample(traffic.payload_sent_bytes);
+                padding.add_sample(traffic.padding_received_bytes);
+            }
+            Event::ResourcesSampled(sample) => {
+                cpu_ms.add_sample(sample.cpu_ms);
+                if record.time_us <= 0 {
+                    cpu_ms.total = 0;
+                }
+                self.resources.push((record.time_us, sample));
+            }
+            Event::ProbeFinished { payload_bytes } => *probed_bytes += payload_bytes,
+            Event::FloodRead { byte_count, .. } => {
+                self.max_flood_read_bytes = self.max_flood_read_bytes.max(byte_count);
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Usage {
     pub(crate) fn measure(run: &Run) -> Self {
-        let is_honest = |node: NodeIndex| run.nodes[node].adversary.is_none();
-        let mut counters = vec![NodeCounters::default(); run.nodes.len()];
-        let mut probed_bytes = vec![0; run.nodes.len()];
-        let mut resources = Vec::new();
-        let mut max_flood_read_bytes = 0;
-        for &Record { time_us, node, ref event } in
-            run.records.iter().filter(|it| is_honest(it.node))
-        {
-            let NodeCounters { received, sent, padding, cpu_ms } = &mut counters[node];
-            match *event {
-                Event::ProcessStarted => {
-                    for counter in [received, sent, padding, cpu_ms] {
-                        counter.last_sample = 0;
-                    }
-                }
-                Event::TrafficSampled(traffic) => {
-                    received.add_sample(traffic.payload_received_bytes);
-                    sent.add_sample(traffic.payload_sent_bytes);
-                    padding.add_sample(traffic.padding_received_bytes);
-                }
-                Event::ResourcesSampled(sample) => {
-                    cpu_ms.add_sample(sample.cpu_ms);
-                    if time_us <= 0 {
-                        cpu_ms.total = 0;
-                    }
-                    resources.push((time_us, sample));
-                }
-                Event::ProbeFinished { payload_bytes } => probed_bytes[node] += payload_bytes,
-                Event::FloodRead { byte_count, .. } => {
-                    max_flood_read_bytes = max_flood_read_bytes.max(byte_count);
-                }
-                _ => {}
-            }
-        }
-
-        for (node, probed_bytes) in counters.iter_mut().zip(probed_bytes) {
-            node.sent.total = node.sent.total.saturating_sub(probed_bytes);
-        }
-
-        let (mut published_bytes, mut held_bytes) = (0, 0);
-        for (block, timeline) in run.plan.blocks.iter().zip(&run.blocks) {
-            let holders = (0..run.nodes.len()).filter(|&node| {
-                node != block.producer
-                    && is_honest(node)
-                    && timeline.deliveries[node].held_us.is_some()
-            });
-            held_bytes += holders.count() as u64 * block.witness_len;
-            published_bytes += block.witness_len;
-        }
+        let Samples { counters, resources, max_flood_read_bytes } = Samples::collect(run);
         let sum = |select: fn(&NodeCounters) -> Counter| {
             counters.iter().map(|node| select(node).total).fold(0, u64::saturating_add)
         };
-        let has_traffic = sum(|node| node.received) > 0;
         let divide =
             |total: u64, divisor: u64| (divisor > 0).then(|| total as f64 / divisor as f64);
+        let has_traffic = sum(|node| node.received) > 0;
+        let held_bytes = count_held_bytes(run);
+        let published_bytes = run.plan.blocks.iter().map(|block| block.witness_len).sum();
         let busiest_node = (0..counters.len())
-            .max_by_key(|&node| counters[node].sent.total)
+            .max_by_key(|&node| counters[node].get_uploaded_bytes())
             .filter(|_| has_traffic);
-        let honest_count = (0..run.nodes.len()).filter(|&node| is_honest(node)).count();
+        let honest_count = (0..run.nodes.len()).filter(|&node| is_honest(run, node)).count();
+        let node_block_count = (honest_count * run.blocks.len()) as u64;
         let peak_rss_kib = resources.iter().map(|(_, it)| it.peak_rss_kib.max(it.rss_kib)).max();
 
         Self {
             download_ratio: divide(sum(|node| node.received), held_bytes).filter(|_| has_traffic),
             padding_ratio: divide(sum(|node| node.padding), held_bytes).filter(|_| has_traffic),
             max_upload_ratio: busiest_node
-                .and_then(|node| divide(counters[node].sent.total, published_bytes)),
+                .and_then(|node| divide(counters[node].get_uploaded_bytes(), published_bytes)),
             busiest_node,
             max_rss_mib: peak_rss_kib.map(convert_to_mib),
-            cpu_ms_per_block: divide(
-                sum(|node| node.cpu_ms),
-                (honest_count * run.blocks.len()) as u64,
-            )
-            .filter(|_| !resources.is_empty()),
+            cpu_ms_per_block: divide(sum(|node| node.cpu_ms), node_block_count)
+                .filter(|_| !resources.is_empty()),
             max_flood_read_bytes,
             resource_trend: compute_trend(&resources),
         }
     }
+}
+
+fn is_honest(run: &Run, node: NodeIndex) -> bool {
+    run.nodes[node].adversary.is_none()
+}
+
+/// Sums the witnesses that honest nodes came to hold, other than their own.
+fn count_held_bytes(run: &Run) -> u64 {
+    let blocks = run.plan.blocks.iter().zip(&run.blocks);
+    let held_bytes = blocks.map(|(block, timeline)| {
+        let holders = (0..run.nodes.len()).filter(|&node| {
+            node != block.producer
+                && is_honest(run, node)
+                && timeline.deliveries[node].held_us.is_some()
+        });
+        holders.count() as u64 * block.witness_len
+    });
+    held_bytes.sum()
 }
 
 /// `samples` are in time order. Periods without a sample are omitted.

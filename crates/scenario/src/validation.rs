@@ -138,9 +138,13 @@ fn validate_chain(scenario: &Scenario) -> Result<(), ScenarioError> {
     let delay = chain.header_delay_ms;
     check_range("chain.header_delay_ms.min", delay.min, -TIME_MS_MAX, TIME_MS_MAX)?;
     check_range("chain.header_delay_ms.max", delay.max, delay.min, TIME_MS_MAX)?;
+    validate_witness_sizes(scenario)?;
+    validate_producers(scenario)
+}
 
+fn validate_witness_sizes(scenario: &Scenario) -> Result<(), ScenarioError> {
     let key = "chain.witness_kib";
-    let sizes_kib = match &chain.witness_kib {
+    let sizes_kib = match &scenario.chain.witness_kib {
         WitnessSizes::Cycled(sizes_kib) => sizes_kib.clone(),
         WitnessSizes::Uniform(bounds) => {
             require!(
@@ -163,7 +167,11 @@ fn validate_chain(scenario: &Scenario) -> Result<(), ScenarioError> {
             limit_mib * 1024
         );
     }
+    Ok(())
+}
 
+fn validate_producers(scenario: &Scenario) -> Result<(), ScenarioError> {
+    let chain = &scenario.chain;
     if let Some(regions) = &chain.producer_regions {
         let key = "chain.producer_regions";
         require!(!regions.is_empty(), key, "the list is empty");

@@ -13,7 +13,7 @@ use witness_scenario::{
 const REGIONS: [&str; 3] = ["eu", "us", "ap"];
 
 /// Less than the heartbeats of a cell need. Such a throttle always ends, and the node must recover.
-const STARVING_MBIT: f64 = 0.5;
+const SUB_HEARTBEAT_MBIT: f64 = 0.5;
 
 const FLOODER_COUNT_MAX: f64 = 8.0;
 
@@ -205,8 +205,8 @@ impl Generator {
             DelaySchedule,
         ]);
         let duration_ms_max = self.choose(&[500, 3000, 12_000]);
-        let mbit = (kind == Throttle).then(|| self.choose(&[STARVING_MBIT, 10.0, 100.0]));
-        let has_end = self.rng.random_bool(0.8) || mbit == Some(STARVING_MBIT);
+        let mbit = (kind == Throttle).then(|| self.choose(&[SUB_HEARTBEAT_MBIT, 10.0, 100.0]));
+        let has_end = self.rng.random_bool(0.8) || mbit == Some(SUB_HEARTBEAT_MBIT);
         FaultSection {
             kind,
             at_ms: self.draw_time_ms(&scenario.chain),

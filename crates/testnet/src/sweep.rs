@@ -30,6 +30,14 @@ pub struct SweepArguments {
     jobs: Option<usize>,
 }
 
+/// What the summary needs of one scenario.
+struct Verdict {
+    has_failed: bool,
+    uses_cubic: bool,
+    missed_block_count: usize,
+    due_block_count: usize,
+}
+
 pub fn run_sweep(arguments: &SweepArguments) -> Result<ExitCode> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.jobs.unwrap_or(0)).build()?;
     let progress = ProgressBar::new(arguments.count.into());
@@ -43,34 +51,31 @@ pub fn run_sweep(arguments: &SweepArguments) -> Result<ExitCode> {
             progress.suspend(|| print_progress!("{}: {failure}", path.display()));
         }
         progress.inc(1);
-        let (missed_count, due_count) = (trial.missed_deadlines.len(), trial.due_block_count);
-        let cubic_count =
-            usize::from(trial.scenario.transport.congestion_control == CongestionControl::Cubic);
-        Ok([
-            usize::from(!trial.failures.is_empty()),
-            missed_count,
-            due_count,
-            missed_count * cubic_count,
-            due_count * cubic_count,
-        ])
+        Ok(Verdict {
+            has_failed: !trial.failures.is_empty(),
+            uses_cubic: trial.scenario.transport.congestion_control == CongestionControl::Cubic,
+            missed_block_count: trial.missed_deadlines.len(),
+            due_block_count: trial.due_block_count,
+        })
     };
-    let counts: Vec<[usize; 5]> = pool.install(|| {
-        (0..arguments.count)
-            .into_par_iter()
-            .with_max_len(1)
-            .map(run_scenario)
-            .collect::<Result<_>>()
-    })?;
+    let indexes = (0..arguments.count).into_par_iter().with_max_len(1);
+    let verdicts: Vec<Verdict> =
+        pool.install(|| indexes.map(run_scenario).collect::<Result<_>>())?;
     progress.finish_and_clear();
 
-    let [failed_count, missed_count, due_count, cubic_missed_count, cubic_due_count] =
-        [0, 1, 2, 3, 4].map(|column| counts.iter().map(|row| row[column]).sum::<usize>());
-    println!("{missed_count} of {due_count} blocks with a deadline were delivered after it");
-    println!(
-        "of those, with congestion_control = \"cubic\": {cubic_missed_count} of {cubic_due_count}"
-    );
-    println!("sweep: {} passed, {failed_count} failed", counts.len() - failed_count);
+    let missed = format_missed_blocks(verdicts.iter());
+    println!("{missed} blocks with a deadline were delivered after it");
+    let missed = format_missed_blocks(verdicts.iter().filter(|verdict| verdict.uses_cubic));
+    println!("of those, with congestion_control = \"cubic\": {missed}");
+    let failed_count = verdicts.iter().filter(|verdict| verdict.has_failed).count();
+    println!("sweep: {} passed, {failed_count} failed", verdicts.len() - failed_count);
     Ok(if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn format_missed_blocks<'a>(verdicts: impl Iterator<Item = &'a Verdict> + Clone) -> String {
+    let missed_count: usize = verdicts.clone().map(|verdict| verdict.missed_block_count).sum();
+    let due_count: usize = verdicts.map(|verdict| verdict.due_block_count).sum();
+    format!("{missed_count} of {due_count}")
 }
 
 /// Writes the scenario with its failures as comments.

@@ -19,6 +19,27 @@ struct Miss {
 
 /// Adds at most one violation per rule for the block.
 pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mut Violations) {
+    check_publish(run, obligation, violations);
+    if obligation.exemption.is_some() {
+        return;
+    }
+    let due_misses = obligation.receivers.iter().filter_map(|&it| check_due(run, obligation, it));
+    let late_misses =
+        (0..run.nodes.len()).filter_map(|it| check_late_schedule(run, obligation, it));
+    let mut misses: BTreeMap<Rule, Vec<Miss>> = BTreeMap::new();
+    for miss in due_misses.chain(late_misses) {
+        misses.entry(miss.rule).or_default().push(miss);
+    }
+    let name = run.describe_block(obligation.block.sequence);
+    for (rule, mut misses) in misses {
+        misses.sort_by_key(|miss| std::cmp::Reverse(miss.time_us));
+        violations
+            .add_violation(rule, format!("{name}: {}", describe_misses(obligation, rule, &misses)));
+    }
+}
+
+/// The publish call of a running producer succeeds, and a witness that it confirms is never lost.
+fn check_publish(run: &Run, obligation: &Obligation, violations: &mut Violations) {
     let block = obligation.block;
     let name = run.describe_block(block.sequence);
     if block.fault.is_none() && obligation.is_producer_running() {
@@ -40,22 +61,6 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
             "{name}: the publish call succeeded, but node {node} never got the witness after the producer's restart"
         );
         violations.add_violation(Rule::LostPublish, detail);
-    }
-    if obligation.exemption.is_some() {
-        return;
-    }
-
-    let due_misses = obligation.receivers.iter().filter_map(|&it| check_due(run, obligation, it));
-    let late_misses =
-        (0..run.nodes.len()).filter_map(|it| check_late_schedule(run, obligation, it));
-    let mut misses: BTreeMap<Rule, Vec<Miss>> = BTreeMap::new();
-    for miss in due_misses.chain(late_misses) {
-        misses.entry(miss.rule).or_default().push(miss);
-    }
-    for (rule, mut misses) in misses {
-        misses.sort_by_key(|miss| std::cmp::Reverse(miss.time_us));
-        violations
-            .add_violation(rule, format!("{name}: {}", describe_misses(obligation, rule, &misses)));
     }
 }
 

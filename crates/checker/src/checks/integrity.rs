@@ -13,11 +13,22 @@ use crate::{BlockSequence, Content, Event, NodeIndex, Record, Rule};
 /// A commitment that a node has reserved is accepted within this time, unless an outage intervenes.
 const ACCEPTANCE_DELAY_US_MAX: i64 = 250_000;
 
+/// The rule that a record breaks, and the end of the sentence that describes it.
+type Problem = (Rule, String);
+
+/// The first commitment that each node gave out for a block.
+#[derive(Default)]
+struct Choices {
+    /// With its time. Only for blocks with two signed commitments. The choice binds across every
+    /// restart: a node with an old or empty disk must catch up first.
+    signed: BTreeMap<(NodeIndex, BlockSequence), (Content, i64)>,
+    /// By node, block, height, signer and the node's count of lost disks. Peers with the newer
+    /// schedule never saw such a choice, and cannot restore it.
+    forged: BTreeMap<(NodeIndex, BlockSequence, u64, NodeIndex, usize), Content>,
+}
+
 pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
-    // Only a block with two signed commitments needs each node's choice remembered. The choice
-    // binds across every restart: a node with an old or empty disk must catch up first.
-    let mut choices = BTreeMap::new();
-    let mut forged_choices = BTreeMap::new();
+    let mut choices = Choices::default();
     for record in run.records {
         let &Record { time_us, node, ref event } = record;
         let (block, content, action) = match *event {
@@ -29,44 +40,76 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
         if !is_honest_for_block(run, record, block) {
             continue;
         }
-        let mut add_violation = |rule, problem: String| {
+        let planned = &run.plan.blocks[block];
+        let content_problem = match *event {
+            Event::CommitmentRead { height, signer, .. }
+                if (height, signer) != (planned.height, Some(planned.producer)) =>
+            {
+                choices.check_forged(run, record, block, content, height, signer)
+            }
+            _ => find_mismatch(run, record, block, content)
+                .or_else(|| choices.check_signed(run, record, block, content)),
+        };
+        for (rule, problem) in content_problem.into_iter().chain(check_header(run, record, block)) {
             let (name, time_ms) = (run.describe_block(block), convert_to_ms(time_us));
             let subject = format!("{name}: node {node} {action} {content} at {time_ms:.0} ms");
             violations.add_violation(rule, format!("{subject}, {problem}"));
-        };
-        let timeline = &run.blocks[block];
-        let planned = &run.plan.blocks[block];
-        if let Event::CommitmentRead { height, signer, .. } = *event
-            && (height, signer) != (planned.height, Some(planned.producer))
-        {
-            if !signer.is_some_and(|signer| is_scheduled_forger(run, record, height, signer)) {
-                let signer = signer.map_or("an unknown key".to_owned(), |it| format!("node {it}"));
-                let problem = format!("under a signature of {signer} for height {height}");
-                add_violation(Rule::UnsignedCommitment, problem);
-                continue;
-            }
-            // Peers with the newer schedule never saw this choice, and cannot restore it.
-            let loss_count =
-                run.nodes[node].disk_losses_us.iter().filter(|&&it| it <= time_us).count();
-            let key = (node, block, height, signer, loss_count);
-            let choice = *forged_choices.entry(key).or_insert(content);
-            if choice != content {
-                add_violation(Rule::ChangedCommitment, format!("after it had accepted {choice}"));
-            }
-        } else if let Some((rule, problem)) = find_mismatch(run, record, block, content) {
-            add_violation(rule, problem);
-        } else if timeline.contents.len() > 1 {
-            let (choice, chosen_us) = *choices.entry((node, block)).or_insert((content, time_us));
-            if choice != content && !has_lost_choice(run, node, block, chosen_us..time_us) {
-                add_violation(Rule::ChangedCommitment, format!("after it had accepted {choice}"));
-            }
-        }
-        let has_header = timeline.deliveries[node].header_us.is_some_and(|it| it <= time_us);
-        let is_producer = node == planned.producer;
-        if matches!(event, Event::WitnessRead { .. }) && !has_header && !is_producer {
-            add_violation(Rule::ReadWithoutHeader, "before it had the header".to_owned());
         }
     }
+}
+
+impl Choices {
+    /// Checks content that the block's producer has signed.
+    fn check_signed(
+        &mut self,
+        run: &Run,
+        record: &Record,
+        block: BlockSequence,
+        content: Content,
+    ) -> Option<Problem> {
+        if run.blocks[block].contents.len() <= 1 {
+            return None;
+        }
+        let &Record { time_us, node, .. } = record;
+        let (choice, chosen_us) = *self.signed.entry((node, block)).or_insert((content, time_us));
+        (choice != content && !has_lost_choice(run, node, block, chosen_us..time_us))
+            .then(|| describe_change(choice))
+    }
+
+    /// Checks a commitment whose `height` or `signer` is not that of the block.
+    fn check_forged(
+        &mut self,
+        run: &Run,
+        record: &Record,
+        block: BlockSequence,
+        content: Content,
+        height: u64,
+        signer: Option<NodeIndex>,
+    ) -> Option<Problem> {
+        let Some(forger) = signer.filter(|&it| is_scheduled_forger(run, record, height, it)) else {
+            let signer = signer.map_or("an unknown key".to_owned(), |it| format!("node {it}"));
+            let problem = format!("under a signature of {signer} for height {height}");
+            return Some((Rule::UnsignedCommitment, problem));
+        };
+        let losses_us = run.nodes[record.node].disk_losses_us.iter();
+        let loss_count = losses_us.filter(|&&loss_us| loss_us <= record.time_us).count();
+        let key = (record.node, block, height, forger, loss_count);
+        let choice = *self.forged.entry(key).or_insert(content);
+        (choice != content).then(|| describe_change(choice))
+    }
+}
+
+fn describe_change(choice: Content) -> Problem {
+    (Rule::ChangedCommitment, format!("after it had accepted {choice}"))
+}
+
+/// Only the producer's relay may return a witness before it has the header.
+fn check_header(run: &Run, record: &Record, block: BlockSequence) -> Option<Problem> {
+    let header_us = run.blocks[block].deliveries[record.node].header_us;
+    let is_early = matches!(record.event, Event::WitnessRead { .. })
+        && header_us.is_none_or(|header_us| header_us > record.time_us)
+        && record.node != run.plan.blocks[block].producer;
+    is_early.then(|| (Rule::ReadWithoutHeader, "before it had the header".to_owned()))
 }
 
 /// Whether `signer` signs for other producers' blocks, and was still the producer of `height` in
@@ -74,11 +117,10 @@ pub(crate) fn check_integrity(run: &Run, violations: &mut Violations) {
 fn is_scheduled_forger(run: &Run, record: &Record, height: u64, signer: NodeIndex) -> bool {
     let earliest_us = record.time_us - ACCEPTANCE_DELAY_US_MAX;
     // A pause or a full disk postpones the write.
-    let outages = run.nodes[record.node].outages.iter();
-    let earliest_us = (outages
-        .filter(|outage| has_overlap(outage, &(earliest_us..record.time_us))))
-    .map(|outage| outage.start - ACCEPTANCE_DELAY_US_MAX)
-    .fold(earliest_us, i64::min);
+    let earliest_us = (run.nodes[record.node].outages.iter())
+        .filter(|outage| has_overlap(outage, &(earliest_us..record.time_us)))
+        .map(|outage| outage.start - ACCEPTANCE_DELAY_US_MAX)
+        .fold(earliest_us, i64::min);
     let is_scheduled =
         |time_us| run.find_local_producer(record.node, height, time_us) == Some(signer);
     run.nodes[signer].is_forger_at(record.time_us)
@@ -111,7 +153,7 @@ fn find_mismatch(
     record: &Record,
     block: BlockSequence,
     content: Content,
-) -> Option<(Rule, String)> {
+) -> Option<Problem> {
     let timeline = &run.blocks[block];
     // The missing publish call is reported as an incomplete history.
     let publish_us = timeline.publish_us?;

@@ -40,7 +40,7 @@ impl Host {
         if self.relay.as_ref().is_none_or(|relay| relay.is_paused()) {
             return;
         }
-        self.finish_probe(None, now);
+        self.finish_probe(now);
         let Some(relay) = &mut self.relay else { return };
         // A symbolic chunk has no bytes, so verification is already the whole comparison.
         let probe = Probe::new(task, |_, _| true);
@@ -68,24 +68,25 @@ impl Host {
             relay.handle_event(now, Event::Message { connection, message });
         }
         if is_complete {
-            self.finish_probe(Some(connection), now);
+            self.finish_probe(now);
         }
     }
 
-    /// Closes the running probe, unless `connection` names an earlier one, and records its result.
-    pub(super) fn finish_probe(&mut self, connection: Option<ConnectionId>, now: Nanos) {
-        let Some(relay) = self.relay.as_mut().filter(|it| it.prober.active.is_some()) else {
-            return;
-        };
-        let current = relay.prober.get_connection();
-        if let Some(probe) =
-            relay.prober.active.take_if(|_| connection.unwrap_or(current) == current)
-        {
-            relay.handle_event(now, Event::Disconnected { connection: current });
-            probe
-                .into_events()
-                .into_iter()
-                .for_each(|event| self.recorder.record_event(now, event));
+    /// Ends the running probe, unless `connection` belongs to an earlier one.
+    pub(super) fn close_probe_connection(&mut self, connection: ConnectionId, now: Nanos) {
+        if self.relay.as_ref().is_some_and(|relay| relay.prober.get_connection() == connection) {
+            self.finish_probe(now);
+        }
+    }
+
+    /// Closes the running probe, if any, and records its result.
+    pub(super) fn finish_probe(&mut self, now: Nanos) {
+        let Some(relay) = &mut self.relay else { return };
+        let Some(probe) = relay.prober.active.take() else { return };
+        let connection = relay.prober.get_connection();
+        relay.handle_event(now, Event::Disconnected { connection });
+        for event in probe.into_events() {
+            self.recorder.record_event(now, event);
         }
     }
 }

@@ -211,7 +211,7 @@ impl Host {
 
     /// Takes the last samples of the relay process, and drops it.
     pub(super) fn retire_process(&mut self, now: Nanos) {
-        self.finish_probe(None, now);
+        self.finish_probe(now);
         self.record_peer_samples(now);
         self.record_traffic(now);
         self.recorder.record_served_chunks();

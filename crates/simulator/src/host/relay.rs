@@ -135,7 +135,7 @@ impl Host {
                     self.stack.set_reads_paused(socket, false);
                 }
             }
-            RelayEvent::ProbeTimeout(connection) => self.finish_probe(Some(connection), now),
+            RelayEvent::ProbeTimeout(connection) => self.close_probe_connection(connection, now),
             RelayEvent::RecordsWritten => self.finish_record_write(context),
             RelayEvent::BodyQueued(commitment) => self.write_body(*commitment, context),
             RelayEvent::BodyWritten(commitment) => self.finish_body_write(*commitment, context),
@@ -227,30 +227,16 @@ impl Host {
             Action::Close { connection, .. } | Action::PauseReads { connection, .. }
                 if relay.prober.has_connection(connection) =>
             {
-                self.finish_probe(Some(connection), now);
+                self.close_probe_connection(connection, now);
             }
-            Action::Send { connection, message } => {
-                if let (Message::Chunk { id, chunk, .. }, false) = (&message, self.is_adversary) {
-                    self.recorder.count_served_chunk(now, id, chunk);
-                }
-                let len = get_frame_len::<SymbolicChunks>(&message) as u32;
-                let message = match self.is_adversary {
-                    true => self.interner.intern_message(message),
-                    false => Arc::new(message),
-                };
-                self.stack.send(SocketId(connection.0), len, message.is_bulk(), message, context);
-            }
+            Action::Send { connection, message } => self.send_message(connection, message, context),
             Action::Dial { identity, .. } => match self.setup.keys.find_owner(&identity) {
                 Some(peer) if peer != context.node => self.stack.dial(peer, context),
                 _ => relay.handle_event(now, Event::DialFailed { identity }),
             },
             Action::Close { connection, .. } => self.stack.close(SocketId(connection.0), context),
             Action::PauseReads { connection, until } => {
-                let (socket, end) = (SocketId(connection.0), relay.get_timer_time(now, until));
-                relay.read_pauses.retain(|pause| pause.0 != socket);
-                relay.read_pauses.push((socket, end));
-                self.stack.set_reads_paused(socket, true);
-                self.schedule_relay_event(end, RelayEvent::ResumeReads(socket), context);
+                self.pause_reads(connection, until, context)
             }
             Action::Persist(record) => self.persist_record(record, context),
             Action::StoreBody { commitment, .. } => {
@@ -278,5 +264,32 @@ impl Host {
             }
             Action::EvidenceRecorded(evidence) => self.recorder.record_evidence(now, &evidence),
         }
+    }
+
+    fn send_message(
+        &mut self,
+        connection: ConnectionId,
+        message: Message<Chunk>,
+        context: &mut Context,
+    ) {
+        let len = get_frame_len::<SymbolicChunks>(&message) as u32;
+        let message = if self.is_adversary {
+            self.interner.intern_message(message)
+        } else {
+            if let Message::Chunk { id, chunk, .. } = &message {
+                self.recorder.count_served_chunk(context.now, id, chunk);
+            }
+            Arc::new(message)
+        };
+        self.stack.send(SocketId(connection.0), len, message.is_bulk(), message, context);
+    }
+
+    fn pause_reads(&mut self, connection: ConnectionId, until: Timestamp, context: &mut Context) {
+        let Some(relay) = &mut self.relay else { return };
+        let (socket, end) = (SocketId(connection.0), relay.get_timer_time(context.now, until));
+        relay.read_pauses.retain(|pause| pause.0 != socket);
+        relay.read_pauses.push((socket, end));
+        self.stack.set_reads_paused(socket, true);
+        self.schedule_relay_event(end, RelayEvent::ResumeReads(socket), context);
     }
 }

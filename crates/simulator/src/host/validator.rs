@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use witness_checker::{Client, Event as HistoryEvent};
 use witness_protocol::Verdict;
-use witness_scenario::{Block, ProducerFault, ReaderRequest};
+use witness_scenario::{Block, ProducerFault, REREAD_BLOCK_COUNT, ReaderRequest};
 
 use super::publisher::Publish;
 use super::{Context, Host, HostEvent};
@@ -15,9 +15,6 @@ use crate::time::{MILLISECOND, SECOND};
 
 /// How often a waiting client renews its demand and the recorder samples the relay.
 const TICK_INTERVAL: u64 = SECOND;
-
-/// How many blocks a client reads again after a restart of the relay.
-const REREAD_BLOCK_COUNT: usize = 3;
 
 pub enum ValidatorEvent {
     /// The planned time of an input, which a delay fault may postpone.

@@ -106,10 +106,8 @@ impl Bbr {
         self.application_limited_offset = sent_offset + 1;
     }
 
-    /// Records a burst. `end_offset` is `None` if it will not be acknowledged on its own.
-    pub fn record_send(&mut self, now: Nanos, end_offset: Option<u64>) {
-        let Some(end_offset) = end_offset else { return };
-
+    /// Records a burst that will be acknowledged on its own.
+    pub fn record_send(&mut self, now: Nanos, end_offset: u64) {
         if self.in_flight.is_empty() {
             (self.delivery.acknowledged_at, self.delivery.sent_at) = (now, now);
         }

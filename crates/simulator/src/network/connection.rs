@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use super::congestion::TcpSettings;
-use super::packet::{Endpoint, Payload, SocketId};
+use super::packet::{Endpoint, NetworkEvent, Payload, SocketId};
 use super::receiver::Receiver;
 use super::sender::Sender;
 use crate::calibration::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, SEND_BLOCKED_BYTES};
+use crate::executor::Context;
 use crate::time::{NEVER, Nanos};
 
 /// The low bits of a [`SocketId`] index the table; the high bits are a serial number.
@@ -68,6 +69,16 @@ impl<M> Connection<M> {
             self.queued_len -= u64::from(len);
             self.sender.enqueue(now, len, payload);
             self.sender.accept_writes(false);
+        }
+    }
+
+    /// Notes that outstanding data meets a blocked path, and starts the retransmission timer.
+    pub fn record_blocked_path<E: From<NetworkEvent<M>>>(&mut self, context: &mut Context<E>) {
+        self.blocked_at = context.now;
+        if self.retransmission_at == NEVER {
+            self.retransmission_at = context.now + self.sender.get_retransmission_timeout();
+            context
+                .schedule_event(self.retransmission_at, NetworkEvent::RetransmissionTimer(self.id));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::packet::{Ack, NetworkEvent, Payload, Segment, SocketId, get_wire_len};
+use super::packet::{Ack, NetworkEvent, Payload, Segment, SocketId, get_wire_len, send_packet};
 use super::stack::Stack;
 use crate::calibration::{MESSAGE_CPU, MSS_BYTES, RECEIVE_CPU_PER_BYTE, RETRANSMISSION_MARGIN};
 use crate::cpu::compute_byte_cost;
@@ -27,12 +27,7 @@ impl<M> Stack<M> {
         let Some(connection) = self.connections.get_mut(segment.socket) else {
             let (source, idle_at) = (segment.source, self.uplink.get_idle_time());
             let arrival = idle_at + context.paths.get_path(context.node, source.node).delay;
-            return self.send_packet(
-                source.node,
-                arrival,
-                NetworkEvent::Reset(source.socket),
-                context,
-            );
+            return send_packet(source.node, arrival, NetworkEvent::Reset(source.socket), context);
         };
         let dropped_segments = &mut connection.receiver.dropped_segments;
         segment.was_dropped = !self.downlink.can_admit(context.now, segment.len);
@@ -96,7 +91,7 @@ impl<M> Stack<M> {
                 is_window_reduced: false,
                 has_loss: false,
             };
-            self.send_packet(remote.node, 0, NetworkEvent::Ack(ack), context);
+            send_packet(remote.node, 0, NetworkEvent::Ack(ack), context);
         }
         payload
     }
@@ -158,7 +153,7 @@ impl<M> Stack<M> {
                 has_loss: std::mem::take(&mut receiver.has_unreported_loss),
             };
             let arrival = link_done_at + paths.get_path(node, peer).delay;
-            self.send_packet(peer, arrival, NetworkEvent::Ack(ack), context);
+            send_packet(peer, arrival, NetworkEvent::Ack(ack), context);
         }
     }
 }

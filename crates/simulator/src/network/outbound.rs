@@ -127,8 +127,8 @@ impl<M> Stack<M> {
         let (now, node, paths) = (context.now, context.node, context.paths);
         let Some(connection) = self.connections.get_mut(socket) else { return };
         let peer = connection.peer;
-        let (is_blocked, is_ack_blocked) =
-            (paths.is_blocked(node, peer), paths.is_blocked(peer, node));
+        let is_blocked = paths.is_blocked(node, peer);
+        let is_ack_blocked = paths.is_blocked(peer, node);
         let len_max = paths.get_bottleneck_bytes(node, peer, BURST_DURATION_MAX);
         let len_max = len_max.clamp(2 * MSS_BYTES, BURST_BYTES_MAX);
 
@@ -163,12 +163,7 @@ impl<M> Stack<M> {
 
         let Some(connection) = self.connections.get_mut(socket) else { return };
         if (is_blocked || is_ack_blocked) && connection.sender.has_outstanding_data() {
-            connection.blocked_at = now;
-            if connection.retransmission_at == NEVER {
-                connection.retransmission_at = now + connection.sender.get_retransmission_timeout();
-                let event = NetworkEvent::RetransmissionTimer(socket);
-                context.schedule_event(connection.retransmission_at, event);
-            }
+            connection.record_blocked_path(context);
         }
         match connection.update_send_blocked() {
             Some(true) => self.notifications.push_back(Notification::SendBlocked(socket)),

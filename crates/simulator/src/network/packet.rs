@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::calibration::{FRAMING_FACTOR, PACKET_OVERHEAD_BYTES};
+use crate::executor::Context;
 use crate::time::Nanos;
 
 /// Names one end of a connection within its node. Values increase and are never reused.
@@ -65,4 +66,18 @@ pub enum NetworkEvent<M> {
 /// Returns the bytes that a burst with `len` stream bytes occupies on a link.
 pub fn get_wire_len(len: u32) -> u32 {
     ((f64::from(len) * FRAMING_FACTOR) as u32).max(len + PACKET_OVERHEAD_BYTES)
+}
+
+/// Sends a packet without stream bytes, which arrives no sooner than `earliest_arrival`. It
+/// is dropped on a blocked path, and takes no link time.
+pub fn send_packet<M, E: From<NetworkEvent<M>>>(
+    peer: usize,
+    earliest_arrival: Nanos,
+    event: NetworkEvent<M>,
+    context: &mut Context<E>,
+) {
+    if !context.paths.is_blocked(context.node, peer) {
+        let arrival = context.now + context.paths.get_path(context.node, peer).delay;
+        context.send_event(peer, arrival.max(earliest_arrival), event);
+    }
 }

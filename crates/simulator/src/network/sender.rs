@@ -149,11 +149,11 @@ impl<M> Sender<M> {
         match &mut self.controller {
             Controller::Cubic(cubic) => cubic.record_send(now, in_flight, self.base_rtt, timeout),
             Controller::Bbr(bbr) => {
-                bbr.record_send(now, requests_ack.then_some(end_offset));
                 let rate = bbr.get_pacing_rate(now);
                 let paced_len = len.saturating_sub(Bbr::get_quantum_bytes(rate));
                 pacing_duration = (f64::from(paced_len) / rate) as Nanos;
                 if requests_ack {
+                    bbr.record_send(now, end_offset);
                     self.next_send_at = now + (f64::from(len) / rate) as Nanos;
                 }
             }

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use super::congestion::TcpSettings;
 use super::connection::ConnectionTable;
 use super::link::Link;
-use super::packet::{Endpoint, NetworkEvent, Payload, SocketId};
+use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
 use crate::calibration::{
     DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
     UPLINK_QUEUE_DELAY,
@@ -154,7 +154,7 @@ impl<M> Stack<M> {
             .random_bool((1.0 - context.paths.get_path(context.node, peer).loss_rate).powi(2))
         {
             let dialer = Endpoint { node: context.node, socket };
-            self.send_packet(peer, 0, NetworkEvent::Syn { dialer }, context);
+            send_packet(peer, 0, NetworkEvent::Syn { dialer }, context);
         }
     }
 
@@ -164,7 +164,7 @@ impl<M> Stack<M> {
             && let (Some(remote), false) = (connection.get_remote(), connection.is_reset)
         {
             let event = NetworkEvent::Reset(remote.socket);
-            self.send_packet(remote.node, connection.last_arrival_at + 1, event, context);
+            send_packet(remote.node, connection.last_arrival_at + 1, event, context);
         }
     }
 
@@ -219,21 +219,6 @@ impl<M> Stack<M> {
         self.close(socket, context);
     }
 
-    /// Sends a packet without stream bytes, which arrives no sooner than `earliest_arrival`. It
-    /// is dropped on a blocked path, and takes no link time.
-    pub(super) fn send_packet<E: From<NetworkEvent<M>>>(
-        &self,
-        peer: usize,
-        earliest_arrival: u64,
-        event: NetworkEvent<M>,
-        context: &mut Context<E>,
-    ) {
-        if !context.paths.is_blocked(context.node, peer) {
-            let arrival = context.now + context.paths.get_path(context.node, peer).delay;
-            context.send_event(peer, arrival.max(earliest_arrival), event);
-        }
-    }
-
     fn handle_syn<E: From<NetworkEvent<M>>>(&mut self, dialer: Endpoint, context: &mut Context<E>) {
         let reply = if self.is_listening {
             let base_rtt = context.paths.get_base_rtt(context.node, dialer.node);
@@ -246,7 +231,7 @@ impl<M> Stack<M> {
         } else {
             NetworkEvent::Reset(dialer.socket)
         };
-        self.send_packet(dialer.node, 0, reply, context);
+        send_packet(dialer.node, 0, reply, context);
     }
 
     /// Fails the connection if its handshake has timed out, and otherwise sets the timer for that.

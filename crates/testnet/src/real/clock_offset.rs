@@ -31,6 +31,30 @@ struct Estimate {
     uncertainty_us: i64,
 }
 
+impl Estimate {
+    /// Assumes that the parent read `reference_us` halfway between `request_us` and `reply_us`.
+    fn from_round_trip(
+        request_us: i64,
+        reply_us: i64,
+        reference_us: i64,
+        parent_uncertainty_us: i64,
+    ) -> Self {
+        let half_rtt_us = reply_us.saturating_sub(request_us) / 2;
+        Self {
+            offset_us: reply_us.saturating_sub(half_rtt_us).saturating_sub(reference_us),
+            uncertainty_us: half_rtt_us.saturating_add(parent_uncertainty_us),
+        }
+    }
+}
+
+/// Returns the index of the host whose clock `host_index` asks for.
+fn get_parent_host(host_index: usize) -> usize {
+    match host_index % GROUP_SIZE {
+        0 => 0,
+        offset => host_index - offset,
+    }
+}
+
 /// Answers other hosts for as long as it is polled, and records each improvement of the estimate.
 pub async fn measure_clock_offset(
     layout: &Layout,
@@ -42,9 +66,7 @@ pub async fn measure_clock_offset(
     let address = get_endpoints(host_index).listen_address;
     let socket =
         UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
-    let is_first_of_group = host_index.is_multiple_of(GROUP_SIZE);
-    let parent = if is_first_of_group { 0 } else { host_index - host_index % GROUP_SIZE };
-    let parent_address = get_endpoints(parent).peer_address.as_str();
+    let parent_address = get_endpoints(get_parent_host(host_index)).peer_address.as_str();
 
     let mut best = (host_index == 0).then_some(Estimate { offset_us: 0, uncertainty_us: 0 });
     let mut remaining_count = if host_index == 0 { 0 } else { SAMPLE_COUNT_MIN };
@@ -82,11 +104,10 @@ pub async fn measure_clock_offset(
             continue;
         }
         remaining_count = remaining_count.saturating_sub(1);
-        let half_rtt_us = now_us.saturating_sub(request_us) / 2;
-        let offset_us = now_us.saturating_sub(half_rtt_us).saturating_sub(reference_us);
-        let uncertainty_us = half_rtt_us.saturating_add(uncertainty_us);
+        let estimate = Estimate::from_round_trip(request_us, now_us, reference_us, uncertainty_us);
+        let Estimate { offset_us, uncertainty_us } = estimate;
         if uncertainty_us >= 0 && best.is_none_or(|best| uncertainty_us < best.uncertainty_us) {
-            best = Some(Estimate { offset_us, uncertainty_us });
+            best = Some(estimate);
             let event = Event::ClockMeasured { offset_us, uncertainty_us };
             recorder.record_event(layout.get_local_nodes().start, event);
         }

@@ -86,24 +86,26 @@ async fn apply_disruption(run: &Run, index: usize) -> Result<()> {
         && !run.previous_records.is_empty()
         && end_ms < run.clock.get_time_ms()
     {
-        // It ended before this runner was restarted. Close it if the earlier runner could not.
-        for relay in relays {
-            let disruption_index = index;
-            for (time_ms, event) in [
-                (disruption.start_ms, Event::DisruptionStarted { disruption_index }),
-                (end_ms, Event::DisruptionEnded { disruption_index }),
-            ] {
-                if !run.has_previous_record(relay, |previous| *previous == event) {
-                    run.record_at_us(time_ms * 1000, relay.index, event);
-                }
-            }
-        }
+        relays.iter().for_each(|relay| record_past_disruption(run, relay, index, end_ms));
         return Ok(());
     }
     let node_tasks = relays.iter().map(|relay| disrupt_relay(run, relay, index));
     tokio::try_join!(disrupt_network(run, index, &nodes), try_join_all(node_tasks))
         .with_context(|| format!("cannot apply {}", disruption.key))?;
     Ok(())
+}
+
+/// Adds the records that an earlier runner left out of a disruption that ended before the restart.
+fn record_past_disruption(run: &Run, relay: &Relay, disruption_index: usize, end_ms: i64) {
+    let start_ms = run.testnet.plan.disruptions[disruption_index].start_ms;
+    for (time_ms, event) in [
+        (start_ms, Event::DisruptionStarted { disruption_index }),
+        (end_ms, Event::DisruptionEnded { disruption_index }),
+    ] {
+        if !run.has_previous_record(relay, |previous| *previous == event) {
+            run.record_at_us(time_ms * 1000, relay.index, event);
+        }
+    }
 }
 
 /// Announces the disruption, and applies it if it is a link fault and the links are namespaces'.

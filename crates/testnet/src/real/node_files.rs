@@ -9,7 +9,7 @@ use procfs::{Current, Meminfo};
 use witness_checker::derive_probe_key;
 use witness_commitment::SecretKey;
 use witness_relay::Config;
-use witness_relay::config::PeerAddress;
+use witness_relay::config::{NetworkConfig, PeerAddress, StorageConfig};
 use witness_relay::keys::{read_or_create_token_file, write_key_file};
 use witness_scenario::{CHAIN_ID, CongestionControl, Node, Plan, PublicKeys};
 
@@ -118,20 +118,24 @@ impl ConfigInputs<'_> {
     }
 
     fn build_config(&self, node: &Node) -> Result<Config> {
-        let Self { plan, layout, keys, .. } = self;
-        let settings = &plan.scenario.relay;
-        let endpoints = &layout.endpoints[node.index];
+        let Self { plan, layout, .. } = self;
         let mut config = Config::new(CHAIN_ID.parse()?);
         if plan.is_producer(node.index) {
             config.producer_key_files.push("producer.key".into());
         }
-        config.api.listen_address = endpoints.api_address.into();
+        config.api.listen_address = layout.endpoints[node.index].api_address.into();
         if layout.host_count > 1 {
             // The logs of hundreds of hosts are collected along with their histories.
             config.log.filter = "warn".to_owned();
         }
+        self.configure_network(node, &mut config.network)?;
+        self.configure_storage(node, &mut config.storage)?;
+        Ok(config)
+    }
 
-        let network = &mut config.network;
+    fn configure_network(&self, node: &Node, network: &mut NetworkConfig) -> Result<()> {
+        let Self { plan, layout, keys, .. } = self;
+        let (settings, endpoints) = (&plan.scenario.relay, &layout.endpoints[node.index]);
         network.listen_address = (!node.is_private).then(|| endpoints.listen_address.into());
         if plan.is_managed() && !node.is_private {
             network.roster_file = Some(self.get_roster_path());
@@ -154,23 +158,27 @@ impl ConfigInputs<'_> {
             CongestionControl::Cubic => Some("cubic".to_owned()),
             CongestionControl::Bbr => Some("bbr".to_owned()),
         };
+        Ok(())
+    }
 
+    fn configure_storage(&self, node: &Node, storage: &mut StorageConfig) -> Result<()> {
+        let Self { plan, layout, .. } = self;
+        let settings = &plan.scenario.relay;
         let local_count = layout.get_local_nodes().len() as u64;
         let memory_mib = Meminfo::current()?.mem_total >> 20;
-        let storage = &mut config.storage;
         let memory_share_mib = memory_mib / HOST_MEMORY_DIVISOR / local_count;
         let memory_cache_mib = memory_share_mib.clamp(1, storage.memory_cache_mib.into());
         // A producer's own witnesses stay on disk until they are final.
         let own_blocks = plan.blocks.iter().filter(|block| block.producer == node.index);
         let own_sizes_mib = own_blocks.map(|block| block.witness_len.div_ceil(1 << 20) + 1);
-        let unfinal_count = plan.scenario.chain.finality_lag_block_count.saturating_add(2);
-        let own_mib = (own_sizes_mib.clone().max().unwrap_or(0).saturating_mul(unfinal_count))
+        let unfinalized_count = plan.scenario.chain.finality_lag_block_count.saturating_add(2);
+        let own_mib = (own_sizes_mib.clone().max().unwrap_or(0).saturating_mul(unfinalized_count))
             .min(own_sizes_mib.sum());
         let disk_cache_mib =
             (HOST_DISK_CACHE_MIB / local_count).min(DISK_CACHE_MIB_MAX).max(own_mib);
         storage.memory_cache_mib =
             settings.memory_cache_mib.unwrap_or(memory_cache_mib).try_into()?;
         storage.disk_cache_mib = settings.disk_cache_mib.unwrap_or(disk_cache_mib).try_into()?;
-        Ok(config)
+        Ok(())
     }
 }

@@ -44,14 +44,8 @@ pub async fn run_probes(run: &Run, relay: &Relay, endpoint: &Endpoint) {
             let killed_ms = run.clock.get_time_ms();
             relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
             let restarted_ms = run.clock.get_time_ms();
-            prober
-                .run_task(ProbeTask::build_after_restart(
-                    plan,
-                    relay.index,
-                    killed_ms,
-                    restarted_ms,
-                ))
-                .await;
+            let task = ProbeTask::build_after_restart(plan, relay.index, killed_ms, restarted_ms);
+            prober.run_task(task).await;
         }
     };
     tokio::join!(run_routine_probes, run_restart_probes);

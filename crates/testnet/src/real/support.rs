@@ -9,9 +9,26 @@ pub const SLOW_START_SYSCTL: &str = "/proc/sys/net/ipv4/tcp_slow_start_after_idl
 
 /// Fails with the list of the settings that `backend` cannot apply.
 pub fn check_support(plan: &Plan, backend: Backend, has_external_links: bool) -> Result<()> {
+    let keys = list_unsupported_keys(plan, backend, has_external_links);
+    let advice = match backend {
+        Backend::Hosts if !has_external_links => {
+            "pass --external-links if link conditions are applied from outside"
+        }
+        Backend::Local => "--backend sim applies every setting, and netns all but delays",
+        _ => "--backend sim applies every setting",
+    };
+    let name = backend.get_name();
+    ensure!(keys.is_empty(), "the {name} backend cannot apply {}: {advice}", keys.join(", "));
+    // Each namespace has its own value of this setting.
+    match plan.scenario.transport.slow_start_after_idle {
+        Some(expected) if backend != Backend::Netns => check_slow_start_setting(name, expected),
+        _ => Ok(()),
+    }
+}
+
+fn list_unsupported_keys(plan: &Plan, backend: Backend, has_external_links: bool) -> Vec<String> {
     let scenario = &plan.scenario;
-    let is_netns = backend == Backend::Netns;
-    let applies_caps_and_loss = is_netns || has_external_links;
+    let applies_caps_and_loss = backend == Backend::Netns || has_external_links;
     let mut keys = Vec::new();
     let mut reject_if = |is_unsupported: bool, key: &str| {
         if is_unsupported {
@@ -43,24 +60,16 @@ pub fn check_support(plan: &Plan, backend: Backend, has_external_links: bool) ->
         let mut selections = disruptions.chain(scenario.readers.iter().map(|reader| &reader.nodes));
         reject_if(selections.any(|selection| selection.select.is_some()), "nodes.select");
     }
-    let advice = match backend {
-        Backend::Hosts if !has_external_links => {
-            "pass --external-links if link conditions are applied from outside"
-        }
-        Backend::Local => "--backend sim applies every setting, and netns all but delays",
-        _ => "--backend sim applies every setting",
-    };
-    let name = backend.get_name();
-    ensure!(keys.is_empty(), "the {name} backend cannot apply {}: {advice}", keys.join(", "));
+    keys
+}
 
-    if let Some(expected) = scenario.transport.slow_start_after_idle.filter(|_| !is_netns) {
-        let value = std::fs::read_to_string(SLOW_START_SYSCTL).context(SLOW_START_SYSCTL)?;
-        ensure!(
-            (value.trim() != "0") == expected,
-            "the {name} backend cannot apply transport.slow_start_after_idle = {expected}: \
-             set net.ipv4.tcp_slow_start_after_idle to {} on this host",
-            u8::from(expected)
-        );
-    }
+fn check_slow_start_setting(backend_name: &str, expected: bool) -> Result<()> {
+    let value = std::fs::read_to_string(SLOW_START_SYSCTL).context(SLOW_START_SYSCTL)?;
+    ensure!(
+        (value.trim() != "0") == expected,
+        "the {backend_name} backend cannot apply transport.slow_start_after_idle = {expected}: \
+         set net.ipv4.tcp_slow_start_after_idle to {} on this host",
+        u8::from(expected)
+    );
     Ok(())
 }

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use witness_checker::{Client, Event};
 use witness_client::types::{Hash, Verdict};
-use witness_scenario::{Block, ScheduleUpdate};
+use witness_scenario::{Block, REREAD_BLOCK_COUNT, ScheduleUpdate};
 
 pub use self::buffer_pool::BufferPool;
 use self::buffer_pool::PooledBuffer;
@@ -38,8 +38,6 @@ const CATCH_UP_READ_COUNT: usize = 4;
 /// The bytes are hashed after this share of the execution time. By then the other nodes of the
 /// host have their witness, and the hashing takes no CPU from them.
 const HASH_DELAY_FRACTION: f64 = 0.8;
-/// After a restart, this many executed blocks are read again: their witnesses come from disk.
-const REREAD_BLOCK_COUNT: usize = 3;
 
 struct Validator<'a> {
     run: &'a Run,
