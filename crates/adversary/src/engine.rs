@@ -114,7 +114,7 @@ impl<S: TamperScheme> FaultyEngine<S> {
             }
             (Some(Adversary::Trickle { .. }), Message::Status(status)) => hide_load(status),
             (Some(Adversary::ForgeAnnouncements), Message::Announce { announcement, .. }) => {
-                let forgery = self.flood_source.forge_announcement(**announcement);
+                let forgery = self.flood_source.forge_announcement(peer, **announcement);
                 self.send_flood(connection, forgery);
             }
             // An offer would cancel the requests for the same chunks.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use witness_commitment::{
-    Announcement, CHUNK_LEN, ChainId, Commitment, CommitmentId, Hash, SecretKey, Signature,
+    Announcement, CHUNK_LEN, ChainId, Commitment, CommitmentId, Hash, PublicKey, SecretKey,
+    Signature,
 };
 use witness_protocol::{Message, SyncReply, Timestamp};
 use witness_scenario::Adversary;
@@ -24,12 +25,22 @@ pub(crate) struct FloodSource {
     forging_key: SecretKey,
     /// The most recent valid announcements.
     announcements: BTreeMap<CommitmentId, Announcement>,
+    /// Makes the root of each forgery unique.
     forgery_count: u64,
+    /// How many forgeries each peer was sent. The kinds rotate by this count, so that every peer gets
+    /// all of them whatever the number of peers, also across reconnects.
+    peer_forgery_counts: BTreeMap<PublicKey, u64>,
 }
 
 impl FloodSource {
     pub fn new(chain_id: ChainId, forging_key: SecretKey) -> Self {
-        Self { chain_id, forging_key, announcements: BTreeMap::new(), forgery_count: 0 }
+        Self {
+            chain_id,
+            forging_key,
+            announcements: BTreeMap::new(),
+            forgery_count: 0,
+            peer_forgery_counts: BTreeMap::new(),
+        }
     }
 
     pub fn add_announcement(&mut self, announcement: Announcement) {
@@ -60,27 +71,24 @@ impl FloodSource {
                 // The next height: this forgery precedes the real announcement.
                 let mut template = self.get_latest()?.1;
                 template.commitment.height += 1;
-                // The connection's own count selects the kind, so that every peer gets all three.
-                Some(self.build_forgery(template, sequence))
+                Some(self.forge_announcement(connection.identity, template))
             }
             Adversary::ReplayAnnouncements => self.build_replay(sequence),
-            Adversary::FloodInvalid => Some(self.build_invalid::<S>(sequence)),
+            Adversary::FloodInvalid => Some(self.build_invalid::<S>(connection.identity, sequence)),
             Adversary::FloodRequests => self.build_request(now, connection),
         }
     }
 
     /// Returns an announcement of another root for the block of `real`. The kinds of forgery
-    /// rotate: the real signature, a valid signature of an unscheduled key, and a zero signature.
-    pub fn forge_announcement<R>(&mut self, real: Announcement) -> Message<R> {
-        self.build_forgery(real, self.forgery_count + 1)
-    }
-
-    fn build_forgery<R>(&mut self, real: Announcement, kind_index: u64) -> Message<R> {
+    /// rotate: a valid signature of an unscheduled key, a zero signature, and the real signature.
+    pub fn forge_announcement<R>(&mut self, peer: PublicKey, real: Announcement) -> Message<R> {
+        let peer_count = self.peer_forgery_counts.entry(peer).or_default();
+        *peer_count += 1;
         self.forgery_count += 1;
         let witness_root = derive_hash(real.commitment.witness_root, self.forgery_count);
         let commitment = Commitment { witness_root, ..real.commitment };
         let producer = self.forging_key.get_public_key();
-        build_announce(match kind_index % 3 {
+        build_announce(match *peer_count % 3 {
             0 => Announcement { commitment, ..real },
             // This key may have produced the block, and would then equivocate.
             1 if producer != commitment.producer => {
@@ -104,7 +112,11 @@ impl FloodSource {
         Some(Message::SyncReply(Box::new(SyncReply { announcements, ..SyncReply::default() })))
     }
 
-    fn build_invalid<S: TamperScheme>(&mut self, sequence: u64) -> Message<S::Raw> {
+    fn build_invalid<S: TamperScheme>(
+        &mut self,
+        peer: PublicKey,
+        sequence: u64,
+    ) -> Message<S::Raw> {
         let build_chunk =
             |id, index| Message::Chunk { id, duty: None, chunk: S::build_junk_chunk(index) };
         match (sequence % 4, self.get_latest()) {
@@ -112,7 +124,7 @@ impl FloodSource {
                 let chunk_count = u64::from(latest.commitment.get_chunk_count());
                 build_chunk(id, (sequence / 4 % chunk_count) as u32)
             }
-            (1, Some((_, latest))) => self.forge_announcement(latest),
+            (1, Some((_, latest))) => self.forge_announcement(peer, latest),
             (2, _) => Message::Padding { len: CHUNK_LEN as u32 },
             _ => build_chunk(CommitmentId { height: sequence, digest: [0xa5; 24] }, 0),
         }
@@ -137,4 +149,38 @@ pub(crate) fn build_announce<R>(announcement: Announcement) -> Message<R> {
 pub(crate) fn derive_hash(mut hash: Hash, counter: u64) -> Hash {
     hash.0.iter_mut().zip(counter.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
     hash
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With three peers, a rotation over all forgeries would give each peer a single kind.
+    #[test]
+    fn every_peer_gets_every_kind_of_forgery() {
+        let chain_id: ChainId = "test".parse().unwrap();
+        let [producer_key, forging_key] = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
+        let commitment = Commitment {
+            height: 1,
+            block_hash: Hash([1; 32]),
+            witness_len: 1,
+            witness_root: Hash([2; 32]),
+            producer: producer_key.get_public_key(),
+        };
+        let real = *commitment.sign(&chain_id, &producer_key);
+        let mut source = FloodSource::new(chain_id.clone(), forging_key);
+
+        // Whether the signature is the real one, and whether it is valid.
+        for expected in [(false, true), (false, false), (true, false)] {
+            for peer in [3, 4, 5].map(|byte| PublicKey([byte; 32])) {
+                let Message::Announce { announcement, .. } =
+                    source.forge_announcement::<()>(peer, real)
+                else {
+                    panic!("a forgery is an announcement");
+                };
+                let is_valid = announcement.verify(&chain_id).is_ok();
+                assert_eq!((announcement.signature == real.signature, is_valid), expected);
+            }
+        }
+    }
 }
