@@ -159,7 +159,8 @@ fn scaled_down_examples_keep_the_promises() {
     assert!(!paths.is_empty());
     for path in paths {
         let mut scenario = Scenario::load(&path).unwrap();
-        if scenario.get_node_count() > 40 {
+        // The files for 65 hosts name nodes by index, so they keep their size.
+        if scenario.get_node_count() > 65 {
             scenario.groups.iter_mut().for_each(|group| group.node_count = group.node_count.min(8));
         }
         scenario.chain.witness_kib = WitnessSizes::Cycled(vec![1024]);
