@@ -3,44 +3,17 @@
 //! The first commitment for a key is forwarded at once and accepted once it is on disk. Before the
 //! node has caught up it is only tentative, because the node may have lost an earlier choice.
 
-use witness_commitment::{Announcement, Commitment, CommitmentId, Hash, VerifiedAnnouncement};
+use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedAnnouncement};
 
 use super::Node;
 use super::blame::{Outcome, Usefulness, build_malformed};
 use super::status::HEARTBEAT_GRACE_US;
 use super::sync::RECENT_HEIGHT_COUNT;
-use crate::ledger::{Acceptance, get_key_range};
-use crate::limits::{COMMITMENTS_MAX, FINALIZED_HEIGHTS_RETAINED, TIMELINES_MAX};
+use crate::ledger::Acceptance;
 use crate::peer::Slot;
 use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
-    pub(super) fn restore_ledger(&mut self, stored: StoredState) {
-        self.ledger.schedule = stored.schedule;
-        self.ledger.finalized_height = stored.finalized_height;
-        self.evidence = stored.evidence;
-        for announcement in stored.commitments.values() {
-            if let Ok(announcement) = announcement.verify(&self.config.chain_id) {
-                let id = announcement.commitment.compute_id();
-                let key = CommitmentKey::from(&announcement.commitment);
-                self.ledger.keys.insert(id, key);
-                let entry = self.ledger.entries.entry(key).or_default();
-                entry.choice = Some((id, announcement));
-                entry.acceptance = Acceptance::Accepted;
-                entry.is_stored = stored.bodies.contains(&id);
-            }
-        }
-        for proof in stored.equivocations.into_values() {
-            if proof.verify(&self.config.chain_id).is_ok() {
-                let entry = self.ledger.entries.entry(proof.get_key()).or_default();
-                entry.equivocation = Some(Box::new(proof));
-            }
-        }
-        self.ledger.tip_height = stored.finalized_height.unwrap_or(0);
-        self.catch_up.unclaimed_bodies = stored.bodies;
-        self.catch_up.unclaimed_bodies.retain(|id| !self.ledger.keys.contains_key(id));
-    }
-
     /// Returns true if an announcement for `key` could change this node's state. It is checked
     /// before the signature, which costs far more.
     pub(super) fn is_admissible(&self, key: &CommitmentKey) -> bool {
@@ -157,31 +130,7 @@ impl<S: ChunkScheme> Node<S> {
             entry.acceptance = Acceptance::Reserved;
             self.persist_record(Record::Commitment(*announcement));
         }
-        if self.timelines.len() >= TIMELINES_MAX {
-            self.timelines.pop_first();
-        }
-        let timeline = Timeline {
-            height: key.height,
-            block_hash: key.block_hash,
-            producer: key.producer,
-            witness_len: commitment.witness_len,
-            announced_at: now,
-            announced_by: source.map(|slot| self.peers[slot].identity),
-            header_at: None,
-            persisted_at: None,
-            first_chunk_at: None,
-            completed_at: None,
-            sources: Vec::new(),
-            stalls: Vec::new(),
-        };
-        // A choice that was given up during catch-up has left a timeline for the same block.
-        let [first, last] =
-            [0, u8::MAX].map(|byte| CommitmentId { height: id.height, digest: [byte; 24] });
-        let is_replaced = |_: &CommitmentId, other: &mut Timeline| {
-            other.block_hash == timeline.block_hash && other.producer == timeline.producer
-        };
-        self.timelines.extract_if(first..=last, is_replaced).for_each(drop);
-        self.timelines.insert(id, timeline);
+        self.start_timeline(now, id, &commitment, source);
         self.report_state(key.get_block());
     }
 
@@ -251,53 +200,5 @@ impl<S: ChunkScheme> Node<S> {
             self.record_evidence(key.producer, Offense::Equivocation(proof));
         }
         self.report_state(key.get_block());
-    }
-
-    /// Removes everything that depends on a commitment that is no longer this node's choice.
-    fn discard_commitment(&mut self, key: CommitmentKey, id: CommitmentId) {
-        self.ledger.keys.remove(&id);
-        self.fetcher.cancel_fetch(&key);
-        self.remove_body(id);
-    }
-
-    /// Removes finalized entries whose bodies are gone. If finality has stalled until the ledger is
-    /// full, the oldest heights are finalized here, so that they can never be accepted again.
-    pub(super) fn prune_ledger(&mut self, now: Timestamp) {
-        let is_full = self.ledger.entries.len() >= COMMITMENTS_MAX;
-        if is_full
-            && let Some(height) = self.ledger.tip_height.checked_sub(COMMITMENTS_MAX as u64 / 2)
-        {
-            self.set_finalized_height(now, height);
-        }
-        let Some(finalized) = self.ledger.finalized_height else { return };
-        let Some(last_height) = finalized.checked_sub(FINALIZED_HEIGHTS_RETAINED) else { return };
-        // Headers and states without an entry have no other owner.
-        let (entries, last_block) = (
-            &self.ledger.entries,
-            BlockId { height: last_height, block_hash: Hash([u8::MAX; 32]) },
-        );
-        let is_orphan = |block: &BlockId| {
-            entries.range(get_key_range(block.height, block.height)).next().is_none()
-        };
-        self.ledger.headers.extract_if(..=last_block, |block, _| is_orphan(block)).for_each(drop);
-        self.reported_states.extract_if(..=last_block, |block, _| is_orphan(block)).for_each(drop);
-        let cache = &self.cache;
-        let pruned: Vec<_> = (self.ledger.entries)
-            .extract_if(get_key_range(0, last_height), |_, entry| {
-                let is_cached = entry.choice.is_some_and(|(id, _)| cache.get(&id).is_some());
-                is_full || !(entry.is_stored || is_cached)
-            })
-            .collect();
-        for (key, entry) in pruned {
-            if let Some((id, _)) = entry.choice {
-                self.discard_commitment(key, id);
-                if entry.is_stored {
-                    self.actions.push_back(Action::DeleteBody(id));
-                }
-            }
-            self.ledger.headers.remove(&key.get_block());
-            self.reported_states.remove(&key.get_block());
-            self.persist_record(Record::Prune(key));
-        }
     }
 }

@@ -4,13 +4,14 @@
 //! |---|---|
 //! | **The chain** | |
 //! | `validator`, `delivery`, `query` | the validator's calls, publishing included; states and delivery; status listings |
-//! | `announce` | which commitments are accepted; equivocation; pruning |
+//! | `announce`, `retention` | which commitments are accepted, and equivocation; restoring and pruning them |
+//! | `timeline` | when each step of a block happened |
 //! | `sync`, `unscheduled` | reconciliation and catch-up, also beyond the schedule |
 //! | **Peers** | |
 //! | `topology`, `connection` | whom to admit and dial; which connections to keep |
 //! | `status`, `offers` | heartbeats and this node's offers; the offers of peers |
 //! | `padding` | the warm-up of new connections |
-//! | `blame` | offenses, budgets, bans and flooders |
+//! | `blame`, `evidence` | offenses, budgets, bans and flooders; the store of evidence |
 //! | **Downloading** | |
 //! | `fetch`, `transfers`, `cache` | which bodies to download; the priority and lifetime of a transfer; which bodies to keep in memory |
 //! | `receive` | credit and verification of a chunk |
@@ -38,6 +39,7 @@ mod delivery;
 mod duty;
 mod duty_check;
 mod entry;
+mod evidence;
 mod feeder;
 mod fetch;
 mod handover;
@@ -52,6 +54,7 @@ mod pull;
 mod query;
 mod receive;
 mod requests;
+mod retention;
 mod routes;
 mod sentry;
 mod serve;
@@ -61,6 +64,7 @@ mod slow_link;
 mod status;
 mod stripes;
 mod sync;
+mod timeline;
 mod topology;
 mod transfers;
 mod unscheduled;

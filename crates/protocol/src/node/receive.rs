@@ -6,8 +6,19 @@ use super::blame::{Outcome, Usefulness};
 use super::{Node, TransferIndex};
 use crate::peer::{Slot, Subscription};
 use crate::route_table::get_stripe;
-
 use crate::*;
+
+/// One chunk from one peer, for a transfer that is open.
+#[derive(Clone, Copy)]
+struct Arrival {
+    transfer_index: TransferIndex,
+    slot: Slot,
+    index: u32,
+    /// Witness bytes, without the frame.
+    len: u64,
+    was_requested: bool,
+    duty: Option<Duty>,
+}
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn receive_chunk(
@@ -28,63 +39,21 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &mut self.transfers[transfer_index];
         let commitment = transfer.announcement.commitment;
         let len = commitment.get_chunk_len(index).map_or(encoded_len, |len| len as u64);
-        let peer = &mut self.peers[slot];
-        peer.account.chunk_bytes_received += len;
+        self.peers[slot].account.chunk_bytes_received += len;
         self.counters.chunk_bytes_received += len;
-        let exchange = &mut transfer.exchanges[slot];
-        let was_requested = exchange.requested.remove(index);
-        // A reply to a request that a `Decline` voided looks the same as an unrequested chunk, so a
-        // chunk without credit is discarded unverified and charged as useless.
-        if exchange.is_corrupt || (!was_requested && peer.subscription == Subscription::Withdrawn) {
+        let was_requested = transfer.exchanges[slot].requested.remove(index);
+        let arrival = Arrival { transfer_index, slot, index, len, was_requested, duty };
+
+        if !self.has_credit(arrival) {
             return Ok(Usefulness::UselessChunk);
         }
-        let Ok(chunk) = S::verify_chunk(&commitment, chunk) else {
-            exchange.is_corrupt = true;
-            transfer.cancel_exchange(slot);
-            self.fetcher.add_corrupt_server(&transfer.get_key(), peer.identity);
-            let commitment = *transfer.announcement;
-            self.send(slot, Message::Decline { id });
-            self.request_chunks(now, transfer_index);
-            return Err(Box::new(Offense::InvalidChunk { commitment, chunk_index: index }));
-        };
-        if !was_requested {
-            self.downlink.record_push(now);
-        }
-        // The sender holds the chunk, so its own request for it has ended.
-        exchange.parked.remove(index);
-        let is_repeated = !exchange.exchanged.insert(index);
-        let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1
-            && !(is_repeated || exchange.was_reset);
-        exchange.arrival_rate.record_chunk();
-
-        if duty.is_some() && transfer.bypassed.remove(index) {
-            // This node has the chunk from a private peer, and its cell still lacks it.
-            self.counters.duplicate_bytes_received += len;
-            let duty =
-                duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
-            self.forward_chunk(now, transfer_index, slot, index, duty);
-        } else if transfer.held.contains(index) {
-            self.counters.duplicate_bytes_received += len;
-            if !was_requested && !is_subscribed {
-                let is_covered = !is_repeated && peer.account.try_spend_duplicate_allowance(len);
-                if duty.is_none() {
-                    self.charge_shared_duty(now, transfer_index, index);
-                }
-                if !is_covered {
-                    return Ok(Usefulness::UselessChunk);
-                }
-            }
-        } else {
-            peer.account.add_duplicate_allowance(len);
-            exchange.useful_bytes += len;
-            self.record_new_chunk(now, transfer_index, slot, index, was_requested, duty);
-            self.add_chunk(now, transfer_index, index, chunk);
-            let duty =
-                duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
-            // On a slow link the duty is overdue by now, and has been given to another member.
-            if self.accepts_pushes(slot) {
-                self.forward_chunk(now, transfer_index, slot, index, duty);
-            }
+        let chunk =
+            S::verify_chunk(&commitment, chunk).map_err(|_| self.reject_chunk(now, arrival))?;
+        let is_repeated = self.record_arrival(now, arrival);
+        if !self.transfers[transfer_index].held.contains(index) {
+            self.accept_new_chunk(now, arrival, chunk);
+        } else if !self.accept_duplicate(now, arrival, is_repeated) {
+            return Ok(Usefulness::UselessChunk);
         }
         if was_requested {
             self.finish_request(now, transfer_index, slot, index);
@@ -93,18 +62,80 @@ impl<S: ChunkScheme> Node<S> {
         Ok(Usefulness::Useful)
     }
 
-    /// Tells the rules that judge peers and imports that the peer in `slot` has delivered a new chunk.
-    fn record_new_chunk(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        slot: Slot,
-        index: u32,
-        was_requested: bool,
-        duty: Option<Duty>,
-    ) {
+    /// A chunk without credit is discarded unverified. It is no offense, because a reply to a
+    /// request that a `Decline` voided looks the same.
+    fn has_credit(&self, Arrival { transfer_index, slot, was_requested, .. }: Arrival) -> bool {
+        !self.transfers[transfer_index].exchanges[slot].is_corrupt
+            && (was_requested || self.peers[slot].subscription != Subscription::Withdrawn)
+    }
+
+    /// Ends the exchange with the sender of a chunk that failed verification, and asks other peers.
+    fn reject_chunk(&mut self, now: Timestamp, arrival: Arrival) -> Offense {
+        let Arrival { transfer_index, slot, index, .. } = arrival;
+        let transfer = &mut self.transfers[transfer_index];
+        transfer.exchanges[slot].is_corrupt = true;
+        transfer.cancel_exchange(slot);
+        self.fetcher.add_corrupt_server(&transfer.get_key(), self.peers[slot].identity);
+        let (id, commitment) = (transfer.id, *transfer.announcement);
+        self.send(slot, Message::Decline { id });
+        self.request_chunks(now, transfer_index);
+        Offense::InvalidChunk { commitment, chunk_index: index }
+    }
+
+    /// Returns true if this verified chunk was exchanged with its sender before.
+    fn record_arrival(&mut self, now: Timestamp, arrival: Arrival) -> bool {
+        if !arrival.was_requested {
+            self.downlink.record_push(now);
+        }
+        let exchange = &mut self.transfers[arrival.transfer_index].exchanges[arrival.slot];
+        exchange.arrival_rate.record_chunk();
+        // The sender holds the chunk, so its own request for it has ended.
+        exchange.parked.remove(arrival.index);
+        !exchange.exchanged.insert(arrival.index)
+    }
+
+    /// Returns false if a chunk that this node already holds is useless.
+    fn accept_duplicate(&mut self, now: Timestamp, arrival: Arrival, is_repeated: bool) -> bool {
+        let Arrival { transfer_index, slot, index, len, was_requested, duty } = arrival;
+        self.counters.duplicate_bytes_received += len;
+        let transfer = &mut self.transfers[transfer_index];
+        if duty.is_some() && transfer.bypassed.remove(index) {
+            // This node has the chunk from a private peer, and its cell still lacks it.
+            let duty =
+                duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
+            self.forward_chunk(now, transfer_index, slot, index, duty);
+            return true;
+        }
+        let exchange = &transfer.exchanges[slot];
+        let is_subscribed = exchange.credited_stripes >> get_stripe(index) & 1 == 1
+            && !(is_repeated || exchange.was_reset);
+        if was_requested || is_subscribed {
+            return true;
+        }
+        if duty.is_none() {
+            self.charge_shared_duty(now, transfer_index, index);
+        }
+        !is_repeated && self.peers[slot].account.try_spend_duplicate_allowance(len)
+    }
+
+    fn accept_new_chunk(&mut self, now: Timestamp, arrival: Arrival, chunk: S::Verified) {
+        let Arrival { transfer_index, slot, index, duty, .. } = arrival;
+        self.record_new_chunk(now, arrival);
+        self.add_chunk(now, transfer_index, index, chunk);
+        let duty = duty.and_then(|duty| self.admit_duty(now, transfer_index, slot, index, duty));
+        // On a slow link the duty is overdue by now, and has been given to another member.
+        if self.accepts_pushes(slot) {
+            self.forward_chunk(now, transfer_index, slot, index, duty);
+        }
+    }
+
+    /// Tells the rules that judge peers and imports that a peer has delivered a new chunk.
+    fn record_new_chunk(&mut self, now: Timestamp, arrival: Arrival) {
+        let Arrival { transfer_index, slot, index, len, was_requested, duty } = arrival;
         let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
+        peer.account.add_duplicate_allowance(len);
         peer.lateness.record_useful_chunk();
+        transfer.exchanges[slot].useful_bytes += len;
         transfer.exchanges[slot].is_unresponsive = false;
         if peer.is_cell_member() && !(was_requested && transfer.is_source(slot)) {
             // The chunk is in the cell already, so an import of it carries no duty.
@@ -182,22 +213,5 @@ impl<S: ChunkScheme> Node<S> {
         self.fetcher.cancel_fetch(&key);
         self.report_state(key.get_block());
         self.store_body(id);
-    }
-
-    /// Moves the count of useful bytes from the peer in `slot` into the timeline.
-    pub(super) fn record_source(&mut self, transfer_index: TransferIndex, slot: Slot) {
-        let transfer = &mut self.transfers[transfer_index];
-        let byte_count = std::mem::take(&mut transfer.exchanges[slot].useful_bytes);
-        if let Some(timeline) = self.timelines.get_mut(&transfer.id)
-            && timeline.completed_at.is_none()
-        {
-            timeline.add_source(self.peers[slot].identity, byte_count);
-        }
-    }
-
-    pub(super) fn record_all_sources(&mut self, transfer_index: TransferIndex) {
-        for slot in self.peers.list_slots() {
-            self.record_source(transfer_index, slot);
-        }
     }
 }
