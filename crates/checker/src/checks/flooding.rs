@@ -17,6 +17,9 @@ const SUSTAINED_BYTES_PER_S_MAX: u64 = 64 << 10;
 /// What a flooder can write to one connection that nobody reads: a send and a receive buffer of
 /// 4 MiB, which Linux doubles.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
+/// In a fixed mesh the receive buffer is 20 MiB, and holds 40. Only the connection that empties a
+/// relay's budget can fill it: the relay reduces the buffer of every later one at once.
+const MESH_EXTRA_BUFFER_BYTES: u64 = 24 << 20;
 
 /// The bytes that a node had read from a peer by some time.
 #[derive(Clone, Copy)]
@@ -115,7 +118,9 @@ fn check_bytes_written(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex),
         let Some((_, start_us)) = run.nodes[node].adversary else { continue };
         let process_count = 1 + run.nodes[target].count_restarts_during(&(start_us..time_us));
         let cap_bytes = compute_cap_bytes(time_us - start_us) * process_count as u64;
-        let buffered_bytes = connection_count.saturating_mul(SOCKET_BUFFER_BYTES);
+        let extra_bytes = if run.plan.is_managed() { 0 } else { MESH_EXTRA_BUFFER_BYTES };
+        let buffered_bytes = (connection_count.saturating_mul(SOCKET_BUFFER_BYTES))
+            .saturating_add(extra_bytes * process_count as u64);
         let is_exceeded = byte_count.saturating_sub(buffered_bytes) > cap_bytes;
         if is_exceeded && !is_altered(run, target, time_us) {
             let elapsed_s = (time_us - start_us) as f64 / 1e6;

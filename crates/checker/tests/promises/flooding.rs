@@ -60,3 +60,13 @@ fn flooders_own_count_exposes_a_relay_that_reports_nothing() {
     fixture.add(31_000, 3, build_sample(49 * MIB));
     fixture.assert_rules(&[Rule::FloodCapExceeded]);
 }
+
+#[test]
+fn flooders_own_count_may_include_one_receive_buffer_of_a_fixed_mesh() {
+    let mut fixture = build_flood("[topology]\nkind = 'random'\ndegree = 4\n", &[]);
+    let build_sample = |byte_count| Event::FloodSent { target: 5, byte_count, connection_count: 1 };
+    fixture.add(30_000, 3, build_sample(56 * MIB));
+    fixture.assert_rules(&[]);
+    fixture.add(31_000, 3, build_sample(57 * MIB));
+    fixture.assert_rules(&[Rule::FloodCapExceeded]);
+}
