@@ -16,7 +16,7 @@ profile), from the tests named below before their fixes.
 | A failed second publish of the same bytes made the node forget the intact first copy | `downloading`, with the file on disk | `keeps_a_stored_body_when_publishing_it_again_fails` |
 | **Memory.** Sync requests were answered while their budget was in debt. One 256 KiB read holds 12,000 of them | one peer raised the peak RSS by 302 MiB | `holds_no_replies_beyond_the_sync_budget` |
 | **P5.** A round executed 256 actions, but one read can cause thousands, so a pause waited behind a growing queue. Real-process flood runs found this at the same time | 55 MiB read of a 64 MiB flood; the cap is 16 | the request flood in `crates/relay/tests/node/promises.rs` |
-| **Memory.** A `Decline` freed a transfer's load slots while its disk reads stayed queued | 512 queued reads after 512 requests | `requests_that_are_declined_at_once_do_not_pile_up_disk_reads` |
+| **Memory.** A `Decline` freed a transfer's load slots while its disk reads stayed queued | 512 queued reads after 512 requests | `requests_that_are_declined_at_once_do_not_accumulate_disk_reads` |
 | Reno was assumed to be always allowed. `tcp_set_allowed_congestion_control` clears the permission of every algorithm that is not listed, and a route with `congctl lock` refuses any change. The API listener then failed, and each BBR connection was dropped every second | from the source; not reproduced, because the list is global | `stops_restarting_bbr_after_a_refusal` |
 
 Three of these have one cause. The simulator and the rule tests execute all actions after each message,

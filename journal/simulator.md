@@ -55,6 +55,22 @@ The prefetch pipeline was the expected gain, because most samples were on depend
 instructions, and even 32 nodes cost 0.6 µs an event. Its 5 to 12% did not justify a module that knows the core's fields, so only the
 allocator was kept. Relay processes of `witness-testnet` stay on the system's allocator, as the product does.
 
+**A second attempt gained 4%.** Thirty blocks took 141 s on two cores, against a target of 120 s. No source line had more than 3.4% of
+the samples, and the cost of an event did not grow during the run. On the busy machine one binary varied by 15% with the virtual
+core that it ran on, which first showed a false gain of 19%. So the variants ran side by side on one thread each, and were moved
+to a random core every 100 ms. Three blocks, seconds of CPU, three runs:
+
+| Variant | Runs | Against the first row |
+|---|---|---|
+| Before | 42.5, 37.8, 37.9 | |
+| **mimalloc never returns memory**: 98% of the heap stays in huge pages instead of 35 to 53% | 40.9, 36.6, 36.2 | **-4%** |
+| That, with boxed messages instead of `Arc`, read in the prefetch pass | 40.6, 36.5, 36.5 | -4% |
+| That, with the words of a `ChunkSet` inline | 40.1, 36.5, 36.1 | -5% |
+| The second row with fat LTO and one codegen unit | 38.4, 34.8, 33.5 | -10% |
+
+With ten blocks the second row took 113.1 and 107.6 s against 118.7 and 111.8 s. Only it was kept. Fat LTO would still miss the
+target, and makes the last step of every release build run on one core. The target needs fewer events, which would change the model.
+
 **Floods took the memory.** Each flooded connection fills a 4 MiB receive buffer with requests or announcements, which unlike chunks
 are real data. With 125 nodes and 20% flooding that was 6.9 GiB. Equal messages now share one allocation: 0.24 GiB.
 

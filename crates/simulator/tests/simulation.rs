@@ -159,15 +159,15 @@ fn scaled_down_examples_keep_the_promises() {
     assert!(!paths.is_empty());
     for path in paths {
         let mut scenario = Scenario::load(&path).unwrap();
-        // The files for 65 hosts name nodes by index, so they keep their size.
-        if scenario.get_node_count() > 65 {
-            scenario.groups.iter_mut().for_each(|group| group.node_count = group.node_count.min(8));
-        }
         scenario.chain.witness_kib = WitnessSizes::Cycled(vec![1024]);
         scenario.chain.block_count = scenario.chain.block_count.min(4);
         scenario.producer_faults.retain(|fault| fault.block_index < 4);
         scenario.faults.retain(|fault| fault.at_ms < 8000);
         scenario.adversaries.retain(|adversary| adversary.at_ms < 8000);
+        let has_indexes = scenario.faults.iter().any(|fault| fault.nodes.indexes.is_some());
+        if scenario.get_node_count() > 40 && !has_indexes {
+            scenario.groups.iter_mut().for_each(|group| group.node_count = group.node_count.min(8));
+        }
         let history = run_scenario(&Plan::resolve(scenario).unwrap()).unwrap();
         let mut violations = check_history(&history).unwrap().violations;
         violations.retain(|violation| violation.rule != Rule::NoDueNode);

@@ -76,7 +76,7 @@ fn forged_announcements_are_blamed_and_never_recorded() {
 }
 
 #[test]
-fn replayed_announcements_do_no_harm() {
+fn replayed_announcements_do_not_delay_delivery() {
     assert_flooded(&run_adversary(Adversary::ReplayAnnouncements));
 }
 

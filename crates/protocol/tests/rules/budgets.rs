@@ -242,7 +242,7 @@ fn sync_replies_that_repeat_after_each_reconnect_are_capped() {
 }
 
 #[test]
-fn requests_that_are_declined_at_once_do_not_pile_up_disk_reads() {
+fn requests_that_are_declined_at_once_do_not_accumulate_disk_reads() {
     let mut network = Network::start_line(3);
     let block = Block::new(PRODUCER, 1, 32 * MIB);
     network.assert_on_time(&block);

@@ -116,6 +116,17 @@ fn other_signature_bytes_are_no_conflict_and_are_not_forwarded() {
     network.assert_delivered(&block);
 }
 
+/// Publishes `block` in a line of four nodes. Chunks must reach the last one, and none completes it.
+fn assert_relayed_and_unavailable(network: &mut Network, block: &Block) {
+    network.publish_block(block);
+    network.advance_time(10_000);
+    for node in 1..4 {
+        assert!(!network.is_held(node, block));
+        assert_eq!(network.get_state(node, block), WitnessState::Unavailable, "node {node}");
+    }
+    assert!(network.get_node(3).get_counters().chunk_bytes_received > 0);
+}
+
 #[test]
 fn length_that_no_bytes_match_is_never_delivered_and_blames_no_relay() {
     // Only the last chunk has another length, so every other chunk verifies and is relayed.
@@ -123,13 +134,7 @@ fn length_that_no_bytes_match_is_never_delivered_and_blames_no_relay() {
     network.hosts[PRODUCER].is_faulty = true;
     let block = Block::new(PRODUCER, 1, MIB)
         .sign_edited(PRODUCER, |commitment| commitment.witness_len -= 1);
-    network.publish_block(&block);
-    network.advance_time(10_000);
-    for node in 1..4 {
-        assert!(!network.is_held(node, &block));
-        assert_eq!(network.get_state(node, &block), WitnessState::Unavailable, "node {node}");
-    }
-    assert!(network.get_node(3).get_counters().chunk_bytes_received > 0);
+    assert_relayed_and_unavailable(&mut network, &block);
     assert!(network.list_offenses(1).contains(&("invalid_chunk", PRODUCER)));
     assert_eq!([network.list_offenses(2), network.list_offenses(3)], [[]; 2]);
 }
@@ -147,13 +152,7 @@ fn single_leaf_that_no_bytes_match_is_never_delivered_and_blames_no_relay() {
         true
     });
     let block = Block::new(PRODUCER, 1, MIB);
-    network.publish_block(&block);
-    network.advance_time(10_000);
-    for node in 1..4 {
-        assert!(!network.is_held(node, &block));
-        assert_eq!(network.get_state(node, &block), WitnessState::Unavailable, "node {node}");
-    }
-    assert!(network.get_node(3).get_counters().chunk_bytes_received > 0);
+    assert_relayed_and_unavailable(&mut network, &block);
     assert_eq!(network.list_offenses(1), [("invalid_chunk", PRODUCER)]);
     assert_eq!([network.list_offenses(2), network.list_offenses(3)], [[]; 2]);
     network.assert_on_time(&Block::new(PRODUCER, 2, MIB));

@@ -60,8 +60,8 @@ fn two_processes_that_start_together_with_one_identity_leave_one_stable_connecti
         let mut network = start_with_shared_identity(original, delay_ms);
         network.advance_time(2000);
         let is_displaced = network.list_connections(1, original).is_empty();
-        let (survivor, other) = if is_displaced { (3, original) } else { (original, 3) };
-        assert_one_stable_connection(&mut network, 1, survivor);
+        let (connected, other) = if is_displaced { (3, original) } else { (original, 3) };
+        assert_one_stable_connection(&mut network, 1, connected);
         assert_eq!(network.list_connections(1, other), []);
         assert!(network.hosts[1].closes.contains(&(other, CloseReason::Duplicate)));
     }

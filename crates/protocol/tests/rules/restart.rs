@@ -128,7 +128,7 @@ fn catch_up_covers_more_commitments_than_one_frame_holds() {
 }
 
 #[test]
-fn one_lying_peer_does_not_end_catch_up() {
+fn one_false_reply_does_not_end_catch_up() {
     // Node 3 hides every commitment, and answers before the paused honest peers.
     let mut network = Network::configure_mesh(4, &[(0, 1), (0, 2), (1, 2), (2, 3)]).start();
     let block = Block::new(PRODUCER, 1, MIB);

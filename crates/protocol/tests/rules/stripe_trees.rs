@@ -7,7 +7,7 @@ use crate::harness::*;
 const MESH_SIZE: usize = 16;
 const WITNESS_LEN: usize = 8 * MIB;
 /// A peer of the producer.
-const LIAR: usize = 1;
+const ADVERSARY: usize = 1;
 
 /// Starts a ring with chords, in which every node has four peers.
 fn start_mesh() -> Network {
@@ -92,16 +92,16 @@ fn trees_form_again_around_crashed_nodes() {
     assert_eq!(count_requests(&network), 0);
 }
 
-/// Makes `LIAR` claim the best route for every stripe, and send no chunk. `edit_have` alters its
+/// Makes `ADVERSARY` claim the best route for every stripe, and send no chunk. `edit_have` alters its
 /// offers. Requires two blocks to be on time, and nobody to be blamed.
 fn assert_survives_false_routes(edit_have: fn(&mut Have)) {
     let mut network = start_mesh();
     let routes = build_routes(list_changes(Route::Offered { delay_ms: 0, path: [0; 8] }));
     for target in [2, 5, 13] {
-        network.inject_message(LIAR, target, &Message::Routes(Box::new(routes.clone())));
+        network.inject_message(ADVERSARY, target, &Message::Routes(Box::new(routes.clone())));
     }
-    network.hosts[LIAR].is_faulty = true;
-    network.set_filter(LIAR, move |_, message| {
+    network.hosts[ADVERSARY].is_faulty = true;
+    network.set_filter(ADVERSARY, move |_, message| {
         if let Message::Status(Status { have: Some(have), .. }) = message {
             edit_have(have);
         }
@@ -129,7 +129,7 @@ fn false_route_with_one_offer_stalls_no_node() {
 }
 
 #[test]
-fn extreme_claims_in_routes_are_harmless() {
+fn extreme_claims_in_routes_do_not_delay_delivery() {
     let mut network = start_mesh();
     let offer = Route::Offered { delay_ms: u16::MAX, path: [u16::MAX; 8] };
     for (target, route) in [(0, offer), (2, offer), (5, Route::Subscribed { height_ms: u16::MAX })]
@@ -139,7 +139,7 @@ fn extreme_claims_in_routes_are_harmless() {
             other_count: u16::MAX,
             ..build_routes(list_changes(route))
         };
-        network.inject_message(LIAR, target, &Message::Routes(Box::new(routes)));
+        network.inject_message(ADVERSARY, target, &Message::Routes(Box::new(routes)));
     }
     network.advance_time(500);
     network.assert_on_time(&Block::new(PRODUCER, 1, WITNESS_LEN));
