@@ -56,8 +56,8 @@ pub const DISK_READS_MAX: usize = 4 * LOADED_CHUNKS_MAX;
 /// bytes in flight to a node that cannot use them.
 pub const INITIAL_CREDIT_CHUNKS: u32 = 32;
 
-/// Invalid and useless bytes together: 8.4 MiB in the first minute. At zero, reads pause. Once
-/// chunks alone have used half of the burst, the subscription is withdrawn.
+/// Invalid and useless bytes together: 8.4 MiB in the first minute. At zero, reads pause. At half
+/// of the burst, not counting surplus commitments, the subscription is withdrawn.
 pub const USELESS_BURST_BYTES: u64 = 6 * MIB;
 pub const USELESS_BYTES_PER_S: u64 = 40 * KIB;
 /// Heartbeats, repeated announcements, and offers and requests that move no live witness: about four

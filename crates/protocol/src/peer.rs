@@ -19,8 +19,8 @@ pub(crate) type Slot = usize;
 #[derive(Debug, Default)]
 pub(crate) struct Account {
     pub useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
-    /// The part of `useless` that chunks have cost.
-    pub useless_chunks: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
+    /// Like `useless`, without surplus commitments. It decides on the subscription.
+    pub withdrawal: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     pub control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
     pub control_peak: TokenBucket<CONTROL_PEAK_BURST_BYTES, CONTROL_PEAK_BYTES_PER_S>,
     pub parked_repeats: TokenBucket<PARKED_REPEAT_BURST_FRAMES, PARKED_REPEAT_FRAMES_PER_S>,

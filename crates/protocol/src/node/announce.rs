@@ -58,7 +58,7 @@ impl<S: ChunkScheme> Node<S> {
             || !self.has_valid_len(&commitment)
             || !self.is_admissible_from_peer(now, &key)
         {
-            return Ok(Usefulness::Useless);
+            return Ok(Usefulness::Surplus);
         }
         let verified = announcement
             .verify(&self.config.chain_id)
@@ -164,7 +164,7 @@ impl<S: ChunkScheme> Node<S> {
             return Ok(Usefulness::Routine);
         }
         if !self.is_admissible_from_peer(now, &key) {
-            return Ok(Usefulness::Useless);
+            return Ok(Usefulness::Surplus);
         }
         proof.verify(&self.config.chain_id).map_err(|error| {
             build_malformed(format!("the proof of equivocation is invalid: {error}"))

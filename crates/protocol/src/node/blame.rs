@@ -18,7 +18,7 @@ const BAN_US: u64 = 2 * SECOND_US;
 const BAN_LEVEL_MAX: u32 = 8;
 /// A ban this long after the end of the previous one starts again at `BAN_US`.
 const BAN_RESET_US: u64 = 600 * SECOND_US;
-/// Shares of the useless budget, spent on chunks, at which the subscription is withdrawn and renewed.
+/// Shares of the useless budget at which the subscription is withdrawn and renewed.
 const WITHDRAWAL_PERCENT: u64 = 50;
 const RENEWAL_PERCENT: u64 = 40;
 /// Pauses last this much longer than the debt, so that they are not renewed for every frame.
@@ -41,8 +41,8 @@ pub(super) enum Usefulness {
     /// Carries nothing new, but every peer sends some: heartbeats, repeated announcements.
     Routine,
     Useless,
-    /// Useless, and the subscription is what lets the peer send more.
-    UselessChunk,
+    /// Useless: a commitment that this node does not admit. Its producer may send a valid block next.
+    Surplus,
     /// Useless, and sent by no relay. It marks its sender as a flooder.
     Flood,
 }
@@ -78,15 +78,18 @@ impl<S: ChunkScheme> Node<S> {
         usefulness: Usefulness,
     ) {
         let account = &mut self.peers[slot].account;
-        match usefulness {
+        let cost = match usefulness {
             Usefulness::Useful => return,
             Usefulness::Routine if account.control.try_charge(now, len) => return,
-            Usefulness::Routine | Usefulness::Useless => {}
-            Usefulness::UselessChunk => account.useless_chunks.charge(now, len),
+            Usefulness::Routine | Usefulness::Useless | Usefulness::Surplus => len,
             Usefulness::Flood => {
                 account.mark_flooding(now + FLOODING_US);
-                account.useless.charge(now, len * (FLOOD_COST_FACTOR - 1));
+                len * FLOOD_COST_FACTOR
             }
+        };
+        account.useless.charge(now, cost - len);
+        if usefulness != Usefulness::Surplus {
+            account.withdrawal.charge(now, cost);
         }
         account.charge_useless(now, len);
         self.counters.useless_bytes_received += len;
@@ -133,11 +136,11 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.actions.push_back(Action::PauseReads { connection: peer.connection, until });
         }
-        // Other useless frames count half: a producer that has sent surplus commitments must still
-        // push its next block. A node on a slow link withdraws as if the budget were used up.
-        let Account { useless, useless_chunks, .. } = &peer.account;
+        // Surplus commitments count half, so that their producer can still push its next block.
+        // A node on a slow link withdraws as if the budget were used up.
+        let Account { useless, withdrawal, .. } = &peer.account;
         let used_percent = match accepts_pushes {
-            true => useless_chunks.get_used_percent(now).max(useless.get_used_percent(now) / 2),
+            true => withdrawal.get_used_percent(now).max(useless.get_used_percent(now) / 2),
             false => 100,
         };
         match (peer.subscription, used_percent) {

@@ -34,7 +34,7 @@ impl<S: ChunkScheme> Node<S> {
             // The sender may have a newer schedule, or the other side of an equivocation.
             self.counters.chunk_bytes_received += encoded_len;
             self.send(slot, Message::Decline { id });
-            return Ok(Usefulness::UselessChunk);
+            return Ok(Usefulness::Useless);
         };
         let transfer = &mut self.transfers[transfer_index];
         let commitment = transfer.announcement.commitment;
@@ -45,7 +45,7 @@ impl<S: ChunkScheme> Node<S> {
         let arrival = Arrival { transfer_index, slot, index, len, was_requested, duty };
 
         if !self.has_credit(arrival) {
-            return Ok(Usefulness::UselessChunk);
+            return Ok(Usefulness::Useless);
         }
         let chunk =
             S::verify_chunk(&commitment, chunk).map_err(|_| self.reject_chunk(now, arrival))?;
@@ -53,7 +53,7 @@ impl<S: ChunkScheme> Node<S> {
         if !self.transfers[transfer_index].held.contains(index) {
             self.accept_new_chunk(now, arrival, chunk);
         } else if !self.accept_duplicate(now, arrival, is_repeated) {
-            return Ok(Usefulness::UselessChunk);
+            return Ok(Usefulness::Useless);
         }
         if was_requested {
             self.finish_request(now, transfer_index, slot, index);
