@@ -56,7 +56,7 @@ impl Downlink {
             return;
         }
         let byte_count = received_bytes - period.received_bytes;
-        let rate = byte_count * SECOND_US / duration_us;
+        let rate = byte_count.saturating_mul(SECOND_US) / duration_us;
         // A much longer period contains a pause of this process.
         let is_measurement = period.saturated_us * 3 > duration_us * 2
             && byte_count >= PERIOD_BYTES_MIN

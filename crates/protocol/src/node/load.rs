@@ -6,17 +6,18 @@
 use super::Node;
 use crate::delay::get_quantile;
 use crate::limits::MILLISECOND_US;
-use crate::peer::Slot;
+use crate::pacer::{Probing, QUEUE_US, QueueSample};
+use crate::peer::{Peer, Slot};
 use crate::*;
 
 /// With this many members, they alone measure the uplink's queue: their reports are the freshest.
 const SAMPLE_MEMBER_COUNT_MIN: usize = 4;
 /// The uplink's queue is measured until this long after the last chunk.
 const DELAY_SAMPLE_AGE_US: u64 = 60 * MILLISECOND_US;
-/// A full uplink blocks some sockets long before it delays the heartbeats on the others. If it
-/// blocks more than this share, the queue counts as at least that long.
+/// If more than the first share of the members' sockets is blocked, the uplink has a queue. Beyond
+/// the second, it also limits the throughput.
 const BLOCKED_PERCENT: usize = 30;
-const BLOCKED_DELAY_US: u64 = 10 * MILLISECOND_US;
+const FULL_LINK_PERCENT: usize = 60;
 /// Without a cell, this many blocked sockets show the same. Idle peers see no queue, and a rate that
 /// rose regardless would be advertised to subscribers as spare capacity.
 const MESH_BLOCKED_COUNT_MIN: usize = 2;
@@ -36,6 +37,8 @@ pub(super) struct CellLoad {
     pub deferred_count: usize,
     /// How much longer than typical a duty takes. It is added to each margin.
     pub slack_us: u64,
+    /// How long one chunk occupies a member's uplink.
+    pub chunk_us: u64,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -63,12 +66,12 @@ impl<S: ChunkScheme> Node<S> {
         };
         let (deferred_counts, duty_costs_us): (Vec<_>, Vec<_>) =
             members.map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
+        let duty_cost_us = get_quantile(duty_costs_us, 50).unwrap_or(0);
         CellLoad {
             deferred_count: deferred_counts.len()
                 * get_quantile(deferred_counts, 50).unwrap_or(0) as usize,
-            slack_us: get_quantile(duty_costs_us, 50)
-                .unwrap_or(0)
-                .saturating_sub(TYPICAL_DUTY_COST_US),
+            slack_us: duty_cost_us.saturating_sub(TYPICAL_DUTY_COST_US),
+            chunk_us: duty_cost_us / (self.topology.live_member_count as u64 + 1),
         }
     }
 
@@ -78,7 +81,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         self.update_cell_state(now);
-        let delay_us = self.measure_uplink_queue_us(now);
+        let queue = self.measure_uplink_queue(now);
         let unsent = self
             .transfers
             .iter()
@@ -91,11 +94,13 @@ impl<S: ChunkScheme> Node<S> {
         let is_behind = is_origin_slow
             || self.get_backlog_us()
                 > BEHIND_BACKLOG_US + self.get_planned_backlog_us() + 2 * self.cell_load.slack_us;
-        // In a cell every uplink is full during a block, so only a backlog is a reason to probe.
-        if self.topology.has_cell() {
-            self.pacer.end_saturation(now);
-        }
-        self.pacer.adjust_rate(now, delay_us, is_behind);
+        let probing = match (is_behind, self.topology.has_cell()) {
+            (true, _) => Probing::Fast,
+            // In a cell every uplink is full during a block, so only a backlog is a reason to probe.
+            (false, true) => Probing::Off,
+            (false, false) => Probing::Gradual,
+        };
+        self.pacer.adjust_rate(now, queue, probing);
     }
 
     fn update_cell_state(&mut self, now: Timestamp) {
@@ -105,43 +110,53 @@ impl<S: ChunkScheme> Node<S> {
         self.cell_load = self.measure_cell_load(now);
     }
 
-    /// Returns the delay that most receivers share, which is the uplink's own, or `None` while idle.
-    fn measure_uplink_queue_us(&self, now: Timestamp) -> Option<u64> {
-        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
-        let is_sending = live
-            .clone()
-            .any(|peer| peer.chunk_sent_at > 0 && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US);
+    /// Returns the peers whose reports describe the uplink, and whether they are members of the cell
+    /// that gets this node's chunks.
+    fn select_uplink_samples(&self, now: Timestamp) -> (Vec<&Peer>, bool) {
         let cell = if self.is_origin() {
             self.get_entry_cell()
         } else {
             self.topology.membership.as_ref().map(|own| own.cell)
         };
-        let is_cell_sampled = cell.is_some()
-            && live.clone().filter(|peer| peer.cell == cell).count() >= SAMPLE_MEMBER_COUNT_MIN;
-        // Peers that get no chunks count too: the last receivers of a block are those with slow downlinks.
-        let samples = live.filter(|peer| is_sending && (peer.cell == cell || !is_cell_sampled));
-        // Inactive members may get no pushes, and then their sockets say nothing.
-        let served = samples.clone().filter(|peer| peer.is_blocked || !peer.activity.is_inactive);
-        let blocked_count = served.clone().filter(|peer| peer.is_blocked).count();
-        let is_blocked = match (is_cell_sampled, &self.topology.membership) {
-            (true, _) => blocked_count * 100 > served.count() * BLOCKED_PERCENT,
-            (false, None) => blocked_count >= MESH_BLOCKED_COUNT_MIN,
-            (false, Some(_)) => false,
+        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
+        let members = live.clone().filter(|peer| cell.is_some() && peer.cell == cell);
+        // Any other member may get no pushes, or report the queue of its own downlink.
+        let active =
+            members.clone().filter(|peer| peer.is_subscriber && !peer.activity.is_inactive);
+        match (active.clone().count(), members.clone().count()) {
+            (SAMPLE_MEMBER_COUNT_MIN.., _) => (active.collect(), true),
+            (_, SAMPLE_MEMBER_COUNT_MIN..) => (members.collect(), true),
+            _ => (live.collect(), false),
+        }
+    }
+
+    /// Returns the queue that most receivers share, which is the uplink's own, or `None` while idle.
+    fn measure_uplink_queue(&self, now: Timestamp) -> Option<QueueSample> {
+        let is_sending = self.peers.iter().any(|(_, peer)| {
+            peer.is_live(now)
+                && peer.chunk_sent_at > 0
+                && now < peer.chunk_sent_at + DELAY_SAMPLE_AGE_US
+        });
+        if !is_sending {
+            return None;
+        }
+        let (samples, is_cell_sampled) = self.select_uplink_samples(now);
+        let blocked_count = samples.iter().filter(|peer| peer.is_blocked).count();
+        let blocked_percent = blocked_count * 100 / samples.len().max(1);
+        let (is_blocked, delay_percentile) = match (is_cell_sampled, self.topology.has_cell()) {
+            (true, _) => (blocked_percent > BLOCKED_PERCENT, 33),
+            (false, true) => (false, 50),
+            // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
+            (false, false) => (blocked_count >= MESH_BLOCKED_COUNT_MIN, 20),
         };
-        let is_blocked = is_blocked || self.has_private_queue(now);
-        let delays = samples
+        let delays = (samples.iter())
             .map(|peer| peer.loss.discount_holds(now, peer.delay.outbound_queue_us))
             .collect();
-        // Among the few peers of a fixed mesh, retransmissions often delay the heartbeats of most.
-        let percent = if !self.topology.has_cell() {
-            20
-        } else if is_cell_sampled {
-            33
-        } else {
-            50
-        };
-        get_quantile(delays, percent)
-            .map(|delay_us| delay_us.max(u64::from(is_blocked) * BLOCKED_DELAY_US))
+        let delay_us_min = if is_blocked || self.has_private_queue(now) { QUEUE_US } else { 0 };
+        Some(QueueSample {
+            delay_us: get_quantile(delays, delay_percentile)?.max(delay_us_min),
+            is_link_full: is_cell_sampled && blocked_percent > FULL_LINK_PERCENT,
+        })
     }
 
     /// Returns the queueing delay that most members' heartbeats share, which is the downlink's own.

@@ -14,6 +14,8 @@ use crate::*;
 const PUSHES_PER_REPLY: [u32; 3] = [0, 2, 9];
 /// Waking this much after the pacer allows it halves the number of timeouts.
 const SEND_BATCH_US: u64 = MILLISECOND_US / 2;
+/// Slow members stretch the sending of a witness by its origin to at most this time.
+const ORIGIN_LIMIT_US_MAX: u64 = 500 * MILLISECOND_US;
 
 impl<S: ChunkScheme> Node<S> {
     /// Queues the actions for at most one chunk, if the pacer allows it.
@@ -66,9 +68,20 @@ impl<S: ChunkScheme> Node<S> {
                 self.start_duty_check(now, transfer_index, &push);
             }
             self.send_chunk(now, transfer_index, push.slot, push.duty, chunk);
+            self.limit_origin_rate(transfer_index);
             return true;
         }
         requester.is_some_and(|(_, slot)| self.send_reply(now, transfer_index, slot))
+    }
+
+    /// Keeps an origin from sending faster than most members can forward. Their downlinks would
+    /// queue duties and heartbeats, which repair takes for losses.
+    fn limit_origin_rate(&mut self, transfer_index: TransferIndex) {
+        let transfer = &self.transfers[transfer_index];
+        if transfer.origin.is_some() {
+            let chunk_us_max = ORIGIN_LIMIT_US_MAX / u64::from(transfer.chunk_count);
+            self.pacer.extend_interval(self.cell_load.chunk_us.min(chunk_us_max));
+        }
     }
 
     pub(super) fn read_cached_chunk(
