@@ -1,0 +1,66 @@
+//! Links that differ from each other, or from their configured rate, in virtual time.
+
+use witness_checker::{Report, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
+/// Simulates blocks of 60 MiB from node 0 in one region, and asserts that every promise is kept.
+/// Each group is the part of a `groups` entry that follows its region.
+fn simulate_region(block_count: usize, groups: &[&str], sections: &str) -> Report {
+    let groups: Vec<_> =
+        groups.iter().map(|group| format!(r#"{{ region = "eu", {group} }}"#)).collect();
+    let scenario = format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = {block_count}, witness_kib = [61440], producer_indexes = [0] }}
+        groups = [{}]
+        links = [{{ between = ["eu", "eu"], rtt_ms = 2 }}]
+        {sections}
+        "#,
+        groups.join(",")
+    );
+    let report = check_history(&run_scenario(&Plan::parse(&scenario).unwrap()).unwrap()).unwrap();
+    assert_eq!(report.violations, []);
+    report
+}
+
+/// The delays that the throttled members report are those of their own downlinks.
+#[test]
+fn throttled_majority_does_not_lower_the_rate_of_other_members() {
+    let fault =
+        r#"faults = [{ kind = "throttle", at_ms = -100, mbit = 200, nodes.fraction = 0.7 }]"#;
+    let report =
+        simulate_region(2, &["node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000"], fault);
+    assert!(report.blocks.iter().all(|block| block.due_node_count >= 8), "{:?}", report.blocks);
+}
+
+#[test]
+fn member_measures_an_uplink_that_is_slower_than_configured() {
+    let groups = [
+        "node_count = 28, uplink_mbit = 1000, downlink_mbit = 1000",
+        "node_count = 4, uplink_mbit = 1000, downlink_mbit = 1000, claimed_uplink_mbit = 10000",
+    ];
+    let report = simulate_region(2, &groups, "");
+    assert!(report.blocks[1].last_node_ms.unwrap() < 700.0, "{:?}", report.blocks);
+}
+
+#[test]
+fn fast_producer_causes_no_duplicates() {
+    let groups = [
+        "node_count = 7, uplink_mbit = 10000, downlink_mbit = 10000",
+        "node_count = 57, uplink_mbit = 1000, downlink_mbit = 1000",
+    ];
+    let report = simulate_region(1, &groups, "");
+    assert!(report.usage.download_ratio.unwrap() < 1.01, "{:?}", report.usage);
+}
+
+/// They miss their turns like members that withhold, but are due.
+#[test]
+fn members_with_weak_uplinks_are_not_served_last() {
+    let groups = [
+        "node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000",
+        "node_count = 8, uplink_mbit = 100, downlink_mbit = 1000",
+    ];
+    let report = simulate_region(2, &groups, "");
+    assert!(report.worst_last_node_ms.unwrap() < 950.0, "{:?}", report.blocks);
+}
