@@ -28,8 +28,9 @@ const DELEGATION_COUNT_MAX: u8 = 2;
 const DELEGATION_MARGIN_US: u64 = 55 * MILLISECOND_US;
 /// Added at random to each candidate, so that members do not all choose the same delegate.
 const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
-/// If more than one in this many members is inactive, the others are served first.
-const OVERLOAD_DIVISOR: usize = 5;
+/// If more than one in this many members is inactive, the others are served first. An inactive member
+/// may be honest, so with fewer of them all share the delay.
+const OVERLOAD_DIVISOR: usize = 2;
 /// An announcement that is read this soon after a pause has waited in a socket.
 const RESUMPTION_US: u64 = 150 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
