@@ -134,11 +134,6 @@ impl Pacer {
         self.next_send_at += chunk_us.saturating_sub(self.get_send_time_us(1));
     }
 
-    /// Starts again from the lowest rate.
-    pub fn minimize_rate(&mut self) {
-        self.bytes_per_s = RATE_MIN_BYTES_PER_S;
-    }
-
     /// Undoes a decrease below the configured rate.
     pub fn restore_rate(&mut self) {
         self.link_bytes_per_s = self.configured_bytes_per_s;

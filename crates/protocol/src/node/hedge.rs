@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
 use crate::peer::Slot;
+use crate::transfer::Transfer;
 use crate::{ChunkScheme, Timestamp};
 
 /// With more missing chunks, the duplicates would cost more time than they save.
@@ -30,6 +31,25 @@ const ROUND_US: u64 = 120 * MILLISECOND_US;
 const PARKED_SERVER_COUNT: usize = 2;
 /// Requests to one server in one round.
 const BATCH_CHUNKS: usize = 16;
+/// While chunks arrive, a round requests one for every this many of them.
+const RATE_DIVISOR: u64 = 3;
+
+/// Returns the missing chunks to request in one round. While chunks keep arriving, the downlink may
+/// be full, and each reply would delay them. A round then adds only a fraction of the average rate.
+fn list_hedged_chunks<V>(now: Timestamp, transfer: &Transfer<V>) -> Vec<u32> {
+    let mut missing: Vec<u32> =
+        (0..transfer.chunk_count).filter(|index| !transfer.held.contains(*index)).collect();
+    if now <= transfer.progressed_at + IDLE_US_MAX {
+        let count_requests =
+            |index| transfer.exchanges.iter().filter(|it| it.requested.contains(index)).count();
+        // Pushes arrive in the order of their indexes, so the highest are the last to be repeated.
+        missing.sort_by_cached_key(|index| (count_requests(*index), Reverse(*index)));
+        let round_chunk_count =
+            u64::from(transfer.held_count) * ROUND_US / (now - transfer.opened_at);
+        missing.truncate(1 + (round_chunk_count / RATE_DIVISOR) as usize);
+    }
+    missing
+}
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn hedge_requests(&mut self, now: Timestamp, transfer_index: TransferIndex) {
@@ -37,8 +57,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         let transfer = &self.transfers[transfer_index];
-        let missing: Vec<u32> =
-            (0..transfer.chunk_count).filter(|index| !transfer.held.contains(*index)).collect();
+        let missing = list_hedged_chunks(now, transfer);
         // A peer without a transfer would decline.
         let mut servers = self.peers.list_slots();
         servers.retain(|slot| transfer.exchanges[*slot].summary.is_some());

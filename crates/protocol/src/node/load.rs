@@ -118,11 +118,12 @@ impl<S: ChunkScheme> Node<S> {
         } else {
             self.topology.membership.as_ref().map(|own| own.cell)
         };
-        let live = self.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_live(now));
+        // A peer that has unsubscribed keeps a queue on its own downlink.
+        let peers = self.peers.iter().map(|(_, peer)| peer);
+        let live = peers.filter(|peer| peer.is_live(now) && peer.is_subscriber);
         let members = live.clone().filter(|peer| cell.is_some() && peer.cell == cell);
-        // Any other member may get no pushes, or report the queue of its own downlink.
-        let active =
-            members.clone().filter(|peer| peer.is_subscriber && !peer.activity.is_inactive);
+        // An inactive member may have one too, or get no pushes.
+        let active = members.clone().filter(|peer| !peer.activity.is_inactive);
         match (active.clone().count(), members.clone().count()) {
             (SAMPLE_MEMBER_COUNT_MIN.., _) => (active.collect(), true),
             (_, SAMPLE_MEMBER_COUNT_MIN..) => (members.collect(), true),

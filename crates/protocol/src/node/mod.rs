@@ -16,7 +16,8 @@
 //! | `fetch`, `transfers`, `cache` | which bodies to download; the priority and lifetime of a transfer; which bodies to keep in memory |
 //! | `receive` | credit and verification of a chunk |
 //! | `pull`, `requests` | which chunks to request from whom; windows and timeouts |
-//! | `hedge`, `slow_link` | the last chunks of a slow download; a link of a few Mbit/s |
+//! | `hedge` | the last chunks of a slow download |
+//! | `slow_link`, `slow_pull` | detecting a downlink that is too slow for pushes; requesting over it |
 //! | **Uploading** | |
 //! | `uplink`, `serve` | the order in which chunks are sent; the requests of peers |
 //! | `load` | the queues of both links, which steer the pacer |
@@ -61,6 +62,7 @@ mod serve;
 mod shared_duty;
 mod shortcuts;
 mod slow_link;
+mod slow_pull;
 mod status;
 mod stripes;
 mod sync;
@@ -137,7 +139,7 @@ pub struct Node<S: ChunkScheme> {
     /// Until then this sentry advises its private peers against handing it a witness.
     isolated_until: Timestamp,
     /// Set while the downlink is too slow for pushes.
-    slow_link: Option<slow_link::SlowLink>,
+    slow_link: Option<slow_pull::SlowLink>,
     congestion: slow_link::Congestion,
     owes_padding: bool,
     feeder: feeder::Feeder,
