@@ -53,6 +53,8 @@ impl<S: TamperScheme> FaultyProducer<S> {
     }
 
     pub fn observe_publish(&mut self, commitment: Commitment, chunks: &[S::Verified]) {
+        // A flood belongs to one block. Beside the next one it would make that producer faulty too.
+        (self.surplus, self.unsigned_surplus, self.surplus_cursors) = Default::default();
         let alteration = match self.config.producer_faults.remove(&commitment.block_hash) {
             Some(ProducerFault::BogusCommitment) => Alteration::CorruptChunks,
             Some(ProducerFault::WithholdWitness { served_fraction }) => {
