@@ -75,7 +75,8 @@ impl<S: ChunkScheme> Node<S> {
         let peer = &mut self.peers[slot];
         peer.padding_credit_bytes = (peer.padding_credit_bytes.checked_sub(len))
             .ok_or(Offense::UnrequestedBytes { byte_count: len.into() })?;
-        if len == 0 {
+        // A relay sends whole chunks of padding, and then the rest. Shorter frames multiply the bytes read.
+        if len == 0 || (len < CHUNK_LEN as u32 && peer.padding_credit_bytes > 0) {
             return Ok(Usefulness::Useless);
         }
         self.counters.padding_bytes_received += u64::from(len);

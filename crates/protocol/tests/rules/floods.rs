@@ -137,3 +137,13 @@ fn duty_given_to_every_member_multiplies_few_duplicates() {
     assert!(ratios[0] < 0.25, "duplicates per byte: {ratios:?}");
     assert!(ratios[1..].iter().all(|ratio| *ratio < 0.02), "duplicates per byte: {ratios:?}");
 }
+
+#[test]
+fn padding_in_frames_of_one_byte_is_useless() {
+    let mut network = Network::configure_line(2);
+    network.set_filter(0, |_, message| !matches!(message, Message::Padding { .. }));
+    let mut network = network.start();
+    (0..1000).for_each(|_| network.inject_message(0, 1, &Message::Padding { len: 1 }));
+    network.advance_time(100);
+    assert_eq!(network.get_peer(1, 0).useless_bytes_received, 1000 * (6 + 22));
+}
