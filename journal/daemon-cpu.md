@@ -150,3 +150,17 @@ caches. The errors nearly cancel in latency:
 
 So the simulator is 10 to 15% below the hosts at 1 Gbit/s, and 3 to 5% at 100 Mbit/s. The likely rest is the wait for
 a core, which is mostly the tunnel's doing and is not modeled.
+
+## The first touch, measured again
+
+Six real processes on one busy machine (32 cores, load 22), ten blocks of 60 MiB, three alternating runs.
+
+| Variant | CPU per block (ms) | Peak RSS after the first block (MiB) |
+|---|---|---|
+| A reserve for one witness (kept) | 165, 169, 154 | 141 |
+| The whole cache touched at the start | 108, 114, 102 | 349 |
+| `memory_cache_mib = 128` | 142, 105, 108 | 109 |
+
+The second saves nothing: it moves the same work out of the measured period, and every short-lived or small process would
+pay it in full. The pool already grows only between blocks. The third is a real saving, but the cache then holds two
+blocks, so a late validator or a returning peer is served from disk. It is left to the operator.

@@ -114,3 +114,36 @@ sender's behalf. Each such fetch stores an old body and evicts another, which th
 With real processes the whole run then downloaded 1.065 copies at 3f1be0a, and 1.066 at 64611e5.
 A peer that sends stalled offers without
 flooding can still cause such fetches, up to the 90 MiB/s of their budget, between live blocks.
+
+## A producer's surplus commitments
+
+One bad block must not cut a producer off from its next. The figures are the blocks of 60 MiB after one with
+`flood_commitments`, simulated with 200 nodes, one seed unless two are given.
+
+| Cause | Before | After |
+|---|---|---|
+| The adversary sent its 10,000 to every peer, also to later ones. At 20,000 frames a second and 25 µs each it was still flooding 20 s later, at half of its CPU, while the checker counted it as honest. The flood now ends at its next block | 1576 1216 1251 | 872 833 802 |
+| The same at the 500,000 a second of real processes, with sending made free, so that the whole count arrives | 2549 1470 978 | 1130 908 911 |
+| The surplus bodies evicted each other without backoff; count 300, two seeds | 1313 1124 956 1002; 1150 1084 1120 1014 | 963 825 819 824; 1066 1003 1059 1019 |
+| They were retried although a header named another block | the row above | 963 929 793 781; 1124 881 881 884 |
+
+The first guess was the subscription, which was withdrawn at half of the useless budget: 17,000 commitments. That was
+true in the rule tests, where the producer then waited 400 ms to serve requests, but no simulated flood had got that far.
+Surplus commitments now count half for it. Letting all useless frames count half cost a replay flood's first block 19 to 161 ms
+in three seeds, and was reverted.
+
+Beyond about 30,000 the reads pause, and that stays. With six real processes, 8 MiB blocks and 28,000 commitments the next
+block took 50 ms, and with 50,000 it took 13.3 s.
+
+| Option | Why not |
+|---|---|
+| Read on to the next block | It is behind the surplus in one TLS stream, and P5 forbids reading more than 82,000 in a minute |
+| Spend the rest of the 16 MiB on surplus | It moves the threshold to 60,000, for one more budget. Surplus is not verified, so any peer could spend it |
+| Close the connection, which discards the backlog | Useless traffic never disconnects, because an honest peer can cause it |
+| The sender reconnects | It works today (`producer_beyond_its_budget_is_read_again_once_it_reconnects`). A relay does not do it by itself, because it signs at most four blocks for a height and never gets there |
+
+## The end of a pause
+
+Charging 22 bytes more for each frame made the second block of a request flood take 832 to 917 ms instead of 746 to 764
+(200 nodes, six seeds). It had only moved the end of the first pause into that block. There the simulator reopened the whole
+receive window, which the daemon does only once the socket is empty. With that corrected, the block takes 755.

@@ -1,4 +1,6 @@
-# Review of the finished system
+# Reviews of the finished system
+
+Both are model-run reviews. The [second](#second-review) covers the code from commit 0fcd528 on.
 
 ## Problem
 
@@ -50,8 +52,6 @@ offense: a commitment ID fixes the length, and a node forwards only what it has 
   alternates it with offers might draw one chunk repeatedly (`repeat_duty`). In a 48-node rule test such a
   peer got at most 2 chunks from any parent, so the code is unchanged.
 - A stalled offer makes a node fetch an evicted body for its peer, up to 90 MiB/s between live blocks.
-- Each peer that stops reading can pin about 1 MiB of control frames. With 128 unplanned connections and a
-  full memory cache, that is near 512 MiB by calculation. It was not measured.
 - Faulty nodes can take all 128 unplanned connections of a node. Its planned and outbound ones are unaffected.
 - Only the newest roster is stored, so after a restart the previous one is admitted only if it is the file.
 - A pinned root that matches no known commitment is not stored.
@@ -69,3 +69,76 @@ offense: a commitment ID fixes the length, and a node forwards only what it has 
 | The witness of a bogus commitment may be delivered; an equivocator may get `invalid_witness` | Not looser: the bytes must still equal the signed ones |
 | An isolated producer's failed publish is only `no_due_node` | Not looser: the run still fails, and such a producer must refuse to sign |
 | `producer_down`: no honest node held the whole witness (unchanged) | **Looser** than "never uploads one full copy": a copy that was spread over several nodes and never assembled is excused |
+
+## Second review
+
+The method was to read all of `crates/protocol`, the network, API and storage code of `crates/relay`, and the
+verification in `crates/commitment`, and to ask of each frame what it costs its sender, what it makes the receiver do,
+and what the receiver's honest peers then see. Each finding has a test that failed before its fix, unless the table
+says otherwise. Figures are from those tests, in virtual time or on loopback.
+
+| Finding | Before the fix | Fix | Test |
+|---|---|---|---|
+| **P3, P2.** A signer announces its future heights. Every node forwards them to every peer, and charges each peer for the repetitions | 19,900 commitments: three of five honest nodes did not deliver the current block in time | A rate limit per signer, away from the tip | `commitments_for_future_heights_exhaust_no_budget_between_honest_nodes` |
+| The same commitments are repeated on every new connection, and forwarded by a node that catches up | 613 kB of useless bytes from one honest node, for 4,900 | Catch-up forwards within the same limit. A ready node reads one page of them | `future_commitments_that_one_node_holds_do_not_spread_by_reconciliation` |
+| **P1.** An empty reply started the 1 s timeout of catch-up, and an honest reply of many pages was still on its way | a wiped node took the other side | A page with new commitments restarts the timeout | `empty_reply_does_not_end_catch_up_while_an_honest_one_makes_progress` |
+| **P5.** The transport excused 22 bytes of TLS for each frame, and the core did not charge them. A frame can have 5 | 21.2 MB in the first minute | The core charges them | `flood_of_any_well_formed_message_is_capped`, whose harness now counts them |
+| **P5.** Requested padding was free in frames of one byte | 28 bytes read for each byte of credit | A short frame is useless unless it is the last | `padding_in_frames_of_one_byte_is_useless` |
+| **P5.** A comment said that a handshake reads 22 KiB. rustls buffers 64 KiB for each message, and a refused connection paid for none of it | 48 KiB read, and waiting for more | 24 KiB, of which all but 2 KiB are charged | `ends_a_handshake_that_exceeds_its_byte_limit` |
+| **Memory.** hyper buffers a request head up to its buffer size, before the token is checked | 39 MiB for 400 connections; 1 GiB at the limits, by calculation | Heads of 8 KiB, and 8 KiB buffers on the metrics listener | `buffers_no_long_request_head_for_a_client_without_a_token` |
+| **Memory.** A peer that asks for sync replies and does not read | 751, 948 and 1,005 KiB for each of 24 peers; 170 of them would pass 512 MiB | A queue of 512 KiB: 746, 543 and 551 KiB | none: the figure varies too much |
+| **P3.** A stalled download that was evicted got no backoff, so bodies that nobody has evicted each other for ever. Siblings that had lost to a header were retried until finality | 196 evictions in a minute | Eviction counts as a failed attempt, and such siblings leave the queue | `surplus_bodies_are_not_fetched_again_once_a_header_names_another_block` |
+| Nine peers that request stored bodies could close a live transfer with its queued pushes | closed | Live transfers are closed last | `requests_for_stored_bodies_do_not_close_a_live_transfer` |
+| A sync request of 21 bytes could make a node visit every descheduled commitment | all 399 | They count toward the page | `page_of_a_sync_reply_visits_few_descheduled_commitments` |
+
+The first review checked each budget against a hostile sender. The first two rows are about honest senders: whatever
+a node must forward, its peers must be able to afford.
+
+| Options for the future heights | Outcome |
+|---|---|
+| One free repetition per peer for each admitted commitment | Rejected unbuilt: nobody is cut off, but a full ledger still costs each node 1.6 s of signatures and 270 MB of upload, by calculation |
+| A cap on the count per signer | Rejected unbuilt: a sentry that starts with tip 0 would fill it during catch-up, refuse every live block, and never move its tip |
+| One rate for all signers | Rejected unbuilt: one signer could keep the current producer's blocks from a node whose tip is stale |
+| A rate per signer (kept) | One burst is 104 kB on each connection. Five signers at once can still make honest nodes flooders for 5 s, by calculation |
+
+### Two timelines for one block
+
+One system test failed in about 1 run of 40. A node that catches up takes the first commitment tentatively, and gives
+it up if a conflicting one arrives before it is ready. Timelines are keyed by commitment ID and listed by block, so
+the pinned side got a second one, in an order that depended on the digests. Commit 8e51d24 searched for the stale one
+on insertion. The cause is that `discard_commitment` did not remove everything that belongs to the ID, and it now
+removes the timeline. A search for other state that outlives its commitment or connection found three siblings:
+
+| State | Effect | Test |
+|---|---|---|
+| `Entry::is_stored` of the discarded choice | its file was not deleted, and its entry was never pruned | `stored_body_of_a_choice_that_catch_up_discards_is_deleted` |
+| A source's bytes from an earlier connection | `timeline` listed the peer twice during a download | `timeline_lists_a_source_once_after_it_reconnects` |
+| `Timeline::completed_at` of an evicted body | each further download was counted in the histogram with the first one's time | `download_histogram_counts_a_witness_once_although_it_is_fetched_again` |
+
+### Socket buffers and the flood cap
+
+P5 bounds the bytes that a relay reads, whatever the kernel holds. Only the checker's second test, on the flooder's own
+count, must allow for buffers. A loopback connection that nobody read accepted 8.0 MiB with buffers of 4 MiB, and 39.75 MiB
+with the 20 MiB of a fixed mesh, so 16 MiB could have reported a relay within its cap. Smaller buffers would cost the
+deadline ([fixed-meshes.md](fixed-meshes.md)). A later connection of the same flooder is paused at once, with 128 KiB, so the checker
+allows 24 MiB more once per relay process, and only in a fixed mesh.
+
+### Checked, and in agreement
+
+| Dependency | What was checked |
+|---|---|
+| rustls 0.23.49, tokio-rustls 0.26.6 | The verifiers are unchanged. The handshake stops reading at the first plaintext, so a relay's own needs at most one record and one read of 4 KiB beyond its messages |
+| hyper 1.13.1 | `max_header_size` is checked after each read of a partial head, and again for a complete one |
+| blake3, redb, server-sent events, Prometheus | Read again in this code only, with the first review's conclusions. The new creation of a database renames a complete file, and syncs the directory after its first commit |
+
+No panic that a peer can cause was found. The dearest frame that was timed is an empty request that cycles through
+stored bodies of 60 MiB: 3.2 µs each, 345 ms for a whole budget (release build, 40 peers). Five others took 0.07 to 0.3 µs.
+
+### Open after the second review
+
+- A signer that keeps announcing at its rate fills the ledger in 68 minutes, if it has 8,192 scheduled heights. Catch-up
+  then takes 364 round trips.
+- 512 commitments for future heights displace all timelines but the newest one below them.
+- The API listener drains the body of a request without a token through a buffer of 256 KiB. It must stay private.
+- While the disk is full, the queue of records keeps one key for each evidence item that was added and removed.
+- Peers can name any pair of cells as a tree. The cache of trees holds 64 kB at 1,000 nodes, and 490 MB at 20,000, by calculation.

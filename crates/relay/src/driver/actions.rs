@@ -17,8 +17,8 @@ use crate::rate_limited_log::warn_about_peer;
 pub(super) const ACTIONS_PER_ROUND_MAX: usize = 256;
 
 /// The core stops sending chunks long before this. Only control frames for a peer that has stopped
-/// reading get here, and the connection is then dropped.
-const QUEUED_BYTES_MAX: usize = 1 << 20;
+/// reading get here, and the connection is then dropped. 170 such peers fit beside a full cache.
+const QUEUED_BYTES_MAX: usize = 512 << 10;
 
 /// A duplicate this soon after the first connection is routine: both sides dialed.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(3);
