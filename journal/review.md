@@ -131,7 +131,10 @@ allows 24 MiB more once per relay process, and only in a fixed mesh.
 | hyper 1.13.1 | `max_header_size` is checked after each read of a partial head, and again for a complete one |
 | blake3, redb, server-sent events, Prometheus | Read again in this code only, with the first review's conclusions. The new creation of a database renames a complete file, and syncs the directory after its first commit |
 
-No panic that a peer can cause was found. The dearest frame that was timed is an empty request that cycles through
+No panic that a peer can cause was found. `false_claims.rs` lets a fifth of a network falsify every hint, with overflow
+checks. With 40 MiB and eight seeds its worst block took 980 ms in cells and 740 ms in a mesh.
+
+The most expensive frame that was timed is an empty request that cycles through
 stored bodies of 60 MiB: 3.2 µs each, 345 ms for a whole budget (release build, 40 peers). Five others took 0.07 to 0.3 µs.
 
 ### Open after the second review

@@ -6,6 +6,7 @@ mod budgets;
 mod commitments;
 mod connections;
 mod early_announcements;
+mod false_claims;
 mod floods;
 mod harness;
 mod restart;
