@@ -12,6 +12,12 @@ use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
 use crate::{Bypass, ConnectionId, PeerRole, Timestamp};
 
+/// Round trips from the handshake until the padding of a connection is acknowledged.
+const WARM_UP_RTT_COUNT: u64 = 12;
+
+/// Slow start needs this many round trips for the first chunks of a connection.
+const COLD_CHUNK_RTT_COUNT: u64 = 3;
+
 /// Indexes the connected peers. A slot is reused after its connection closes.
 pub(crate) type Slot = usize;
 
@@ -40,6 +46,8 @@ pub(crate) struct Account {
     pub ranking: Ranking,
     /// Until then the peer gets no pushes and no duties, and only spare time of the uplink.
     pub flooding_until: Timestamp,
+    /// When the peer was last silent for long, or a planned connection to it was restored.
+    pub absent_at: Option<Timestamp>,
     pub banned_until: Timestamp,
     pub ban_level: u32,
     pub ban_count: u64,
@@ -135,7 +143,8 @@ pub(crate) struct Peer {
     pub is_blocked: bool,
     pub is_subscriber: bool,
     pub subscription: Subscription,
-    pub request_window: usize,
+    /// `None` until a reply has changed it.
+    pub request_window: Option<u64>,
     /// When the peer last depended on this node's offers: it requested chunks of a live transfer, or
     /// gave a duty as the producer's relay.
     pub depended_at: Option<Timestamp>,
@@ -182,7 +191,7 @@ impl Peer {
             is_blocked: false,
             is_subscriber: false,
             subscription: Subscription::Active,
-            request_window: 0,
+            request_window: None,
             depended_at: None,
             sync: SyncState::default(),
             warm_up: WarmUp::default(),
@@ -203,6 +212,16 @@ impl Peer {
     /// Returns true if the peer is live, and neither demoted nor flooding.
     pub fn is_trusted(&self, now: Timestamp) -> bool {
         self.is_live(now) && !self.account.ranking.is_demoted(now) && !self.is_flooding(now)
+    }
+
+    /// Returns true if the connection is new, and padding has not yet opened its congestion window.
+    pub fn is_cold(&self, now: Timestamp) -> bool {
+        now < self.connected_at + WARM_UP_RTT_COUNT * self.delay.get_rtt_us()
+    }
+
+    /// Returns the time until a chunk is acknowledged, or a request answered, without any queue.
+    pub fn get_reply_time_us(&self, now: Timestamp) -> u64 {
+        self.delay.get_rtt_us() * if self.is_cold(now) { COLD_CHUNK_RTT_COUNT } else { 1 }
     }
 
     pub fn is_flooding(&self, now: Timestamp) -> bool {

@@ -129,8 +129,17 @@ impl Plan {
         self.cells.get(usize::from(cell)).map_or(&[], |cell| &cell.members)
     }
 
+    /// Returns true if `member_count` members, a third of `cell`, can take all its duties.
+    pub fn is_quorum(&self, cell: u16, member_count: usize) -> bool {
+        member_count * 3 >= self.list_members(cell).len()
+    }
+
+    pub fn get_region(&self, cell: u16) -> usize {
+        self.cells[usize::from(cell)].region
+    }
+
     pub fn is_same_region(&self, first: u16, second: u16) -> bool {
-        self.cells[usize::from(first)].region == self.cells[usize::from(second)].region
+        self.get_region(first) == self.get_region(second)
     }
 
     /// Returns the index of `node` among the members of its cell, which is below 64.
@@ -198,6 +207,7 @@ impl Plan {
     /// gains children. Returns the (parent, child) edges, each after the edge to its parent.
     fn grow_tree(&self, id: TreeId, random: &mut ChaCha8Rng) -> Vec<(usize, usize)> {
         let (root, leaf) = (usize::from(id.root_cell), usize::from(id.leaf_cell));
+        let is_in_leaf_region = |cell: usize| self.cells[cell].region == self.cells[leaf].region;
         let mut tree = Vec::new();
         let mut arrivals = vec![None; self.cells.len()];
         let mut child_counts = vec![0usize; self.cells.len()];
@@ -221,7 +231,12 @@ impl Plan {
             }
             for next in self.cells[child].neighbors.iter().map(|next| usize::from(*next)) {
                 let noise = random.next_u32() as usize % (3 * LOCAL_HOP_COST);
-                let penalty = if child == leaf && leaf != root { LEAF_HOP_COST } else { 0 };
+                // A producer feeds another region only if its own may have failed as a whole.
+                let is_exit = is_in_leaf_region(child)
+                    && !is_in_leaf_region(next)
+                    && !is_in_leaf_region(root);
+                let penalty =
+                    if (child == leaf && leaf != root) || is_exit { LEAF_HOP_COST } else { 0 };
                 let cost = arrival + self.get_hop_cost(child, next) + noise + penalty;
                 candidates.push(Reverse((cost, 0, child, next)));
             }

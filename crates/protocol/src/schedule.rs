@@ -51,6 +51,11 @@ impl Schedule {
         &self.turns
     }
 
+    /// Iterates over the turns that end at `height` or later.
+    pub fn list_turns_from(&self, height: u64) -> impl Iterator<Item = &VersionedTurn> {
+        self.turns[self.turns.partition_point(|turn| turn.last_height < height)..].iter()
+    }
+
     pub fn get_producer(&self, height: u64) -> Option<PublicKey> {
         self.find_turn(height).map(|turn| turn.producer)
     }
@@ -60,8 +65,7 @@ impl Schedule {
     }
 
     fn find_turn(&self, height: u64) -> Option<&VersionedTurn> {
-        let index = self.turns.partition_point(|turn| turn.last_height < height);
-        self.turns.get(index).filter(|turn| turn.first_height <= height)
+        self.list_turns_from(height).next().filter(|turn| turn.first_height <= height)
     }
 
     /// Returns this schedule with `update` applied, without the turns that end below

@@ -52,6 +52,8 @@ pub(crate) struct OpenRequest {
     pub index: u32,
     pub requested_at: Timestamp,
     pub server_kind: ServerKind,
+    /// `Exchange::reply_count` at `requested_at`.
+    pub earlier_reply_count: u32,
     /// Another peer may be asked. The request stays parked at the server.
     pub is_expired: bool,
 }
@@ -107,6 +109,9 @@ pub(crate) struct Exchange {
     pub requested: ChunkSet,
     pub open_requests: VecDeque<OpenRequest>,
     pub replied_at: Timestamp,
+    pub reply_count: u32,
+    /// The latest `requested_at` of an answered request.
+    pub answered_until: Timestamp,
     /// The peer sends heartbeats but has stopped answering requests.
     pub is_unresponsive: bool,
     pub useful_bytes: u64,

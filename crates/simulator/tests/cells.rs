@@ -89,3 +89,39 @@ fn region_of_four_nodes_gets_its_own_cell() {
     let report = simulate_blocks(&[("eu", 9), ("ap", 4)], links);
     assert!(get_worst_ms(&report) < 850.0, "{}", get_worst_ms(&report));
 }
+
+/// Simulates one block of 60 MiB from Singapore, while `fraction` of that region is paused in mid-block.
+fn simulate_region_failure(producer_region: &str, fraction: f64) -> Report {
+    simulate(&format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 1, witness_kib = [61440], producer_regions = ["{producer_region}"] }}
+        groups = [
+          {{ region = "frankfurt", node_count = 160, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "singapore", node_count = 48, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "tokyo", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [
+          {{ between = ["frankfurt", "singapore"], rtt_ms = 160 }},
+          {{ between = ["frankfurt", "tokyo"], rtt_ms = 227 }},
+          {{ between = ["singapore", "tokyo"], rtt_ms = 70 }},
+        ]
+        [[faults]]
+        kind = "pause"
+        at_ms = 100
+        nodes = {{ fraction = {fraction:.2}, region = "singapore" }}
+        "#
+    ))
+}
+
+#[test]
+fn standby_cell_replaces_the_region_of_the_producer() {
+    let report = simulate_region_failure("singapore", 1.0);
+    assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
+}
+
+#[test]
+fn last_node_of_a_region_pulls_from_the_others() {
+    let report = simulate_region_failure("frankfurt", 0.98);
+    assert!(get_worst_ms(&report) < 1350.0, "{}", get_worst_ms(&report));
+}

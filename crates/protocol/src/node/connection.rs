@@ -33,11 +33,15 @@ impl<S: ChunkScheme> Node<S> {
         if let Some(slot) = self.peers.find_identity(&identity) {
             self.close_connection(slot, CloseReason::Replaced);
         }
+        let was_connected = self.accounts.contains_key(&identity);
         let mut account = self.accounts.remove(&identity).unwrap_or_default();
         account.useless.charge(now, HANDSHAKE_COST_BYTES);
         let mut peer = Peer::new(now, connection, identity, is_outbound, account);
         (peer.role, peer.cell) = self.get_role(&identity);
         peer.subscription = Subscription::Withdrawn;
+        if was_connected && peer.is_cell_member() {
+            peer.account.absent_at = Some(now);
+        }
         let slot = self.peers.insert(peer);
         self.router.add_neighbor(self.peers.get_slot_count());
         self.enforce_budgets(now, slot);
@@ -131,6 +135,13 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn maintain_connections(&mut self, now: Timestamp) {
+        for peer in self
+            .peers
+            .iter_mut()
+            .filter(|peer| peer.get_silence_us(now) > REPLACEMENT_SILENCE_US / 2)
+        {
+            peer.account.absent_at = Some(now);
+        }
         for slot in 0..self.peers.get_slot_count() {
             match self.peers.get(slot) {
                 Some(peer) if peer.get_silence_us(now) > IDLE_TIMEOUT_US => {

@@ -6,13 +6,12 @@
 //! it balances the cell around failed members and uneven links without any agreement.
 
 use rand::Rng;
-use witness_commitment::CHUNK_LEN;
 
 use super::pull::is_credible;
-use super::sentry::{get_load_penalty_us, select_weighted_turn};
+use super::sentry::get_load_penalty_us;
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
-use crate::limits::{MILLISECOND_US, SECOND_US};
+use crate::limits::MILLISECOND_US;
 use crate::peer::{Peer, Slot};
 use crate::transfer::Push;
 use crate::{ChunkScheme, Duty, Timestamp, TreeId};
@@ -21,32 +20,15 @@ use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 const EXPORT_BACKLOG_US_MAX: u64 = 60 * MILLISECOND_US;
 /// So does one that has exported more than one in this many chunks.
 const EXPORT_DIVISOR: u32 = 12;
-/// Round trips from the handshake until the padding of a connection is acknowledged.
-const WARM_UP_RTT_COUNT: u64 = 12;
+
 const DELEGATION_COUNT_MAX: u8 = 2;
-/// A delegate must be expected to finish this much earlier. Reports of load are up to 40 ms old.
-const DELEGATION_MARGIN_US: u64 = 55 * MILLISECOND_US;
-/// Added at random to each candidate, so that members do not all choose the same delegate.
-const DELEGATION_JITTER_US: u64 = 8 * MILLISECOND_US;
-/// If more than one in this many members is inactive, the others are served first. An inactive member
-/// may be honest, so with fewer of them all share the delay.
-const OVERLOAD_DIVISOR: usize = 2;
 /// An announcement that is read this soon after a pause has waited in a socket.
 const RESUMPTION_US: u64 = 150 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 
-/// Returns when `peer` would finish one more duty.
-fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
-    let arrives_at = now + peer.delay.outbound_queue_us;
-    arrives_at.max(peer.busy_until).max(peer.assigned_until)
-        + get_load_penalty_us(peer.private_percent)
-        + peer.duty_cost_us.max(MILLISECOND_US)
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Readiness {
     Ready,
-    /// The connection is new, and padding has not yet opened its congestion window.
     Cold,
     Blocked,
     Unreliable,
@@ -56,9 +38,7 @@ pub(super) fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
     match () {
         () if !peer.is_reliable(now) => Readiness::Unreliable,
         () if peer.is_blocked => Readiness::Blocked,
-        () if now < peer.connected_at + WARM_UP_RTT_COUNT * peer.delay.get_rtt_us() => {
-            Readiness::Cold
-        }
+        () if peer.is_cold(now) => Readiness::Cold,
         () => Readiness::Ready,
     }
 }
@@ -197,76 +177,6 @@ impl<S: ChunkScheme> Node<S> {
         })
     }
 
-    /// Returns the member that should distribute a chunk, or `None` if this node should.
-    ///
-    /// Members take turns by chunk index, so that duties reach each at regular intervals and no
-    /// uplink idles. The turn passes to the least loaded member if its holder is far behind.
-    fn select_delegate(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        index: u32,
-        duty: Duty,
-    ) -> Option<Slot> {
-        let slow_link_us = if self.is_link_slow(now) { SECOND_US } else { 0 };
-        let own_finish_at = now
-            + self.get_backlog_us()
-            + self.get_duty_cost_us()
-            + slow_link_us
-            + get_load_penalty_us(self.shares.private_percent);
-        let exchanges = &self.transfers[transfer_index].exchanges;
-        // A member that has pushed nothing although it has had turns may report idleness falsely.
-        let held_count = self.transfers[transfer_index].held_count as usize;
-        let has_turn_passed = held_count > 2 * self.topology.live_member_count;
-        let round = index / (self.topology.live_member_count as u32 + 1);
-        // A chunk that comes late has no time left for a probe.
-        let is_on_time = round >= self.transfers[transfer_index].round.index;
-        let mut members: Vec<_> = (self.peers.iter())
-            .filter(|(slot, peer)| {
-                peer.is_cell_member() && peer.is_trusted(now) && !exchanges[*slot].has_declined
-            })
-            .map(|(slot, peer)| {
-                let is_available = peer.is_subscriber
-                    && !peer.is_blocked
-                    && exchanges[slot].needs_duty(index, peer)
-                    && (!peer.activity.is_inactive
-                        || (is_on_time && peer.activity.has_turn_in(round)));
-                let mut finish_at = estimate_finish(now, peer) + peer.delay.get_rtt_us() / 2;
-                if has_turn_passed && exchanges[slot].useful_bytes == 0 {
-                    finish_at = finish_at.max(own_finish_at + DELEGATION_JITTER_US);
-                }
-                (&peer.identity, Some(slot), is_available.then_some(finish_at))
-            })
-            .chain([(&self.config.identity, None, Some(own_finish_at))])
-            .collect();
-        let turn = index as usize % members.len();
-        let (_, holder, holder_finish_at) = match duty.delegation_count {
-            0 if self.shares.is_equal => *members.select_nth_unstable(turn).1,
-            0 => {
-                members.sort_unstable();
-                let weights: Vec<u32> = (members.iter())
-                    .map(|(_, slot, _)| {
-                        slot.map_or(self.shares.private_percent, |slot| {
-                            self.peers[slot].private_percent
-                        })
-                    })
-                    .map(|private_percent| self.shares.get_weight(private_percent))
-                    .collect();
-                members[select_weighted_turn(&weights, index)]
-            }
-            _ => *members.last()?,
-        };
-        let (finish_at, least_loaded) = (members.iter())
-            .filter(|(_, slot, _)| slot.is_none_or(|slot| !self.peers[slot].activity.is_inactive))
-            .filter_map(|&(_, slot, finish_at)| {
-                Some((finish_at? + self.random.random_range(0..DELEGATION_JITTER_US), slot))
-            })
-            .min()?;
-        let is_holder_ready = holder_finish_at
-            .is_some_and(|at| at <= finish_at + DELEGATION_MARGIN_US + self.cell_load.slack_us);
-        if is_holder_ready { holder } else { least_loaded }
-    }
-
     /// Returns the best link into each child cell that lacks the chunk, or `None` if it has none.
     fn select_exports(
         &self,
@@ -317,26 +227,18 @@ impl<S: ChunkScheme> Node<S> {
     /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.
     fn distribute_chunk(&mut self, now: Timestamp, transfer_index: TransferIndex, index: u32) {
         self.counters.duties_performed += 1;
-        let members = self.peers.iter_live_members(now);
-        let inactive_count = members.filter(|(_, peer)| peer.activity.is_inactive).count();
-        let is_overloaded = inactive_count * OVERLOAD_DIVISOR > self.topology.live_member_count;
-        let transfer = &mut self.transfers[transfer_index];
+        self.rank_members(now, transfer_index);
         let slot_count = self.peers.get_slot_count();
-        let held_bytes = u64::from(transfer.held_count) * CHUNK_LEN as u64;
-        let fair_share_bytes = held_bytes / (self.topology.live_member_count as u64 + 1);
         let first_slot = self.random.random_range(0..slot_count);
         for slot in (first_slot..slot_count).chain(0..first_slot) {
             let member = self.peers.get(slot).filter(|peer| peer.is_cell_member());
-            if let Some(peer) =
-                member.filter(|peer| !peer.is_flooding(now) && !peer.bypass.contains(index))
-            {
-                let exchange = &mut transfer.exchanges[slot];
-                // Chunks that were lost before the cell can make a member miss turns without its fault.
-                let is_idle = exchange.useful_bytes <= fair_share_bytes / 4;
-                exchange.is_served_last = peer.activity.is_inactive
-                    && is_idle
-                    && (is_overloaded || exchange.is_unresponsive);
-                transfer.queue_push(Push { slot, index, duty: None, queued_at: now });
+            if member.is_some_and(|peer| !peer.is_flooding(now) && !peer.bypass.contains(index)) {
+                self.transfers[transfer_index].queue_push(Push {
+                    slot,
+                    index,
+                    duty: None,
+                    queued_at: now,
+                });
             }
         }
     }

@@ -36,7 +36,7 @@ impl<S: ChunkScheme> Node<S> {
         // A duty that enters another cell is confirmed through the tree, by a less direct path.
         let is_indirect =
             transfer.origin.is_some() && peer.cell != transfer.tree.map(|tree| tree.root_cell);
-        let timeout_us = (CONFIRMATION_US + peer.delay.get_rtt_us()) << u32::from(is_indirect);
+        let timeout_us = (CONFIRMATION_US + peer.get_reply_time_us(now)) << u32::from(is_indirect);
         // The recipient may delegate, so the most loaded member of its cell sets the pace.
         let members = self
             .peers

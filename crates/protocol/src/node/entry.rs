@@ -1,12 +1,13 @@
 //! Which cell the producer's relay feeds.
 //!
-//! That is its own cell, unless the members stop passing chunks on. The plan is public, so they and
-//! the links may all be hostile: the relay then dials the members of another cell, chosen only at
-//! that moment, and gives them everything that has not left the failed one.
+//! That is the nearest connected cell that works, normally its own. The plan is public, so all its
+//! members and links may be hostile. If chunks stop spreading, the relay moves to one of the cells
+//! that `standby` connects, and gives it everything that has not left the failed one.
 
-use rand::Rng;
+use std::collections::BTreeMap;
 
-use super::origin::{ATTEMPT_COUNT_MAX, ENTRY_MEMBER_COUNT_MIN, SPREAD_SAMPLE_CHUNKS_MIN};
+use super::origin::ATTEMPT_COUNT_MAX;
+use super::spread::{Spread, SpreadSample};
 use super::{Node, TransferIndex};
 use crate::delay::get_quantile;
 use crate::limits::{MILLISECOND_US, SECOND_US};
@@ -14,187 +15,226 @@ use crate::peer::Peer;
 use crate::transfer::Transfer;
 use crate::{ChunkScheme, Timestamp, TreeId};
 
-/// The entry cell has failed if in this time, plus two round trips, its median member gains less
-/// than this share of the chunks that it was given in the same time before.
-const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
-const SPREAD_PERCENT_MIN: u32 = 40;
-/// Round trips from a dial until the member has subscribed.
-const CONNECT_RTT_COUNT: u64 = 6;
-/// After this time the relay tries its own cell again. Another region serves for one witness only.
-const RELOCATION_US: u64 = 30 * SECOND_US;
+/// The window, beyond round trips, for the members of the entry cell and for other regions.
+const INNER_WINDOW_US: u64 = 100 * MILLISECOND_US;
+const OUTER_WINDOW_US: u64 = 250 * MILLISECOND_US;
+/// The share of the sent chunks that each group must gain.
+const INNER_PERCENT_MIN: u32 = 40;
+const OUTER_PERCENT_MIN: u32 = 55;
+/// Fewer peers in other regions say nothing about the entry, nor do those whose own links are full.
+const OUTER_LOAD_US_MAX: u64 = 40 * MILLISECOND_US;
+const OUTER_OBSERVER_COUNT_MIN: usize = 4;
+/// A cell that has not passed chunks on is the last choice for this time.
+const AVOIDANCE_US: u64 = 30 * SECOND_US;
+/// A member that has returned needs this time to restore its links.
+const RECOVERY_US: u64 = 2 * SECOND_US;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Failure {
-    /// Two thirds of the members are gone. The others still work.
-    FewMembers,
-    /// The members are there, but chunks do not spread among them.
-    NoSpread,
+#[derive(Debug, Default)]
+pub(super) struct Entry {
+    /// `None` stands for the relay's own cell.
+    cell: Option<u16>,
+    /// When the current witness was published, and when each cell last stopped its spread.
+    started_at: Timestamp,
+    stopped_at: BTreeMap<u16, Timestamp>,
+    /// Rounds of dials during the current witness.
+    dial_count: usize,
+    /// Set while the entry has failed. Until then only a cell of this region may replace it.
+    local_until: Option<Timestamp>,
+    inner_spread: Spread,
+    outer_spread: Spread,
 }
 
-/// The entry after the relay's own cell has failed. It outlasts a witness.
-#[derive(Debug)]
-pub(super) struct Relocation {
-    pub cell: u16,
-    /// The cells that have failed during the current witness.
-    failures: Vec<(u16, Failure)>,
-    /// When the members should be connected.
-    ready_at: Timestamp,
-    expires_at: Timestamp,
+/// A group of peers that show how far a witness has spread. The times are medians.
+struct Observers {
+    count: usize,
+    offered_count: u32,
+    rtt_us: u64,
+    load_us: u64,
+}
+
+impl Entry {
+    /// Returns true if `cell` has stopped the spread of the current witness.
+    fn has_stopped(&self, cell: u16) -> bool {
+        self.stopped_at.get(&cell).is_some_and(|at| *at >= self.started_at)
+    }
+
+    /// Returns the entry cell if it is not the relay's own.
+    pub fn get_foreign_cell(&self) -> Option<u16> {
+        self.cell
+    }
 }
 
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn get_entry_cell(&self) -> Option<u16> {
-        let own = self.topology.membership.as_ref()?;
-        Some(self.relocation.as_ref().map_or(own.cell, |relocation| relocation.cell))
+        self.topology.membership.as_ref().map(|own| self.entry.cell.unwrap_or(own.cell))
     }
 
     pub(super) fn get_entry_tree(&self) -> Option<TreeId> {
-        Some(TreeId {
-            root_cell: self.get_entry_cell()?,
-            leaf_cell: self.topology.membership.as_ref()?.cell,
-        })
+        let own = self.topology.membership.as_ref()?;
+        Some(TreeId { root_cell: self.entry.cell.unwrap_or(own.cell), leaf_cell: own.cell })
     }
 
     /// Returns false if a chunk that only `peer` holds must count as lost.
     pub(super) fn is_entry_observer(&self, peer: &Peer) -> bool {
-        let failures = self.relocation.as_ref().map_or(&[][..], |it| &it.failures);
-        !peer.activity.is_inactive
-            && !peer.cell.is_some_and(|cell| failures.contains(&(cell, Failure::NoSpread)))
+        !peer.activity.is_inactive && !peer.cell.is_some_and(|cell| self.entry.has_stopped(cell))
     }
 
-    /// Returns true if `member_count` members can take all duties of the entry cell.
-    pub(super) fn has_enough_members(&self, member_count: usize) -> bool {
-        let own = self.topology.membership.as_ref().zip(self.get_entry_cell());
-        own.is_some_and(|(own, cell)| (member_count + 1) * 3 >= own.plan.list_members(cell).len())
+    pub(super) fn is_entry_usable(&self, now: Timestamp, cell: u16) -> bool {
+        !self.entry.has_stopped(cell) && self.has_entry_quorum(cell, |peer| peer.is_live(now))
     }
 
-    /// Prepares for a new witness. The cells that failed during an earlier one may have recovered.
+    /// Chooses the entry for a new witness. The cells that failed earlier may have recovered.
     pub(super) fn reset_entry(&mut self, now: Timestamp) {
-        self.relocation.take_if(|relocation| now >= relocation.expires_at);
-        self.relocation.iter_mut().for_each(|relocation| relocation.failures.clear());
+        let mut stopped_at = std::mem::take(&mut self.entry.stopped_at);
+        stopped_at.retain(|_, at| now < *at + AVOIDANCE_US);
+        self.entry = Entry { started_at: now, stopped_at, ..Entry::default() };
+        if let Some(cell) = self.select_entry_cell(now) {
+            self.set_entry_cell(cell);
+        }
     }
 
-    pub(super) fn check_entry(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-    ) -> Option<()> {
-        let (cell, failure) =
-            (self.get_entry_cell()?, self.detect_entry_failure(now, transfer_index)?);
-        let relocation = self.relocation.get_or_insert(Relocation {
-            cell,
-            failures: Vec::new(),
-            ready_at: now,
-            expires_at: now,
-        });
-        if !relocation.failures.contains(&(cell, failure)) {
-            relocation.failures.push((cell, failure));
-        }
-        let (cell, rtt_us) = self.select_entry_cell(now)?;
-        self.move_entry(now, transfer_index, cell, rtt_us)
+    fn set_entry_cell(&mut self, cell: u16) {
+        let own_cell = self.topology.membership.as_ref().map(|own| own.cell);
+        self.entry.cell = Some(cell).filter(|_| Some(cell) != own_cell);
     }
 
-    fn detect_entry_failure(
-        &mut self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-    ) -> Option<Failure> {
-        let cell = self.get_entry_cell()?;
-        if self.relocation.as_ref().is_some_and(|relocation| now < relocation.ready_at) {
-            return None;
-        }
-        let Transfer { exchanges, .. } = &self.transfers[transfer_index];
-        let members = self.peers.iter().filter(|(slot, peer)| {
-            peer.cell == Some(cell) && peer.is_live(now) && !exchanges[*slot].has_false_offer
+    /// Returns the nearest usable cell, if possible one that has neither stopped a witness nor just returned.
+    fn select_entry_cell(&self, now: Timestamp) -> Option<u16> {
+        let is_settled = |peer: &Peer| {
+            peer.is_reliable(now) && peer.account.absent_at.is_none_or(|at| now > at + RECOVERY_US)
+        };
+        let usable = self.list_entry_candidates().filter(|cell| {
+            !self.entry.has_stopped(*cell)
+                && self.has_entry_quorum(*cell, |peer| peer.is_subscriber && peer.is_live(now))
         });
-        if !self.has_enough_members(
-            members.clone().filter(|(_, peer)| !peer.activity.is_inactive).count(),
+        usable.min_by_key(|cell| {
+            let is_avoided = self.entry.stopped_at.contains_key(cell);
+            (is_avoided, !self.has_entry_quorum(*cell, is_settled), self.get_cell_rtt_us(*cell))
+        })
+    }
+
+    /// Moves the entry if it has failed, and dials further cells until one can replace it.
+    pub(super) fn check_entry(&mut self, now: Timestamp, transfer_index: TransferIndex) {
+        let Some(cell) = self.get_entry_cell() else { return };
+        if self.is_entry_usable(now, cell) {
+            self.check_spread(now, transfer_index, cell);
+        }
+        if self.is_entry_usable(now, cell) {
+            self.entry.local_until = None;
+            return;
+        }
+        let replacement = self.select_entry_cell(now);
+        let is_new_failure = self.entry.local_until.is_none();
+        if is_new_failure || (replacement.is_none() && now >= self.get_local_ready_at()) {
+            // Each round dials more, so that an attack on the relay's peers cannot keep up.
+            self.entry.dial_count += 1;
+            let ready_at = self.dial_entry_candidates(now, self.entry.dial_count);
+            if let Some(origin) = &mut self.transfers[transfer_index].origin {
+                origin.sent_at = origin.sent_at.max(ready_at);
+            }
+        }
+        // Whatever has taken the entry may have taken the standby cell too, but not a new one.
+        let local_ready_at = self.get_local_ready_at();
+        let local_until = *self.entry.local_until.get_or_insert(local_ready_at);
+        if let Some(cell) =
+            replacement.filter(|cell| self.is_local_cell(*cell) || now >= local_until)
+        {
+            self.move_entry(now, transfer_index, cell);
+        }
+    }
+
+    /// Marks `cell` if chunks do not spread in it, and its region if they do not leave that.
+    fn check_spread(&mut self, now: Timestamp, transfer_index: TransferIndex, cell: u16) {
+        let (Some(own), Some(origin)) =
+            (&self.topology.membership, &self.transfers[transfer_index].origin)
+        else {
+            return;
+        };
+        let is_in_region = |other: &u16| own.plan.is_same_region(*other, cell);
+        let inner = self.observe_peers(now, transfer_index, |other| other == cell, 50);
+        let outer = self.observe_peers(now, transfer_index, |other| !is_in_region(&other), 75);
+        let build_sample = |observers: &Observers| SpreadSample {
+            sampled_at: now,
+            sent_count: origin.next_index,
+            offered_count: observers.offered_count,
+        };
+        let path_us = 2 * (inner.rtt_us + self.cell_load.slack_us);
+        if self.entry.inner_spread.detect_stop(
+            build_sample(&inner),
+            INNER_WINDOW_US + path_us,
+            INNER_PERCENT_MIN,
         ) {
-            return Some(Failure::FewMembers);
+            self.entry.stopped_at.insert(cell, now);
         }
-        let (offered_counts, rtts_us): (Vec<_>, Vec<_>) = members
-            .map(|(slot, peer)| (u64::from(exchanges[slot].summary_count), peer.delay.get_rtt_us()))
-            .unzip();
-        let window_us =
-            SPREAD_WINDOW_US + 2 * (get_quantile(rtts_us, 50)? + self.cell_load.slack_us);
-        let offered_count = get_quantile(offered_counts, 50)? as u32;
-        let origin = self.transfers[transfer_index].origin.as_mut()?;
-        let middle = origin.record_spread(now, offered_count, window_us)?;
-        let sent_count = middle.sent_count - origin.samples[0].sent_count;
-        let has_failed = sent_count >= SPREAD_SAMPLE_CHUNKS_MIN
-            && offered_count.saturating_sub(middle.offered_count) * 100
-                < sent_count * SPREAD_PERCENT_MIN
-            && offered_count < middle.sent_count;
-        has_failed.then_some(Failure::NoSpread)
+        let window_us = OUTER_WINDOW_US + outer.rtt_us + path_us;
+        if self.entry.outer_spread.detect_stop(build_sample(&outer), window_us, OUTER_PERCENT_MIN)
+
+// If a cell has been hostile, the peers in other regions may be so too.
+&& self.entry.stopped_at.is_empty() && outer.count >= OUTER_OBSERVER_COUNT_MIN
+            && outer.load_us < OUTER_LOAD_US_MAX
+        {
+            let region = (0..own.plan.get_cell_count()).filter(is_in_region);
+            self.entry.stopped_at.extend(region.map(|cell| (cell, now)));
+        }
     }
 
-    /// Returns a cell of the relay's region, and the round trip to it. New connections to another
-    /// region start slowly, so one is tried only once, and only if hardly any local peer works.
-    fn select_entry_cell(&mut self, now: Timestamp) -> Option<(u16, u64)> {
-        let (own, failures) =
-            (self.topology.membership.as_ref()?, &self.relocation.as_ref()?.failures);
-        let is_local = |cell: u16| own.plan.is_same_region(cell, own.cell);
-        let working = self.peers.iter().filter(|(_, peer)| {
-            peer.cell.is_some_and(is_local) && peer.is_reliable(now) && self.is_entry_observer(peer)
-        });
-        let can_leave = failures.iter().all(|(cell, _)| is_local(*cell))
-            && working.count() < ENTRY_MEMBER_COUNT_MIN;
-        let candidates = (0..own.plan.get_cell_count()).filter(|cell| {
-            (can_leave || is_local(*cell)) && failures.iter().all(|(failed, _)| failed != cell)
-        });
-        let ranked = candidates.filter_map(|cell| {
-            let peers = self.peers.iter().filter(|(_, peer)| {
-                peer.cell.is_some_and(|other| own.plan.is_same_region(other, cell))
-            });
-            let rtt_us = peers
-                .map(|(_, peer)| peer.delay.get_rtt_us())
-                .min()
-                .or(is_local(cell).then_some(0))?;
-            // Whatever has taken the members may have taken the links too.
-            let link_count = self.peers.iter().filter(|(_, peer)| peer.cell == Some(cell)).count();
-            Some((!is_local(cell), rtt_us, link_count, self.random.random::<u32>(), cell))
-        });
-        ranked.min().map(|(_, rtt_us, _, _, cell)| (cell, rtt_us))
-    }
-
-    fn move_entry(
-        &mut self,
+    /// Summarizes the live peers in the cells that pass `filter`, with the `percent` quantile of their offers.
+    fn observe_peers(
+        &self,
         now: Timestamp,
         transfer_index: TransferIndex,
-        cell: u16,
-        rtt_us: u64,
-    ) -> Option<()> {
-        let own = self.topology.membership.as_ref()?;
-        let (plan, is_local) = (own.plan.clone(), own.plan.is_same_region(cell, own.cell));
-        let relocation = self.relocation.as_mut()?;
-        let failed_cell = std::mem::replace(&mut relocation.cell, cell);
-        let ready_at = now + SPREAD_WINDOW_US / 2 + CONNECT_RTT_COUNT * rtt_us;
-        relocation.ready_at = ready_at;
-        relocation.expires_at = now + if is_local { RELOCATION_US } else { 0 };
-        self.add_extra_nodes(now, plan.list_members(cell));
+        filter: impl Fn(u16) -> bool,
+        percent: usize,
+    ) -> Observers {
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let peers = (self.peers.iter())
+            .filter(|(_, peer)| peer.cell.is_some_and(&filter) && peer.is_live(now));
+        let get_median = |get: &dyn Fn(&Peer) -> u64| {
+            get_quantile(peers.clone().map(|(_, peer)| get(peer)).collect(), 50).unwrap_or(0)
+        };
+        let offered_counts = peers.clone().map(|(slot, _)| match exchanges[slot].has_false_offer {
+            true => 0,
+            false => exchanges[slot].summary_count.into(),
+        });
+        Observers {
+            count: peers.clone().count(),
+            offered_count: get_quantile(offered_counts.collect(), percent).unwrap_or(0) as u32,
+            rtt_us: get_median(&|peer| peer.delay.get_rtt_us()),
+            load_us: get_median(&|peer| {
+                peer.busy_until.saturating_sub(now) + peer.delay.outbound_queue_us
+            }),
+        }
+    }
+
+    fn move_entry(&mut self, now: Timestamp, transfer_index: TransferIndex, cell: u16) {
+        let failed_cell = self.get_entry_cell();
+        self.set_entry_cell(cell);
+        self.entry.local_until = None;
+        (self.entry.inner_spread, self.entry.outer_spread) = Default::default();
         // The delays that lowered the rate may have been those of the failed cell's downlinks.
         self.pacer.restore_rate();
         self.transfers[transfer_index].tree = self.get_entry_tree();
-        let Transfer { exchanges, origin, duty_checks, .. } = &mut self.transfers[transfer_index];
-        let origin = origin.as_mut()?;
         // What most peers in other cells have offered has spread, even if they have failed since.
-        let outside = (self.peers.iter())
-            .filter(|(slot, peer)| {
-                peer.cell.is_some_and(|cell| cell != failed_cell)
-                    && !exchanges[*slot].has_false_offer
-            })
-            .map(|(slot, _)| &exchanges[slot]);
-        let outside_count = outside.clone().count();
+        let exchanges = &self.transfers[transfer_index].exchanges;
+        let outside = (self.peers.iter()).filter(|(slot, peer)| {
+            peer.cell.is_some_and(|cell| !self.entry.has_stopped(cell))
+                && peer.cell != failed_cell
+                && !exchanges[*slot].has_false_offer
+        });
+        let slots: Vec<_> = outside.map(|(slot, _)| slot).collect();
+        let Transfer { exchanges, origin: Some(origin), duty_checks, .. } =
+            &mut self.transfers[transfer_index]
+        else {
+            return;
+        };
         origin.retries.clear();
         for index in 0..origin.next_index {
-            let has_spread =
-                outside.clone().filter(|it| it.has_offered(index)).count() * 2 > outside_count;
+            let holders = slots.iter().filter(|slot| exchanges[**slot].has_offered(index));
+            let has_spread = holders.count() * 2 > slots.len();
             origin.attempt_counts[index as usize] = if has_spread { ATTEMPT_COUNT_MAX } else { 0 };
             origin.retries.extend((!has_spread).then_some(index));
         }
         duty_checks.clear();
-        origin.sent_at = ready_at;
-        origin.samples.clear();
-        Some(())
+        origin.sent_at = origin.sent_at.max(now);
     }
 }

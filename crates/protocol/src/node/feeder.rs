@@ -40,6 +40,18 @@ impl Feeder {
 }
 
 impl<S: ChunkScheme> Node<S> {
+    /// Returns true if two thirds of the cell are gone. Few duties reach such a remnant, and it has few
+    /// links into any one cell.
+    pub(super) fn is_remnant(&self) -> bool {
+        let own = self.topology.membership.as_ref();
+        own.is_some_and(|own| !own.plan.is_quorum(own.cell, self.topology.live_member_count + 1))
+    }
+
+    /// Returns true if the offers of `peer` are imported at once. A remnant needs all its links.
+    pub(super) fn is_feeder(&self, peer: &Peer) -> bool {
+        self.feeder.is_feeding(peer) || (self.is_remnant() && !peer.is_cell_member())
+    }
+
     /// Records that the first copy of a chunk in this cell was imported from the peer in `slot`.
     pub(super) fn record_import(&mut self, transfer_index: TransferIndex, slot: Slot) {
         let transfer = &mut self.transfers[transfer_index];

@@ -7,8 +7,9 @@
 
 use std::cmp::Reverse;
 
-use super::origin::{Origin, SPREAD_SAMPLE_CHUNKS_MIN};
+use super::origin::Origin;
 use super::sentry::ISOLATED_PERCENT;
+use super::spread::{SPREAD_SAMPLE_CHUNKS_MIN, Spread, SpreadSample};
 use super::{Node, TransferIndex};
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Peer, Slot};
@@ -94,7 +95,7 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &mut self.transfers[transfer_index];
         transfer.exchanges[slot].handover = Some(Handover::default());
         if let Some(origin) = &mut transfer.origin {
-            origin.samples.clear();
+            origin.spread = Spread::default();
             origin.promotion_count += 1;
         }
     }
@@ -161,7 +162,11 @@ impl<S: ChunkScheme> Node<S> {
         let can_gain =
             transfer.is_accepted && handover.is_some_and(|it| it.next_index >= offered_count);
         let origin = transfer.origin.as_mut().filter(|_| can_gain);
-        let earlier = origin.and_then(|origin| origin.record_spread(now, offered_count, window_us));
+        let earlier = origin.and_then(|origin| {
+            let sample =
+                SpreadSample { sampled_at: now, sent_count: origin.next_index, offered_count };
+            origin.spread.record_sample(sample, window_us)
+        });
         earlier.is_some_and(|earlier| {
             let expected_count = capacity_count.min(transfer.chunk_count - earlier.offered_count);
             let gained_count = offered_count.saturating_sub(earlier.offered_count);

@@ -22,8 +22,10 @@
 //! | `uplink`, `serve` | the order in which chunks are sent; the requests of peers |
 //! | `load` | the queues of both links, which steer the pacer |
 //! | **Cells** | |
-//! | `duty`, `duty_check` | forwarding and delegation; confirming a duty that was given away |
-//! | `origin`, `entry`, `feeder` | where a witness enters the network; where it enters a cell whose parent has failed |
+//! | `duty`, `delegation`, `duty_check` | forwarding; which member distributes a chunk; confirming a duty that was given away |
+//! | `origin`, `entry`, `standby` | how a witness enters the network; through which cell; the connections to other such cells |
+//! | `spread` | whether a witness has stopped spreading from its origin |
+//! | `feeder` | where a witness enters a cell whose parent has failed |
 //! | `activity`, `shared_duty` | members that do not forward; a peer that gives one duty to many members |
 //! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
 //! | **Without a cell** | |
@@ -36,6 +38,7 @@ mod blame;
 mod bypass;
 mod cache;
 mod connection;
+mod delegation;
 mod delivery;
 mod duty;
 mod duty_check;
@@ -63,6 +66,8 @@ mod shared_duty;
 mod shortcuts;
 mod slow_link;
 mod slow_pull;
+mod spread;
+mod standby;
 mod status;
 mod stripes;
 mod sync;
@@ -143,7 +148,8 @@ pub struct Node<S: ChunkScheme> {
     congestion: slow_link::Congestion,
     owes_padding: bool,
     feeder: feeder::Feeder,
-    relocation: Option<entry::Relocation>,
+    entry: entry::Entry,
+    standby: standby::Standby,
     inactive_members: activity::MemberMask,
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,
@@ -186,7 +192,8 @@ impl<S: ChunkScheme> Node<S> {
             congestion: slow_link::Congestion::default(),
             owes_padding: false,
             feeder: feeder::Feeder::default(),
-            relocation: None,
+            entry: entry::Entry::default(),
+            standby: standby::Standby::default(),
             inactive_members: 0,
             next_flooder_send_at: 0,
             resumed_at: now,
@@ -283,6 +290,7 @@ impl<S: ChunkScheme> Node<S> {
             self.next_maintenance_at = now + MAINTENANCE_TICK_US;
             self.maintain_connections(now);
             self.maintain_topology(now);
+            self.maintain_standby(now);
             self.maintain_sync(now);
             self.maintain_transfers(now);
             self.maintain_routes();

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use super::duty::select_recipient;
+use super::spread::Spread;
 use super::{Node, TransferIndex};
 use crate::chunk_set::ChunkSet;
 use crate::limits::MILLISECOND_US;
@@ -17,14 +18,13 @@ use crate::{ChunkScheme, Duty, Timestamp};
 const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
 pub(super) const ATTEMPT_COUNT_MAX: u8 = 4;
 /// With fewer reliable members in the entry cell, any reliable peer gets duties.
-pub(super) const ENTRY_MEMBER_COUNT_MIN: usize = 4;
+const ENTRY_MEMBER_COUNT_MIN: usize = 4;
 /// With fewer reliable peers than this, the relay dials more.
 const ENTRY_PEER_COUNT_MIN: usize = 12;
 /// If it can send nothing for this long, it offers the body and serves requests instead.
 const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 /// It does so at once for a witness up to this size if most peers have unsubscribed, as on slow links.
 const PULLED_CHUNKS_MAX: u32 = 64;
-pub(super) const SPREAD_SAMPLE_CHUNKS_MIN: u32 = 16;
 
 /// The state of the producer's relay for one witness.
 #[derive(Debug, Default)]
@@ -40,8 +40,8 @@ pub(crate) struct Origin {
     pub is_split: bool,
     /// At a private producer: how often it has chosen a sentry.
     pub promotion_count: u32,
-    /// One for each tick of the last two windows.
-    pub(super) samples: VecDeque<SpreadSample>,
+    /// At a private producer: the progress at the sentry that gets no chunks from it.
+    pub spread: Spread,
 }
 
 impl Origin {
@@ -49,34 +49,9 @@ impl Origin {
         Self { attempt_counts: vec![0; chunk_count as usize], sent_at: now, ..Self::default() }
     }
 
-    /// Adds a sample, and returns the one from `window_us` before.
-    pub(super) fn record_spread(
-        &mut self,
-        now: Timestamp,
-        offered_count: u32,
-        window_us: u64,
-    ) -> Option<SpreadSample> {
-        let samples = &mut self.samples;
-        samples.push_back(SpreadSample {
-            sampled_at: now,
-            sent_count: self.next_index,
-            offered_count,
-        });
-        while samples.pop_front_if(|sample| now > sample.sampled_at + 2 * window_us).is_some() {}
-        samples.iter().rfind(|sample| now >= sample.sampled_at + window_us).copied()
-    }
-
     fn is_sent(&self) -> bool {
         self.next_index as usize == self.attempt_counts.len() && self.retries.is_empty()
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct SpreadSample {
-    sampled_at: Timestamp,
-    pub sent_count: u32,
-    /// The chunks that the median member of the entry cell offers.
-    pub offered_count: u32,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -113,8 +88,8 @@ impl<S: ChunkScheme> Node<S> {
         let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
         let has_usable = usable.clone().next().is_some();
         let member_count = usable.filter(|(_, peer)| is_member(peer)).count();
-        let has_cell =
-            member_count >= ENTRY_MEMBER_COUNT_MIN && self.has_enough_members(member_count);
+        let has_cell = member_count >= ENTRY_MEMBER_COUNT_MIN
+            && entry_cell.is_some_and(|cell| self.has_entry_quorum(cell, is_usable));
         let candidates = recipients.filter(|(slot, peer)| {
             (is_usable(peer) || !has_usable)
                 && (is_member(peer) || !has_cell)
@@ -134,7 +109,7 @@ impl<S: ChunkScheme> Node<S> {
             origin.retries.pop_front();
         }
         origin.attempt_counts[index as usize] += 1;
-        origin.sent_at = now;
+        origin.sent_at = origin.sent_at.max(now);
         Some(self.assign_duty(now, slot, index, Duty::default()))
     }
 
@@ -165,7 +140,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Counts holders as `count_holders` does. After a relocation only the new entry cell counts.
     fn count_entry_holders(&self, now: Timestamp, transfer_index: TransferIndex, index: u32) -> u8 {
-        let cell = self.relocation.as_ref().map(|relocation| relocation.cell);
+        let cell = self.entry.get_foreign_cell();
         self.count_holders(now, transfer_index, index, |_, peer| {
             self.is_entry_observer(peer) && (cell.is_none() || peer.cell == cell)
         })

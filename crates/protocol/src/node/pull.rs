@@ -23,7 +23,14 @@ use crate::{ChunkScheme, Timestamp};
 const OVERDUE_US: u64 = 45 * MILLISECOND_US;
 /// How long an overdue offer is believed if its member has sent no chunk of this witness.
 const UNPROVEN_OFFER_US: u64 = 30 * MILLISECOND_US;
+/// A remnant fills its downlink with replies, and its request windows keep the queue below this.
+const REMNANT_QUEUE_US_MAX: u64 = 80 * MILLISECOND_US;
 const LAG_PERCENTILE: usize = 75;
+/// If the members at this percentile are far ahead, they can repair what the others owe. The cell's lag
+/// is then at most a multiple of theirs, plus the margin, whatever the others claim.
+const FAST_LAG_PERCENTILE: usize = 20;
+const LAG_FACTOR_MAX: u64 = 3;
+const LAG_MARGIN_US: u64 = 100 * MILLISECOND_US;
 const CELL_LAG_US_MAX: u64 = 1500 * MILLISECOND_US;
 /// Each importer in turn gets this time, plus the round trip to the source.
 const IMPORT_TURN_US: u64 = 60 * MILLISECOND_US;
@@ -65,6 +72,26 @@ pub(super) struct OfferScan {
     parent_waits: Option<ParentWaits>,
 }
 
+/// How the offers of one peer are treated in one scan.
+struct Server {
+    slot: Slot,
+    kind: ServerKind,
+    /// Its chunks come from outside the cell, so the members request them in turns.
+    is_import: bool,
+    /// It is a private peer that supplies bypassed chunks.
+    is_supplier: bool,
+    /// The age at which an offer is overdue, and at which its first importer requests it.
+    wait_us: u64,
+    first_wait_us: u64,
+    request_count_max: usize,
+}
+
+struct Candidate {
+    index: u32,
+    /// This node will push the chunk to its cell.
+    has_duty: bool,
+}
+
 impl OfferScan {
     /// Returns how many members import the chunk before `identity`, up to `IMPORTER_COUNT`.
     pub fn rank_importer(&self, identity: &PublicKey, index: u32) -> u64 {
@@ -85,13 +112,15 @@ impl<S: ChunkScheme> Node<S> {
     fn get_cell_lag_us(&self, now: Timestamp, transfer_index: TransferIndex) -> u64 {
         // A member that offers nothing may wait for its disk, and then its queue never drains.
         let exchanges = &self.transfers[transfer_index].exchanges;
-        let lags = (self.peers.iter())
+        let lags: Vec<_> = (self.peers.iter())
             .filter(|(slot, peer)| {
                 peer.is_cell_member() && peer.is_reliable(now) && exchanges[*slot].summary_count > 0
             })
             .map(|(_, peer)| peer.get_lag_us() + peer.delay.get_rtt_us())
             .collect();
-        get_quantile(lags, LAG_PERCENTILE).unwrap_or(0).min(CELL_LAG_US_MAX)
+        let get_lag_us = |percent| get_quantile(lags.clone(), percent).unwrap_or(0);
+        let lag_us_max = LAG_MARGIN_US + LAG_FACTOR_MAX * get_lag_us(FAST_LAG_PERCENTILE);
+        get_lag_us(LAG_PERCENTILE).min(lag_us_max).min(CELL_LAG_US_MAX)
     }
 
     pub(super) fn request_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
@@ -106,7 +135,9 @@ impl<S: ChunkScheme> Node<S> {
         let waits = self.waits_for_pushes(transfer_index);
         // Until its commitment is on disk a member can offer nothing, so its requests are never cancelled.
         let is_offering = self.transfers[transfer_index].is_accepted;
-        if waits && (!is_offering || self.get_downlink_queue_us(now) > SATURATED_DOWNLINK_US) {
+        let queue_us_max =
+            if self.is_remnant() { REMNANT_QUEUE_US_MAX } else { SATURATED_DOWNLINK_US };
+        if waits && (!is_offering || self.get_downlink_queue_us(now) > queue_us_max) {
             return;
         }
         let overdue_us = waits.then(|| {
@@ -145,6 +176,7 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
         overdue_us: Option<u64>,
     ) -> Vec<(bool, u64, Slot)> {
+        let is_remnant = self.is_remnant();
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
         let mut nearest_rtt_us = u64::MAX;
@@ -158,6 +190,7 @@ impl<S: ChunkScheme> Node<S> {
                 now >= o.offered_at + overdue_us.unwrap_or(0)
                     || self.bypass.is_supplier(peer)
                     || self.feeder.is_feeding(peer)
+                    || (is_remnant && !peer.is_cell_member())
             });
             if is_due
                 && peer.is_reliable(now)
@@ -165,7 +198,7 @@ impl<S: ChunkScheme> Node<S> {
             {
                 nearest_rtt_us = nearest_rtt_us.min(peer.delay.get_rtt_us());
             }
-            if is_due && peer.is_live(now) && open_requests.len() < get_request_window(peer) {
+            if is_due && peer.is_live(now) && open_requests.len() < get_request_window(now, peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
                 let delay_us = peer.delay.get_rtt_us()
                     + peer.get_lag_us()
@@ -221,65 +254,80 @@ impl<S: ChunkScheme> Node<S> {
         scan
     }
 
-    fn request_from_peer(
-        &mut self,
+    /// Decides how the offers of the peer in `slot` are treated.
+    fn assess_server(
+        &self,
         now: Timestamp,
         transfer_index: TransferIndex,
         slot: Slot,
         scan: &OfferScan,
-    ) {
-        let is_tree_neighbor =
-            self.is_tree_neighbor(self.transfers[transfer_index].tree, self.peers[slot].cell);
-        let expected = (scan.parent_waits.as_ref())
-            .map(|waits| self.find_expected_chunks(now, transfer_index, slot, waits));
-        let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
+    ) -> Server {
+        let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
+        let exchange = &transfer.exchanges[slot];
         let is_import =
             scan.overdue_us.is_some() && (!peer.is_cell_member() || transfer.is_source(slot));
-        let exchange = &mut transfer.exchanges[slot];
         let is_last_resort = !is_credible(now, peer, exchange);
         let is_supplier = is_import && !is_last_resort && self.bypass.is_supplier(peer);
-        let server_kind = match () {
+        let kind = match () {
             () if is_last_resort => ServerKind::LastResort,
             () if is_import && !is_supplier && exchange.useful_bytes == 0 => ServerKind::Unproven,
             () => ServerKind::Proven,
         };
-        let rtt_us = peer.delay.get_rtt_us();
         // A peer off the tree is ahead of this cell by design, and a demoted one may offer falsely.
-        let extra_us =
-            if is_tree_neighbor && !is_last_resort { 0 } else { OVERDUE_US + rtt_us / 2 };
+        let is_timely = !is_last_resort && self.is_tree_neighbor(transfer.tree, peer.cell);
+        let extra_us = if is_timely { 0 } else { OVERDUE_US + peer.delay.get_rtt_us() / 2 };
         let wait_us = scan.overdue_us.map_or(0, |overdue_us| overdue_us + extra_us);
-        let window_room = get_request_window(peer).saturating_sub(exchange.open_requests.len());
-        let mut count_max = window_room.min(self.downlink.get_request_allowance(now));
-        // The first importer does not wait at the feeder. The others keep their turns.
-        let is_feeder = self.feeder.is_feeding(peer) && !is_last_resort;
+        // The first importer does not wait at a feeder. The others keep their turns.
+        let is_feeder = self.is_feeder(peer) && !is_last_resort;
         let first_wait_us = if is_feeder || is_supplier { 0 } else { wait_us };
+        let mut request_count_max = (get_request_window(now, peer))
+            .saturating_sub(exchange.open_requests.len())
+            .min(self.downlink.get_request_allowance(now));
+
         if scan.overdue_us.is_some() && !is_import {
-            count_max = count_max.min(
-                REPAIR_BATCH_CHUNKS.max(REPAIR_PASS_CHUNKS / (scan.reliable_members.len() + 1)),
-            );
+            let share = REPAIR_PASS_CHUNKS / (scan.reliable_members.len() + 1);
+            request_count_max = request_count_max.min(REPAIR_BATCH_CHUNKS.max(share));
         }
-        let mut indexes = Vec::new();
+        Server { slot, kind, is_import, is_supplier, wait_us, first_wait_us, request_count_max }
+    }
+
+    /// Lists the chunks that may be requested from `server` now, the most urgent first.
+    fn list_candidates(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        server: &Server,
+        scan: &OfferScan,
+    ) -> Vec<Candidate> {
+        let (peer, transfer) = (&self.peers[server.slot], &self.transfers[transfer_index]);
+        let exchange = &transfer.exchanges[server.slot];
+        let expected = (scan.parent_waits.as_ref())
+            .map(|waits| self.find_expected_chunks(now, transfer_index, server.slot, waits));
         // In the background each node starts elsewhere, in case the peer is the only holder.
-        let offer_count = exchange.offers.len();
         let start = if transfer.priority.is_background {
-            (score_importer(&self.config.identity, 0) >> 32) as usize % offer_count.max(1)
+            (score_importer(&self.config.identity, 0) >> 32) as usize % exchange.offers.len().max(1)
         } else {
             0
         };
         let offers = exchange.offers.range(start..).chain(exchange.offers.range(..start));
-        for offer in offers.take_while(|offer| now >= offer.offered_at + first_wait_us) {
-            let word = offer.word_index;
-            let is_bypassed = is_supplier && self.bypass.words.contains_word(word);
-            let is_import = is_import && !is_bypassed;
+        // A chunk that another request may yet bring waits for those that nobody has requested.
+        let (mut first, mut repeated) = (Vec::new(), Vec::new());
+        for offer in offers.take_while(|offer| now >= offer.offered_at + server.first_wait_us) {
+            if first.len() >= server.request_count_max {
+                break;
+            }
+            let (word, age_us) = (offer.word_index, now - offer.offered_at);
+            let is_bypassed = server.is_supplier && self.bypass.words.contains_word(word);
+            let is_import = server.is_import && !is_bypassed;
             let skew_us = scan.overdue_us.map_or(0, |_| self.bypass.get_skew_us(peer, word));
             if !is_bypassed
-                && (is_supplier || skew_us > 0)
-                && now < offer.offered_at + wait_us + skew_us
+                && (server.is_supplier || skew_us > 0)
+                && age_us < server.wait_us + skew_us
             {
                 continue;
             }
             let mut excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
-            for pending in &transfer.pending[..=server_kind as usize] {
+            for pending in &transfer.pending[..=server.kind as usize] {
                 excluded |= pending.get_word(word);
             }
             if !peer.is_reliable(now) {
@@ -289,35 +337,61 @@ impl<S: ChunkScheme> Node<S> {
             if is_import {
                 excluded |= scan.offered_in_cell[word];
             }
-            if now < offer.offered_at + wait_us {
+            if age_us < server.wait_us {
                 excluded |= transfer.importing.get_word(word);
             }
-            let turn = (now - offer.offered_at).saturating_sub(wait_us) / (IMPORT_TURN_US + rtt_us);
+            let turn =
+                age_us.saturating_sub(server.wait_us) / (IMPORT_TURN_US + peer.delay.get_rtt_us());
             for index in iterate_word(word, offer.bits & !excluded) {
-                if indexes.len() == count_max {
-                    break;
-                }
                 // Other members have no link to a peer outside the plan, so this node is first.
                 let rank = if is_import && peer.cell.is_some() {
                     scan.rank_importer(&self.config.identity, index)
                 } else {
                     0
                 };
-                if rank <= turn && exchange.requested.insert(index) {
-                    if is_import && rank < IMPORTER_COUNT && transfer.importing.insert(index) {
-                        self.counters.chunks_imported += 1;
-                    }
-                    indexes.push(index);
+                let is_pending = transfer.pending.iter().any(|pending| pending.contains(index));
+                let candidate = Candidate { index, has_duty: is_import && rank < IMPORTER_COUNT };
+                match rank {
+                    0 if !is_pending => first.push(candidate),
+                    _ if rank <= turn => repeated.push(candidate),
+                    _ => {}
                 }
             }
-            if indexes.len() == count_max {
-                break;
-            }
         }
-        for &index in &indexes {
-            transfer.pending[server_kind as usize].insert(index);
-            let request = OpenRequest { index, requested_at: now, server_kind, is_expired: false };
-            transfer.exchanges[slot].open_requests.push_back(request);
+        // The other request, or the earlier importer, reaches the newest offers last.
+        first.extend(repeated.into_iter().rev());
+        first.truncate(server.request_count_max);
+        first
+    }
+
+    fn request_from_peer(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        scan: &OfferScan,
+    ) {
+        let server = self.assess_server(now, transfer_index, slot, scan);
+        let candidates = self.list_candidates(now, transfer_index, &server, scan);
+        let transfer = &mut self.transfers[transfer_index];
+        let exchange = &mut transfer.exchanges[slot];
+        let mut indexes = Vec::new();
+        for Candidate { index, has_duty } in candidates {
+            if !exchange.requested.insert(index) {
+                continue;
+            }
+            if has_duty && transfer.importing.insert(index) {
+                self.counters.chunks_imported += 1;
+            }
+            transfer.pending[server.kind as usize].insert(index);
+            exchange.open_requests.push_back(OpenRequest {
+                index,
+                requested_at: now,
+                server_kind: server.kind,
+                earlier_reply_count: exchange.reply_count,
+                is_expired: false,
+            });
+            indexes.push(index);
         }
         if !indexes.is_empty() {
             self.downlink.record_requests(now, indexes.len());

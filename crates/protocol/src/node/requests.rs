@@ -14,15 +14,43 @@ const REQUEST_TIMEOUT_US: u64 = 250 * MILLISECOND_US;
 /// The request window grows while replies wait less than the first time, and shrinks beyond the
 /// second.
 const REPLY_WAIT_BAND_US: (u64, u64) = (30 * MILLISECOND_US, 60 * MILLISECOND_US);
+
 const WINDOW_CHUNKS_MIN: usize = 2;
 pub(super) const WINDOW_CHUNKS_MAX: usize = 256;
 const STALLS_PER_TIMELINE_MAX: usize = 16;
 
-pub(super) fn get_request_window(peer: &Peer) -> usize {
-    match peer.request_window {
-        0 => 8 + (peer.delay.get_rtt_us() / (4 * MILLISECOND_US)) as usize,
-        window => window,
-    }
+/// `Peer::request_window` counts chunks in this many parts.
+const WINDOW_SCALE: u64 = 64;
+const INITIAL_WINDOW_CHUNKS: u64 = 8;
+/// A warm connection starts with one more chunk for each such part of its round trip. A larger
+/// window than `padding` has opened would queue at the server, and later overflow the downlink.
+const CELL_CHUNK_US: u64 = 8 * MILLISECOND_US;
+const MESH_CHUNK_US: u64 = 4 * MILLISECOND_US;
+
+fn get_scaled_window(now: Timestamp, peer: &Peer) -> u64 {
+    let chunk_us = if peer.cell.is_some() { CELL_CHUNK_US } else { MESH_CHUNK_US };
+    let path_chunks = if peer.is_cold(now) { 0 } else { peer.delay.get_rtt_us() / chunk_us };
+    peer.request_window.unwrap_or((INITIAL_WINDOW_CHUNKS + path_chunks) * WINDOW_SCALE)
+}
+
+pub(super) fn get_request_window(now: Timestamp, peer: &Peer) -> usize {
+    (get_scaled_window(now, peer) / WINDOW_SCALE) as usize
+}
+
+/// Adapts the window to a reply that took `duration_us` while `open_count` requests were open.
+fn adapt_window(now: Timestamp, peer: &mut Peer, duration_us: u64, open_count: usize) {
+    let (rtt_us, window) = (peer.delay.get_rtt_us(), get_scaled_window(now, peer));
+    let (low_us, high_us) = REPLY_WAIT_BAND_US;
+    let window = if duration_us > rtt_us + high_us {
+        // One window of such replies removes just the requests that cause the excess wait.
+        window - WINDOW_SCALE * (duration_us - rtt_us - low_us) / duration_us
+    } else if duration_us < rtt_us + low_us && open_count as u64 * 2 * WINDOW_SCALE > window {
+        window + WINDOW_SCALE
+    } else {
+        return;
+    };
+    let (min, max) = (WINDOW_CHUNKS_MIN as u64, WINDOW_CHUNKS_MAX as u64);
+    peer.request_window = Some(window.clamp(min * WINDOW_SCALE, max * WINDOW_SCALE));
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -51,13 +79,10 @@ impl<S: ChunkScheme> Node<S> {
         else {
             return;
         };
-        let wait_us = (now - request.requested_at).saturating_sub(peer.delay.get_rtt_us());
-        let window = get_request_window(peer);
-        if wait_us > REPLY_WAIT_BAND_US.1 {
-            peer.request_window = (window - 1).max(WINDOW_CHUNKS_MIN);
-        } else if wait_us < REPLY_WAIT_BAND_US.0 && open_count * 2 > window {
-            peer.request_window = (window + 1).min(WINDOW_CHUNKS_MAX);
-        }
+        exchange.reply_count = exchange.reply_count.saturating_add(1);
+        exchange.answered_until = exchange.answered_until.max(request.requested_at);
+        let window = get_request_window(now, peer);
+        adapt_window(now, peer, now - request.requested_at, open_count);
         if open_count <= window * 3 / 4 + 1 && !self.waits_for_pushes(transfer_index) {
             self.request_chunks(now, transfer_index);
         }
@@ -83,18 +108,23 @@ impl<S: ChunkScheme> Node<S> {
                 continue;
             }
             let peer = &self.peers[slot];
-            let path_us = peer.delay.get_rtt_us()
+            let path_us = peer.get_reply_time_us(now)
                 + peer.delay.inbound_queue_us
                 + peer.delay.outbound_queue_us;
             let mut unanswered_since = None;
-            for request in exchange.open_requests.iter_mut().filter(|request| !request.is_expired) {
+            let requests = (1..).zip(&mut exchange.open_requests);
+            for (position, request) in requests.filter(|(_, request)| !request.is_expired) {
                 let waiting_since = request.requested_at.max(exchange.replied_at);
                 let timeout_us = if is_live { PROGRESS_TIMEOUT_US } else { REQUEST_TIMEOUT_US };
                 let has_stopped = now > waiting_since + path_us + timeout_us;
-                let is_late = now
-                    > request.requested_at
-                        + path_us
-                        + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
+                let age_us = now - request.requested_at;
+                // A server answers in order, so its oldest requests are the next to be answered.
+                let reply_count = exchange.reply_count - request.earlier_reply_count;
+                let is_imminent = request.requested_at >= exchange.answered_until
+                    && position * age_us
+                        < u64::from(reply_count) * (path_us + REPLY_WAIT_BAND_US.1);
+                let is_late = !is_imminent
+                    && age_us > path_us + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
                 if has_stopped || is_late || !peer.is_live(now) {
                     request.is_expired = true;
                     transfer.pending[request.server_kind as usize].remove(request.index);

@@ -102,6 +102,12 @@ impl Topology {
         self.membership.is_some()
     }
 
+    /// Returns the producers that the active roster lists for `identity`.
+    pub fn list_own_producers(&self, identity: &PublicKey) -> &[PublicKey] {
+        let node = self.active.as_ref().and_then(|roster| roster.find_node(identity));
+        node.map_or(&[], |node| &node.producers)
+    }
+
     pub fn is_target(&self, identity: &PublicKey) -> bool {
         self.targets.contains_key(identity)
     }
@@ -221,7 +227,7 @@ impl<S: ChunkScheme> Node<S> {
             Some(Membership { cell: plan.get_cell(plan.find_node(&identity)?), plan })
         });
         // Cell indexes belong to one plan.
-        (self.feeder, self.relocation) = Default::default();
+        (self.feeder, self.entry, self.standby) = Default::default();
         // Former peers stay for a while, because other nodes may still follow the former plan.
         for target in topology.targets.values_mut() {
             target.purpose = Purpose::Extra { expires_at: now + EXTRA_PEER_LIFETIME_US / 4 };
@@ -267,10 +273,10 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// Dials these nodes of the active roster, given by index.
-    pub(super) fn add_extra_nodes(&mut self, now: Timestamp, indexes: &[usize]) {
+    /// Dials these nodes of the active roster, given by index, and keeps them for `lifetime_us`.
+    pub(super) fn add_extra_nodes(&mut self, now: Timestamp, indexes: &[usize], lifetime_us: u64) {
         let Some(roster) = self.topology.active.clone() else { return };
-        let purpose = Purpose::build_extra(now);
+        let purpose = Purpose::Extra { expires_at: now + lifetime_us };
         for node in indexes.iter().map(|index| &roster.nodes[*index]) {
             let target = self.topology.targets.get(&node.identity);
             if target.is_none_or(|target| matches!(target.purpose, Purpose::Extra { .. })) {
@@ -340,7 +346,9 @@ impl<S: ChunkScheme> Node<S> {
             self.add_random_target(Purpose::Random, false);
         }
         let reliable_count = self.peers.count_reliable(now);
-        if reliable_count < RELIABLE_PEER_COUNT_MIN && !self.topology.is_first_dial_pending() {
+        // A dial to a failed region stays pending for seconds, which a live block cannot wait.
+        let can_dial = !self.topology.is_first_dial_pending() || self.has_live_download();
+        if reliable_count < RELIABLE_PEER_COUNT_MIN && can_dial {
             self.add_extra_peers(now, 2);
         }
         self.topology.has_swarm_peers = self.peers.iter().any(|(_, peer)| peer.cell.is_none());
