@@ -149,7 +149,7 @@ impl<M> Stack<M> {
                 offset: segment.end_offset,
                 sent_at: segment.sent_at,
                 window_end: receiver.advertise_window(),
-                is_window_reduced: receiver.is_paused,
+                is_window_reduced: receiver.is_buffer_reduced,
                 has_loss: std::mem::take(&mut receiver.has_unreported_loss),
             };
             let arrival = link_done_at + paths.get_path(node, peer).delay;

@@ -31,6 +31,8 @@ pub struct Receiver<M> {
     /// The time of the latest delivery timer.
     delivery_at: Nanos,
     pub is_paused: bool,
+    /// From a pause until reads have emptied the socket, as in the daemon.
+    pub is_buffer_reduced: bool,
 }
 
 impl<M> Receiver<M> {
@@ -45,6 +47,7 @@ impl<M> Receiver<M> {
             has_unreported_loss: false,
             delivery_at: NEVER,
             is_paused: false,
+            is_buffer_reduced: false,
         }
     }
 
@@ -91,17 +94,22 @@ impl<M> Receiver<M> {
                 return burst.payload;
             }
         }
+        self.is_buffer_reduced = false;
         None
     }
 
+    fn get_window_end(&self) -> u64 {
+        self.consumed_offset
+            + if self.is_buffer_reduced { PAUSED_BUFFER_BYTES } else { self.buffer_bytes }
+    }
+
     pub fn needs_window_update(&self) -> bool {
-        self.consumed_offset + self.buffer_bytes >= self.advertised_window_end + WINDOW_UPDATE_BYTES
+        self.get_window_end() >= self.advertised_window_end + WINDOW_UPDATE_BYTES
     }
 
     /// Returns the end of the receive window, and records that the peer has been told.
     pub fn advertise_window(&mut self) -> u64 {
-        let buffer_bytes = if self.is_paused { PAUSED_BUFFER_BYTES } else { self.buffer_bytes };
-        self.advertised_window_end = self.consumed_offset + buffer_bytes;
+        self.advertised_window_end = self.get_window_end();
         self.advertised_window_end
     }
 }

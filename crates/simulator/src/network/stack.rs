@@ -198,6 +198,7 @@ impl<M> Stack<M> {
     pub fn set_reads_paused(&mut self, socket: SocketId, is_paused: bool) {
         if let Some(connection) = self.connections.get_mut(socket) {
             connection.receiver.is_paused = is_paused;
+            connection.receiver.is_buffer_reduced |= is_paused;
             if !is_paused {
                 self.readable.push_back(socket);
             }
