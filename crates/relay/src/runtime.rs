@@ -95,6 +95,22 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
     api::start_servers(&config, relay.clone())?;
     tokio::spawn(warn_until_ready(relay.clone()));
 
+    let mut workers = start_threads(&config, &relay, driver, record_store)?;
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        result = workers.wait_for_exit() => return result,
+    }
+    stop_threads(&relay, workers).await
+}
+
+fn start_threads(
+    config: &Config,
+    relay: &Arc<Relay>,
+    driver: Driver,
+    record_store: RecordStore,
+) -> Result<Workers> {
     let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
     let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
     let is_producer = !relay.signers.is_empty();
@@ -112,12 +128,11 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
         relay.body_queue.run_reader();
         Ok(())
     })?;
+    Ok(workers)
+}
 
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-        result = workers.wait_for_exit() => return result,
-    }
+/// Stops the driver, and then gives the queued writes `FLUSH_TIMEOUT`.
+async fn stop_threads(relay: &Relay, mut workers: Workers) -> Result<()> {
     info!("stopping");
     relay.driver.send_command(Command::Stop).await;
     workers.wait_for_exit().await?;
@@ -166,13 +181,7 @@ fn open_relay(
         signers.insert(key.get_public_key(), Arc::new(signer));
     }
 
-    let congestion_control = config.network.congestion_control.clone();
-    let mut endpoint =
-        Endpoint::new(&files.identity_key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
-    if files.roster.is_none() {
-        endpoint.configure_for_mesh()?;
-    }
-    endpoint.set_private_peers(config.network.private_peers.clone());
+    let endpoint = create_endpoint(config, &files)?;
     let mut start_warnings = endpoint.list_warnings().to_vec();
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())
@@ -204,6 +213,17 @@ fn open_relay(
         start_warnings,
     });
     Ok((relay.clone(), Driver::new(relay, poll, commands), record_store))
+}
+
+fn create_endpoint(config: &Config, files: &ConfigFiles) -> Result<Endpoint> {
+    let congestion_control = config.network.congestion_control.clone();
+    let mut endpoint =
+        Endpoint::new(&files.identity_key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
+    if files.roster.is_none() {
+        endpoint.configure_for_mesh()?;
+    }
+    endpoint.set_private_peers(config.network.private_peers.clone());
+    Ok(endpoint)
 }
 
 fn build_node_config(config: &Config, files: ConfigFiles) -> NodeConfig {

@@ -50,22 +50,7 @@ fn format_timeline(body: &TimelineBody) -> String {
         humantime::format_rfc3339_millis(announced_at),
     )];
 
-    let mut steps = [
-        ("announcement", Some(timeline.announced_at)),
-        ("header", timeline.header_at),
-        ("commitment fsync", timeline.persisted_at),
-        ("first chunk", timeline.first_chunk_at),
-        ("last chunk", timeline.completed_at),
-        ("read requested", body.read_started_at),
-        ("read completed", body.read_completed_at),
-    ];
-    steps.sort_by_key(|(_, time)| time.unwrap_or(Timestamp::MAX));
-    let format_offset = |time: Timestamp| {
-        format!("{:+.1} ms", time.wrapping_sub(timeline.announced_at) as i64 as f64 / 1000.0)
-    };
-    let rows =
-        steps.map(|(step, time)| [step.to_owned(), format_optional(time.map(format_offset))]);
-    sections.push(format_table(&["STEP", "TIME"], rows));
+    sections.push(format_steps(body));
 
     if !timeline.sources.is_empty() {
         let mut sources = timeline.sources.clone();
@@ -77,18 +62,47 @@ fn format_timeline(body: &TimelineBody) -> String {
     if !timeline.stalls.is_empty() {
         let rows = timeline.stalls.iter().map(|stall| {
             let duration = format_microseconds(stall.duration_us);
-            [format!("{:.16}", stall.peer), format_offset(stall.started_at), duration]
+            [format!("{:.16}", stall.peer), format_offset(timeline, stall.started_at), duration]
         });
         sections.push(format_table(&["STALLED PEER", "FROM", "DURATION"], rows));
     }
+    sections.push(format_summary(body));
+    sections.join("\n\n")
+}
+
+/// Formats `time` relative to the announcement.
+fn format_offset(timeline: &Timeline, time: Timestamp) -> String {
+    format!("{:+.1} ms", time.wrapping_sub(timeline.announced_at) as i64 as f64 / 1000.0)
+}
+
+fn format_steps(body: &TimelineBody) -> String {
+    let timeline = &body.timeline;
+    let mut steps = [
+        ("announcement", Some(timeline.announced_at)),
+        ("header", timeline.header_at),
+        ("commitment fsync", timeline.persisted_at),
+        ("first chunk", timeline.first_chunk_at),
+        ("last chunk", timeline.completed_at),
+        ("read requested", body.read_started_at),
+        ("read completed", body.read_completed_at),
+    ];
+    steps.sort_by_key(|(_, time)| time.unwrap_or(Timestamp::MAX));
+    let rows = steps.map(|(step, time)| {
+        [step.to_owned(), format_optional(time.map(|time| format_offset(timeline, time)))]
+    });
+    format_table(&["STEP", "TIME"], rows)
+}
+
+fn format_summary(body: &TimelineBody) -> String {
+    let timeline = &body.timeline;
     let mut summary = vec![describe_last_step(timeline)];
     summary.extend(describe_longer_wait(body));
     summary.extend(body.pauses.iter().map(|pause| {
         let duration = format_microseconds(pause.duration_us);
-        format!("This relay did not run for {duration}, from {}.", format_offset(pause.started_at))
+        let start = format_offset(timeline, pause.started_at);
+        format!("This relay did not run for {duration}, from {start}.")
     }));
-    sections.push(summary.join("\n"));
-    sections.join("\n\n")
+    summary.join("\n")
 }
 
 /// Names the wait before the announcement or the one for the read, if it took longer than the
