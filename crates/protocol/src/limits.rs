@@ -93,8 +93,9 @@ pub const REPEAT_BURST_BYTES: u64 = 64 * MIB;
 pub const REPEAT_BYTES_PER_S: u64 = MIB;
 /// The share of the uplink for all peers together that flood requests. Their requests wait.
 pub const FLOODER_UPLINK_PERCENT: u64 = 10;
-/// Padding per request: enough to open a congestion window to the size of the socket buffers.
+/// Padding per request, and per connection. More would not arrive before the first block.
 pub const PADDING_BYTES_MAX: u32 = 6 << 20;
+pub const WARM_UP_BYTES_MAX: u64 = 2 * PADDING_BYTES_MAX as u64;
 /// Bodies that have no header and are not next to the tip: three times the chain's peak rate. At
 /// zero, such a body waits for its header or for the refill.
 pub const HEADERLESS_BURST_BYTES: u64 = 384 * MIB;

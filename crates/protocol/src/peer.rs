@@ -35,8 +35,8 @@ pub(crate) struct Account {
     pub invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
     pub sync: TokenBucket<SYNC_BURST_BYTES, SYNC_BYTES_PER_S>,
     pub repeats: TokenBucket<REPEAT_BURST_BYTES, REPEAT_BYTES_PER_S>,
-    /// Padding that this node requests from the peer: enough for one reconnect.
-    pub padding: TokenBucket<{ 2 * PADDING_BYTES_MAX as u64 }, { 4 * KIB }>,
+    /// Padding that this node requests from the peer. Its useful chunks refill it for a reconnect.
+    pub padding: TokenBucket<{ WARM_UP_BYTES_MAX + 2 * MIB }, { 4 * KIB }>,
     /// Routes that this node sends to the peer.
     pub routes: TokenBucket<ROUTE_BURST_BYTES, ROUTE_BYTES_PER_S>,
     /// Pushed duplicates that are not counted as useless. Useful chunks earn it.

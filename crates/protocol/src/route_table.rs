@@ -24,7 +24,9 @@ const DELAY_MS_MAX: u32 = 5000;
 /// time. Behind a cut every node penalizes its parent, and the sum would leave them without a route.
 const STALLED_ROUTE_MS: u32 = 2500;
 const STALLED_HOP_MS_MAX: u32 = 200;
-const HEIGHT_MS_MAX: u32 = 400;
+/// Caps the height that a subscriber can claim, and the part of it that raises the cost of a route.
+const HEIGHT_MS_MAX: u32 = 640;
+const COSTED_HEIGHT_MS_MAX: u32 = 400;
 /// Heights are rounded up to a multiple of this, so that small changes cause no message.
 const HEIGHT_STEP_MS: u32 = 16;
 /// How long one stripe occupies an uplink of 1 Gbit/s.
@@ -62,6 +64,8 @@ pub(crate) struct Link {
     pub delay_ms: u32,
     /// How long one stripe occupies the connection.
     pub stripe_ms: u32,
+    /// The peer has stopped forwarding.
+    pub is_stalled: bool,
 }
 
 /// The routes exchanged with one peer.
@@ -87,16 +91,15 @@ pub(crate) struct Neighbor {
 pub(crate) struct Stripe {
     /// At the root: the one peer that gets the first copy.
     pub parent: Option<Slot>,
-    /// At the root: the least delay with which another peer gets the stripe.
+    /// The delay of the route through `parent`.
     pub delay_ms: u32,
-    /// The lowest `delay_ms` since the parent was last compared with the other peers. At the root:
-    /// its value before the block.
+    /// The lowest `delay_ms` since the parent was last compared with the other peers.
     compared_delay_ms: u32,
     pub subscribed_at: Timestamp,
     /// The delay to the farthest node that gets the stripe through this one.
     pub height_ms: u32,
     /// At the root: how long after a first copy two other peers should have offered the chunk.
-    pub echo_ms: Option<u32>,
+    pub return_ms: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -176,11 +179,13 @@ impl RouteTable {
         }
     }
 
-    /// Returns the height of this node's own subtree.
+    /// Returns the height of this node's own subtree. Stalled subscribers do not count: their
+    /// penalty would give nearly every subtree the greatest height.
     fn compute_height_ms(&self, links: &[Option<Link>], stripe: usize) -> u32 {
-        let children = links.iter().enumerate();
-        let heights = children
-            .filter_map(|(slot, link)| Some(self.get_height_ms(slot, stripe)? + (*link)?.delay_ms));
+        let heights = links.iter().enumerate().filter_map(|(slot, link)| {
+            let link = link.filter(|link| !link.is_stalled)?;
+            Some(self.get_height_ms(slot, stripe)? + link.delay_ms)
+        });
         heights.max().unwrap_or(0).next_multiple_of(HEIGHT_STEP_MS).min(HEIGHT_MS_MAX)
     }
 
@@ -208,7 +213,8 @@ impl RouteTable {
         let price = (uplink_ms.pow(2) / UPLINK_SCALE_MS).min(UPLINK_PRICE_MAX)
             + (link_excess_ms / 2).min(LINK_PRICE_MAX)
             + if is_second_copy { SECOND_COPY_PRICE } else { 0 };
-        let excess_ms = (delay_ms + height_ms).saturating_sub(SHORT_ROUTE_MS);
+        let excess_ms =
+            (delay_ms + height_ms.min(COSTED_HEIGHT_MS_MAX)).saturating_sub(SHORT_ROUTE_MS);
         Some((delay_ms, delay_ms + excess_ms.pow(2) / EXCESS_SCALE_MS + price))
     }
 

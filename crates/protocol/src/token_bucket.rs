@@ -25,6 +25,15 @@ impl<const BURST: u64, const PER_S: u64> TokenBucket<BURST, PER_S> {
         is_allowed
     }
 
+    pub fn refund(&mut self, amount: u64) {
+        self.full_at = self.full_at.saturating_sub(amount * SECOND_US / PER_S);
+    }
+
+    /// Returns the amount that can be charged without debt.
+    pub fn get_balance(&self, now: Timestamp) -> u64 {
+        Self::BURST_US.saturating_sub(self.full_at.saturating_sub(now)) * PER_S / SECOND_US
+    }
+
     /// Returns the time from which the bucket is no longer in debt.
     pub fn get_debt_end(&self) -> Timestamp {
         self.full_at.saturating_sub(Self::BURST_US)

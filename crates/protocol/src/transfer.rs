@@ -120,6 +120,8 @@ pub(crate) struct Exchange {
     pub arrival_rate: ArrivalRate,
     /// The stripes that this node has subscribed to at the peer during the transfer.
     pub credited_stripes: StripeMask,
+    /// This node has requested a chunk only to see whether it is valid.
+    pub is_tested: bool,
 
     /// Pushes that wait for the peer's socket, credit or heartbeat.
     pub deferred: VecDeque<Push>,

@@ -36,7 +36,7 @@ const RATE_DIVISOR: u64 = 3;
 
 /// Returns the missing chunks to request in one round. While chunks keep arriving, the downlink may
 /// be full, and each reply would delay them. A round then adds only a fraction of the average rate.
-fn list_hedged_chunks<V>(now: Timestamp, transfer: &Transfer<V>) -> Vec<u32> {
+pub(super) fn list_hedged_chunks<V>(now: Timestamp, transfer: &Transfer<V>) -> Vec<u32> {
     let mut missing: Vec<u32> =
         (0..transfer.chunk_count).filter(|index| !transfer.held.contains(*index)).collect();
     if now <= transfer.progressed_at + IDLE_US_MAX {
@@ -157,7 +157,12 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Requests those of `indexes` that the peer has not been asked for. The requests never expire.
-    fn send_hedge(&mut self, transfer_index: TransferIndex, slot: Slot, indexes: &[u32]) {
+    pub(super) fn send_hedge(
+        &mut self,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        indexes: &[u32],
+    ) {
         let transfer = &mut self.transfers[transfer_index];
         let (id, requested) = (transfer.id, &mut transfer.exchanges[slot].requested);
         let indexes: Vec<u32> =

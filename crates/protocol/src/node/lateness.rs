@@ -26,30 +26,21 @@ const DRAIN_US_MAX: u64 = 900 * MILLISECOND_US;
 const BEHIND_US: u64 = 400 * MILLISECOND_US;
 /// A parent has stalled if its first offer is this much later than its routes predict.
 const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
-/// How much faster than time the penalty grows while a peer is behind, and while the routes of the
-/// first copies that the root gave it reach nobody.
+/// How much faster than time the penalty grows while a peer is behind.
 const SLOW_GAIN: u64 = 2;
-const DEAD_END_GAIN: u64 = 30;
 /// For each chunk that another peer delivered on request, once those outnumber the parent's own.
 /// An honest peer with poor routes looks the same, so this alone never counts as a stall.
 const REPAIR_LATENESS_US: u64 = 40 * MILLISECOND_US;
 const STALLED_US_MIN: u64 = LATENESS_US_MAX / 2;
-/// The root judges an entry by the first copies whose echo is overdue by this time.
-const ECHO_OVERDUE_US: u64 = 30 * MILLISECOND_US;
-/// The entry has stalled if there are this many, and other peers offer less than this share of them.
-const ECHO_COUNT_MIN: usize = 8;
-const ECHO_PERCENT_MIN: usize = 20;
-/// An entry that still reports this many subscriptions after a block was probably not the cause.
-const READMISSION_SUBSCRIPTION_COUNT: u32 = 12;
-/// Bounds the work of one check.
-const OWED_CHUNKS_MAX: usize = 64;
+/// No more owed chunks count. A busy parent serves each subscriber at least every
+/// `stripes::SERVICE_INTERVAL_US`, and that rate must not look like a stall.
+const OWED_CHUNKS_MAX: usize = 32;
 
 /// How a peer keeps up with the stripes that it should forward.
 #[derive(Clone, Copy, Debug)]
 enum Pace {
     Timely,
     Slow,
-    DeadEnd,
     Stalled,
 }
 
@@ -82,7 +73,6 @@ impl ArrivalRate {
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
     pub penalty_us: u64,
-    /// At the root: the peer's penalty was lifted once.
     was_readmitted: bool,
 }
 
@@ -94,6 +84,13 @@ impl Lateness {
 
     fn add_penalty(&mut self, penalty_us: u64) {
         self.penalty_us = (self.penalty_us + penalty_us).min(LATENESS_US_MAX);
+    }
+
+    /// Lifts the penalty of a stalled peer, unless that has been done before.
+    pub fn readmit_once(&mut self) {
+        if self.is_stalled() && !std::mem::replace(&mut self.was_readmitted, true) {
+            self.penalty_us = 0;
+        }
     }
 
     /// Lets a peer that delivers recover within a block.
@@ -152,7 +149,6 @@ impl<S: ChunkScheme> Node<S> {
             self.peers[slot].lateness.add_penalty(match pace {
                 Pace::Timely => 0,
                 Pace::Slow => SLOW_GAIN * elapsed_us,
-                Pace::DeadEnd => DEAD_END_GAIN * elapsed_us,
                 Pace::Stalled => LATENESS_US_MAX,
             });
         }
@@ -167,20 +163,14 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Pace {
         let exchange = &self.transfers[transfer_index].exchanges[slot];
         if table.is_root {
-            return if exchange.has_false_offer || self.lacks_echo(now, table, transfer_index, slot)
-            {
-                Pace::Stalled
-            } else if table.is_dead_end(now, slot) {
-                Pace::DeadEnd
-            } else {
-                Pace::Timely
-            };
+            let has_failed = self.has_entry_failed(now, table, transfer_index, slot);
+            return if has_failed { Pace::Stalled } else { Pace::Timely };
         }
         let (owed_count, due_at) = self.count_owed_chunks(now, table, transfer_index, slot);
         let has_stopped = now > due_at + RATE_WINDOW_US
             && exchange.arrival_rate.estimate_duration_us(owed_count) > DRAIN_US_MAX;
         if has_stopped
-            || exchange.is_corrupt
+            || !exchange.accepts_chunks()
             || self.is_offer_overdue(now, table, transfer_index, slot)
         {
             Pace::Stalled
@@ -188,48 +178,6 @@ impl<S: ChunkScheme> Node<S> {
             Pace::Slow
         } else {
             Pace::Timely
-        }
-    }
-
-    /// At the root, returns true if the entry's first copies do not reach the root's other peers.
-    /// Their offers show that sooner than their routes, which in a large mesh take half a second to
-    /// run out of stale alternatives.
-    fn lacks_echo(
-        &self,
-        now: Timestamp,
-        table: &RouteTable,
-        transfer_index: TransferIndex,
-        slot: Slot,
-    ) -> bool {
-        let transfer = &self.transfers[transfer_index];
-        let overdue_us = ECHO_OVERDUE_US + self.peers[slot].loss.get_gap_us(now);
-        let due = transfer.exchanges[slot].first_copies.iter().filter(|(sent_at, index)| {
-            let stripe = &table.stripes[get_stripe(*index)];
-            let due_at = stripe.echo_ms.map(|ms| sent_at + u64::from(ms) * MILLISECOND_US);
-            // The echo of a tree that was rebuilt during this block is unknown.
-            stripe.subscribed_at <= transfer.opened_at
-                && due_at.is_some_and(|at| now > at + overdue_us)
-        });
-        let is_echoed = |index: u32| {
-            let mut others = transfer.exchanges.iter().enumerate().filter(|(it, _)| *it != slot);
-            others.any(|(_, other)| !other.has_false_offer && other.has_offered(index))
-        };
-        let due_count = due.clone().count();
-        let echo_count = due.filter(|(_, index)| is_echoed(*index)).count();
-        due_count >= ECHO_COUNT_MIN && echo_count * 100 < due_count * ECHO_PERCENT_MIN
-    }
-
-    /// At the root between blocks, lifts the penalty of each peer that others still subscribe at.
-    /// A failure further down can look like that of the entry, and the root receives no chunks by
-    /// which an entry could recover. The count is only a claim, so it is believed once.
-    pub(super) fn readmit_entries(&mut self, table_index: usize) {
-        for (slot, neighbor) in self.router.tables[table_index].neighbors.iter().enumerate() {
-            if neighbor.other_count >= READMISSION_SUBSCRIPTION_COUNT
-                && self.peers.get(slot).is_some_and(|peer| peer.lateness.is_stalled())
-                && !std::mem::replace(&mut self.peers[slot].lateness.was_readmitted, true)
-            {
-                self.peers[slot].lateness.penalty_us = 0;
-            }
         }
     }
 

@@ -66,8 +66,8 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// A step of padding fits the congestion window, so only loss interrupts it. This shows loss
-    /// before the first block.
+    /// Within a step of padding, only loss causes a gap of a round trip. This shows loss before the
+    /// first block.
     pub(super) fn detect_padding_hold(&mut self, now: Timestamp, slot: Slot) {
         let peer = &mut self.peers[slot];
         let padding_at = (peer.padding_credit_bytes > 0).then_some(now);

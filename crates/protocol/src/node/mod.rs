@@ -30,7 +30,8 @@
 //! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
 //! | **Without a cell** | |
 //! | `routes`, `stripes` | building stripe trees; forwarding along them |
-//! | `lateness`, `loss`, `shortcuts` | slow parents; lossy paths; requests beside a parent |
+//! | `lateness`, `first_copies`, `loss` | slow parents; failed entries, at the root; lossy paths |
+//! | `shortcuts`, `stripe_hedge` | requests beside a parent: for chunks that would be late; for the last chunks |
 
 mod activity;
 mod announce;
@@ -46,6 +47,7 @@ mod entry;
 mod evidence;
 mod feeder;
 mod fetch;
+mod first_copies;
 mod handover;
 mod hedge;
 mod lateness;
@@ -69,6 +71,7 @@ mod slow_pull;
 mod spread;
 mod standby;
 mod status;
+mod stripe_hedge;
 mod stripes;
 mod sync;
 mod timeline;
@@ -300,6 +303,8 @@ impl<S: ChunkScheme> Node<S> {
             self.measure_lateness(now, transfer_index);
             self.expire_requests(now, transfer_index);
             self.request_chunks(now, transfer_index);
+            self.test_subscriber(transfer_index);
+            self.hedge_stripes(now, transfer_index);
             self.hedge_requests(now, transfer_index);
             self.request_ahead(now, transfer_index);
         }

@@ -3,13 +3,16 @@
 //! The receiver requests it in steps that double like the congestion window, each after the previous
 //! one has arrived. So little padding ever waits in a socket, where it would delay announcements and
 //! chunks. A slow step shows that the window has stopped growing, and ends the warm-up.
+//!
+//! Without a cell, one connection may have to carry a whole copy. Its steps span several round trips,
+//! because a window grows only by about half in a step that it can send at once.
 
 use witness_commitment::CHUNK_LEN;
 
 use super::Node;
 use super::blame::{Outcome, Usefulness};
 use super::status::LONG_PATH_RTT_US;
-use crate::limits::{KIB, MILLISECOND_US, PADDING_BYTES_MAX};
+use crate::limits::{KIB, MILLISECOND_US, PADDING_BYTES_MAX, WARM_UP_BYTES_MAX};
 use crate::peer::Slot;
 use crate::*;
 
@@ -23,7 +26,13 @@ const UNCONFIRMED_BYTES_MAX: u64 = 96 * KIB;
 const RTT_CONFIRMATION_COUNT: u32 = 3;
 /// TCP's initial congestion window.
 const FIRST_STEP_BYTES: u64 = 14 * KIB;
-/// A step is slow beyond this many round trips, which cover one retransmission, plus the margin.
+/// How often the window doubles in one step: with a cell or an unconfirmed round trip, and otherwise.
+const DOUBLING_COUNT: u64 = 1;
+const MESH_DOUBLING_COUNT: u64 = 3;
+/// Up to these bytes, the steps of a node without a cell go on during a download. A node that has
+/// just started downloads without a break, and cannot catch up over cold connections.
+const COLD_BYTES_MAX: u64 = 512 * KIB;
+/// A step is slow beyond this many round trips per doubling, which cover one retransmission, plus the margin.
 const STEP_RTT_COUNT_MAX: u64 = 3;
 const STEP_MARGIN_US: u64 = 100 * MILLISECOND_US;
 
@@ -39,7 +48,9 @@ pub(crate) struct WarmUp {
 impl<S: ChunkScheme> Node<S> {
     /// Requests the next step of padding, if one is due.
     pub(super) fn request_padding(&mut self, now: Timestamp, slot: Slot) {
-        if self.has_live_download() {
+        let is_mesh = !self.topology.has_cell();
+        let is_cold = is_mesh && self.peers[slot].warm_up.requested_bytes < COLD_BYTES_MAX;
+        if !is_cold && self.has_live_download() {
             return;
         }
         let peer = &mut self.peers[slot];
@@ -55,17 +66,21 @@ impl<S: ChunkScheme> Node<S> {
         {
             return;
         }
-        let is_mesh = !self.topology.has_cell();
         let mesh_bytes_per_ms = MESH_PADDING_BYTES_PER_MS / self.config.peers.len().max(2) as u64;
         let bytes_per_ms = if is_mesh { mesh_bytes_per_ms } else { PADDING_BYTES_PER_MS };
-        let total_bytes = (rtt_us / MILLISECOND_US * bytes_per_ms).min(PADDING_BYTES_MAX.into());
+        let total_bytes = (rtt_us / MILLISECOND_US * bytes_per_ms).min(WARM_UP_BYTES_MAX);
         let remaining_bytes = total_bytes.saturating_sub(warm_up.requested_bytes);
-        let len = remaining_bytes.min(warm_up.requested_bytes + FIRST_STEP_BYTES);
-        warm_up.is_finished =
-            len == 0 || rtt_us < LONG_PATH_RTT_US || !peer.account.padding.try_charge(now, len);
+        let doubling_count =
+            if is_mesh && is_confirmed { MESH_DOUBLING_COUNT } else { DOUBLING_COUNT };
+        let step_bytes = warm_up.requested_bytes * ((1 << doubling_count) - 1) + FIRST_STEP_BYTES;
+        let len = remaining_bytes.min(step_bytes).min(PADDING_BYTES_MAX.into());
+        let len = len.min(peer.account.padding.get_balance(now));
+        warm_up.is_finished = len < FIRST_STEP_BYTES || rtt_us < LONG_PATH_RTT_US;
         if !warm_up.is_finished {
+            peer.account.padding.charge(now, len);
             warm_up.requested_bytes += len;
-            warm_up.step_deadline = now + STEP_RTT_COUNT_MAX * rtt_us + STEP_MARGIN_US;
+            warm_up.step_deadline =
+                now + doubling_count * STEP_RTT_COUNT_MAX * rtt_us + STEP_MARGIN_US;
             peer.padding_credit_bytes = len as u32;
             self.send(slot, Message::PaddingRequest { len: len as u32 });
         }
@@ -81,7 +96,10 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.counters.padding_bytes_received += u64::from(len);
         peer.warm_up.is_finished |= now > peer.warm_up.step_deadline;
-        self.detect_padding_hold(now, slot);
+        if peer.warm_up.requested_bytes - u64::from(peer.padding_credit_bytes) > COLD_BYTES_MAX {
+            // With a smaller window, one frame can take a round trip without any loss.
+            self.detect_padding_hold(now, slot);
+        }
         self.request_padding(now, slot);
         Ok(Usefulness::Useful)
     }

@@ -134,6 +134,7 @@ impl<S: ChunkScheme> Node<S> {
         let Arrival { transfer_index, slot, index, len, was_requested, duty } = arrival;
         let (peer, transfer) = (&mut self.peers[slot], &mut self.transfers[transfer_index]);
         peer.account.add_duplicate_allowance(len);
+        peer.account.padding.refund(len);
         peer.lateness.record_useful_chunk();
         transfer.exchanges[slot].useful_bytes += len;
         transfer.exchanges[slot].is_unresponsive = false;

@@ -21,8 +21,8 @@ const WINDOW_BYTES: u64 = 4 * MIB;
 /// Caps what a peer can claim, so that prices cannot overflow.
 const STRIPE_MS_MAX: u16 = 200;
 const SUBSCRIPTION_COUNT_MAX: u16 = 256;
-/// How long after connecting a peer may be silent while it owes padding.
-const WARM_UP_US: u64 = 3000 * MILLISECOND_US;
+/// The round trips for which a heartbeat can wait behind padding, on a connection in slow start.
+const PADDING_RTT_COUNT: u64 = 2;
 /// A silence that follows a longer queue is probably a drop, which takes a round trip to repair.
 const OVERFLOW_QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// The root sees no downloads, so it assumes that a block is in flight for this long.
@@ -57,9 +57,13 @@ impl Router {
         self.tables.iter().find(|table| table.producer == *producer)
     }
 
-    /// Returns true if the peer was usable at the last update.
-    pub fn has_link(&self, slot: Slot) -> bool {
-        self.links.get(slot).is_some_and(Option::is_some)
+    pub fn get_links(&self) -> &[Option<Link>] {
+        &self.links
+    }
+
+    /// Returns true if, at the last update, the peer was usable and had not stalled.
+    pub fn is_forwarding(&self, slot: Slot) -> bool {
+        self.links.get(slot).is_some_and(|link| link.is_some_and(|link| !link.is_stalled))
     }
 
     pub fn add_neighbor(&mut self, slot_count: usize) {
@@ -77,9 +81,9 @@ impl Router {
 /// padding while a connection is in slow start.
 pub(super) fn is_usable(now: Timestamp, peer: &Peer) -> bool {
     let is_overflowing = peer.delay.inbound_queue_us > OVERFLOW_QUEUE_US;
-    let recovery_us = if is_overflowing { peer.delay.get_rtt_us() } else { 0 };
-    now <= peer.expected_by + peer.loss.get_gap_us(now).max(recovery_us)
-        || (peer.padding_credit_bytes > 0 && now < peer.connected_at + WARM_UP_US)
+    let rtt_count =
+        if peer.padding_credit_bytes > 0 { PADDING_RTT_COUNT } else { u64::from(is_overflowing) };
+    now <= peer.expected_by + peer.loss.get_gap_us(now).max(rtt_count * peer.delay.get_rtt_us())
 }
 
 /// Returns true if the peer should learn of the change at once.
@@ -105,6 +109,7 @@ fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
     Some(Link {
         delay_ms: (path_us / (8 * MILLISECOND_US)) as u32 * 4 + HOP_MS + flooder_ms + penalty_ms,
         stripe_ms: (rtt_us * stripe_bytes / WINDOW_BYTES / (4 * MILLISECOND_US)) as u32 * 4,
+        is_stalled: peer.lateness.is_stalled(),
     })
 }
 

@@ -59,8 +59,17 @@ impl<S: ChunkScheme> Node<S> {
         is_due
     }
 
-    fn find_subscriber_table(&self, transfer_index: TransferIndex) -> Option<&RouteTable> {
+    pub(super) fn find_subscriber_table(
+        &self,
+        transfer_index: TransferIndex,
+    ) -> Option<&RouteTable> {
         self.find_stripe_table(transfer_index).filter(|table| !table.is_root)
+    }
+
+    /// Returns the time after which a download along trees is late.
+    pub(super) fn get_late_at(&self, transfer_index: TransferIndex) -> Timestamp {
+        let transfer = &self.transfers[transfer_index];
+        transfer.opened_at + self.pacer.get_send_time_us(transfer.chunk_count as usize) + SLACK_US
     }
 
     /// Estimates each wait from the parent's progress in the stripe and from its recent rate.
@@ -131,7 +140,7 @@ impl<S: ChunkScheme> Node<S> {
         let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
         let exchange = &transfer.exchanges[slot];
         let chunk_us = self.pacer.get_send_time_us(1);
-        let late_at = transfer.opened_at + u64::from(transfer.chunk_count) * chunk_us + SLACK_US;
+        let late_at = self.get_late_at(transfer_index);
         let overdue_us =
             OVERDUE_US + peer.get_lag_us() + peer.lateness.penalty_us.min(PENALTY_WAIT_US_MAX);
         let mut reply_us = peer.delay.get_rtt_us()
@@ -157,7 +166,7 @@ impl<S: ChunkScheme> Node<S> {
                     reaches_leaves_at + wait_us > late_at
                         && wait_us > reply_us + GAIN_US + margin_us
                 };
-                if age_us <= overdue_us && (parent == slot || !is_gain || !has_room) {
+                if !has_room || (age_us <= overdue_us && (parent == slot || !is_gain)) {
                     expected.insert(index);
                 } else if !transfer.pending.iter().any(|pending| pending.contains(index)) {
                     reply_us += chunk_us;

@@ -16,15 +16,47 @@ use crate::*;
 
 /// A peer that has requested more than one part in this many of a witness is served last.
 const GREEDY_DIVISOR: u32 = 4;
-/// From this round trip on, a peer's parents together use the first share of its link, and each at
-/// least the second.
+/// From this round trip on, a peer's parents together use `SHARE_PERCENT` of its link, and each at
+/// least `SHARE_PERCENT_MIN`.
 const LIMITED_RTT_US_MIN: u64 = 100 * MILLISECOND_US;
-const SHARE_PERCENT: u64 = 110;
-const SHARE_PERCENT_MIN: u64 = 25;
+const SHARE_PERCENT: u64 = 97;
+const SHARE_PERCENT_MIN: u64 = 12;
+/// While the peer reports a longer queue, these two apply instead.
+const CONGESTED_QUEUE_US: u64 = 8 * MILLISECOND_US;
+const CONGESTED_SHARE_PERCENT: u64 = 85;
+const CONGESTED_SHARE_PERCENT_MIN: u64 = 3;
+/// Fewer missing chunks fit the buffer of a downlink, which is assumed to hold 50 ms.
+const LIMITED_CHUNKS_MIN: u64 = 96;
 /// How much of its share a parent can save up.
 const PUSH_BURST_US: u64 = 20 * MILLISECOND_US;
 /// A peer that is owed chunks gets one at least this often.
 const SERVICE_INTERVAL_US: u64 = 20 * MILLISECOND_US;
+/// A subtree's height counts this many times, because a higher one also has more nodes and queues.
+const HEIGHT_WEIGHT: u64 = 2;
+/// A peer with more stripes here has few other parents, so its one connection cannot make up for a
+/// delay. Each further stripe advances its deadlines by `DEPENDENCE_US`.
+const INDEPENDENT_STRIPES_MAX: u32 = 14;
+const DEPENDENCE_US: u64 = 40 * MILLISECOND_US;
+
+/// The order in which peers are served.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ServiceClass {
+    /// The peer has had no chunk for `SERVICE_INTERVAL_US`, and would soon take this node for stalled.
+    Overdue,
+    Regular,
+    /// The peer forwards nothing, so it gets the time that the others leave.
+    Stalled,
+}
+
+/// A chunk that is owed to a peer. The least is sent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct OwedChunk {
+    class: ServiceClass,
+    /// When the producer sends the chunk, less the delay that it has yet to cover.
+    deadline_us: i64,
+    index: u32,
+    slot: Slot,
+}
 
 /// Iterates over the words of the set of chunks that are held and owed to the peer in `slot`.
 fn list_owed_words<V>(
@@ -47,6 +79,15 @@ fn list_owed_words<V>(
         let owed = (pushed & !exchange.exchanged.get_word(word)) | requested;
         (word, owed & !offered & transfer.held.get_word(word))
     })
+}
+
+/// Returns how long before a block's deadline the peer in `slot` needs the last chunk of the stripe.
+fn get_lead_us(table: &RouteTable, slot: Slot, peer: &Peer, stripe: usize) -> u64 {
+    let height_ms = table.get_height_ms(slot, stripe).unwrap_or(0);
+    let stripe_count = table.neighbors[slot].served.count_ones();
+    HEIGHT_WEIGHT * u64::from(height_ms) * MILLISECOND_US
+        + u64::from(stripe_count.saturating_sub(INDEPENDENT_STRIPES_MAX)) * DEPENDENCE_US
+        + peer.delay.get_rtt_us() / 2
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -73,8 +114,8 @@ impl<S: ChunkScheme> Node<S> {
             .filter(|(slot, _)| now >= self.transfers[transfer_index].exchanges[*slot].next_push_at)
             .filter(|(_, peer)| !peer.is_flooding(now) || self.can_serve_flooders(now))
             .filter_map(|(slot, _)| self.select_chunk(now, table, transfer_index, slot));
-        let Some((_, index, slot)) = candidates.min() else { return false };
-        let interval_us = self.get_push_interval_us(table, transfer_index, slot);
+        let Some(OwedChunk { index, slot, .. }) = candidates.min() else { return false };
+        let interval_us = self.get_push_interval_us(now, table, transfer_index, slot);
         let is_entry = table.is_root && table.stripes[get_stripe(index)].parent == Some(slot);
         let Some(chunk) = self.read_cached_chunk(transfer_index, index) else { return false };
         let transfer = &mut self.transfers[transfer_index];
@@ -96,43 +137,53 @@ impl<S: ChunkScheme> Node<S> {
     /// share of that link, in proportion to its part of the missing chunks.
     fn get_push_interval_us(
         &self,
+        now: Timestamp,
         table: &RouteTable,
         transfer_index: TransferIndex,
         slot: Slot,
     ) -> u64 {
         let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
         let exchange = &transfer.exchanges[slot];
-        let is_limited = !table.is_root && peer.delay.get_rtt_us() >= LIMITED_RTT_US_MIN;
+        let missing_count = u64::from(transfer.chunk_count - exchange.summary_count);
+        let is_limited = !table.is_root
+            && peer.delay.get_rtt_us() >= LIMITED_RTT_US_MIN
+            && missing_count >= LIMITED_CHUNKS_MIN;
         let Some(summary) = exchange.summary.as_deref().filter(|_| is_limited) else { return 0 };
+        // Requests do not count, or two parents would each claim the same chunks.
         let pushed = expand_mask(table.get_pushed_stripes(slot));
         let words = summary.full_word_count as usize..transfer.get_word_count();
-        let count_own = |word: usize| {
-            ((pushed | exchange.ever_requested.get_word(word)) & !summary.get_word(word))
-                .count_ones()
+        let own_count: u64 =
+            words.map(|word| u64::from((pushed & !summary.get_word(word)).count_ones())).sum();
+        let queue_us = peer.loss.discount_holds(now, peer.delay.outbound_queue_us);
+        let percent = if queue_us > CONGESTED_QUEUE_US {
+            (own_count * CONGESTED_SHARE_PERCENT / missing_count).max(CONGESTED_SHARE_PERCENT_MIN)
+        } else {
+            (own_count * SHARE_PERCENT / missing_count).max(SHARE_PERCENT_MIN)
         };
-        let own_count = u64::from(words.map(count_own).sum::<u32>());
-        let missing_count = u64::from(transfer.chunk_count - exchange.summary_count).max(1);
-        let percent = (own_count * SHARE_PERCENT / missing_count).max(SHARE_PERCENT_MIN);
         // The downlink's rate is unknown. It is assumed to be at least the uplink's, and 1 Gbit/s.
         let stripe_us = u64::from(table.neighbors[slot].stripe_ms.min(STRIPE_MS)) * MILLISECOND_US;
         stripe_us / REFERENCE_STRIPE_CHUNKS as u64 * 100 / percent
     }
 
-    /// Returns the deadline and index of the peer's most urgent chunk. The deadline is the time at
-    /// which the producer sends the chunk, less the delay that it has yet to cover.
+    /// Returns the most urgent chunk that is owed to the peer.
     fn select_chunk(
         &self,
         now: Timestamp,
         table: &RouteTable,
         transfer_index: TransferIndex,
         slot: Slot,
-    ) -> Option<(i64, u32, Slot)> {
+    ) -> Option<OwedChunk> {
         let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
+        let exchange = &transfer.exchanges[slot];
+        let class = if peer.lateness.is_stalled() {
+            ServiceClass::Stalled
+        } else if !table.is_root && now > peer.chunk_sent_at + SERVICE_INTERVAL_US {
+            ServiceClass::Overdue
+        } else {
+            ServiceClass::Regular
+        };
         let indexes = list_owed_words(table, transfer, slot, peer)
             .flat_map(|(word, bits)| iterate_word(word, bits));
-        let exchange = &transfer.exchanges[slot];
-        let is_greedy = exchange.request_count > transfer.chunk_count / GREEDY_DIVISOR;
-        let chunk_us = self.pacer.get_send_time_us(1) as i64;
         let mut seen: StripeMask = 0;
         let firsts = indexes.take(4 * STRIPE_COUNT).filter(|index| {
             let bit = 1 << get_stripe(*index);
@@ -140,30 +191,19 @@ impl<S: ChunkScheme> Node<S> {
             seen |= bit;
             is_first
         });
-        let deadlines = firsts.map(|index| {
+        let is_greedy = exchange.request_count > transfer.chunk_count / GREEDY_DIVISOR;
+        let chunk_us = self.pacer.get_send_time_us(1) as i64;
+        let chunks = firsts.map(|index| {
             let stripe = get_stripe(index);
-            let height_ms = table.get_height_ms(slot, stripe).unwrap_or(0);
-            let remaining_us = u64::from(height_ms) * MILLISECOND_US + peer.delay.get_rtt_us() / 2;
-            let deadline_us = match table.is_root {
-                _ if is_greedy && exchange.parked.contains(index) => {
-                    i64::from(index + transfer.chunk_count) * chunk_us
-                }
-                false => i64::from(index) * chunk_us - remaining_us as i64,
-                true if table.stripes[stripe].parent == Some(slot) => i64::from(index) * chunk_us,
-                true => i64::from(index + transfer.chunk_count) * chunk_us,
-            };
-            (deadline_us, index, slot)
+            let is_second_copy = table.is_root && table.stripes[stripe].parent != Some(slot);
+            let is_last = is_second_copy || (is_greedy && exchange.parked.contains(index));
+            let position = if is_last { index + transfer.chunk_count } else { index };
+            let lead_us =
+                if is_last || table.is_root { 0 } else { get_lead_us(table, slot, peer, stripe) };
+            let deadline_us = i64::from(position) * chunk_us - lead_us as i64;
+            OwedChunk { class, deadline_us, index, slot }
         });
-        // A subscriber takes a parent that sends nothing for a withholder.
-        let is_starved = !table.is_root && now > peer.chunk_sent_at + SERVICE_INTERVAL_US;
-        let (deadline_us, index, slot) = deadlines.min()?;
-        let deadline_us = match () {
-            // A peer that forwards nothing gets the time that the others leave.
-            () if peer.lateness.is_stalled() => deadline_us + i64::MAX / 2,
-            () if is_starved => i64::MIN,
-            () => deadline_us,
-        };
-        Some((deadline_us, index, slot))
+        chunks.min()
     }
 
     /// Counts the chunks that a new subscription or request may wait behind.
@@ -171,10 +211,7 @@ impl<S: ChunkScheme> Node<S> {
         let Some(table) = self.transfers.first().and_then(|_| self.find_stripe_table(0)) else {
             return 0;
         };
-        let peers = self
-            .peers
-            .iter()
-            .filter(|(slot, peer)| self.router.has_link(*slot) && !peer.lateness.is_stalled());
+        let peers = self.peers.iter().filter(|(slot, _)| self.router.is_forwarding(*slot));
         let words =
             peers.flat_map(|(slot, peer)| list_owed_words(table, &self.transfers[0], slot, peer));
         words.map(|(_, bits)| bits.count_ones() as usize).sum()

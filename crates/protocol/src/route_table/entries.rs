@@ -1,4 +1,6 @@
 //! The root's part: which of its peers, the entries, get the first copy of each stripe.
+//!
+//! A first copy *returns* when another peer of the root offers it.
 
 use super::{Link, RouteTable, SECOND_COPY_MS, STRIPE_COUNT};
 use crate::limits::MILLISECOND_US;
@@ -7,11 +9,13 @@ use crate::{Route, Timestamp};
 
 /// The copies that a peer of the root is expected to forward.
 const ENTRY_FAN_OUT: u32 = 5;
-/// A first copy is lost if it reaches the root's other peers this much later than before.
-const DEAD_END_MS: u32 = 200;
 /// The least gain for which the root moves a first copy: between blocks, and during one.
 const ENTRY_MARGINS_MS: (u32, u32) = (20, 300);
-const ECHO_RANK: usize = 2;
+/// The gain must also be one part in this many. A move rebuilds a whole tree, so noise in the reported
+/// rates must not cause one, but an entry with twice its share overloads the top of its trees.
+const ENTRY_GAIN_DIVISOR: u32 = 16;
+/// A return is expected from this many peers, because the nearest often depends on a failed node.
+const RETURN_PEER_COUNT: usize = 2;
 /// The time for a new first copy to show in the routes of the root's other peers.
 const SETTLING_US: u64 = 1000 * MILLISECOND_US;
 
@@ -29,60 +33,44 @@ impl RouteTable {
             let best =
                 (0..links.len()).filter_map(|slot| Some((estimate_finish_ms(slot)?, slot))).min();
             let margin_ms = if may_balance { ENTRY_MARGINS_MS.0 } else { ENTRY_MARGINS_MS.1 };
-            // A move rebuilds a whole tree, so noise in the reported rates must not cause one.
-            let is_better = |(current, (best, _))| best + best / 4 + margin_ms < current;
+            let is_better =
+                |(current, (best, _))| best + best / ENTRY_GAIN_DIVISOR + margin_ms < current;
             if current_ms.zip(best).is_none_or(is_better) {
                 self.set_parent(now, index, best.map(|(_, slot)| slot));
             }
-            let delay_ms = self.find_return_delay_ms(links, index).unwrap_or(0);
             if may_balance {
-                self.stripes[index].echo_ms = self.estimate_echo_ms(links, index);
-            }
-            let stripe = &mut self.stripes[index];
-            stripe.delay_ms = delay_ms;
-            if may_balance || now <= stripe.subscribed_at + SETTLING_US {
-                stripe.compared_delay_ms = delay_ms;
+                let mut delays_ms: Vec<u32> = self.list_return_delays_ms(links, index).collect();
+                delays_ms.sort_unstable();
+                self.stripes[index].return_ms = delays_ms.into_iter().take(RETURN_PEER_COUNT).max();
             }
         }
     }
 
-    /// Returns the second lowest delay after which another peer's offer of a chunk arrives here. The
-    /// lowest alone would often pass through a failed node.
-    fn estimate_echo_ms(&self, links: &[Option<Link>], index: usize) -> Option<u32> {
-        let others = (0..links.len()).filter(|slot| self.stripes[index].parent != Some(*slot));
-        let echoes = others.filter_map(|slot| match self.neighbors[slot].received[index] {
+    /// Iterates over the delays after which the offers of the other peers arrive here. A second copy
+    /// does not count as a route.
+    fn list_return_delays_ms(
+        &self,
+        links: &[Option<Link>],
+        index: usize,
+    ) -> impl Iterator<Item = u32> {
+        let others = (0..links.len()).filter(move |slot| self.stripes[index].parent != Some(*slot));
+        others.filter_map(move |slot| match self.neighbors[slot].received[index] {
             Route::Offered { delay_ms: delay_ms @ ..SECOND_COPY_MS, .. } => {
                 Some(u32::from(delay_ms) + links[slot]?.delay_ms)
             }
             _ => None,
-        });
-        let mut echoes_ms: Vec<u32> = echoes.collect();
-        echoes_ms.sort_unstable();
-        echoes_ms.into_iter().take(ECHO_RANK).max()
+        })
     }
 
-    /// Returns the least delay with which a peer other than the parent gets the stripe,
-    /// or `None` if there is no such peer. A second copy does not count as a route.
-    fn find_return_delay_ms(&self, links: &[Option<Link>], index: usize) -> Option<u32> {
-        let others =
-            self.neighbors.iter().zip(links).enumerate().filter(|(slot, (other, link))| {
-                self.stripes[index].parent != Some(*slot) && other.is_open && link.is_some()
-            });
-        let delays = others.map(|(_, (other, _))| match other.received[index] {
-            Route::Offered { delay_ms, .. } => delay_ms.min(SECOND_COPY_MS),
-            Route::Absent | Route::Subscribed { .. } => SECOND_COPY_MS,
+    /// Returns true if the root has other peers, and most stripes of the entry have no route to any.
+    pub fn is_disconnected(&self, now: Timestamp, links: &[Option<Link>], slot: Slot) -> bool {
+        let peers = self.neighbors.iter().zip(links);
+        let peer_count = peers.filter(|(peer, link)| peer.is_open && link.is_some()).count();
+        let indexes = (0..STRIPE_COUNT).filter(|index| self.stripes[*index].parent == Some(slot));
+        let lost = indexes.clone().filter(|&index| {
+            now > self.stripes[index].subscribed_at + SETTLING_US
+                && self.list_return_delays_ms(links, index).next().is_none()
         });
-        delays.min().map(u32::from)
-    }
-
-    /// Returns true if most first copies of the peer have stopped reaching the other
-    /// peers, or do so much later than before the block.
-    pub fn is_dead_end(&self, now: Timestamp, slot: Slot) -> bool {
-        let stripes = self.stripes.iter().filter(|stripe| stripe.parent == Some(slot));
-        let lost = stripes.clone().filter(|stripe| {
-            let limit_ms = (stripe.compared_delay_ms + DEAD_END_MS).min(SECOND_COPY_MS.into());
-            now > stripe.subscribed_at + SETTLING_US && stripe.delay_ms >= limit_ms
-        });
-        lost.count() * 2 > stripes.count()
+        peer_count > 1 && lost.count() * 2 > indexes.count()
     }
 }
