@@ -131,6 +131,8 @@ pub(crate) struct Peer {
     pub is_sentry: bool,
     pub private_percent: u32,
     pub bypass: Bypass,
+    /// The chunks that other sentries have supplied, beyond the most that this one's supply allows.
+    pub supply_deficit: u32,
     /// When this node last chose the sentry to hand a witness to.
     pub promoted_at: Timestamp,
     /// When the duties that this node assigned to the peer would end if it had no others.
@@ -183,6 +185,7 @@ impl Peer {
             is_sentry: false,
             private_percent: 0,
             bypass: Bypass::None,
+            supply_deficit: 0,
             promoted_at: 0,
             assigned_until: 0,
             activity: Activity::default(),

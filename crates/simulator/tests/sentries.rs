@@ -167,3 +167,39 @@ fn fast_producer_does_not_take_a_slower_sentry_for_a_failed_one() {
 fn slow_sentries_share_the_witness_of_a_faster_producer() {
     check_plan(&build_fast_producer_plan(400), 1200.0);
 }
+
+/// Returns the plan of two near regions with one cell each, in which three nodes in ten are private.
+fn build_two_cell_plan(seed: u64, adversary: &str) -> Plan {
+    let scenario = format!(
+        r#"
+        seed = {seed}
+        chain = {{ block_count = 2, witness_kib = [61440], producer_regions = ["eu"] }}
+        topology.sentry_fraction = 0.3
+        groups = [
+            {{ region = "uk", node_count = 30, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = "eu", node_count = 45, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [
+            {{ between = ["uk", "uk"], rtt_ms = 2 }},
+            {{ between = ["eu", "eu"], rtt_ms = 2 }},
+            {{ between = ["eu", "uk"], rtt_ms = 18 }},
+        ]
+        adversaries = [{{ kind = "trickle", {adversary} }}]
+        "#
+    );
+    Plan::parse(&scenario).unwrap()
+}
+
+/// Half of one region trickles, so the uplinks of its other nodes alone are too few.
+#[test]
+fn overloaded_cell_uses_the_uplinks_of_an_adjacent_one() {
+    let indexes: Vec<usize> = (0..14).collect();
+    let adversary = format!("mbit = 20, at_ms = 150, nodes.indexes = {indexes:?}");
+    check_plan(&build_two_cell_plan(0, &adversary), 1350.0);
+}
+
+/// Such a sentry answers every request in time, and leaves nine tenths of them to the other.
+#[test]
+fn trickling_sentry_does_not_hide_the_load_of_the_other() {
+    check_plan(&build_two_cell_plan(2, "mbit = 100, at_ms = -100, nodes.fraction = 0.2"), 1350.0);
+}

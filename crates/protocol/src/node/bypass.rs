@@ -77,7 +77,9 @@ impl<S: ChunkScheme> Node<S> {
         if !transfer.is_live() || transfer.importing.contains(index) {
             return;
         }
-        if self.peers[slot].role == PeerRole::Private {
+        if self.peers[slot].is_sentry {
+            self.record_supply(now, slot);
+        } else if self.peers[slot].role == PeerRole::Private {
             transfer.bypassed.insert(index);
         } else if self.bypass.words.contains(index) {
             transfer.bypass_repair_count += 1;

@@ -26,6 +26,7 @@
 //! | `origin`, `entry`, `standby` | how a witness enters the network; through which cell; the connections to other such cells |
 //! | `spread` | whether a witness has stopped spreading from its origin |
 //! | `feeder` | where a witness enters a cell whose parent has failed |
+//! | `offload` | requests to other cells while the own one is overloaded |
 //! | `activity`, `shared_duty` | members that do not forward; a peer that gives one duty to many members |
 //! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
 //! | **Without a cell** | |
@@ -54,6 +55,7 @@ mod lateness;
 mod load;
 mod loss;
 mod offers;
+mod offload;
 mod origin;
 mod padding;
 mod pull;
@@ -305,6 +307,7 @@ impl<S: ChunkScheme> Node<S> {
             self.request_chunks(now, transfer_index);
             self.test_subscriber(transfer_index);
             self.hedge_stripes(now, transfer_index);
+            self.offload_cell(now, transfer_index);
             self.hedge_requests(now, transfer_index);
             self.request_ahead(now, transfer_index);
         }

@@ -109,7 +109,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns the lag that most members stay within.
-    fn get_cell_lag_us(&self, now: Timestamp, transfer_index: TransferIndex) -> u64 {
+    pub(super) fn get_cell_lag_us(&self, now: Timestamp, transfer_index: TransferIndex) -> u64 {
         // A member that offers nothing may wait for its disk, and then its queue never drains.
         let exchanges = &self.transfers[transfer_index].exchanges;
         let lags: Vec<_> = (self.peers.iter())

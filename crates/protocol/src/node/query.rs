@@ -96,11 +96,9 @@ impl<S: ChunkScheme> Node<S> {
             if let Some(transfer) = self.find_transfer(id).map(|index| &self.transfers[index])
                 && timeline.completed_at.is_none()
             {
-                let sources = self.peers.iter().map(|(slot, peer)| ChunkSource {
-                    peer: peer.identity,
-                    byte_count: transfer.exchanges[slot].useful_bytes,
-                });
-                timeline.sources.extend(sources.filter(|source| source.byte_count > 0));
+                for (slot, peer) in self.peers.iter() {
+                    timeline.add_source(peer.identity, transfer.exchanges[slot].useful_bytes);
+                }
             }
             timeline
         };

@@ -6,7 +6,7 @@
 
 use super::{Node, TransferIndex};
 use crate::limits::MILLISECOND_US;
-use crate::peer::Peer;
+use crate::peer::{Peer, Slot};
 use crate::transfer::Transfer;
 use crate::{Bypass, ChunkScheme, PeerRole, Timestamp};
 
@@ -21,8 +21,17 @@ const SLOWDOWN_MAX: u32 = 4;
 /// Two copies of 60 MiB take 1,070 ms at 1 Gbit/s, so such a sentry is the last choice for other work.
 const SATURATED_PERCENT: u32 = 2 * COPY_PERCENT;
 const SATURATED_PENALTY_US: u64 = 200 * MILLISECOND_US;
+/// A sentry is demoted if the others supply this many times its chunks, plus this many. The
+/// second value covers two runs of the bypass.
+const SUPPLY_RATIO_MAX: u32 = 4;
+const SUPPLY_DEFICIT_CHUNKS_MAX: u32 = 128;
 /// A longer delay of the heartbeats to a private peer shows a queue in the kernel.
 const PRIVATE_QUEUE_US_MAX: u64 = 3 * MILLISECOND_US;
+
+/// Returns true if `peer` is a working sentry of this node, with uplink to spare for it.
+fn is_server(now: Timestamp, peer: &Peer) -> bool {
+    peer.is_sentry && peer.is_trusted(now) && peer.private_percent == 0
+}
 
 /// Returns the upload per member at which members with these private loads perform all duties.
 /// `bypass_count` of them take only half of the pushes.
@@ -136,22 +145,44 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         sentry: &Peer,
     ) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().map(|(_, peer)| peer).filter(move |peer| {
-            peer.is_sentry
-                && peer.identity != sentry.identity
-                && peer.is_trusted(now)
-                && peer.private_percent == 0
-        })
+        self.peers
+            .iter()
+            .map(|(_, peer)| peer)
+            .filter(move |peer| is_server(now, peer) && peer.identity != sentry.identity)
+    }
+
+    /// Records a new chunk from the sentry in `slot`, and demotes each other one that supplies hardly
+    /// any. The working sentries then report their true load.
+    pub(super) fn record_supply(&mut self, now: Timestamp, slot: Slot) {
+        if !is_server(now, &self.peers[slot]) {
+            return;
+        }
+        for other_slot in self.peers.list_slots() {
+            let peer = &mut self.peers[other_slot];
+            peer.supply_deficit = if other_slot == slot {
+                peer.supply_deficit.saturating_sub(SUPPLY_RATIO_MAX)
+            } else if is_server(now, peer) {
+                peer.supply_deficit + 1
+            } else {
+                0
+            };
+            if peer.supply_deficit > SUPPLY_DEFICIT_CHUNKS_MAX {
+                self.demote_peer(now, other_slot);
+            }
+        }
     }
 
     /// Returns `Status::private_percent` for `peer`.
     pub(super) fn get_private_percent(&self, now: Timestamp, peer: &Peer) -> u32 {
-        match () {
-            () if self.is_sentry_of(peer) && self.is_isolated(now) => ISOLATED_PERCENT,
-            () if self.is_sentry_of(peer) => u32::from(self.is_producing()) * COPY_PERCENT,
-            () if !peer.is_sentry => self.shares.private_percent,
-            () if self.is_producing() => 0,
-            () => COPY_PERCENT / (self.list_other_servers(now, peer).count() as u32 + 1),
+        if self.is_sentry_of(peer) {
+            let origin_percent = u32::from(self.is_producing()) * COPY_PERCENT;
+            if self.is_isolated(now) { ISOLATED_PERCENT } else { origin_percent }
+        } else if !peer.is_sentry {
+            self.shares.private_percent
+        } else if self.is_producing() {
+            0
+        } else {
+            COPY_PERCENT / (self.list_other_servers(now, peer).count() as u32 + 1)
         }
     }
 

@@ -102,7 +102,8 @@ impl<S: ChunkScheme> Node<S> {
             self.close_transfer(oldest, false);
         } else if self.transfers.len() >= TRANSFERS_MAX * 3 / 4 {
             let uploads = self.transfers.iter().enumerate().filter(|(_, t)| t.is_complete());
-            let (oldest, _) = uploads.min_by_key(|(_, t)| (t.origin.is_some(), t.used_at))?;
+            let (oldest, _) =
+                uploads.min_by_key(|(_, t)| (t.origin.is_some(), t.is_live(), t.used_at))?;
             self.close_transfer(oldest, false);
         }
         let transfer_index = self.open_transfer(now, key, false)?;

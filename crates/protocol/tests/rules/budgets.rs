@@ -264,3 +264,35 @@ fn requests_that_are_declined_at_once_do_not_accumulate_disk_reads() {
     });
     assert!((1..=limits::DISK_READS_MAX).contains(&read_count), "{read_count} reads");
 }
+
+/// Returns a star around node 1, which stores `stored_count` bodies of 1 KiB and has no transfer.
+fn start_star(node_count: usize, stored_count: u64) -> (Network, Vec<CommitmentId>) {
+    let links: Vec<_> = (0..node_count).filter(|node| *node != 1).map(|node| (1, node)).collect();
+    let mut network = Network::configure_mesh(node_count, &links).start();
+    let blocks: Vec<_> = (1..=stored_count).map(|it| Block::new(PRODUCER, it, KIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    network.advance_time(5000);
+    (network, blocks.iter().map(Block::get_commitment_id).collect())
+}
+
+#[test]
+fn requests_for_stored_bodies_do_not_close_a_live_transfer() {
+    let (mut network, ids) = start_star(12, 54);
+    let block = Block::new(PRODUCER, 55, 4 * MIB);
+    network.publish_block(&block);
+    while !network.is_held(1, &block) {
+        network.advance_time(1);
+    }
+    // Node 1 has pushes queued for ten peers, and sends none while they seem silent.
+    (2..12).for_each(|node| network.pause_node(node, 400));
+    network.advance_time(300);
+    for (index, id) in ids.into_iter().enumerate() {
+        network.inject_message(3 + index / 6, 1, &Message::Request { id, indexes: vec![0] });
+    }
+    network.record_messages(1);
+    network.inject_message(2, 1, &Message::SyncRequest { first_height: 55, last_height: 55 });
+    network.advance_time(20);
+    let is_live =
+        |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.announcements[0].1);
+    assert_eq!(network.hosts[1].count_sent(is_live), 1);
+}

@@ -333,3 +333,30 @@ fn stored_body_of_a_choice_that_catch_up_discards_is_deleted() {
     network.call_node(1, |node, now| node.set_finalized_height(now, 2000));
     assert_eq!(network.get_node(1).get_status().commitment_count, 0);
 }
+
+#[test]
+fn timeline_lists_a_source_once_after_it_reconnects() {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, 40 * MIB);
+    network.crash_node(2);
+    network.assert_on_time(&block);
+    network.start_node(2);
+    network.submit_header(2, &block);
+    let list_sources = |network: &Network| {
+        let timelines = network.get_node(2).list_timelines(1);
+        timelines.into_iter().flat_map(|timeline| timeline.sources).collect::<Vec<_>>()
+    };
+    let receive_more = |network: &mut Network| {
+        let byte_count = network.get_node(2).get_counters().chunk_bytes_received;
+        while network.get_node(2).get_counters().chunk_bytes_received == byte_count {
+            network.advance_time(5);
+        }
+    };
+    receive_more(&mut network);
+    network.crash_node(1);
+    network.advance_time(100);
+    network.start_node(1);
+    receive_more(&mut network);
+    let byte_count = network.get_node(2).get_counters().chunk_bytes_received;
+    assert_eq!(list_sources(&network), [ChunkSource { peer: get_identity(1), byte_count }]);
+}
