@@ -97,6 +97,13 @@ impl Ledger {
         self.headers.get(&key.get_block()).is_some_and(|(producer, _)| *producer == key.producer)
     }
 
+    /// Returns true if headers name other blocks at the height of `key`, and none names its own.
+    pub fn is_superseded(&self, key: &CommitmentKey) -> bool {
+        let first_block = BlockId { height: key.height, block_hash: Hash([0; 32]) };
+        let next_header = self.headers.range(first_block..).next();
+        next_header.is_some_and(|(block, _)| block.height == key.height) && !self.has_header(key)
+    }
+
     pub fn get_choice(&self, key: &CommitmentKey) -> Option<(CommitmentId, VerifiedAnnouncement)> {
         self.entries.get(key)?.choice
     }

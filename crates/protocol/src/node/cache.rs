@@ -145,6 +145,11 @@ impl<S: ChunkScheme> Node<S> {
         candidates.sort_unstable();
         for (_, _, id, cost_bytes) in candidates {
             self.counters.bodies_evicted += 1;
+            // Without a backoff, stalled downloads would evict each other for ever.
+            let transfer = self.transfers.iter().find(|it| it.id == id && it.is_stalled);
+            if let Some(key) = transfer.map(|transfer| transfer.get_key()) {
+                self.fail_fetch(now, key);
+            }
             self.remove_body(id);
             excess_bytes = excess_bytes.saturating_sub(cost_bytes);
             if excess_bytes == 0 {

@@ -177,7 +177,9 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn open_background_downloads(&mut self, now: Timestamp) {
         let ledger = &self.ledger;
         self.fetcher.queue.retain(|key, fetch| {
-            ledger.is_scheduled(key) && (fetch.is_proxy || !ledger.is_finalized(key.height))
+            // Each attempt evicts a body. A header of its own queues a superseded block again.
+            let is_needed = !ledger.is_finalized(key.height) && !ledger.is_superseded(key);
+            ledger.is_scheduled(key) && (fetch.is_proxy || is_needed)
         });
         loop {
             let is_open = |key| self.transfers.iter().any(|transfer| transfer.get_key() == key);

@@ -171,3 +171,19 @@ fn page_of_a_sync_reply_visits_few_descheduled_commitments() {
         |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.next_last_height.is_some());
     assert_eq!(network.hosts[1].count_sent(is_paged), 1);
 }
+
+#[test]
+fn surplus_bodies_are_not_fetched_again_once_a_header_names_another_block() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].config.memory_cache_bytes = 8 * MIB as u64;
+    let mut network = network.start();
+    let block = Block::new(PRODUCER, 1, 4 * MIB);
+    network.assert_on_time(&block);
+    (0..3).for_each(|index| {
+        network.inject_message(0, 1, &block.build_sibling(index).build_announce())
+    });
+    network.advance_time(10_000);
+    let evicted_count = network.get_node(1).get_counters().bodies_evicted;
+    network.advance_time(60_000);
+    assert_eq!(network.get_node(1).get_counters().bodies_evicted, evicted_count);
+}
