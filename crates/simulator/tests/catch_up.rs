@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use witness_checker::check_history;
+use witness_checker::{Event, check_history};
 use witness_scenario::{Plan, Scenario};
 use witness_simulator::run_scenario;
 
@@ -17,4 +17,32 @@ fn only_the_reader_fetches_an_evicted_body_that_a_neighbor_holds() {
     assert_eq!(report.violations, []);
     let download_ratio = report.usage.download_ratio.unwrap();
     assert!(download_ratio < 1.45, "download_ratio is {download_ratio}");
+}
+
+/// Each member requests another part, so the only holder uploads little more than one copy.
+#[test]
+fn witness_that_only_its_producer_holds_spreads_after_all_nodes_restart() {
+    let indexes: Vec<usize> = (0..47).collect();
+    let scenario = format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 1, witness_kib = [61440], producer_indexes = [47] }}
+        groups = [
+            {{ region = "us", node_count = 16, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = "eu", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [{{ between = ["eu", "eu"], rtt_ms = 16 }}, {{ between = ["eu", "us"], rtt_ms = 90 }}]
+        producer_faults = [{{ kind = "crash_after_publish", block_index = 0, after_ms = 120 }}]
+        faults = [{{ kind = "crash", at_ms = 1000, duration_ms = 1000, nodes.indexes = {indexes:?} }}]
+        "#
+    );
+    let history = run_scenario(&Plan::parse(&scenario).unwrap()).unwrap();
+    let starts = history.records.iter().filter(|it| matches!(it.event, Event::ProcessStarted));
+    let restarted_at_us = starts.map(|record| record.time_us).max().unwrap();
+    let completions: Vec<_> = (history.records.iter())
+        .filter(|it| it.node != 47 && matches!(it.event, Event::WitnessHeld { .. }))
+        .collect();
+    assert_eq!(completions.len(), 47);
+    let duration_us = completions.iter().map(|it| it.time_us).max().unwrap() - restarted_at_us;
+    assert!(duration_us < 2_000_000, "duration_us is {duration_us}");
 }

@@ -1,8 +1,8 @@
 //! Swarm pull: requesting offered chunks.
 //!
 //! Outside the plan, and in the background, a node requests a chunk as soon as a peer offers it. In
-//! a cell it waits until the offer is older than a push should take. If no member has the chunk by
-//! then, the members take turns, in an order that each computes alone, to import it for all.
+//! a cell it waits until the offer is older than a push should take. If no member has the chunk,
+//! the members take turns, in an order that each computes alone, to import it for all.
 
 use rand::Rng;
 use witness_commitment::PublicKey;
@@ -42,7 +42,6 @@ const REPAIR_BATCH_CHUNKS: usize = 4;
 const REPAIR_PASS_CHUNKS: usize = 40;
 /// A cell that lacks more chunks is not about to complete.
 const BEHIND_CHUNK_COUNT: u64 = 32;
-const NEAR_RTT_MARGIN_US: u64 = 25 * MILLISECOND_US;
 
 /// Returns false if the peer's offers must not keep this node from asking others. A member is
 /// expected to push, so one that has long offered missing chunks and never sent any may withhold.
@@ -143,7 +142,8 @@ impl<S: ChunkScheme> Node<S> {
         let overdue_us = waits.then(|| {
             OVERDUE_US + self.cell_load.slack_us + self.get_cell_lag_us(now, transfer_index)
         });
-        if waits {
+        let has_cell = self.topology.has_cell();
+        if has_cell {
             self.update_cell_progress(now, transfer_index);
         }
         let servers = self.rank_servers(now, transfer_index, overdue_us);
@@ -151,7 +151,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         let needs_offers =
-            waits || servers.last().is_some_and(|&(is_last_resort, ..)| is_last_resort);
+            has_cell || servers.last().is_some_and(|&(is_last_resort, ..)| is_last_resort);
         let scan = self.scan_offers(now, transfer_index, overdue_us, needs_offers);
         for (_, _, slot) in servers {
             self.request_from_peer(now, transfer_index, slot, &scan);
@@ -179,7 +179,6 @@ impl<S: ChunkScheme> Node<S> {
         let is_remnant = self.is_remnant();
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
-        let mut nearest_rtt_us = u64::MAX;
         for (slot, peer) in self.peers.iter() {
             let Exchange { offers, open_requests, .. } = &mut transfer.exchanges[slot];
             while offers
@@ -192,12 +191,6 @@ impl<S: ChunkScheme> Node<S> {
                     || self.feeder.is_feeding(peer)
                     || (is_remnant && !peer.is_cell_member())
             });
-            if is_due
-                && peer.is_reliable(now)
-                && open_requests.front().is_none_or(|request| !request.is_expired)
-            {
-                nearest_rtt_us = nearest_rtt_us.min(peer.delay.get_rtt_us());
-            }
             if is_due && peer.is_live(now) && open_requests.len() < get_request_window(now, peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
                 let delay_us = peer.delay.get_rtt_us()
@@ -207,12 +200,6 @@ impl<S: ChunkScheme> Node<S> {
                 servers.push((!is_credible(now, peer, &transfer.exchanges[slot]), delay_us, slot));
             }
         }
-        if overdue_us.is_none() && self.topology.has_cell() {
-            // Long links carry the next live block, so catch-up uses them only as a last resort.
-            let rtt_us_max = nearest_rtt_us.saturating_add(NEAR_RTT_MARGIN_US);
-            servers.retain(|(_, _, slot)| self.peers[*slot].delay.get_rtt_us() <= rtt_us_max);
-        }
-
         servers.sort_unstable();
         servers
     }
@@ -225,6 +212,7 @@ impl<S: ChunkScheme> Node<S> {
         needs_offers: bool,
     ) -> OfferScan {
         let transfer = &self.transfers[transfer_index];
+        let is_background = transfer.priority.is_background;
         let word_count = if needs_offers { transfer.get_word_count() } else { 0 };
         let mut scan = OfferScan {
             overdue_us,
@@ -235,7 +223,8 @@ impl<S: ChunkScheme> Node<S> {
         };
         for (slot, peer) in self.peers.iter().filter(|_| needs_offers) {
             let exchange = &transfer.exchanges[slot];
-            if !is_credible(now, peer, exchange) {
+            // In the background no member pushes, so one that has sent nothing is not suspect.
+            if !(is_credible(now, peer, exchange) || (is_background && peer.is_reliable(now))) {
                 continue;
             }
             let is_member = peer.is_cell_member() && !transfer.is_source(slot);
@@ -246,7 +235,7 @@ impl<S: ChunkScheme> Node<S> {
                 }
             }
             let is_receiving = exchange.summary_count > 0
-                || (transfer.held_count == 0 && exchange.summary.is_some());
+                || ((transfer.held_count == 0 || is_background) && exchange.summary.is_some());
             if is_member && is_receiving {
                 scan.reliable_members.push(peer.identity);
             }
@@ -265,13 +254,15 @@ impl<S: ChunkScheme> Node<S> {
         let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
         let exchange = &transfer.exchanges[slot];
         let is_import =
-            scan.overdue_us.is_some() && (!peer.is_cell_member() || transfer.is_source(slot));
+            self.topology.has_cell() && (!peer.is_cell_member() || transfer.is_source(slot));
         let is_last_resort = !is_credible(now, peer, exchange);
         let is_supplier = is_import && !is_last_resort && self.bypass.is_supplier(peer);
-        let kind = match () {
-            () if is_last_resort => ServerKind::LastResort,
-            () if is_import && !is_supplier && exchange.useful_bytes == 0 => ServerKind::Unproven,
-            () => ServerKind::Proven,
+        let kind = if is_last_resort {
+            ServerKind::LastResort
+        } else if is_import && transfer.is_live() && !is_supplier && exchange.useful_bytes == 0 {
+            ServerKind::Unproven
+        } else {
+            ServerKind::Proven
         };
         // A peer off the tree is ahead of this cell by design, and a demoted one may offer falsely.
         let is_timely = !is_last_resort && self.is_tree_neighbor(transfer.tree, peer.cell);
@@ -303,7 +294,7 @@ impl<S: ChunkScheme> Node<S> {
         let exchange = &transfer.exchanges[server.slot];
         let expected = (scan.parent_waits.as_ref())
             .map(|waits| self.find_expected_chunks(now, transfer_index, server.slot, waits));
-        // In the background each node starts elsewhere, in case the peer is the only holder.
+        // In the background nodes without a common cell start at different chunks of a single holder.
         let start = if transfer.priority.is_background {
             (score_importer(&self.config.identity, 0) >> 32) as usize % exchange.offers.len().max(1)
         } else {
@@ -330,18 +321,23 @@ impl<S: ChunkScheme> Node<S> {
             for pending in &transfer.pending[..=server.kind as usize] {
                 excluded |= pending.get_word(word);
             }
-            if !peer.is_reliable(now) {
+            // A private node has few servers, and the reliable one may be the slower.
+            let is_fallback = peer.is_sentry && age_us > OVERDUE_US;
+            if !peer.is_reliable(now) && !is_fallback {
                 excluded |= scan.offered_reliably[word];
             }
             excluded |= expected.as_ref().map_or(0, |expected| expected.get_word(word));
-            if is_import {
+            // In the background whole bodies are offered, so turns pass only while nothing arrives.
+            let idle_us =
+                if transfer.is_live() { age_us } else { age_us.min(now - transfer.progressed_at) };
+            let turn =
+                idle_us.saturating_sub(server.wait_us) / (IMPORT_TURN_US + peer.delay.get_rtt_us());
+            if is_import && (transfer.is_live() || turn < IMPORTER_COUNT) {
                 excluded |= scan.offered_in_cell[word];
             }
             if age_us < server.wait_us {
                 excluded |= transfer.importing.get_word(word);
             }
-            let turn =
-                age_us.saturating_sub(server.wait_us) / (IMPORT_TURN_US + peer.delay.get_rtt_us());
             for index in iterate_word(word, offer.bits & !excluded) {
                 // Other members have no link to a peer outside the plan, so this node is first.
                 let rank = if is_import && peer.cell.is_some() {
