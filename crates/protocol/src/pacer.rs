@@ -34,8 +34,11 @@ const BAND_BELOW_LINK_US: (u64, u64) = (15 * MILLISECOND_US, 30 * MILLISECOND_US
 pub(crate) const QUEUE_US: u64 = 10 * MILLISECOND_US;
 /// The throughput is known after a queue has lasted this long.
 const MEASUREMENT_US: u64 = 75 * MILLISECOND_US;
-/// A throughput below this share of the configured rate replaces that rate, for the given time.
-const MEASURED_PERCENT_MAX: u64 = 67;
+/// In percent of that throughput: the estimate of the link's rate, and the lowest rate during the
+/// queue. Too high an estimate only moves chunks into the kernel, while too low a one idles the link.
+const ESTIMATE_PERCENT: u64 = 110;
+const FLOOR_PERCENT: u64 = 90;
+/// An estimate that is clearly below the configured and the current rate applies for this long.
 const MEASUREMENT_LIFETIME_US: u64 = 30 * SECOND_US;
 
 /// One measurement of the queue that the uplink adds beyond the core's own.
@@ -156,19 +159,21 @@ impl Pacer {
             self.link_bytes_per_s = self.configured_bytes_per_s;
         }
         let (rate, throughput) = (self.bytes_per_s, self.measure_throughput(now));
-        let is_far_lower = |throughput: &u64| {
-            throughput * 100 < self.configured_bytes_per_s.min(rate) * MEASURED_PERCENT_MAX
-        };
-        self.bytes_per_s = match (queue, throughput.filter(is_far_lower)) {
+        let estimate_max = (self.configured_bytes_per_s * 3 / 4).min(rate * 95 / 100);
+        let estimate =
+            (throughput.map(|it| it * ESTIMATE_PERCENT / 100)).filter(|it| *it < estimate_max);
+        self.bytes_per_s = match (queue, estimate) {
             // A node that delegates all its duties measures nothing, so it must recover while idle.
             (None, _) => rate.max((rate + rate / 256).min(self.link_bytes_per_s)),
-            (Some(QueueSample { is_link_full: true, .. }), Some(throughput)) => {
-                self.link_bytes_per_s = throughput;
+            (Some(QueueSample { is_link_full: true, .. }), Some(estimate)) => {
+                self.link_bytes_per_s = estimate;
                 self.measurement_expires_at = now + MEASUREMENT_LIFETIME_US;
                 self.return_to_link_rate(now)
             }
             // Reports lag behind the queue, so steps alone would go far below the link's rate.
-            _ => self.step_rate(now, probing).max((throughput.unwrap_or(0) * 3 / 4).min(rate)),
+            _ => self
+                .step_rate(now, probing)
+                .max((throughput.unwrap_or(0) * FLOOR_PERCENT / 100).min(rate)),
         };
     }
 

@@ -81,7 +81,8 @@ impl<S: ChunkScheme> Node<S> {
                 ))
             })
             .min()?;
-        let finish_at_max = finish_at + DELEGATION_MARGIN_US + self.cell_load.slack_us;
+        let finish_at_max =
+            finish_at + DELEGATION_MARGIN_US + self.cell_load.slack_us + self.cell_load.backlog_us;
         let is_ready = |member: &Member| member.finish_at.is_some_and(|at| at <= finish_at_max);
         let holder = match duty.delegation_count {
             0 if self.shares.is_equal => select_turn(&mut members, index),

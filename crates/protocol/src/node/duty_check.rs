@@ -47,6 +47,7 @@ impl<S: ChunkScheme> Node<S> {
         let deadline = now
             + timeout_us
             + self.cell_load.slack_us
+            + self.cell_load.backlog_us
             + load_us
             + lag_us.min(CONFIRMATION_LAG_US_MAX);
         let is_distant = !peer.is_cell_member() && peer.delay.get_rtt_us() >= DISTANT_RTT_US;

@@ -26,6 +26,10 @@ const BEHIND_BACKLOG_US: u64 = 80 * MILLISECOND_US;
 const ORIGIN_SEND_US_MAX: u64 = 700 * MILLISECOND_US;
 /// The margins of `duty` and `pull` are sized for a duty that takes this long.
 const TYPICAL_DUTY_COST_US: u64 = 20 * MILLISECOND_US;
+/// The turns of one member in a large witness.
+const ROUND_COUNT: u64 = 30;
+/// Members that forward nothing have the longest backlogs, and may be the majority.
+const BACKLOG_PERCENTILE: usize = 20;
 
 /// With a longer queue on the downlink, late pushes are on their way and repair would repeat them.
 pub(super) const SATURATED_DOWNLINK_US: u64 = 25 * MILLISECOND_US;
@@ -37,6 +41,9 @@ pub(super) struct CellLoad {
     pub deferred_count: usize,
     /// How much longer than typical a duty takes. It is added to each margin.
     pub slack_us: u64,
+    /// The backlog that this slack explains. A slow cell behind a fast one falls further behind in
+    /// each round, which is neither an imbalance nor a failed duty.
+    pub backlog_us: u64,
     /// How long one chunk occupies a member's uplink.
     pub chunk_us: u64,
 }
@@ -65,12 +72,17 @@ impl<S: ChunkScheme> Node<S> {
                 .map_or(0, |first| first.exchanges[slot].deferred.len() as u64)
         };
         let (deferred_counts, duty_costs_us): (Vec<_>, Vec<_>) =
-            members.map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
+            members.clone().map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
         let duty_cost_us = get_quantile(duty_costs_us, 50).unwrap_or(0);
+        let slack_us = duty_cost_us.saturating_sub(TYPICAL_DUTY_COST_US);
+        let backlogs_us = members.map(|(_, peer)| peer.busy_until.saturating_sub(now)).collect();
         CellLoad {
             deferred_count: deferred_counts.len()
                 * get_quantile(deferred_counts, 50).unwrap_or(0) as usize,
-            slack_us: duty_cost_us.saturating_sub(TYPICAL_DUTY_COST_US),
+            slack_us,
+            backlog_us: get_quantile(backlogs_us, BACKLOG_PERCENTILE)
+                .unwrap_or(0)
+                .min(ROUND_COUNT * slack_us),
             chunk_us: duty_cost_us / (self.topology.live_member_count as u64 + 1),
         }
     }
