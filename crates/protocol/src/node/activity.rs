@@ -26,7 +26,7 @@ const TURNS_PER_CHUNK: u32 = 2;
 
 /// In a round with less than this share of its chunks, a missed turn counts proportionally.
 const FULL_ROUND_PERCENT: u32 = 80;
-/// A member is idle if it has sent at most one part in this many of its share, and is inactive or has
+/// A member is idle if it has sent less than one part in this many of its share, and is inactive or has
 /// had this many turns.
 const IDLE_SHARE_DIVISOR: u64 = 4;
 const EVIDENCE_ROUND_COUNT: usize = 2;
@@ -121,9 +121,12 @@ impl<S: ChunkScheme> Node<S> {
             // A member whose uplink alone is weak says so, gets few duties, and is due like the others.
             let is_excused = peer.duty_cost_us >= WEAK_COST_FACTOR * own_cost_us
                 && peer.delay.outbound_queue_us <= SATURATED_DOWNLINK_US;
+            // A sentry has a smaller share, or none.
+            let weight = self.shares.get_weight(peer.private_percent).min(COPY_PERCENT);
+            let expected_bytes = share_bytes * u64::from(weight) / u64::from(COPY_PERCENT);
             (peer.activity.is_inactive || has_evidence)
                 && !is_excused
-                && exchange.useful_bytes <= share_bytes / IDLE_SHARE_DIVISOR
+                && exchange.useful_bytes * IDLE_SHARE_DIVISOR < expected_bytes
         };
         let members = self.peers.iter_live_members(now);
         let idle_count =

@@ -5,6 +5,7 @@
 //! member requests its own copies there. Its offers cancel the queued pushes, and the wait falls.
 
 use super::pull::is_credible;
+use super::sentry::COPY_PERCENT;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
@@ -57,6 +58,8 @@ impl<S: ChunkScheme> Node<S> {
         let exchanges = &self.transfers[transfer_index].exchanges;
         let mut peers: Vec<(u64, Slot)> = (self.peers.iter())
             .filter(|(_, peer)| peer.cell.is_some() && !peer.is_cell_member())
+            // The backlog of a sentry does not show that its private peers need its uplink.
+            .filter(|(_, peer)| peer.private_percent < COPY_PERCENT)
             .filter(|(slot, peer)| is_credible(now, peer, &exchanges[*slot]))
             .filter_map(|(slot, peer)| {
                 let delay_us = 2 * peer.delay.get_rtt_us() + peer.get_lag_us() + MARGIN_US;
