@@ -18,6 +18,9 @@ const WARM_UP_RTT_COUNT: u64 = 12;
 /// Slow start needs this many round trips for the first chunks of a connection.
 const COLD_CHUNK_RTT_COUNT: u64 = 3;
 
+/// A node that has returned needs this time to restore and warm its links.
+const RECOVERY_US: u64 = 2 * SECOND_US;
+
 /// Indexes the connected peers. A slot is reused after its connection closes.
 pub(crate) type Slot = usize;
 
@@ -225,6 +228,11 @@ impl Peer {
     /// Returns the time until a chunk is acknowledged, or a request answered, without any queue.
     pub fn get_reply_time_us(&self, now: Timestamp) -> u64 {
         self.delay.get_rtt_us() * if self.is_cold(now) { COLD_CHUNK_RTT_COUNT } else { 1 }
+    }
+
+    /// Returns true if the peer has just returned, so that its links to others may not work yet.
+    pub fn is_recovering(&self, now: Timestamp) -> bool {
+        self.account.absent_at.is_some_and(|at| now <= at + RECOVERY_US)
     }
 
     pub fn is_flooding(&self, now: Timestamp) -> bool {

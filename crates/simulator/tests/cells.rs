@@ -125,3 +125,41 @@ fn last_node_of_a_region_pulls_from_the_others() {
     let report = simulate_region_failure("frankfurt", 0.98);
     assert!(get_worst_ms(&report) < 1350.0, "{}", get_worst_ms(&report));
 }
+
+/// Simulates 65 nodes in three regions. `fault` ends as the second block is published by node `producer`.
+fn simulate_return(producer: usize, fault: &str) -> Report {
+    simulate(&format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 2, witness_kib = [61440], producer_indexes = [{producer}] }}
+        groups = [
+          {{ region = "eu", node_count = 33, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "us", node_count = 16, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "ap", node_count = 16, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [
+          {{ between = ["eu", "eu"], rtt_ms = 16 }},
+          {{ between = ["eu", "us"], rtt_ms = 90 }},
+          {{ between = ["us", "ap"], rtt_ms = 150 }},
+          {{ between = ["eu", "ap"], rtt_ms = 220 }},
+        ]
+        faults = [{{ at_ms = -1800, duration_ms = 3800, {fault} }}]
+        "#
+    ))
+}
+
+#[test]
+fn members_that_have_just_restarted_do_not_export() {
+    let indexes = Vec::from_iter((0..11).chain(50..52));
+    let report = simulate_return(15, &format!(r#"kind = "crash", nodes.indexes = {indexes:?}"#));
+    assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
+}
+
+#[test]
+fn members_that_have_just_returned_do_not_import() {
+    let report = simulate_return(
+        49,
+        &format!(r#"kind = "partition", nodes.indexes = {:?}"#, Vec::from_iter(52..65)),
+    );
+    assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
+}

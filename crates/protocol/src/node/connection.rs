@@ -39,7 +39,7 @@ impl<S: ChunkScheme> Node<S> {
         let mut peer = Peer::new(now, connection, identity, is_outbound, account);
         (peer.role, peer.cell) = self.get_role(&identity);
         peer.subscription = Subscription::Withdrawn;
-        if was_connected && peer.is_cell_member() {
+        if was_connected && matches!(peer.role, PeerRole::Cell | PeerRole::Link) {
             peer.account.absent_at = Some(now);
         }
         let slot = self.peers.insert(peer);

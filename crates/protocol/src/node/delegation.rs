@@ -44,10 +44,12 @@ fn estimate_finish(now: Timestamp, peer: &Peer) -> Timestamp {
         + peer.delay.get_rtt_us() / 2
 }
 
-/// Returns the member whose turn `index` is, if all have equal shares.
+/// Returns the member whose turn `index` is, if all have equal shares. This node is the last.
 fn select_turn(members: &mut [Member], index: u32) -> Option<Member> {
     let costs_us = members.iter().map(|member| member.duty_cost_us).collect();
-    let cost_us_max = get_quantile(costs_us, FAST_PERCENTILE)? + DELEGATION_MARGIN_US;
+    // Members that claim a low cost cannot exclude those that are as fast as this node.
+    let cost_us_max = get_quantile(costs_us, FAST_PERCENTILE)?.max(members.last()?.duty_cost_us)
+        + DELEGATION_MARGIN_US;
     let can_forward = |member: &Member| member.is_active && member.duty_cost_us <= cost_us_max;
     let (round, turn) = (index as usize / members.len(), index as usize % members.len());
     let holder = *members.select_nth_unstable_by_key(turn, |member| member.identity).1;

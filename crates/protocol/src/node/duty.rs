@@ -29,6 +29,7 @@ const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Readiness {
     Ready,
+    /// The connection is new, or the peer has just returned.
     Cold,
     Blocked,
     Unreliable,
@@ -38,7 +39,7 @@ pub(super) fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
     match () {
         () if !peer.is_reliable(now) => Readiness::Unreliable,
         () if peer.is_blocked => Readiness::Blocked,
-        () if peer.is_cold(now) => Readiness::Cold,
+        () if peer.is_cold(now) || peer.is_recovering(now) => Readiness::Cold,
         () => Readiness::Ready,
     }
 }
@@ -143,7 +144,10 @@ impl<S: ChunkScheme> Node<S> {
             can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
         if !duty.is_exported {
             let exports = self.select_exports(now, transfer_index, index, tree);
-            if delegate.is_none() || self.can_export(now, transfer_index, &exports) {
+            // The links of a member that has just returned are worse than any working one.
+            let is_better =
+                |slot: Slot| !self.peers[slot].is_recovering(now) || exports.contains(&None);
+            if !delegate.is_some_and(is_better) || self.can_export(now, transfer_index, &exports) {
                 for slot in exports.into_iter().flatten() {
                     let duty = Duty { tree: Some(tree), ..Duty::default() };
                     self.queue_duty(now, transfer_index, slot, index, duty);

@@ -24,10 +24,10 @@ const OUTER_PERCENT_MIN: u32 = 55;
 /// Fewer peers in other regions say nothing about the entry, nor do those whose own links are full.
 const OUTER_LOAD_US_MAX: u64 = 40 * MILLISECOND_US;
 const OUTER_OBSERVER_COUNT_MIN: usize = 4;
+/// Pending dials postpone the timeout of the origin only up to this age of the witness.
+const DIAL_WAIT_US_MAX: u64 = SECOND_US;
 /// A cell that has not passed chunks on is the last choice for this time.
 const AVOIDANCE_US: u64 = 30 * SECOND_US;
-/// A member that has returned needs this time to restore its links.
-const RECOVERY_US: u64 = 2 * SECOND_US;
 
 #[derive(Debug, Default)]
 pub(super) struct Entry {
@@ -36,8 +36,8 @@ pub(super) struct Entry {
     /// When the current witness was published, and when each cell last stopped its spread.
     started_at: Timestamp,
     stopped_at: BTreeMap<u16, Timestamp>,
-    /// Rounds of dials during the current witness.
-    dial_count: usize,
+    /// An entry has failed during the current witness.
+    has_failed: bool,
     /// Set while the entry has failed. Until then only a cell of this region may replace it.
     local_until: Option<Timestamp>,
     inner_spread: Spread,
@@ -86,7 +86,12 @@ impl<S: ChunkScheme> Node<S> {
     /// Chooses the entry for a new witness. The cells that failed earlier may have recovered.
     pub(super) fn reset_entry(&mut self, now: Timestamp) {
         let mut stopped_at = std::mem::take(&mut self.entry.stopped_at);
-        stopped_at.retain(|_, at| now < *at + AVOIDANCE_US);
+        // A cell whose members then fell silent has only failed, and is not hostile.
+        stopped_at.retain(|cell, at| {
+            let was_absent =
+                |peer: &Peer| peer.account.absent_at.is_some_and(|absent_at| absent_at > *at);
+            now < *at + AVOIDANCE_US && !self.has_entry_quorum(*cell, was_absent)
+        });
         self.entry = Entry { started_at: now, stopped_at, ..Entry::default() };
         if let Some(cell) = self.select_entry_cell(now) {
             self.set_entry_cell(cell);
@@ -100,9 +105,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Returns the nearest usable cell, if possible one that has neither stopped a witness nor just returned.
     fn select_entry_cell(&self, now: Timestamp) -> Option<u16> {
-        let is_settled = |peer: &Peer| {
-            peer.is_reliable(now) && peer.account.absent_at.is_none_or(|at| now > at + RECOVERY_US)
-        };
+        let is_settled = |peer: &Peer| peer.is_reliable(now) && !peer.is_recovering(now);
         let usable = self.list_entry_candidates().filter(|cell| {
             !self.entry.has_stopped(*cell)
                 && self.has_entry_quorum(*cell, |peer| peer.is_subscriber && peer.is_live(now))
@@ -126,11 +129,11 @@ impl<S: ChunkScheme> Node<S> {
         let replacement = self.select_entry_cell(now);
         let is_new_failure = self.entry.local_until.is_none();
         if is_new_failure || (replacement.is_none() && now >= self.get_local_ready_at()) {
-            // Each round dials more, so that an attack on the relay's peers cannot keep up.
-            self.entry.dial_count += 1;
-            let ready_at = self.dial_entry_candidates(now, self.entry.dial_count);
+            let is_repeated = std::mem::replace(&mut self.entry.has_failed, true);
+            let ready_at = self.dial_entry_candidates(now, is_repeated);
             if let Some(origin) = &mut self.transfers[transfer_index].origin {
-                origin.sent_at = origin.sent_at.max(ready_at);
+                origin.sent_at =
+                    origin.sent_at.max(ready_at.min(self.entry.started_at + DIAL_WAIT_US_MAX));
             }
         }
         // Whatever has taken the entry may have taken the standby cell too, but not a new one.
@@ -167,11 +170,12 @@ impl<S: ChunkScheme> Node<S> {
             self.entry.stopped_at.insert(cell, now);
         }
         let window_us = OUTER_WINDOW_US + outer.rtt_us + path_us;
+        // If a cell has been hostile, the peers in other regions may be so too.
+        let is_conclusive = self.entry.stopped_at.is_empty()
+            && outer.count >= OUTER_OBSERVER_COUNT_MIN
+            && outer.load_us < OUTER_LOAD_US_MAX;
         if self.entry.outer_spread.detect_stop(build_sample(&outer), window_us, OUTER_PERCENT_MIN)
-
-// If a cell has been hostile, the peers in other regions may be so too.
-&& self.entry.stopped_at.is_empty() && outer.count >= OUTER_OBSERVER_COUNT_MIN
-            && outer.load_us < OUTER_LOAD_US_MAX
+            && is_conclusive
         {
             let region = (0..own.plan.get_cell_count()).filter(is_in_region);
             self.entry.stopped_at.extend(region.map(|cell| (cell, now)));

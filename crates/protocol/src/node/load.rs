@@ -126,7 +126,8 @@ impl<S: ChunkScheme> Node<S> {
     /// that gets this node's chunks.
     fn select_uplink_samples(&self, now: Timestamp) -> (Vec<&Peer>, bool) {
         let cell = if self.is_origin() {
-            self.get_entry_cell()
+            // Sockets to another region are blocked by their congestion windows.
+            self.get_entry_cell().filter(|cell| self.is_local_cell(*cell))
         } else {
             self.topology.membership.as_ref().map(|own| own.cell)
         };

@@ -67,6 +67,7 @@ pub(super) struct OfferScan {
     /// Bitmaps of the chunks that reliable members offer, and that any reliable peer offers.
     pub offered_in_cell: Vec<u64>,
     offered_reliably: Vec<u64>,
+    /// The members that can import.
     pub reliable_members: Vec<PublicKey>,
     parent_waits: Option<ParentWaits>,
 }
@@ -193,7 +194,7 @@ impl<S: ChunkScheme> Node<S> {
             });
             if is_due && peer.is_live(now) && open_requests.len() < get_request_window(now, peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
-                let delay_us = peer.delay.get_rtt_us()
+                let delay_us = peer.get_reply_time_us(now)
                     + peer.get_lag_us()
                     + jitter_us
                     + get_load_penalty_us(peer.private_percent);
@@ -236,7 +237,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             let is_receiving = exchange.summary_count > 0
                 || ((transfer.held_count == 0 || is_background) && exchange.summary.is_some());
-            if is_member && is_receiving {
+            if is_member && is_receiving && !peer.is_recovering(now) {
                 scan.reliable_members.push(peer.identity);
             }
         }

@@ -20,14 +20,15 @@ const STANDBY_TURN_COUNT: usize = 3;
 /// These connections carry 1 Gbit/s once they are warm. An attack on the producer's peers leaves the
 /// other members, and so the cell.
 const STANDBY_MEMBER_COUNT: usize = 16;
-/// In this region, and again in the others.
-const DIALED_CELLS_MAX: usize = 4;
+/// The cells that may be dialed at once in this region, and in the others.
+const LOCAL_CELLS_MAX: usize = 4;
+const REMOTE_CELLS_MAX: usize = 6;
 /// Round trips, and further time, from a dial until the member has subscribed.
 const CONNECT_RTT_COUNT: u64 = 5;
 const CONNECT_MARGIN_US: u64 = 30 * MILLISECOND_US;
-/// A cell that is not in use is disconnected after this time, which covers the next publish.
-const LIFETIME_US: u64 = 3 * SECOND_US;
-/// The interval at which lost members are dialed again, and regions of unknown distance once.
+/// A cell that is not in use is disconnected after this time.
+const LIFETIME_US: u64 = 1500 * MILLISECOND_US;
+/// The interval at which lost members, and one node of each region of unknown distance, are dialed.
 const RENEWAL_US: u64 = SECOND_US;
 const PROBED_REGIONS_MAX: usize = 8;
 /// Stands for the round trip to a region without a measurement.
@@ -93,46 +94,56 @@ impl<S: ChunkScheme> Node<S> {
         now < dialed.ready_at || self.is_entry_usable(now, dialed.cell)
     }
 
-    /// Returns the nearest promising cell in another region.
-    fn find_standby_cell(&self, now: Timestamp) -> Option<u16> {
-        let remote = self.standby.cells.iter().filter(|dialed| !self.is_local_cell(dialed.cell));
-        let promising = remote.filter(|dialed| self.is_promising(now, dialed));
+    /// Returns the nearest promising cell in this region, or in another.
+    fn find_standby_cell(&self, now: Timestamp, is_local: bool) -> Option<u16> {
+        let cells = self.standby.cells.iter().filter(|it| self.is_local_cell(it.cell) == is_local);
+        let promising = cells.filter(|dialed| self.is_promising(now, dialed));
         promising.map(|dialed| dialed.cell).min_by_key(|cell| self.get_cell_rtt_us(*cell))
     }
 
     pub(super) fn maintain_standby(&mut self, now: Timestamp) {
-        let own =
-            self.topology.membership.as_ref().filter(|_| self.is_turn_near() || self.is_origin());
-        let Some(plan) = own.map(|own| own.plan.clone()) else {
+        let own = self.topology.membership.as_ref();
+        let Some(own_cell) =
+            own.filter(|_| self.is_turn_near() || self.is_origin()).map(|own| own.cell)
+        else {
             self.standby = Standby::default();
             return;
         };
         self.measure_regions(now);
-        let (standby_cell, entry_cell) = (self.find_standby_cell(now), self.get_entry_cell());
-        let is_in_use = |cell| Some(cell) == standby_cell || Some(cell) == entry_cell;
-        self.standby.cells.retain(|dialed| is_in_use(dialed.cell) || now < dialed.expires_at);
+        let needs_local = !self.is_entry_usable(now, own_cell);
+        let local_cell = self.find_standby_cell(now, true).filter(|_| needs_local);
+        let remote_cell = self.find_standby_cell(now, false);
+        let cells_in_use = [self.get_entry_cell(), local_cell, remote_cell];
+        (self.standby.cells)
+            .retain(|it| cells_in_use.contains(&Some(it.cell)) || now < it.expires_at);
         if now < self.standby.renewal_at {
             return;
         }
         let is_first = self.standby.renewal_at == 0;
         self.standby.renewal_at = now + RENEWAL_US;
-        let mut renewed = self.select_region_probes();
-        // The first choice waits for the probes.
-        if standby_cell.is_none() && (renewed.is_empty() || !is_first) {
+        let probes = self.select_region_probes();
+        self.add_extra_nodes(now, &probes, LIFETIME_US);
+        // The first choice waits for the probes, and for the connections of a new process.
+        if !is_first && remote_cell.is_none() {
             self.dial_cell(now, false, STANDBY_MEMBER_COUNT);
         }
-        for dialed in self.standby.cells.iter_mut().filter(|dialed| is_in_use(dialed.cell)) {
-            let live = self
-                .peers
-                .iter()
-                .filter(|(_, peer)| peer.cell == Some(dialed.cell) && peer.is_live(now));
-            if now >= dialed.ready_at && live.count() * 4 < dialed.members.len() * 3 {
-                dialed.members = plan.list_members(dialed.cell).to_vec();
-            }
-            dialed.expires_at = now + LIFETIME_US;
-            renewed.extend(&dialed.members);
+        if !is_first && needs_local && local_cell.is_none() {
+            self.dial_cell(now, true, usize::MAX);
         }
-        self.add_extra_nodes(now, &renewed, LIFETIME_US);
+        cells_in_use.into_iter().flatten().for_each(|cell| self.renew_cell(now, cell));
+    }
+
+    /// Keeps a dialed cell connected. If it is depleted, dials its other members too.
+    fn renew_cell(&mut self, now: Timestamp, cell: u16) {
+        let position = self.standby.cells.iter().position(|dialed| dialed.cell == cell);
+        let (Some(position), Some(own)) = (position, &self.topology.membership) else { return };
+        if self.is_depleted(now, &self.standby.cells[position]) {
+            self.standby.cells[position].members = own.plan.list_members(cell).to_vec();
+        }
+        let dialed = &mut self.standby.cells[position];
+        dialed.expires_at = now + LIFETIME_US;
+        let members = dialed.members.clone();
+        self.add_extra_nodes(now, &members, LIFETIME_US);
     }
 
     fn measure_regions(&mut self, now: Timestamp) {
@@ -163,19 +174,28 @@ impl<S: ChunkScheme> Node<S> {
         regions.filter_map(|nodes| nodes.choose(&mut self.random).copied()).collect()
     }
 
-    /// After a failure of the entry, dials `local_count` cells of this region, and one of another
-    /// unless there is a standby cell. Returns when the last should be connected.
-    pub(super) fn dial_entry_candidates(
-        &mut self,
-        now: Timestamp,
-        local_count: usize,
-    ) -> Timestamp {
+    /// Dials replacements for an entry that has failed, and returns when the last should be connected.
+    ///
+    /// After a repeated failure, or one that also hits the standby cell, the relay's peers may be the
+    /// target of an attack. It then dials more nodes than a fifth of a roster of 1,000.
+    pub(super) fn dial_entry_candidates(&mut self, now: Timestamp, is_repeated: bool) -> Timestamp {
         self.measure_regions(now);
-        (0..local_count.min(DIALED_CELLS_MAX)).for_each(|_| self.dial_cell(now, true, usize::MAX));
-        if self.find_standby_cell(now).is_none() {
-            self.dial_cell(now, false, usize::MAX);
-        }
+        let mut remote = self.standby.cells.iter().filter(|it| !self.is_local_cell(it.cell));
+        let is_attacked = is_repeated || remote.any(|dialed| self.is_depleted(now, dialed));
+        let (local_count, remote_count) = match is_attacked {
+            true => (LOCAL_CELLS_MAX, REMOTE_CELLS_MAX),
+            false => (1, self.find_standby_cell(now, false).is_none().into()),
+        };
+        (0..local_count).for_each(|_| self.dial_cell(now, true, usize::MAX));
+        (0..remote_count).for_each(|_| self.dial_cell(now, false, usize::MAX));
         self.standby.cells.iter().map(|dialed| dialed.ready_at).max().unwrap_or(0)
+    }
+
+    /// Returns true if a third of the dialed members are missing.
+    fn is_depleted(&self, now: Timestamp, dialed: &DialedCell) -> bool {
+        let members = self.peers.iter().filter(|(_, peer)| peer.cell == Some(dialed.cell));
+        let live_count = members.filter(|(_, peer)| peer.is_live(now)).count();
+        now >= dialed.ready_at && live_count * 3 <= dialed.members.len() * 2
     }
 
     /// Returns when the dialed cells of this region should be connected.
@@ -191,7 +211,7 @@ impl<S: ChunkScheme> Node<S> {
         };
         let dialed_count =
             self.standby.cells.iter().filter(|it| self.is_local_cell(it.cell) == is_local).count();
-        if dialed_count >= DIALED_CELLS_MAX {
+        if dialed_count >= if is_local { LOCAL_CELLS_MAX } else { REMOTE_CELLS_MAX } {
             return;
         }
         let mut ranked = Vec::new();
