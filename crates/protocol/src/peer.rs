@@ -115,6 +115,8 @@ pub(crate) struct Peer {
     pub cell: Option<u16>,
     pub account: Account,
 
+    /// When the last frame arrived.
+    pub heard_at: Timestamp,
     /// The peer is silent once this time has passed.
     pub expected_by: Timestamp,
     /// Since when the peer has reported that it receives nothing from this node.
@@ -175,6 +177,7 @@ impl Peer {
             role: PeerRole::Random,
             cell: None,
             account,
+            heard_at: now,
             expected_by: now + SECOND_US / 2,
             unheard_since: None,
             reads_paused_until: 0,

@@ -52,9 +52,9 @@ const REPAIR_GAIN_MS: u32 = 200;
 /// Balancing moves a stripe with a probability of its gain, capped, over `MOVE_SCALE_MS`.
 const MOVE_SCALE_MS: u32 = 1600;
 const MOVE_GAIN_MS_MAX: u32 = 400;
-/// The root sends a second copy only after all first ones, and offers it with this delay.
+/// A second copy is sent only after all first ones, and offered with this further delay.
 const SECOND_COPY_MS: u16 = 700;
-/// The price of a second copy, because every repair of a first one waits for the same uplink.
+/// The price of the root's second copy, because every repair of a first one waits for the same uplink.
 const SECOND_COPY_PRICE: u32 = 1500;
 
 /// What a node has measured of one peer, or was told by it. Times are for a reference witness.
@@ -85,6 +85,8 @@ pub(crate) struct Neighbor {
     /// The subscriptions of other nodes at the peer.
     pub other_count: u32,
     pub sent_other_count: u32,
+    /// At an entry: the stripes that the peer should get elsewhere.
+    second_copies: StripeMask,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -278,6 +280,7 @@ impl RouteTable {
                 false => compared_delay_ms.min(delay_ms),
             };
         }
+        self.limit_fan_out(links);
     }
 
     fn set_parent(&mut self, now: Timestamp, index: usize, parent: Option<Slot>) {
@@ -296,11 +299,9 @@ impl RouteTable {
         let Stripe { parent, delay_ms, height_ms, .. } = self.stripes[index];
         let mut path = RoutePath::default();
         path[0] = self.tag;
+        let copy_ms = if self.is_second_copy(slot, index) { SECOND_COPY_MS } else { 0 };
         match parent {
-            _ if self.is_root => {
-                let delay_ms = if parent == Some(slot) { 0 } else { SECOND_COPY_MS };
-                Route::Offered { delay_ms, path }
-            }
+            _ if self.is_root => Route::Offered { delay_ms: copy_ms, path },
             None => Route::Absent,
             Some(parent) if parent == slot => Route::Subscribed { height_ms: height_ms as u16 },
             Some(parent) => {
@@ -309,8 +310,26 @@ impl RouteTable {
                 {
                     path[1..].copy_from_slice(&upstream[..upstream.len() - 1]);
                 }
-                Route::Offered { delay_ms: delay_ms as u16, path }
+                Route::Offered { delay_ms: delay_ms as u16 + copy_ms, path }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn stalled_subscriber_does_not_raise_the_height() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut table = RouteTable::new(PublicKey([1; 32]), false, &mut random);
+        table.neighbors.resize(2, Neighbor::default());
+        (0..2).for_each(|slot| table.set_route(slot, 0, Route::Subscribed { height_ms: 16 }));
+        let links = [(32, false), (3000, true)]
+            .map(|(delay_ms, is_stalled)| Some(Link { delay_ms, stripe_ms: 0, is_stalled }));
+        assert_eq!(table.compute_height_ms(&links, 0), 48);
     }
 }

@@ -1,19 +1,40 @@
-//! The files in `scenarios/mesh`, at full witness size and with a fifth of their nodes.
+//! The files in `scenarios/mesh`, at full witness size and with fewer nodes.
 
 use std::path::Path;
 
 use witness_checker::{Report, check_history};
-use witness_scenario::{Plan, Scenario};
+use witness_scenario::{AdversaryKind, FaultKind, Plan, Scenario, TopologyKind};
 use witness_simulator::run_scenario;
+
+fn load_mesh(name: &str, node_divisor: usize, block_count: usize) -> Scenario {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh");
+    let mut scenario = Scenario::load(&directory.join(name)).unwrap();
+    scenario.groups.iter_mut().for_each(|group| group.node_count /= node_divisor);
+    scenario.chain.block_count = block_count;
+    scenario
+}
+
+/// Loads a mesh whose only producer is in Tokyo, far from most nodes.
+fn load_distant_mesh(name: &str, node_divisor: usize, block_count: usize, seed: u64) -> Scenario {
+    let mut scenario = load_mesh(name, node_divisor, block_count);
+    scenario.seed = seed;
+    scenario.chain.producer_regions = Some(vec!["tokyo".to_owned()]);
+    scenario.chain.rotation_block_count = 4;
+    scenario
+}
+
+fn simulate_scenario(scenario: Scenario) -> Report {
+    check_history(&run_scenario(&Plan::resolve(scenario).unwrap()).unwrap()).unwrap()
+}
+
+fn assert_block_within(report: &Report, block_index: usize, limit_ms: f64) {
+    let last_node_ms = report.blocks[block_index].last_node_ms.unwrap();
+    assert!(last_node_ms < limit_ms, "block {block_index} took {last_node_ms} ms");
+}
 
 /// Simulates two blocks, and asserts that they are due and keep every promise.
 fn check_mesh(name: &str) -> Report {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh");
-    let mut scenario = Scenario::load(&directory.join(name)).unwrap();
-    scenario.groups.iter_mut().for_each(|group| group.node_count /= 5);
-    scenario.chain.block_count = 2;
-    let history = run_scenario(&Plan::resolve(scenario).unwrap()).unwrap();
-    let report = check_history(&history).unwrap();
+    let report = simulate_scenario(load_mesh(name, 5, 2));
     assert_eq!(report.violations, []);
     assert!(report.blocks.iter().all(|block| block.due_node_count > 0));
     let download_ratio = report.usage.download_ratio.unwrap();
@@ -23,8 +44,7 @@ fn check_mesh(name: &str) -> Report {
 
 /// Asserts that the trees have adapted by the second block, which then has a margin.
 fn assert_recovery(report: &Report) {
-    let last_node_ms = report.blocks[1].last_node_ms.unwrap();
-    assert!(last_node_ms < 1120.0, "the second block took {last_node_ms} ms");
+    assert_block_within(report, 1, 1120.0);
 }
 
 #[test]
@@ -45,4 +65,39 @@ fn trees_route_around_trickling_nodes() {
 #[test]
 fn packet_loss_is_not_taken_for_failure() {
     check_mesh("packet-loss.toml");
+}
+
+#[test]
+fn first_block_with_trickling_nodes_near_the_producer_is_on_time() {
+    let report = simulate_scenario(load_distant_mesh("trickle.toml", 2, 1, 7));
+    assert_eq!(report.violations, []);
+}
+
+#[test]
+fn first_block_with_corrupting_nodes_has_a_margin() {
+    let mut scenario = load_distant_mesh("trickle.toml", 2, 1, 1);
+    (scenario.adversaries[0].kind, scenario.adversaries[0].mbit) =
+        (AdversaryKind::CorruptChunks, None);
+    assert_block_within(&simulate_scenario(scenario), 0, 1280.0);
+}
+
+#[test]
+fn warm_up_lets_one_long_connection_carry_a_whole_copy() {
+    let mut scenario = load_distant_mesh("pause.toml", 1, 1, 1);
+    scenario.faults.clear();
+    scenario.groups.iter_mut().for_each(|group| group.node_count = 1);
+    scenario.groups.retain(|group| ["frankfurt", "tokyo"].contains(&group.region.as_str()));
+    scenario.links.retain(|link| link.between == ["frankfurt", "tokyo"]);
+    scenario.topology.kind = TopologyKind::Line;
+    scenario.topology.degree = None;
+    assert_block_within(&simulate_scenario(scenario), 0, 1250.0);
+}
+
+#[test]
+fn restarted_nodes_use_all_peers_once_their_connections_are_warm() {
+    let mut scenario = load_distant_mesh("pause.toml", 4, 4, 3);
+    scenario.topology.degree = Some(10);
+    scenario.faults[0].kind = FaultKind::CrashWipe;
+    scenario.faults[0].duration_ms = Some(3000);
+    assert_block_within(&simulate_scenario(scenario), 3, 1250.0);
 }

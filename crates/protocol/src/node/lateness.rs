@@ -5,6 +5,7 @@
 
 use witness_commitment::CHUNK_LEN;
 
+use super::padding::is_warm;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US, SECOND_US};
@@ -74,6 +75,7 @@ impl ArrivalRate {
 pub(crate) struct Lateness {
     pub penalty_us: u64,
     was_readmitted: bool,
+    was_warm: bool,
 }
 
 impl Lateness {
@@ -100,10 +102,22 @@ impl Lateness {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    pub(super) fn decay_lateness(&mut self) {
+    pub(super) fn decay_lateness(&mut self, now: Timestamp) {
         for peer in self.peers.iter_mut() {
+            // A connection in slow start looks stalled, and a peer that is not used cannot recover.
+            if is_warm(now, peer) && !std::mem::replace(&mut peer.lateness.was_warm, true) {
+                peer.lateness.penalty_us = 0;
+            }
             peer.lateness.penalty_us -= peer.lateness.penalty_us.div_ceil(DECAY_TICK_COUNT);
         }
+    }
+
+    /// Returns true if the next block has begun, which parents rightly serve first.
+    fn is_superseded(&self, transfer_index: TransferIndex) -> bool {
+        let height = self.transfers[transfer_index].id.height;
+        self.transfers.iter().any(|other| {
+            other.id.height == height.wrapping_add(1) && other.is_live() && other.held_count > 0
+        })
     }
 
     /// Charges the parent of a chunk that `server` delivered first, on request. This exposes a
@@ -114,7 +128,8 @@ impl<S: ChunkScheme> Node<S> {
         server: Slot,
         index: u32,
     ) {
-        let table = self.find_stripe_table(transfer_index);
+        let table =
+            self.find_stripe_table(transfer_index).filter(|_| !self.is_superseded(transfer_index));
         let parent = table.and_then(|table| table.stripes[get_stripe(index)].parent);
         let Some(slot) = parent.filter(|slot| *slot != server) else { return };
         let exchange = &mut self.transfers[transfer_index].exchanges[slot];
@@ -141,7 +156,10 @@ impl<S: ChunkScheme> Node<S> {
             if !peer.is_live(now) {
                 continue;
             }
-            let pace = self.assess_pace(now, table, transfer_index, slot);
+            let pace = match self.is_superseded(transfer_index) {
+                true => Pace::Timely,
+                false => self.assess_pace(now, table, transfer_index, slot),
+            };
             let subscribed = table.neighbors[slot].subscribed;
             let exchange = &mut self.transfers[transfer_index].exchanges[slot];
             exchange.credited_stripes |= subscribed;
@@ -167,10 +185,12 @@ impl<S: ChunkScheme> Node<S> {
             return if has_failed { Pace::Stalled } else { Pace::Timely };
         }
         let (owed_count, due_at) = self.count_owed_chunks(now, table, transfer_index, slot);
+        // A retransmission holds back every frame, and is no fault of the peer.
         let has_stopped = now > due_at + RATE_WINDOW_US
+            && now <= self.peers[slot].heard_at + super::ACTIVE_TICK_US
             && exchange.arrival_rate.estimate_duration_us(owed_count) > DRAIN_US_MAX;
         if has_stopped
-            || !exchange.accepts_chunks()
+            || exchange.is_corrupt
             || self.is_offer_overdue(now, table, transfer_index, slot)
         {
             Pace::Stalled

@@ -6,6 +6,7 @@
 //! the node expect them on all.
 
 use super::Node;
+use super::padding::is_warm;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Peer, Slot};
 use crate::{ChunkScheme, Timestamp};
@@ -53,25 +54,28 @@ impl Loss {
 
 impl<S: ChunkScheme> Node<S> {
     /// Compares the queueing delay of the peer's latest heartbeat with that of the one before.
-    /// Outside a transfer, a heartbeat also waits behind padding.
+    /// Outside a transfer, a heartbeat also waits behind padding, and in slow start behind chunks.
     pub(super) fn detect_heartbeat_hold(
         &mut self,
         now: Timestamp,
         slot: Slot,
         previous_queue_us: u64,
     ) {
-        if !self.transfers.is_empty() {
+        if !self.transfers.is_empty() && is_warm(now, &self.peers[slot]) {
             let queue_us = self.peers[slot].delay.inbound_queue_us;
             self.record_delay(now, slot, queue_us.saturating_sub(previous_queue_us));
         }
     }
 
     /// Within a step of padding, only loss causes a gap of a round trip. This shows loss before the
-    /// first block.
+    /// first block. During a transfer, padding also waits for chunks.
     pub(super) fn detect_padding_hold(&mut self, now: Timestamp, slot: Slot) {
         let peer = &mut self.peers[slot];
-        let padding_at = (peer.padding_credit_bytes > 0).then_some(now);
-        if let Some(previous_at) = std::mem::replace(&mut peer.loss.padding_at, padding_at) {
+        let padding_at =
+            (peer.padding_credit_bytes > 0 && self.transfers.is_empty()).then_some(now);
+        if let Some(previous_at) = std::mem::replace(&mut peer.loss.padding_at, padding_at)
+            && self.transfers.is_empty()
+        {
             self.record_delay(now, slot, now - previous_at);
         }
     }

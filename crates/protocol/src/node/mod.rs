@@ -244,6 +244,7 @@ impl<S: ChunkScheme> Node<S> {
     fn handle_message(&mut self, now: Timestamp, slot: Slot, message: Message<S::Raw>) {
         let len = get_frame_len::<S>(&message) as u64;
         let peer = &mut self.peers[slot];
+        peer.heard_at = now;
         peer.expected_by = peer.expected_by.max(now + status::HEARTBEAT_GRACE_US);
         let is_control = !message.is_bulk();
         let outcome = match message {
@@ -298,7 +299,7 @@ impl<S: ChunkScheme> Node<S> {
             self.maintain_standby(now);
             self.maintain_sync(now);
             self.maintain_transfers(now);
-            self.maintain_routes();
+            self.maintain_routes(now);
         }
         for transfer_index in 0..self.transfers.len() {
             self.check_duties(now, transfer_index);

@@ -13,7 +13,7 @@ use super::Node;
 use super::blame::{Outcome, Usefulness};
 use super::status::LONG_PATH_RTT_US;
 use crate::limits::{KIB, MILLISECOND_US, PADDING_BYTES_MAX, WARM_UP_BYTES_MAX};
-use crate::peer::Slot;
+use crate::peer::{Peer, Slot};
 use crate::*;
 
 /// The rate for which padding opens the congestion window: twice a cell member's share of 1 Gbit/s.
@@ -32,9 +32,10 @@ const MESH_DOUBLING_COUNT: u64 = 3;
 /// Up to these bytes, the steps of a node without a cell go on during a download. A node that has
 /// just started downloads without a break, and cannot catch up over cold connections.
 const COLD_BYTES_MAX: u64 = 512 * KIB;
-/// A step is slow beyond this many round trips per doubling, which cover one retransmission, plus the margin.
-const STEP_RTT_COUNT_MAX: u64 = 3;
+/// A step is slow beyond two round trips per doubling, one for a retransmission, and this margin.
 const STEP_MARGIN_US: u64 = 100 * MILLISECOND_US;
+/// Eleven round trips of the longest paths.
+const SLOW_START_US: u64 = 2500 * MILLISECOND_US;
 
 /// The padding that this node has requested on one connection.
 #[derive(Debug, Default)]
@@ -43,6 +44,16 @@ pub(crate) struct WarmUp {
     /// When the current step becomes slow.
     step_deadline: Timestamp,
     is_finished: bool,
+}
+
+/// Returns true if the connection has had the time to leave slow start.
+pub(super) fn is_warm(now: Timestamp, peer: &Peer) -> bool {
+    now > peer.connected_at + SLOW_START_US
+}
+
+/// Returns true while the peer sends a step of padding that has not become slow.
+pub(super) fn is_padding_due(now: Timestamp, peer: &Peer) -> bool {
+    peer.padding_credit_bytes > 0 && now <= peer.warm_up.step_deadline
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -79,8 +90,7 @@ impl<S: ChunkScheme> Node<S> {
         if !warm_up.is_finished {
             peer.account.padding.charge(now, len);
             warm_up.requested_bytes += len;
-            warm_up.step_deadline =
-                now + doubling_count * STEP_RTT_COUNT_MAX * rtt_us + STEP_MARGIN_US;
+            warm_up.step_deadline = now + (2 * doubling_count + 1) * rtt_us + STEP_MARGIN_US;
             peer.padding_credit_bytes = len as u32;
             self.send(slot, Message::PaddingRequest { len: len as u32 });
         }
@@ -95,10 +105,15 @@ impl<S: ChunkScheme> Node<S> {
             return Ok(Usefulness::Useless);
         }
         self.counters.padding_bytes_received += u64::from(len);
-        peer.warm_up.is_finished |= now > peer.warm_up.step_deadline;
+        let is_slow = now > peer.warm_up.step_deadline
+            && !std::mem::replace(&mut peer.warm_up.is_finished, true);
         if peer.warm_up.requested_bytes - u64::from(peer.padding_credit_bytes) > COLD_BYTES_MAX {
             // With a smaller window, one frame can take a round trip without any loss.
             self.detect_padding_hold(now, slot);
+        }
+        if is_slow {
+            // The rest of the step could delay chunks for seconds. Its credit stays, for what is in flight.
+            self.send(slot, Message::PaddingRequest { len: 0 });
         }
         self.request_padding(now, slot);
         Ok(Usefulness::Useful)

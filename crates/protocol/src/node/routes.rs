@@ -8,6 +8,7 @@ use witness_commitment::PublicKey;
 
 use super::Node;
 use super::blame::{Outcome, Usefulness, build_malformed};
+use super::padding::is_padding_due;
 use crate::limits::{MIB, MILLISECOND_US, ROUTE_TABLES_MAX};
 use crate::peer::{Peer, Slot};
 use crate::route_table::{Link, Neighbor, RouteTable, STRIPE_COUNT};
@@ -82,7 +83,7 @@ impl Router {
 pub(super) fn is_usable(now: Timestamp, peer: &Peer) -> bool {
     let is_overflowing = peer.delay.inbound_queue_us > OVERFLOW_QUEUE_US;
     let rtt_count =
-        if peer.padding_credit_bytes > 0 { PADDING_RTT_COUNT } else { u64::from(is_overflowing) };
+        if is_padding_due(now, peer) { PADDING_RTT_COUNT } else { u64::from(is_overflowing) };
     now <= peer.expected_by + peer.loss.get_gap_us(now).max(rtt_count * peer.delay.get_rtt_us())
 }
 
@@ -115,7 +116,7 @@ fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
 
 impl<S: ChunkScheme> Node<S> {
     /// Opens and closes tables as the chain advances.
-    pub(super) fn maintain_routes(&mut self) {
+    pub(super) fn maintain_routes(&mut self, now: Timestamp) {
         let turns = self.ledger.schedule.get_turns();
         let first_index = turns.partition_point(|turn| turn.last_height < self.ledger.tip_height);
         let count = if !self.topology.has_cell() { ROUTE_TABLES_MAX } else { 0 };
@@ -140,7 +141,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.router.add_neighbor(self.peers.get_slot_count());
             }
         }
-        self.decay_lateness();
+        self.decay_lateness(now);
     }
 
     pub(super) fn receive_routes(

@@ -116,7 +116,7 @@ impl<S: ChunkScheme> Node<S> {
             .filter_map(|(slot, _)| self.select_chunk(now, table, transfer_index, slot));
         let Some(OwedChunk { index, slot, .. }) = candidates.min() else { return false };
         let interval_us = self.get_push_interval_us(now, table, transfer_index, slot);
-        let is_entry = table.is_root && table.stripes[get_stripe(index)].parent == Some(slot);
+        let is_entry = table.is_root && !table.is_second_copy(slot, get_stripe(index));
         let Some(chunk) = self.read_cached_chunk(transfer_index, index) else { return false };
         let transfer = &mut self.transfers[transfer_index];
         if let Some(origin) = &mut transfer.origin {
@@ -195,8 +195,8 @@ impl<S: ChunkScheme> Node<S> {
         let chunk_us = self.pacer.get_send_time_us(1) as i64;
         let chunks = firsts.map(|index| {
             let stripe = get_stripe(index);
-            let is_second_copy = table.is_root && table.stripes[stripe].parent != Some(slot);
-            let is_last = is_second_copy || (is_greedy && exchange.parked.contains(index));
+            let is_last = table.is_second_copy(slot, stripe)
+                || (is_greedy && exchange.parked.contains(index));
             let position = if is_last { index + transfer.chunk_count } else { index };
             let lead_us =
                 if is_last || table.is_root { 0 } else { get_lead_us(table, slot, peer, stripe) };
@@ -208,12 +208,12 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Counts the chunks that a new subscription or request may wait behind.
     pub(super) fn count_stripe_backlog(&self) -> usize {
-        let Some(table) = self.transfers.first().and_then(|_| self.find_stripe_table(0)) else {
-            return 0;
+        let count_owed = |(transfer_index, transfer)| {
+            let table = self.find_stripe_table(transfer_index)?;
+            let peers = self.peers.iter().filter(|(slot, _)| self.router.is_forwarding(*slot));
+            let words = peers.flat_map(|(slot, peer)| list_owed_words(table, transfer, slot, peer));
+            Some(words.map(|(_, bits)| bits.count_ones() as usize).sum::<usize>())
         };
-        let peers = self.peers.iter().filter(|(slot, _)| self.router.is_forwarding(*slot));
-        let words =
-            peers.flat_map(|(slot, peer)| list_owed_words(table, &self.transfers[0], slot, peer));
-        words.map(|(_, bits)| bits.count_ones() as usize).sum()
+        self.transfers.iter().enumerate().filter_map(count_owed).sum()
     }
 }

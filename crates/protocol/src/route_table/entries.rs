@@ -1,4 +1,5 @@
-//! The root's part: which of its peers, the entries, get the first copy of each stripe.
+//! The top of the trees: which of the root's peers, the entries, get the first copy of each stripe,
+//! and to which peers an entry passes it on.
 //!
 //! A first copy *returns* when another peer of the root offers it.
 
@@ -9,6 +10,8 @@ use crate::{Route, Timestamp};
 
 /// The copies that a peer of the root is expected to forward.
 const ENTRY_FAN_OUT: u32 = 5;
+/// An entry offers its first copies to so few peers that they cause at most this many subscriptions.
+const ENTRY_SUBSCRIPTIONS_MAX: usize = 3 * STRIPE_COUNT / 2;
 /// The least gain for which the root moves a first copy: between blocks, and during one.
 const ENTRY_MARGINS_MS: (u32, u32) = (20, 300);
 /// The gain must also be one part in this many. A move rebuilds a whole tree, so noise in the reported
@@ -43,6 +46,37 @@ impl RouteTable {
                 delays_ms.sort_unstable();
                 self.stripes[index].return_ms = delays_ms.into_iter().take(RETURN_PEER_COUNT).max();
             }
+        }
+    }
+
+    /// At an entry with many first copies, divides them among its peers as the root does. Prices
+    /// cannot do this, because a subscriber near the root sees no route but those of its own subtree.
+    pub(super) fn limit_fan_out(&mut self, links: &[Option<Link>]) {
+        self.neighbors.iter_mut().for_each(|neighbor| neighbor.second_copies = 0);
+        let find_root = |index: usize| {
+            self.stripes[index].parent.filter(|slot| {
+                matches!(self.neighbors[*slot].received[index], Route::Offered { delay_ms: 0, .. })
+            })
+        };
+        let Some(root) = (0..STRIPE_COUNT).find_map(find_root) else { return };
+        let indexes: Vec<usize> = (0..STRIPE_COUNT).filter(|it| find_root(*it).is_some()).collect();
+        let is_forwarding = |slot: usize| links[slot].is_some_and(|link| !link.is_stalled);
+        let slots: Vec<Slot> = (0..links.len())
+            .filter(|&slot| slot != root && self.neighbors[slot].is_open && is_forwarding(slot))
+            .collect();
+        let fan_out = ENTRY_SUBSCRIPTIONS_MAX / indexes.len();
+        for (position, index) in indexes.into_iter().enumerate() {
+            for rank in fan_out..slots.len() {
+                self.neighbors[slots[(position + rank) % slots.len()]].second_copies |= 1 << index;
+            }
+        }
+    }
+
+    /// Returns true if the peer gets the stripe here only if it has no other route, and then last.
+    pub fn is_second_copy(&self, slot: Slot, index: usize) -> bool {
+        match self.is_root {
+            true => self.stripes[index].parent != Some(slot),
+            false => self.neighbors[slot].second_copies >> index & 1 == 1,
         }
     }
 

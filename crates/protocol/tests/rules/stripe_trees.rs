@@ -194,3 +194,38 @@ fn node_draws_a_new_tag_if_an_upstream_node_has_the_same() {
     network.assert_on_time(&Block::new(PRODUCER, 1, WITNESS_LEN));
     assert_eq!(count_requests(&network), 0);
 }
+
+#[test]
+fn only_peer_of_the_producer_divides_the_stripes_among_its_peers() {
+    // Four branches leave the entry, node 1, and meet only three hops below it.
+    let branches = (2..6).flat_map(|node| [(1, node), (node, node + 4), (node + 4, node + 8)]);
+    let ends = (10..14).flat_map(|node| (node + 1..14).map(move |other| (node, other)));
+    let links: Vec<_> = [(PRODUCER, 1)].into_iter().chain(branches).chain(ends).collect();
+    let mut network = Network::configure_mesh(14, &links).start();
+    network.advance_time(4000);
+    network.assert_on_time(&Block::new(PRODUCER, 1, WITNESS_LEN));
+    let sent_bytes = network.get_node(1).get_counters().chunk_bytes_sent as usize;
+    assert!(sent_bytes <= WITNESS_LEN * 3 / 2, "the entry sent {sent_bytes} bytes");
+}
+
+#[test]
+fn producer_keeps_its_entries_while_the_offers_of_first_copies_are_only_delayed() {
+    let mut network = start_mesh();
+    // To the producer this looks like a repair further down.
+    let entries = [1, 4, 12, 15];
+    for entry in entries {
+        network.set_filter(entry, |target, message| {
+            if let (PRODUCER, Message::Status(Status { have: Some(have), .. })) = (target, message)
+            {
+                have.chunks = Arc::default();
+            }
+            true
+        });
+    }
+    network.record_messages(PRODUCER);
+    network.publish_block(&Block::new(PRODUCER, 1, 32 * MIB));
+    network.advance_time(300);
+    let is_route =
+        |message: &RawMessage| matches!(message, Message::Routes(it) if !it.changes.is_empty());
+    assert_eq!(network.hosts[PRODUCER].count_sent(is_route), 0);
+}
