@@ -135,14 +135,16 @@ impl<S: ChunkScheme> Node<S> {
             return self.peers.iter().filter(|(_, peer)| peer.is_subscriber).count() * 2
                 > self.peers.len();
         }
-        // A single source causes no duplicates, and its pushes save a round trip.
+        // A single source causes no duplicates, and its pushes save a round trip. Unsubscribing also
+        // cancels padding.
         let is_source = |slot: Slot| {
             self.transfers.iter().filter(|it| !it.is_complete()).any(|transfer| {
                 let exchange = &transfer.exchanges[slot];
                 exchange.useful_bytes > 0 || exchange.summary_count > transfer.held_count
             })
         };
-        self.peers.iter().filter(|(slot, _)| is_source(*slot)).count() > 1
+        let has_padding = self.peers.iter().any(|(_, peer)| peer.padding_credit_bytes > 0);
+        has_padding || self.peers.iter().filter(|(slot, _)| is_source(*slot)).count() > 1
     }
 
     pub(super) fn end_slow_link(&mut self, now: Timestamp) {
