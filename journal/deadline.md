@@ -113,12 +113,133 @@ At 047afbb, the worst block of `scenarios/hard/catch-up-and-readers.toml` takes 
 `beyond-twenty-percent.toml` the block in flight when the pause ends takes 1,373 ms, the next
 one 1,230 ms at the 499 due nodes, and all later ones at most 875 ms at all nodes.
 
+## Throttled, misconfigured and uneven links
+
+The start is `41666e6`. Times are ms to the last due node, for 60 MiB, one seed each; differences below about 80 ms
+are noise. Each row was measured on top of the rows before it, and of unrelated changes.
+
+### The pacer believed the wrong peers
+
+`throttled-third.toml` took 1,324 and 1,572. I expected duties that were stuck at throttled nodes. The trace showed
+one cell with 10 fast members of 33, whose pacers had fallen to 13 to 25 Mbit/s between two blocks: two thirds
+of the members reported the queue of their own downlinks. The pacer now samples only active subscribers. With 256
+nodes of which 60% run at 200 Mbit/s, 2,658 and two undelivered blocks became 1,287, 1,236 and 1,370.
+
+### The pacer never learned a lower rate
+
+A member that claimed 10 Gbit/s on 1 Gbit/s kept that rate for ever. The kernel takes only 128 KiB per socket, so the
+delay stopped at 20 ms, below the 30 ms that lower the rate. On a link of 100 Mbit/s the same rule fell from 1,000
+to 8 Mbit/s, because reports lag behind the queue. The throughput during a queue, corrected by the queue's growth,
+gave 942 to 959 for 1,000 Mbit/s.
+
+| 194 nodes with the claims of `wrong-uplink.toml` | Four blocks | Download ratio |
+|---|---|---|
+| Start | 1,000 to 1,038 | 1.074 |
+| The rate falls to the throughput, then recovers as before | 856 to 967 | 1.023 |
+| The throughput replaces the configured rate for 30 s | 818 to 872 | 1.008 |
+| 110% of it, corrected again while the queue lasts | 793 to 885 | 1.005 |
+
+- Only blocked sockets make it a measurement. A busy host has delays too, and would adopt its own demand as its rate.
+- A mistake: sockets to another region are also blocked in slow start, so a producer's relay that had moved its entry
+  measured a fraction of its link. Such a cell is no longer sampled.
+- No gain: measuring for 150 to 250 ms instead of 75, and probing at a delay below 4 ms instead of 2.
+- Members that claim too little still get no duties. Not tried: probing them with a duty in the first round.
+
+### A producer with a faster link
+
+At 10 Gbit/s the producer filled the downlinks of members at 1 Gbit/s. Duties and heartbeats queued there, and repair
+repeated them. With 261 nodes and links as in `uneven-links.toml`: 1,680 to 1,789 without a limit, 1,503 to 1,573 at
+133% of the median member's rate, and 1,494 to 1,597 at 100%, which had the fewest duplicates and was kept.
+
+### Honest members that were served last
+
+Members with a weak uplink, and those whose first turns were lost at throttled links, counted as inactive. They
+were served last, and finished up to 400 ms after their cell.
+
+| Inactive members are served last | `throttled-third` | `wrong-uplink` | `trickle` | Five cells, full disks |
+|---|---|---|---|---|
+| If they are over a fifth of the cell | 1,341 | 1,282 | 1,139 | |
+| The same, but for at most 200 ms | 1,270 | 1,165 | 1,137 | |
+| Only if they leave requests unanswered | 1,172 | 1,073 | 1,273 | 1,572 |
+| Never | 1,092 | 1,088 | 1,240 | |
+| If they are the majority | | | | 968 |
+
+"Never" took 1,391 to 1,579 in five cells of which the producer's trickles. The rule has since been replaced by one that
+excuses members which report a weak uplink; see [useless-peers.md](useless-peers.md).
+
+### A slow region behind a fast one
+
+Three cells at 500 Mbit/s behind two at 1 Gbit/s took 1,474 to 1,549, for a bound of about 1,150. Duties arrive twice as
+fast as such a cell performs them, so every backlog grows. Members took the noise in those backlogs for an imbalance, and
+gave one member 17 duties within 150 ms.
+
+| Option | That region | 160 nodes at 500 Mbit/s, a fifth with full disks |
+|---|---|---|
+| Claims of backlog up to 1.5 s, not 0.5 | 1,434 to 1,590 | |
+| More jitter in the choice of a delegate | 1,420 to 1,494 | |
+| The median backlog widens every margin, in every cell | 1,245 to 1,258 | |
+| Only in slow cells, and only for delegation and the duty check | 1,256 to 1,292 | 1,301, from 954 |
+| The same with the 20th percentile; kept | 1,290 to 1,337 | 956 |
+
+Widening every margin slowed `lost-busiest.toml` from 1,298 to 1,378. It also delayed the move of the entry away from a
+cell at 300 Mbit/s, which then took up to 1,667. If the region is throttled to 500 Mbit/s without a change of
+`uplink_mbit`, blocks take 1,456 to 1,488, and the first took up to 1,611 with other options: it also pays for the measurement.
+
+### Slow links, again
+
+New stress sets: 300 of the sweep's networks, of which those up to 40 nodes ran, with default congestion control and
+5 to 30% of the nodes throttled. Witnesses have up to 1.5 MiB at 10 Mbit/s, 4 MiB at 30 and 14 MiB at 100, so many bounds
+are above 1 s. Each set has about 1,450 blocks. The first three rows also include the larger networks, and have 1,550.
+
+| Late blocks | 10 Mbit/s | 30 | 100 |
+|---|---|---|---|
+| Start, with the new pacer | 97 | 71 | 147 |
+| Alone: no unsubscribing behind a single source | 80 | 47 | 140 |
+| Alone: a reply may wait one round trip for the congestion window | 83 | 63 | 146 |
+| Both, and a first window from the rate of the last pushes | | 38 | 125 |
+| While chunks arrive, a hedge adds only a fraction of the rate | | 28 | 87 |
+| Unsubscribed peers do not steer the pacer, which no longer restarts from its lowest rate | 63 | 21 | 88 |
+| Unsubscribing up to 175 Mbit/s, if most peers are far ahead | 60 | 25 | 69 |
+
+- A node at 30 Mbit/s had hedged 40 chunks at each of three peers, and then received duplicates for 2.5 s.
+- In a line, pulling over 227 ms kept a window of 6 to 8 chunks, because it took a wait for TCP's window for a queue. Blocks
+  took up to 10 s.
+- Raising the limit to 175 Mbit/s for every node moved the late blocks of the 100 Mbit/s set from meshes (91 to 40) to
+  lines (15 to 59) and cells (41 to 50).
+- With the higher limit, the blocks after the first in `throttled-third.toml` take about 900. But the simulation took 3.5 times as long,
+  because each request compared the offers of all peers. Servers are now ranked first.
+- No gain: spreading the requests over servers by their open requests.
+- Wrong guess: that pulling would also help at 400 Mbit/s. Pushes keep that link full until its last 30 to 80 ms, so I did not try it.
+
+### CUBIC
+
+The model's decay of an unused window matches `tcp_cwnd_application_limited` and `tcp_cwnd_restart` in Linux. Its HyStart
+takes one sample a round where Linux takes the least of at least eight, and has no exit on a train of acknowledgments. That
+matters little: without jitter nearly as many blocks are late. The scenarios with forced CUBIC that had 141 late blocks:
+
+| Variant | Late blocks of about 300 |
+|---|---|
+| Unchanged | 126: 60 in lines and rings, 40 in other meshes, 26 with a roster |
+| Without jitter | 122 |
+| `tcp_slow_start_after_idle = 0`, as the kernel settings require | 66 |
+| Without loss | 43 |
+| Without both | 10 |
+| The default congestion control | 7 |
+| Hedges parked at five peers, not two | 124 |
+| That, with three times the chunks, in batches of four, from 100 ms | 120, and a download ratio of 1.23 instead of 1.19 |
+
+So spreading the load over more peers gains little. These networks have few connections across each ocean, and at 0.1% loss
+each carries about 56 KB per round trip, which is 0.4 MB in 1.5 s over 227 ms. Keeping a window open needs a full window of
+padding per retransmission timeout, far above the padding budget. Several connections per peer remain untried.
+
 ## What is still late
 
-- **CUBIC on a long path.** At 0.1% loss one connection carries about 56 KB per round trip, so 3.5 MiB need 6 s over
-  93 ms (seed 106184, a line). With the kernel's default window decay, 64 KiB need three round trips. The promise
-  covers these cases. A fix needs several connections per peer, or constant padding; I tried neither. The default
-  is BBR on such paths.
+- **CUBIC on a long path**, as above: 3.5 MiB need 6 s over 93 ms at 0.1% loss (seed 106184, a line). The default is BBR
+  on such paths.
+- **Links of 400 Mbit/s for 60 MiB.** The checker's bound leaves out the publish call and the path through the tree, which
+  take up to 150 ms. A whole cell at that rate takes up to 1,930.
+- **A link that becomes slow while megabytes of padding are in flight** (seed 934519), and a private producer or node
+  whose sentries are slow (933354, 939883).
 - **Links at or below 10 Mbit/s** whose lower bound is above about 1.2 s, or that have just become slow.
 - **Rings and lines** whose path crosses several oceans, with a lower bound near 1 s, once a loss or a cut adds a
   few round trips.
