@@ -200,6 +200,8 @@ are above 1 s. Each set has about 1,450 blocks. The first three rows also includ
 | While chunks arrive, a hedge adds only a fraction of the rate | | 28 | 87 |
 | Unsubscribed peers do not steer the pacer, which no longer restarts from its lowest rate | 63 | 21 | 88 |
 | Unsubscribing up to 175 Mbit/s, if most peers are far ahead | 60 | 25 | 69 |
+| After changes to meshes and cells | 73 | 28 | 64 |
+| The peer at the 85th percentile is compared, not the median | | | 47 |
 
 - A node at 30 Mbit/s had hedged 40 chunks at each of three peers, and then received duplicates for 2.5 s.
 - In a line, pulling over 227 ms kept a window of 6 to 8 chunks, because it took a wait for TCP's window for a queue. Blocks
@@ -208,6 +210,10 @@ are above 1 s. Each set has about 1,450 blocks. The first three rows also includ
   lines (15 to 59) and cells (41 to 50).
 - With the higher limit, the blocks after the first in `throttled-third.toml` take about 900. But the simulation took 3.5 times as long,
   because each request compared the offers of all peers. Servers are now ranked first.
+- Where most of a cell was throttled, its median peer was not ahead, and nobody unsubscribed. With 60% of a region at 150 Mbit/s and
+  a third of its links at 600, four seeds took 1,905 to 1,999, and 1,525 to 1,639 with the 85th percentile. Where all links have 100 Mbit/s,
+  that raised the late blocks from 34 to 39. Also keeping members that are far behind from steering the pacer was faster in later
+  blocks and slower in the first, and was dropped.
 - No gain: spreading the requests over servers by their open requests.
 - Wrong guess: that pulling would also help at 400 Mbit/s. Pushes keep that link full until its last 30 to 80 ms, so I did not try it.
 
@@ -238,6 +244,7 @@ padding per retransmission timeout, far above the padding budget. Several connec
   on such paths.
 - **Links of 400 Mbit/s for 60 MiB.** The checker's bound leaves out the publish call and the path through the tree, which
   take up to 150 ms. A whole cell at that rate takes up to 1,930.
+- **The block in which most of a cell is throttled** to 150 or 200 Mbit/s: up to 1,750 with 60% of 256 nodes.
 - **A link that becomes slow while megabytes of padding are in flight** (seed 934519), and a private producer or node
   whose sentries are slow (933354, 939883).
 - **Links at or below 10 Mbit/s** whose lower bound is above about 1.2 s, or that have just become slow.

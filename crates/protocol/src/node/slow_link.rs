@@ -15,11 +15,13 @@ use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::Slot;
 use crate::{ChunkScheme, Timestamp};
 
-/// A link is slow if one chunk takes longer: 40 Mbit/s, or 175 Mbit/s if most peers are far ahead.
+/// A link is slow if one chunk takes longer: 40 Mbit/s, or 175 Mbit/s if peers are far ahead.
 const SLOW_CHUNK_US: u64 = 13 * MILLISECOND_US;
 const OUTPACED_CHUNK_US: u64 = 3 * MILLISECOND_US;
 /// Their lead is then this much more than what this node has received during the congestion.
 const LEAD_CHUNKS_MIN: u64 = 32;
+/// The peer that is compared. Most of the others may be as slow as this node.
+const LEAD_PERCENTILE: usize = 85;
 /// A heartbeat with a longer queueing delay has waited behind chunks.
 const QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// A queue at a low rate for this long starts the mode. A pause this long ends a `Congestion`.
@@ -69,7 +71,7 @@ impl<S: ChunkScheme> Node<S> {
         let lead_min = self.count_congestion_chunks() + LEAD_CHUNKS_MIN;
         let is_outpaced = self.transfers.iter().filter(|it| it.is_live()).any(|transfer| {
             let counts = self.peers.iter().map(|(slot, _)| transfer.exchanges[slot].summary_count);
-            get_quantile(counts.map(u64::from).collect(), 50)
+            get_quantile(counts.map(u64::from).collect(), LEAD_PERCENTILE)
                 >= Some(u64::from(transfer.held_count) + lead_min)
         });
         if is_outpaced { OUTPACED_CHUNK_US } else { SLOW_CHUNK_US }
