@@ -168,13 +168,13 @@ fn slow_sentries_share_the_witness_of_a_faster_producer() {
     check_plan(&build_fast_producer_plan(400), 1200.0);
 }
 
-/// Returns the plan of two near regions with one cell each, in which three nodes in ten are private.
-fn build_two_cell_plan(seed: u64, adversary: &str) -> Plan {
+/// Returns the plan of two near regions with one cell each, with `faults` as its last lines.
+fn build_two_cell_plan(seed: u64, sentry_fraction: f64, faults: &str) -> Plan {
     let scenario = format!(
         r#"
         seed = {seed}
         chain = {{ block_count = 2, witness_kib = [61440], producer_regions = ["eu"] }}
-        topology.sentry_fraction = 0.3
+        topology.sentry_fraction = {sentry_fraction}
         groups = [
             {{ region = "uk", node_count = 30, uplink_mbit = 1000, downlink_mbit = 1000 }},
             {{ region = "eu", node_count = 45, uplink_mbit = 1000, downlink_mbit = 1000 }},
@@ -184,7 +184,7 @@ fn build_two_cell_plan(seed: u64, adversary: &str) -> Plan {
             {{ between = ["eu", "eu"], rtt_ms = 2 }},
             {{ between = ["eu", "uk"], rtt_ms = 18 }},
         ]
-        adversaries = [{{ kind = "trickle", {adversary} }}]
+        {faults}
         "#
     );
     Plan::parse(&scenario).unwrap()
@@ -194,12 +194,23 @@ fn build_two_cell_plan(seed: u64, adversary: &str) -> Plan {
 #[test]
 fn overloaded_cell_uses_the_uplinks_of_an_adjacent_one() {
     let indexes: Vec<usize> = (0..14).collect();
-    let adversary = format!("mbit = 20, at_ms = 150, nodes.indexes = {indexes:?}");
-    check_plan(&build_two_cell_plan(0, &adversary), 1350.0);
+    let faults = format!(
+        "adversaries = [{{ kind = 'trickle', mbit = 20, at_ms = 150, nodes.indexes = {indexes:?} }}]"
+    );
+    check_plan(&build_two_cell_plan(0, 0.3, &faults), 1350.0);
 }
 
 /// Such a sentry answers every request in time, and leaves nine tenths of them to the other.
 #[test]
 fn trickling_sentry_does_not_hide_the_load_of_the_other() {
-    check_plan(&build_two_cell_plan(2, "mbit = 100, at_ms = -100, nodes.fraction = 0.2"), 1350.0);
+    let faults =
+        "adversaries = [{ kind = 'trickle', mbit = 100, at_ms = -100, nodes.fraction = 0.2 }]";
+    check_plan(&build_two_cell_plan(2, 0.3, faults), 1350.0);
+}
+
+/// Two copies take 1,070 ms, so such a sentry needs its pushes on time and must send little else.
+#[test]
+fn last_sentry_of_two_private_nodes_keeps_its_uplink_for_them() {
+    let faults = "faults = [{ kind = 'pause', at_ms = -100, nodes.fraction = 0.2 }]";
+    check_plan(&build_two_cell_plan(0, 0.4, faults), 1350.0);
 }
