@@ -38,6 +38,8 @@ pub(super) struct Entry {
     stopped_at: BTreeMap<u16, Timestamp>,
     /// An entry has failed during the current witness.
     has_failed: bool,
+    /// The live peers at `started_at`. Losing half of them, like a second failure, suggests an attack.
+    initial_peer_count: usize,
     /// Set while the entry has failed. Until then only a cell of this region may replace it.
     local_until: Option<Timestamp>,
     inner_spread: Spread,
@@ -83,6 +85,11 @@ impl<S: ChunkScheme> Node<S> {
         !self.entry.has_stopped(cell) && self.has_entry_quorum(cell, |peer| peer.is_live(now))
     }
 
+    /// Returns false if `cell` is in another region, and the connections to it are in slow start.
+    pub(super) fn is_entry_warm(&self, now: Timestamp, cell: u16) -> bool {
+        self.is_local_cell(cell) || self.has_entry_quorum(cell, |peer| !peer.is_cold(now))
+    }
+
     /// Chooses the entry for a new witness. The cells that failed earlier may have recovered.
     pub(super) fn reset_entry(&mut self, now: Timestamp) {
         let mut stopped_at = std::mem::take(&mut self.entry.stopped_at);
@@ -92,10 +99,19 @@ impl<S: ChunkScheme> Node<S> {
                 |peer: &Peer| peer.account.absent_at.is_some_and(|absent_at| absent_at > *at);
             now < *at + AVOIDANCE_US && !self.has_entry_quorum(*cell, was_absent)
         });
-        self.entry = Entry { started_at: now, stopped_at, ..Entry::default() };
+        let initial_peer_count = self.count_initial_peers(now, now);
+        self.entry = Entry { started_at: now, stopped_at, initial_peer_count, ..Entry::default() };
         if let Some(cell) = self.select_entry_cell(now) {
             self.set_entry_cell(cell);
         }
+    }
+
+    /// Counts the live peers that were connected at `started_at`.
+    fn count_initial_peers(&self, now: Timestamp, started_at: Timestamp) -> usize {
+        self.peers
+            .iter()
+            .filter(|(_, peer)| peer.is_live(now) && peer.connected_at <= started_at)
+            .count()
     }
 
     fn set_entry_cell(&mut self, cell: u16) {
@@ -119,7 +135,16 @@ impl<S: ChunkScheme> Node<S> {
     /// Moves the entry if it has failed, and dials further cells until one can replace it.
     pub(super) fn check_entry(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         let Some(cell) = self.get_entry_cell() else { return };
-        if self.is_entry_usable(now, cell) {
+        if self.entry.has_failed {
+            // Sockets to failing and new members block, and their delays are not those of the uplink.
+            self.pacer.restore_rate();
+        }
+        if self.count_initial_peers(now, self.entry.started_at) * 2 < self.entry.initial_peer_count
+        {
+            self.entry.initial_peer_count = 0;
+            self.dial_entry_candidates(now, true);
+        }
+        if self.is_entry_usable(now, cell) && self.is_entry_warm(now, cell) {
             self.check_spread(now, transfer_index, cell);
         }
         if self.is_entry_usable(now, cell) {
@@ -215,8 +240,7 @@ impl<S: ChunkScheme> Node<S> {
         self.set_entry_cell(cell);
         self.entry.local_until = None;
         (self.entry.inner_spread, self.entry.outer_spread) = Default::default();
-        // The delays that lowered the rate may have been those of the failed cell's downlinks.
-        self.pacer.restore_rate();
+
         self.transfers[transfer_index].tree = self.get_entry_tree();
         // What most peers in other cells have offered has spread, even if they have failed since.
         let exchanges = &self.transfers[transfer_index].exchanges;

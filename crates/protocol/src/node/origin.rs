@@ -88,13 +88,10 @@ impl<S: ChunkScheme> Node<S> {
         let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
         let has_usable = usable.clone().next().is_some();
         let member_count = usable.filter(|(_, peer)| is_member(peer)).count();
+        // Cold connections take only the overflow of the others.
         let has_cell = member_count >= ENTRY_MEMBER_COUNT_MIN
             && entry_cell.is_some_and(|cell| {
-                // Connections to another region take only the overflow of the others until they are warm.
-                let is_local = self.is_local_cell(cell);
-                self.has_entry_quorum(cell, |peer| {
-                    is_usable(peer) && (is_local || !peer.is_cold(now))
-                })
+                self.has_entry_quorum(cell, is_usable) && self.is_entry_warm(now, cell)
             });
         let candidates = recipients.filter(|(slot, peer)| {
             (is_usable(peer) || !has_usable)

@@ -61,7 +61,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn request_padding(&mut self, now: Timestamp, slot: Slot) {
         let is_mesh = !self.topology.has_cell();
         let is_cold = is_mesh && self.peers[slot].warm_up.requested_bytes < COLD_BYTES_MAX;
-        if !is_cold && self.has_live_download() {
+        if !is_cold && (self.has_live_download() || self.is_origin()) {
             return;
         }
         let peer = &mut self.peers[slot];

@@ -176,12 +176,11 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Dials replacements for an entry that has failed, and returns when the last should be connected.
     ///
-    /// After a repeated failure, or one that also hits the standby cell, the relay's peers may be the
-    /// target of an attack. It then dials more nodes than a fifth of a roster of 1,000.
-    pub(super) fn dial_entry_candidates(&mut self, now: Timestamp, is_repeated: bool) -> Timestamp {
+    /// If the relay's peers are the target of an attack, it dials more nodes than can be faulty in a
+    /// roster of 1,000.
+    pub(super) fn dial_entry_candidates(&mut self, now: Timestamp, is_attacked: bool) -> Timestamp {
         self.measure_regions(now);
-        let mut remote = self.standby.cells.iter().filter(|it| !self.is_local_cell(it.cell));
-        let is_attacked = is_repeated || remote.any(|dialed| self.is_depleted(now, dialed));
+
         let (local_count, remote_count) = match is_attacked {
             true => (LOCAL_CELLS_MAX, REMOTE_CELLS_MAX),
             false => (1, self.find_standby_cell(now, false).is_none().into()),
