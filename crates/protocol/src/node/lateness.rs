@@ -153,10 +153,8 @@ impl<S: ChunkScheme> Node<S> {
             let Some(peer) = self.peers.get(slot).filter(|_| table.is_root || !is_complete) else {
                 continue;
             };
-            if !peer.is_live(now) {
-                continue;
-            }
-            let pace = match self.is_superseded(transfer_index) {
+            // The rate of a silent peer decays too, or the downlink would seem full for good.
+            let pace = match !peer.is_live(now) || self.is_superseded(transfer_index) {
                 true => Pace::Timely,
                 false => self.assess_pace(now, table, transfer_index, slot),
             };
