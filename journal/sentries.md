@@ -121,3 +121,103 @@ With one more byte in each chunk frame, three runs were late and the last row's 
 
 Twenty real processes on **one machine** (32 cores shared with other work, loopback), four of them private, delivered
 60 MiB from private producers in a median of 272 ms and at most 359 ms, while one sentry paused and another withheld.
+
+## Second round: sentries under faults
+
+The baseline is commit `41666e6`. Other parts of the protocol changed during this work, so each table compares variants of one
+build only. "Worst" is the mean over a set of scenarios of each one's slowest block. The sets are random: 60 to 150 nodes
+with 20 to 40% private and 19% faulty ("small"), and `combined-faults/sim-faulty-sentries.toml` at 200 to 300 nodes ("hostile").
+
+### An old block competed with the current one
+
+`final/sim-sentries-and-schedule.toml` took 1,564. Wrong guess: that a last sentry was short of uplink. Traces showed it sending the
+*previous* block. Nodes that got their schedule 2 s late heard `is_live` for that block, and ran duties for it for 2.7 s.
+
+| Change | 32 runs with late schedules or returning nodes: mean, worst | Kept |
+|---|---|---|
+| All three below | 887, 1,039 | |
+| Without: a complete block past its deadline is announced as not live | 901, 1,071 | yes |
+| Without: a block past its deadline goes to the background when the next begins | 895, 1,053 | no: within the noise, and it needs a second timer |
+| Without: an origin or a waiting private peer also preempts background replies | 888, 1,038 | yes, for traces in which old chunks took nine tenths of such an uplink; no gain was measured |
+
+With the flag still set by stalled downloads, the full scenario took 1,552: one such peer made the block live again everywhere.
+
+### Overloaded cells
+
+When the faults gather in one region, a few honest members owe three or more copies each while adjacent cells are idle. In
+`sim-faulty-sentries.toml` a cell with 4 honest members of 31 took 9.8 s. Members now request their own copies outside (`offload.rs`).
+
+| Variant | Result |
+|---|---|
+| None | hostile 1,441; the full file's third block 5,992 |
+| If the cell's lag exceeds one round trip by 100 ms | hostile 1,354; that block 1,684; but small 1,501 for 1,458, by duplicates across oceans |
+| Two round trips | hostile 1,358, small 1,455. Kept |
+| 6, 16 or 32 open requests at a peer | both sets together 1,636, 1,499, 1,635; none 1,862. Kept 16 |
+| A margin of 50 ms, any queued chunk | download 1.078 in a mildly overloaded cell, for 1.015 |
+| Only chunks that are not about to be pushed; 50 or 100 ms | 1.037 or 1.021. Kept 100 |
+| Also any chunk that another cell offered 300 ms ago | 1,312 for 1,375. Kept |
+| Only that rule, with 200 ms | 1,508 |
+
+### The load of a sentry
+
+A private node reported half of its load to each sentry that sent heartbeats, also to one that trickled or had a full disk. The other
+then got turns that it could not serve.
+
+| Change | Result | Kept |
+|---|---|---|
+| A sentry with a request window below 8, or below 4, does not count | small 1,309 for 1,313; 8 slowed blocks without faults by up to 100 ms | no |
+| A sentry that supplies less than a fifth is demoted | 75 nodes with full disks 997 to 1,090, for 1,088 to 1,160 | yes |
+| That demotion lasts 30 s at once, or the demoted sentry is told 0% | no difference | no |
+| A demoted sentry is asked for overdue offers | 2,301 became less than 1,400, where the demoted one was the producer and the other trickled | yes |
+| A penalty of 500 ms for a sentry with two copies; also a slowdown of 10 | small 1,476 and 1,564, for 1,477 | no |
+| A sentry without turns does not count as idle, so it is not served last | 1,460 for 1,601 | yes |
+| Other cells do not offload to a sentry with a whole copy | 250 nodes, 40% private: 1,445 for 1,465 | yes |
+| A sentry with two copies leaves public peers 5%, not 25%, while a private one waits | 1,426 for 1,450 | yes |
+| Members ask such a sentry for repair 150 ms later | 1,427 for 1,426 | no |
+
+### A witness with one holder
+
+After all nodes restart, seven tenths of what the producer sent were chunks that it had sent before: every member asked for the same
+ones. Background downloads now use the import turns of live blocks, without duties. That replaced their rule against long links.
+
+| From the restart to the last node | Before | After |
+|---|---|---|
+| 48 nodes in two regions, idle links | 3,415 | 1,677 to 1,985 |
+| 65 nodes in three regions, idle links; about 1 s passes before the first chunk | 3,630 | 2,722 |
+| The same with a block every 2 s, from the publish call 2 s before the restart | 6,921 | 5,988 |
+
+The rest is new connections, offers every 100 ms, and live blocks, which go first. Making the block live again was not built: duties that
+wait behind a newer block would demote honest members. Requests of two kinds at once gave 619 duplicates in
+`evicting-readers.toml`, so the background has one kind.
+
+### Evicted bodies
+
+`evicting-readers.toml` downloaded 1.67 per byte. Of 101 repeated downloads, 56 were on behalf of a stalled peer, although a neighbor
+held the body: it remembered the reader's offer of the evicted copy, and offered nothing.
+
+| Change | Download per byte |
+|---|---|
+| The holder forgets a complete offer that shrinks | 1.38 to 1.60 |
+| Plus: a background download repeats its offer to a peer that starts one later | 1.35 to 1.49 |
+| Instead of the first: a background download begins with a `Decline` | 1.32 to 1.42, and no download for a peer |
+
+What remains is bodies that a reader or the validator asked for after their eviction.
+
+### Result and what is still late
+
+| Scenario | Baseline | Now |
+|---|---|---|
+| `final/sim-sentries-and-schedule.toml`, worst block | 1,564 | 1,151; seeds 1 and 2: 1,138, 1,051 |
+| `wide-area/private-producer.toml`, worst block | 1,458 | 1,418; seeds 1 and 2: 1,464, 1,418 |
+| `combined-faults/sim-faulty-sentries.toml`, blocks 2 to 4 | 8,845 1,898 1,843 | 1,815 2,059 1,683, at 2, 8 and 14 nodes |
+| `hard/producer-behind-sentries.toml`, four blocks | | 832 to 860 |
+
+- In `private-producer.toml` a last sentry 227 ms from the producer owes two copies, which alone ends at about 1,270.
+- In `sim-faulty-sentries.toml` nearly all public nodes of one region are faulty. The few others still give each other duties and exports.
+- A last sentry of three private nodes needs 1,605 for the bytes alone. The checker's lower bound does not count a shared sentry.
+- With a lying sentry of the producer and 18% further faults, 3 of 38 blocks took 1,538 to 1,597. That was measured before the last changes.
+- Jitter of 20 ms on a path of 2 ms still takes up to 2,278, and 10 ms takes 1,077. No change was tried. The simulator's BBR has no
+  allowance for aggregated acknowledgments, so a real kernel may differ.
+
+Twenty real processes on **one machine** (32 cores shared with other work, loopback), four of them private, delivered 60 MiB from
+private producers in a median of 315 ms and at most 512 ms. `faults/sentry-loss.toml` passed there, in at most 200 ms.
