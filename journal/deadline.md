@@ -238,12 +238,29 @@ So spreading the load over more peers gains little. These networks have few conn
 each carries about 56 KB per round trip, which is 0.4 MB in 1.5 s over 227 ms. Keeping a window open needs a full window of
 padding per retransmission timeout, far above the padding budget. Several connections per peer remain untried.
 
+### Result
+
+| `diagnose FILE`, or the sweep | `41666e6` | `ce6462b` |
+|---|---|---|
+| `throttled-third.toml` | 1,572 | 1,155; seeds 1 to 3: 1,149, 1,188 and 1,326 |
+| `wrong-uplink.toml` | download ratio 1.09 | 1.009, worst block 1,180 |
+| `uneven-links.toml` | 1,679 | 1,637; its blocks of 60 MiB begin at 1,565 |
+| `sim-uneven-links.toml` | 1,592 | 1,548 |
+| 10,000 scenarios from seed 930000 | 167 late blocks, 141 with CUBIC | 159, of which 134 with CUBIC |
+
+The sweep has hardly moved, because few of its scenarios have a slow link that is due. Of the 134, 103 keep the kernel's window
+decay. Of the other 25, 21 have a link of 10 Mbit/s or less, and 4 are lossy meshes of degree 2 or 3. In between, the sweep had 196:
+longer steps of padding in meshes had added about 38 blocks with CUBIC, which later changes to meshes took back. Closing a
+connection whose padding is in flight when the link turns out slow brought seed 934519 from 6,920 to 1,990, helped no other seed,
+and was dropped.
+
 ## What is still late
 
 - **CUBIC on a long path**, as above: 3.5 MiB need 6 s over 93 ms at 0.1% loss (seed 106184, a line). The default is BBR
   on such paths.
 - **Links of 400 Mbit/s for 60 MiB.** The checker's bound leaves out the publish call and the path through the tree, which
   take up to 150 ms. A whole cell at that rate takes up to 1,930.
+- **Survivors at 600 Mbit/s** in a cell that has lost most members: 1,548 in `sim-uneven-links.toml`.
 - **The block in which most of a cell is throttled** to 150 or 200 Mbit/s: up to 1,750 with 60% of 256 nodes.
 - **A link that becomes slow while megabytes of padding are in flight** (seed 934519), and a private producer or node
   whose sentries are slow (933354, 939883).
