@@ -154,15 +154,101 @@ The second column also has the other changes of the same period to the relay and
   counted four, and with loss 97 did. At half a round trip nearly every node did in both.
 - **200 nodes hid the slow cases.** Stale routes last longer in a larger graph, and nodes with one or two honest peers appear.
 
+## Third round: the last node of a thousand
+
+The second round left most first blocks after a fault late at 1,000 nodes of degree 6: 22 of 36 (six faults, seeds 11 to 16).
+The median node took 1181, so the misses came from a few nodes and from faults next to the root. The method is that of the
+second round. Figures are **simulated**. "± n" is the standard error of one switch's effect on the last node, in a factorial
+experiment of 95 to 341 runs with 150 to 400 nodes. Rare nodes do not show at that size, so some rows give single runs.
+
+### What is possible
+
+A lower bound on the surviving graph is the largest of three: the shortest path plus one copy; the copies that a cut vertex must
+upload; and one copy at 20 MiB per round trip on each of a node's links. It leaves out detection and slow start. The measured
+times are from the middle of the round.
+
+| Case | Bound | First block | Second block |
+|---|---|---|---|
+| 200 nodes, degree 4, paused, root keeps 3 or 4 peers (four seeds) | 886 to 939 | 1403 to 1637 | 1250 to 1536 |
+| The root keeps 2 peers; 1 peer | 1044; 928 | 1747; 2047 | 1578; 1889 |
+| Ring of 9 nodes in six regions, no fault (two seeds) | 764, 776 | 1197, 1261 | |
+| Ring of 19 nodes, no fault | 1041 | 1785 | |
+
+So no cut or path forbids 1.5 s in these cases. But every uplink must be full for 535 ms, so time that it idles is never made up, and
+only long paths balance the load: the last chunk travels 330 to 480 ms at degree 4, where the farthest node is 250 to 370 away. Even
+settled trees are near the deadline at degree 4, so faster repair alone cannot fix it. In a ring, each stripe goes all the way round.
+
+### Causes found in the traces
+
+| Cause | Evidence | Change | Gain by itself |
+|---|---|---|---|
+| The root replaced good entries, because failures further down delayed their returns | Two of six healthy entries dropped; the root sent until 780 ms, not 550 | Act early only if the entry reports under 16 subscriptions. Those of bad entries fell to 10 or less, at about 400 to 520 ms | −30 ± 10 at degree 4 |
+| Hysteresis gave the first peers to connect twice their share | 9 stripes against 4, and 16 against 6 after a failure | A move needs a sixteenth, not a quarter | not measured alone |
+| A stalled subscriber's penalty counted as height | by reading; it caps the height of every subtree that contains one | Leave it out | −13 ± 8; median −14 ± 2 |
+| Nodes near the root spent a third of a full uplink on subtrees of under ten nodes | queues of 200 to 400 ms at one hop | Heights up to 640, counted twice | −25 ± 8 and −10 ± 9 |
+| That delayed a node with one parent | 45 to 80 chunks in 100 ms from its only peer | Earlier deadlines beyond 14 stripes | that node 1563 to 1478, with other changes; +9 ± 7 elsewhere |
+| And it made a busy parent look stalled | a penalty of 3 s on an honest peer at 2 ms | Count at most 32 owed chunks | −9 ± 10 |
+| 6 MiB of padding left a window of about 3.5 MiB | 37, 56, 110, 210 chunks in successive round trips | Steps that span three doublings, and 12 MiB | two nodes at 227 ms: 1347 to 1173 |
+| Shares of a distant downlink added up to more than the link | a pause of one round trip at the last node, in three of five runs | 97% and a floor of 12%, not 110% and 25%; requests do not count; less while the peer reports a queue | within ±10 at 150 nodes |
+| The last few chunks waited at an idle peer | 260 to 420 ms between holding and sending | Request the last 48 from one more peer, also before its offer | −7 ± 9; median −25 ± 6; download +0.02 |
+| A corrupting peer took a whole copy from the one parent that had not noticed | 100 to 128 chunks in 100 ms, beside a node with no other peer | A node with a backlog requests one chunk from each unknown subscriber | −15 ± 7 with adversaries |
+| The root's only entry sent a copy to each of its peers | 3 peers; prices moved nothing | The entry divides its stripes as the root does | 2047, 1889 to 1966, 1627; two entries: 1747, 1578 to 1684, 1525 |
+| A restarted node penalized nine of ten peers for 18 s | one parent for all stripes, 5 s after the restart | Clear penalties once the connection is 2.5 s old; do not judge a superseded block or a silent connection; no loss detection in slow start | 300 nodes, degree 10, the three blocks from 2.75 s: 1596, 1592, 1246 to 1206, 1478, 1036, with other changes |
+| A paused parent's arrival rate never decayed, so the downlink seemed full | by reading | Decay it | not measured alone |
+
+All changes together, with the other changes of the same period. First block, seeds 11 to 16, which were also used for tuning:
+
+| Mean; worst; late of 6 | 1,000 nodes, degree 6: 41666e6 | 656f3ba | 200 nodes, degree 4: 41666e6 | 656f3ba |
+|---|---|---|---|---|
+| Paused in mid-block | 1489; 1737; 3 | 1360; 1549; 1 | 1685; 2234; 4 | 1596; 1898; 3 |
+| Crashed in mid-block | 1357; 1612; 1 | 1280; 1468; 0 | 1692; 2271; 4 | 1531; 1842; 3 |
+| Corrupting | 1550; 1661; 4 | 1454; 1543; 2 | 1846; 2162; 6 | 1640; 1934; 4 |
+| Withholding | 1561; 1743; 5 | 1424; 1632; 2 | 1733; 2046; 6 | 1539; 1691; 3 |
+| Trickling at 10 Mbit/s | 1594; 1707; 5 | 1479; 1558; 3 | 1790; 2103; 6 | 1632; 1802; 5 |
+| 0.1% loss on every path | 1594; 1774; 4 | 1531; 1787; 4 | 1919; 2185; 6 | 1892; 2067; 6 |
+
+With real processes (`netns`, 10 nodes of degree 4, two trickling, 0.1% loss, a busy machine), 41666e6 took 1043 to 1651 in one run, and the
+new code 960 to 1261 in three. Its first run of all, at a load average of 33 to 42, took 1419 to 1920; that was not traced.
+
+### Tried and removed
+
+| Option | Result |
+|---|---|
+| Choosing parents by the progress that their offers show in each stripe | +11 ± 12 at full weight, +44 ± 12 at 1.6 times; moving at once on it, +24 ± 10; only beyond 150 ms, −3 ± 7 |
+| A first credit of 96 chunks at the root | median −17 ± 4. But one bogus commitment would then exceed the useless budget of the root's peers. 44 chunks gained nothing at the last node |
+| Heartbeats every 25 ms during a block | −2 ± 8 and −1 ± 10 |
+| The size of a subtree, in the spare bits of its height | −3 ± 13; median −17 ± 4. Not worth a new meaning for the field |
+| Sending rises of a height at once | 0 ± 9 |
+| A lower margin for moves in a block; earlier repair moves; a shorter time to drain | +20 ± 8; +12 ± 7; +15 ± 8 |
+| Judging a parent by its rate alone; a window of 50 ms; service every 10 ms | each within ±4, at a standard error of 7 to 10 |
+| A `Decline` as a stall | −8 ± 7, but it penalized honest peers after every reconnect |
+| Hedging the last 120 or 200 chunks, with loss | +3 ± 19 and +1 ± 18, for 0.05 and 0.11 more download |
+| A lossy path at 1.5, 3 or 4.5 times its delay, not 2 | +7 ± 10, +36 ± 19, +144 ± 18 |
+| 17 MiB of padding in doubling steps | It was still running when the first block began, 5 s after the start |
+
+Standby parents were not built. Faster heartbeats gained nothing, and a standby route passes through failed nodes as often as the
+first one does. Sending a failed entry's chunks along the surviving trees would avoid rebuilding any, but each chunk would have to name its tree.
+
+### Wrong guesses
+
+- **The budget for route messages** was suspected of delaying repair. No node ever exhausted it.
+- **More padding is not a larger window.** In the model, BBR grows its window only once a step has delivered a third of it, so
+  steps that fit the window add about 60%. Continuous padding doubles it, but then one frame can take a round trip, and 200 of 300
+  nodes took that for loss. Gaps now count only after 512 KiB.
+- **Twice the padding budget**, for a reconnect, let a reconnecting peer make a node read 16.8 MB in a minute, and a test failed. The
+  budget is now strict, and useful chunks refill it.
+- **The first transfer is not the newest block.** Until its header arrives, the previous block ranks first. The backlog that a
+  node reported was that of the wrong block, and a first version of the rule for superseded blocks repeated the mistake.
+- **One run says little.** Decaying the arrival rate before a check, not after it, moved one case from 1447 to 1609.
+
 ## Open
 
-- The first block after a fault can still miss 1.5 s at degree 6 ([docs/fixed-meshes.md](../docs/fixed-meshes.md)). If half of the
-  root's peers trickle, it sends its last good copy at about 830 ms, into trees that were built a moment before and are not
-  balanced. A node with one or two distant peers starts 500 ms late on a downlink that needs 535. Standby trees for each entry, or
-  parity, were not built.
-- Without faults, about 320 ms of path delay remain above the root's send time. Shorter trees for the last chunks than for the
-  first could gain perhaps 100 ms; this is an estimate.
-- Links of 400 Mbit/s to 10 Gbit/s, 100 nodes, floor 1391: 1.7 to 2.8 s, from 2.7 to 6.1 s. Nodes still do not know a peer's
-  downlink.
-- The trees have not run on several hosts. Real kernels have not been tested with path delay, so the 100 ms restart of BBR and
-  the 20 MiB buffers rest on the simulator.
+- A third of the first blocks after a fault still miss 1.5 s at 1,000 nodes of degree 6 ([docs/fixed-meshes.md](../docs/fixed-meshes.md)).
+  The late runs that were traced have a producer that loses two or three of its six peers, or a node whose only peer is 227 ms away.
+  The root then sends until 690 to 790 ms.
+- With 0.1% loss, a long hop takes nearly three times its delay, and a balanced tree from Tokyo has three or four of them.
+- In a ring, the root could send its last chunks in both directions. That was not built.
+- Links of 400 Mbit/s to 10 Gbit/s, 100 nodes, floor 1391: 1.7 to 2.8 s in the second round, and not measured since. Nodes still do not know a
+  peer's downlink.
+- The trees have not run on several hosts. Real kernels have not been tested with path delay, so the 100 ms restart of BBR, the
+  padding and the 20 MiB buffers rest on the simulator.
