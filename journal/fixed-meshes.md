@@ -189,7 +189,7 @@ settled trees are near the deadline at degree 4, so faster repair alone cannot f
 | That delayed a node with one parent | 45 to 80 chunks in 100 ms from its only peer | Earlier deadlines beyond 14 stripes | that node 1563 to 1478, with other changes; +9 ± 7 elsewhere |
 | And it made a busy parent look stalled | a penalty of 3 s on an honest peer at 2 ms | Count at most 32 owed chunks | −9 ± 10 |
 | 6 MiB of padding left a window of about 3.5 MiB | 37, 56, 110, 210 chunks in successive round trips | Steps that span three doublings, and 12 MiB | two nodes at 227 ms: 1347 to 1173 |
-| Shares of a distant downlink added up to more than the link | a pause of one round trip at the last node, in three of five runs | 97% and a floor of 12%, not 110% and 25%; requests do not count; less while the peer reports a queue | within ±10 at 150 nodes |
+| Shares of a distant downlink added up to more than the link | a pause of one round trip at one of the last two nodes, in three of five runs; a full window looks alike | 97% and a floor of 12%, not 110% and 25%; requests do not count; less while the peer reports a queue | within ±10 at 150 nodes |
 | The last few chunks waited at an idle peer | 260 to 420 ms between holding and sending | Request the last 48 from one more peer, also before its offer | −7 ± 9; median −25 ± 6; download +0.02 |
 | A corrupting peer took a whole copy from the one parent that had not noticed | 100 to 128 chunks in 100 ms, beside a node with no other peer | A node with a backlog requests one chunk from each unknown subscriber | −15 ± 7 with adversaries |
 | The root's only entry sent a copy to each of its peers | 3 peers; prices moved nothing | The entry divides its stripes as the root does | 2047, 1889 to 1966, 1627; two entries: 1747, 1578 to 1684, 1525 |
