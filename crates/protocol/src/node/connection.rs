@@ -25,7 +25,7 @@ impl<S: ChunkScheme> Node<S> {
         is_outbound: bool,
     ) {
         if is_outbound {
-            self.topology.finish_dial(now, &identity, true);
+            self.dialer.finish_dial(now, &identity, true);
         }
         if let Err(reason) = self.check_connection(now, &identity, is_outbound) {
             return self.actions.push_back(Action::Close { connection, reason });
@@ -80,21 +80,7 @@ impl<S: ChunkScheme> Node<S> {
             return Err(CloseReason::Banned);
         }
         if let Some(old) = self.peers.find_identity(identity).map(|slot| &self.peers[slot]) {
-            // Of two simultaneous dials, both ends keep the one made by the lower identity.
-            let wins_tie = old.is_outbound != is_outbound
-                && now < old.connected_at + SIMULTANEOUS_US
-                && is_outbound == (self.config.identity < *identity);
-            let is_old_silent = old.get_outage_us(now) >= REPLACEMENT_SILENCE_US / 2;
-            // A pause of either end causes a dial, which completes just as the old connection resumes.
-            let follows_pause = match is_outbound {
-                true => now > old.connected_at + SIMULTANEOUS_US,
-                false => self.topology.resumed_at.is_some_and(|at| now < at + SIMULTANEOUS_US),
-            };
-            return match () {
-                () if wins_tie || is_old_silent => Ok(()),
-                () if follows_pause => Err(CloseReason::Unneeded),
-                () => Err(CloseReason::Duplicate),
-            };
+            return self.check_replacement(now, old, is_outbound);
         }
         let is_unplanned = |role| role == PeerRole::Random;
         let unplanned_count = self.peers.iter().filter(|(_, peer)| is_unplanned(peer.role)).count();
@@ -105,6 +91,32 @@ impl<S: ChunkScheme> Node<S> {
             return Err(CloseReason::ConnectionLimit);
         }
         Ok(())
+    }
+
+    /// Decides whether a new connection replaces `old`, which has the same identity.
+    fn check_replacement(
+        &self,
+        now: Timestamp,
+        old: &Peer,
+        is_outbound: bool,
+    ) -> Result<(), CloseReason> {
+        // Of two simultaneous dials, both ends keep the one made by the lower identity.
+        let wins_tie = old.is_outbound != is_outbound
+            && now < old.connected_at + SIMULTANEOUS_US
+            && is_outbound == (self.config.identity < old.identity);
+        let is_old_silent = old.get_outage_us(now) >= REPLACEMENT_SILENCE_US / 2;
+        // A pause of either end causes a dial, which completes just as the old connection resumes.
+        let follows_pause = match is_outbound {
+            true => now > old.connected_at + SIMULTANEOUS_US,
+            false => self.topology.resumed_at.is_some_and(|at| now < at + SIMULTANEOUS_US),
+        };
+        if wins_tie || is_old_silent {
+            Ok(())
+        } else if follows_pause {
+            Err(CloseReason::Unneeded)
+        } else {
+            Err(CloseReason::Duplicate)
+        }
     }
 
     pub(super) fn close_connection(&mut self, slot: Slot, reason: CloseReason) {

@@ -36,11 +36,14 @@ impl<S: ChunkScheme> Node<S> {
             Some(transfer) if transfer.held_count > transfer.initial_held_count => false,
             _ => self.fetcher.has_failed(&key),
         };
-        match () {
-            () if is_header_other => WitnessState::HeaderMismatch,
-            () if !has_header => WitnessState::AwaitingHeader,
-            () if is_stalled => WitnessState::Unavailable,
-            () => WitnessState::Downloading,
+        if is_header_other {
+            WitnessState::HeaderMismatch
+        } else if !has_header {
+            WitnessState::AwaitingHeader
+        } else if is_stalled {
+            WitnessState::Unavailable
+        } else {
+            WitnessState::Downloading
         }
     }
 

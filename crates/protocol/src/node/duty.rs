@@ -16,11 +16,6 @@ use crate::peer::{Peer, Slot};
 use crate::transfer::Push;
 use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 
-/// A member whose uplink is further behind leaves the export to its delegate as well.
-const EXPORT_BACKLOG_US_MAX: u64 = 60 * MILLISECOND_US;
-/// So does one that has exported more than one in this many chunks.
-const EXPORT_DIVISOR: u32 = 12;
-
 const DELEGATION_COUNT_MAX: u8 = 2;
 /// An announcement that is read this soon after a pause has waited in a socket.
 const RESUMPTION_US: u64 = 150 * MILLISECOND_US;
@@ -36,11 +31,14 @@ pub(super) enum Readiness {
 }
 
 pub(super) fn get_readiness(now: Timestamp, peer: &Peer) -> Readiness {
-    match () {
-        () if !peer.is_reliable(now) => Readiness::Unreliable,
-        () if peer.is_blocked => Readiness::Blocked,
-        () if peer.is_cold(now) || peer.is_recovering(now) => Readiness::Cold,
-        () => Readiness::Ready,
+    if !peer.is_reliable(now) {
+        Readiness::Unreliable
+    } else if peer.is_blocked {
+        Readiness::Blocked
+    } else if peer.is_cold(now) || peer.is_recovering(now) {
+        Readiness::Cold
+    } else {
+        Readiness::Ready
     }
 }
 
@@ -107,32 +105,8 @@ impl<S: ChunkScheme> Node<S> {
         duty: Option<Duty>,
     ) {
         let Some(own_cell) = self.topology.membership.as_ref().map(|own| own.cell) else { return };
-        let was_imported = self.transfers[transfer_index].importing.remove(index);
-        // What this node does for a block that it has missed, the other members no longer need.
-        let transfer = &self.transfers[transfer_index];
-        if !transfer.is_live()
-            || (duty.is_none() && transfer.opened_at < self.resumed_at + RESUMPTION_US)
-        {
+        let Some(duty) = self.resolve_duty(now, transfer_index, source, index, duty) else {
             return;
-        }
-        let duty = match duty {
-            Some(Duty { is_handover: true, .. }) if self.is_sentry_of(&self.peers[source]) => {
-                return self.accept_handover(now, transfer_index);
-            }
-            Some(duty) => {
-                if duty.delegation_count == 0 {
-                    self.feeder.record_duty();
-                }
-                if duty.tree.is_none() {
-                    self.peers[source].depended_at = Some(now);
-                }
-                duty
-            }
-            None if was_imported && !self.is_offered_in_cell(now, transfer_index, index) => {
-                self.record_import(transfer_index, source);
-                Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() }
-            }
-            None => return,
         };
         // The producer's relay gives duties outside its own cell only if that one cannot forward.
         let leaf_cell = self.peers[source].cell.unwrap_or(own_cell);
@@ -143,18 +117,7 @@ impl<S: ChunkScheme> Node<S> {
         let delegate =
             can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
         if !duty.is_exported {
-            let exports = self.select_exports(now, transfer_index, index, tree);
-            // The links of a member that has just returned are worse than any working one.
-            let is_better =
-                |slot: Slot| !self.peers[slot].is_recovering(now) || exports.contains(&None);
-            if !delegate.is_some_and(is_better) || self.can_export(now, transfer_index, &exports) {
-                for slot in exports.into_iter().flatten() {
-                    let duty = Duty { tree: Some(tree), ..Duty::default() };
-                    self.queue_duty(now, transfer_index, slot, index, duty);
-                }
-                duty.is_exported = true;
-                self.transfers[transfer_index].export_count += 1;
-            }
+            duty.is_exported = self.export_chunk(now, transfer_index, index, tree, delegate);
         }
         if let Some(slot) = delegate {
             self.counters.duties_delegated += 1;
@@ -165,7 +128,46 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    pub(super) fn is_offered_in_cell(
+    /// Returns the duty that this node has for the chunk: the one that came with it, or that of an importer.
+    fn resolve_duty(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        source: Slot,
+        index: u32,
+        duty: Option<Duty>,
+    ) -> Option<Duty> {
+        let was_imported = self.transfers[transfer_index].importing.remove(index);
+        // What this node does for a block that it has missed, the other members no longer need.
+        let transfer = &self.transfers[transfer_index];
+        if !transfer.is_live()
+            || (duty.is_none() && transfer.opened_at < self.resumed_at + RESUMPTION_US)
+        {
+            return None;
+        }
+        match duty {
+            Some(Duty { is_handover: true, .. }) if self.is_sentry_of(&self.peers[source]) => {
+                self.accept_handover(now, transfer_index);
+                None
+            }
+            Some(duty) => {
+                if duty.delegation_count == 0 {
+                    self.feeder.record_duty();
+                }
+                if duty.tree.is_none() {
+                    self.peers[source].depended_at = Some(now);
+                }
+                Some(duty)
+            }
+            None if was_imported && !self.is_offered_in_cell(now, transfer_index, index) => {
+                self.record_import(transfer_index, source);
+                Some(Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() })
+            }
+            None => None,
+        }
+    }
+
+    fn is_offered_in_cell(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
@@ -179,53 +181,6 @@ impl<S: ChunkScheme> Node<S> {
                 && exchanges[slot].has_offered(index)
                 && is_credible(now, peer, &exchanges[slot])
         })
-    }
-
-    /// Returns the best link into each child cell that lacks the chunk, or `None` if it has none.
-    fn select_exports(
-        &self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        index: u32,
-        tree: TreeId,
-    ) -> Vec<Option<Slot>> {
-        let Some(own) = &self.topology.membership else { return Vec::new() };
-        let children = own.plan.list_children(tree, own.cell);
-        children.filter_map(|child| self.select_link(now, transfer_index, index, child)).collect()
-    }
-
-    /// Returns `None` if `cell` has the chunk, and otherwise the best link into it, if any.
-    pub(super) fn select_link(
-        &self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        index: u32,
-        cell: u16,
-    ) -> Option<Option<Slot>> {
-        let exchanges = &self.transfers[transfer_index].exchanges;
-        let is_in_cell = |(_, peer): &(Slot, &Peer)| peer.cell == Some(cell);
-        // The cell may have imported the chunk from elsewhere. One offer proves nothing.
-        let links = self.peers.iter().filter(is_in_cell).filter(|(_, peer)| peer.is_reliable(now));
-        let holders = links.clone().filter(|(slot, peer)| {
-            exchanges[*slot].has_offered(index) && !peer.bypass.contains(index)
-        });
-        let recipients = self.list_recipients(now, transfer_index, index).filter(is_in_cell);
-        (holders.count() * 4 <= links.count() * 3).then(|| select_recipient(now, recipients))
-    }
-
-    /// Returns false if a delegate is likely to export sooner than this node.
-    fn can_export(
-        &self,
-        now: Timestamp,
-        transfer_index: TransferIndex,
-        exports: &[Option<Slot>],
-    ) -> bool {
-        let transfer = &self.transfers[transfer_index];
-        let is_usable = |slot: Slot| get_readiness(now, &self.peers[slot]) == Readiness::Ready;
-        transfer.export_count * EXPORT_DIVISOR <= transfer.held_count + 3 * EXPORT_DIVISOR
-            && self.get_backlog_us() + get_load_penalty_us(self.shares.private_percent)
-                <= EXPORT_BACKLOG_US_MAX + self.cell_load.slack_us
-            && exports.iter().all(|slot| slot.is_some_and(is_usable))
     }
 
     /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.

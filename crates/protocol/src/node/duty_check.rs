@@ -152,7 +152,7 @@ impl<S: ChunkScheme> Node<S> {
             while let Some(&Push { index, duty: Some(duty), queued_at, .. }) =
                 self.transfers[transfer_index].exchanges[slot].deferred.front()
                 && now > queued_at + timeout_us
-                && let Some(Some(other)) = self.select_link(now, transfer_index, index, cell)
+                && let Some(other) = self.select_export(now, transfer_index, index, cell)
                 && get_readiness(now, &self.peers[other]) <= Readiness::Cold
                 && other != slot
             {
@@ -168,8 +168,8 @@ impl<S: ChunkScheme> Node<S> {
         let DutyCheck { index, distant_cell, .. } = check;
         if let Some(origin) = &mut self.transfers[transfer_index].origin {
             origin.retries.push_back(index);
-        } else if let Some(Some(slot)) =
-            distant_cell.and_then(|cell| self.select_link(now, transfer_index, index, cell))
+        } else if let Some(slot) =
+            distant_cell.and_then(|cell| self.select_export(now, transfer_index, index, cell))
         {
             let duty = Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() };
             self.queue_duty(now, transfer_index, slot, index, duty);

@@ -40,16 +40,16 @@ impl Feeder {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    /// Returns true if two thirds of the cell are gone. Few duties reach such a remnant, and it has few
+    /// Returns true if two thirds of the cell are gone. Few duties reach the rest, which has few
     /// links into any one cell.
-    pub(super) fn is_remnant(&self) -> bool {
+    pub(super) fn has_few_members(&self) -> bool {
         let own = self.topology.membership.as_ref();
         own.is_some_and(|own| !own.plan.is_quorum(own.cell, self.topology.live_member_count + 1))
     }
 
-    /// Returns true if the offers of `peer` are imported at once. A remnant needs all its links.
+    /// Returns true if the offers of `peer` are imported at once. A cell with few members needs all its links.
     pub(super) fn is_feeder(&self, peer: &Peer) -> bool {
-        self.feeder.is_feeding(peer) || (self.is_remnant() && !peer.is_cell_member())
+        self.feeder.is_feeding(peer) || (self.has_few_members() && !peer.is_cell_member())
     }
 
     /// Records that the first copy of a chunk in this cell was imported from the peer in `slot`.
@@ -68,8 +68,12 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// If no link into the parent cell works, selects the adjacent cell that is furthest ahead.
-    fn replace_parent(&mut self, now: Timestamp, transfer_index: TransferIndex) -> Option<()> {
+    /// If no link into the parent cell works, returns the link that is furthest ahead.
+    fn find_parent_replacement(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> Option<Slot> {
         let (transfer, own) = (&self.transfers[transfer_index], self.topology.membership.as_ref()?);
         let parent = own.plan.get_tree(transfer.tree?)?[usize::from(own.cell)];
         let reliable = self.peers.iter().filter(|(_, peer)| peer.is_reliable(now));
@@ -80,12 +84,10 @@ impl<S: ChunkScheme> Node<S> {
             return None;
         }
         let links = reliable.filter(|(_, peer)| peer.role == crate::PeerRole::Link);
-        let (count, cell) =
-            links.map(|(slot, peer)| (transfer.exchanges[slot].summary_count, peer.cell)).max()?;
-        if count > transfer.held_count {
-            (self.feeder.cell, self.feeder.score) = (cell, ACTIVE_SCORE_MIN);
-        }
-        Some(())
+        let (count, _, slot) = links
+            .map(|(slot, peer)| (transfer.exchanges[slot].summary_count, peer.cell, slot))
+            .max()?;
+        (count > transfer.held_count).then_some(slot)
     }
 
     /// Requests from the feeder the chunks of which this node is the first importer.
@@ -95,7 +97,9 @@ impl<S: ChunkScheme> Node<S> {
         {
             return;
         }
-        self.replace_parent(now, transfer_index);
+        if let Some(slot) = self.find_parent_replacement(now, transfer_index) {
+            (self.feeder.cell, self.feeder.score) = (self.peers[slot].cell, ACTIVE_SCORE_MIN);
+        }
         if self.feeder.score < ACTIVE_SCORE_MIN || now < self.feeder.next_request_at {
             return;
         }

@@ -5,7 +5,7 @@
 
 use witness_commitment::CHUNK_LEN;
 
-use super::padding::is_warm;
+use super::padding::has_left_slow_start;
 use super::{Node, TransferIndex};
 use crate::chunk_set::iterate_word;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US, SECOND_US};
@@ -75,7 +75,7 @@ impl ArrivalRate {
 pub(crate) struct Lateness {
     pub penalty_us: u64,
     was_readmitted: bool,
-    was_warm: bool,
+    had_left_slow_start: bool,
 }
 
 impl Lateness {
@@ -105,7 +105,9 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn decay_lateness(&mut self, now: Timestamp) {
         for peer in self.peers.iter_mut() {
             // A connection in slow start looks stalled, and a peer that is not used cannot recover.
-            if is_warm(now, peer) && !std::mem::replace(&mut peer.lateness.was_warm, true) {
+            if has_left_slow_start(now, peer)
+                && !std::mem::replace(&mut peer.lateness.had_left_slow_start, true)
+            {
                 peer.lateness.penalty_us = 0;
             }
             peer.lateness.penalty_us -= peer.lateness.penalty_us.div_ceil(DECAY_TICK_COUNT);

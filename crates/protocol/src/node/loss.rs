@@ -6,7 +6,7 @@
 //! the node expect them on all.
 
 use super::Node;
-use super::padding::is_warm;
+use super::padding::has_left_slow_start;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 use crate::peer::{Peer, Slot};
 use crate::{ChunkScheme, Timestamp};
@@ -61,7 +61,7 @@ impl<S: ChunkScheme> Node<S> {
         slot: Slot,
         previous_queue_us: u64,
     ) {
-        if !self.transfers.is_empty() && is_warm(now, &self.peers[slot]) {
+        if !self.transfers.is_empty() && has_left_slow_start(now, &self.peers[slot]) {
             let queue_us = self.peers[slot].delay.inbound_queue_us;
             self.record_delay(now, slot, queue_us.saturating_sub(previous_queue_us));
         }

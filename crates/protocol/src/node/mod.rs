@@ -42,10 +42,12 @@ mod cache;
 mod connection;
 mod delegation;
 mod delivery;
+mod dialer;
 mod duty;
 mod duty_check;
 mod entry;
 mod evidence;
+mod export;
 mod feeder;
 mod fetch;
 mod first_copies;
@@ -132,6 +134,7 @@ pub struct Node<S: ChunkScheme> {
     last_evidence_id: u64,
 
     topology: topology::Topology,
+    dialer: dialer::Dialer,
     router: routes::Router,
     peers: Peers,
     /// The accounts of identities that are not connected.
@@ -181,6 +184,7 @@ impl<S: ChunkScheme> Node<S> {
             evidence: BTreeMap::new(),
             last_evidence_id: stored.evidence.keys().next_back().copied().unwrap_or(0),
             topology: topology::Topology::new(config.roster.clone(), stored.roster.clone()),
+            dialer: dialer::Dialer::default(),
             router: routes::Router::default(),
             peers: Peers::default(),
             accounts: BTreeMap::new(),
@@ -349,7 +353,7 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             Event::Connected { connection, identity, is_outbound } => {
                 self.add_connection(now, connection, identity, is_outbound);
             }
-            Event::DialFailed { identity } => self.topology.finish_dial(now, &identity, false),
+            Event::DialFailed { identity } => self.dialer.finish_dial(now, &identity, false),
             Event::Disconnected { connection } => {
                 if let Some(slot) = self.peers.find_connection(connection) {
                     self.remove_peer(slot);

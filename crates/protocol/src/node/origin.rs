@@ -209,11 +209,13 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let transfer = &mut self.transfers[transfer_index];
         let Some(origin) = &transfer.origin else { return };
-        let count_max = match () {
+        let count_max = if origin.is_handed_over {
             // Another sentry may have been first, but then this one is not far behind its peers.
-            () if origin.is_handed_over => transfer.held_count + transfer.chunk_count / 2,
-            () if is_first_offer => 0,
-            () => origin.next_index,
+            transfer.held_count + transfer.chunk_count / 2
+        } else if is_first_offer {
+            0
+        } else {
+            origin.next_index
         };
         if transfer.exchanges[slot].summary_count > count_max {
             transfer.exchanges[slot].has_false_offer = true;

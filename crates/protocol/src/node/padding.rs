@@ -47,7 +47,7 @@ pub(crate) struct WarmUp {
 }
 
 /// Returns true if the connection has had the time to leave slow start.
-pub(super) fn is_warm(now: Timestamp, peer: &Peer) -> bool {
+pub(super) fn has_left_slow_start(now: Timestamp, peer: &Peer) -> bool {
     now > peer.connected_at + SLOW_START_US
 }
 

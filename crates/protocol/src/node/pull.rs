@@ -23,8 +23,8 @@ use crate::{ChunkScheme, Timestamp};
 const OVERDUE_US: u64 = 45 * MILLISECOND_US;
 /// How long an overdue offer is believed if its member has sent no chunk of this witness.
 const UNPROVEN_OFFER_US: u64 = 30 * MILLISECOND_US;
-/// A remnant fills its downlink with replies, and its request windows keep the queue below this.
-const REMNANT_QUEUE_US_MAX: u64 = 80 * MILLISECOND_US;
+/// In a cell with few members replies fill the downlink, and the request windows keep the queue below this.
+const FEW_MEMBERS_QUEUE_US_MAX: u64 = 80 * MILLISECOND_US;
 const LAG_PERCENTILE: usize = 75;
 /// If the members at this percentile are far ahead, they can repair what the others owe. The cell's lag
 /// is then at most a multiple of theirs, plus the margin, whatever the others claim.
@@ -136,7 +136,7 @@ impl<S: ChunkScheme> Node<S> {
         // Until its commitment is on disk a member can offer nothing, so its requests are never cancelled.
         let is_offering = self.transfers[transfer_index].is_accepted;
         let queue_us_max =
-            if self.is_remnant() { REMNANT_QUEUE_US_MAX } else { SATURATED_DOWNLINK_US };
+            if self.has_few_members() { FEW_MEMBERS_QUEUE_US_MAX } else { SATURATED_DOWNLINK_US };
         if waits && (!is_offering || self.get_downlink_queue_us(now) > queue_us_max) {
             return;
         }
@@ -177,20 +177,20 @@ impl<S: ChunkScheme> Node<S> {
         transfer_index: TransferIndex,
         overdue_us: Option<u64>,
     ) -> Vec<(bool, u64, Slot)> {
-        let is_remnant = self.is_remnant();
+        let has_few_members = self.has_few_members();
         let transfer = &mut self.transfers[transfer_index];
         let mut servers = Vec::new();
         for (slot, peer) in self.peers.iter() {
             let Exchange { offers, open_requests, .. } = &mut transfer.exchanges[slot];
             while offers
-                .pop_front_if(|o| o.bits & !transfer.held.get_word(o.word_index) == 0)
+                .pop_front_if(|offer| offer.bits & !transfer.held.get_word(offer.word_index) == 0)
                 .is_some()
             {}
-            let is_due = offers.front().is_some_and(|o| {
-                now >= o.offered_at + overdue_us.unwrap_or(0)
+            let is_due = offers.front().is_some_and(|offer| {
+                now >= offer.offered_at + overdue_us.unwrap_or(0)
                     || self.bypass.is_supplier(peer)
                     || self.feeder.is_feeding(peer)
-                    || (is_remnant && !peer.is_cell_member())
+                    || (has_few_members && !peer.is_cell_member())
             });
             if is_due && peer.is_live(now) && open_requests.len() < get_request_window(now, peer) {
                 let jitter_us = self.random.random_range(0..4 * MILLISECOND_US);
@@ -318,15 +318,7 @@ impl<S: ChunkScheme> Node<S> {
             {
                 continue;
             }
-            let mut excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
-            for pending in &transfer.pending[..=server.kind as usize] {
-                excluded |= pending.get_word(word);
-            }
-            // A private node has few servers, and the reliable one may be the slower.
-            let is_fallback = peer.is_sentry && age_us > OVERDUE_US;
-            if !peer.is_reliable(now) && !is_fallback {
-                excluded |= scan.offered_reliably[word];
-            }
+            let mut excluded = self.get_excluded_word(now, transfer_index, server, scan, offer);
             excluded |= expected.as_ref().map_or(0, |expected| expected.get_word(word));
             // In the background whole bodies are offered, so turns pass only while nothing arrives.
             let idle_us =
@@ -335,9 +327,6 @@ impl<S: ChunkScheme> Node<S> {
                 idle_us.saturating_sub(server.wait_us) / (IMPORT_TURN_US + peer.delay.get_rtt_us());
             if is_import && (transfer.is_live() || turn < IMPORTER_COUNT) {
                 excluded |= scan.offered_in_cell[word];
-            }
-            if age_us < server.wait_us {
-                excluded |= transfer.importing.get_word(word);
             }
             for index in iterate_word(word, offer.bits & !excluded) {
                 // Other members have no link to a peer outside the plan, so this node is first.
@@ -359,6 +348,33 @@ impl<S: ChunkScheme> Node<S> {
         first.extend(repeated.into_iter().rev());
         first.truncate(server.request_count_max);
         first
+    }
+
+    /// Returns the chunks in the word of `offer` that are held, requested, or left to a better server.
+    fn get_excluded_word(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        server: &Server,
+        scan: &OfferScan,
+        offer: &Offer,
+    ) -> u64 {
+        let (peer, transfer) = (&self.peers[server.slot], &self.transfers[transfer_index]);
+        let exchange = &transfer.exchanges[server.slot];
+        let (word, age_us) = (offer.word_index, now - offer.offered_at);
+        let mut excluded = transfer.held.get_word(word) | exchange.requested.get_word(word);
+        for pending in &transfer.pending[..=server.kind as usize] {
+            excluded |= pending.get_word(word);
+        }
+        // A private node has few servers, and the reliable one may be the slower.
+        let is_fallback = peer.is_sentry && age_us > OVERDUE_US;
+        if !peer.is_reliable(now) && !is_fallback {
+            excluded |= scan.offered_reliably[word];
+        }
+        if age_us < server.wait_us {
+            excluded |= transfer.importing.get_word(word);
+        }
+        excluded
     }
 
     fn request_from_peer(

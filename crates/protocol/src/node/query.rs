@@ -56,7 +56,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Lists every identity that is connected, is being dialed, or was connected before.
     pub fn list_peers(&self, now: Timestamp) -> Vec<PeerInfo> {
         let identities: BTreeSet<_> = (self.peers.iter().map(|(_, peer)| &peer.identity))
-            .chain(self.topology.list_targets())
+            .chain(self.dialer.list_targets())
             .chain(self.accounts.keys())
             .chain(&self.config.private_peers)
             .collect();

@@ -11,6 +11,8 @@ use crate::{ChunkScheme, Message, Stall, Timestamp};
 /// each beyond the round trip and the queueing delay.
 const PROGRESS_TIMEOUT_US: u64 = 90 * MILLISECOND_US;
 const REQUEST_TIMEOUT_US: u64 = 250 * MILLISECOND_US;
+/// In the background the two times are `REQUEST_TIMEOUT_US` and this one.
+const BACKGROUND_TIMEOUT_US: u64 = 6 * REQUEST_TIMEOUT_US;
 /// The request window grows while replies wait less than the first time, and shrinks beyond the
 /// second.
 const REPLY_WAIT_BAND_US: (u64, u64) = (30 * MILLISECOND_US, 60 * MILLISECOND_US);
@@ -107,43 +109,67 @@ impl<S: ChunkScheme> Node<S> {
                 exchange.replied_at = now;
                 continue;
             }
-            let peer = &self.peers[slot];
-            let path_us = peer.get_reply_time_us(now)
-                + peer.delay.inbound_queue_us
-                + peer.delay.outbound_queue_us;
-            let mut unanswered_since = None;
-            let requests = (1..).zip(&mut exchange.open_requests);
-            for (position, request) in requests.filter(|(_, request)| !request.is_expired) {
-                let waiting_since = request.requested_at.max(exchange.replied_at);
-                let timeout_us = if is_live { PROGRESS_TIMEOUT_US } else { REQUEST_TIMEOUT_US };
-                let has_stopped = now > waiting_since + path_us + timeout_us;
-                let age_us = now - request.requested_at;
-                // A server answers in order, so its oldest requests are the next to be answered.
-                let reply_count = exchange.reply_count - request.earlier_reply_count;
-                let is_imminent = request.requested_at >= exchange.answered_until
-                    && position * age_us
-                        < u64::from(reply_count) * (path_us + REPLY_WAIT_BAND_US.1);
-                let is_late = !is_imminent
-                    && age_us > path_us + REQUEST_TIMEOUT_US * if is_live { 1 } else { 6 };
-                if has_stopped || is_late || !peer.is_live(now) {
-                    request.is_expired = true;
-                    transfer.pending[request.server_kind as usize].remove(request.index);
-                    self.counters.requests_expired += 1;
-                    unanswered_since = unanswered_since.or(has_stopped.then_some(waiting_since));
-                }
-            }
+            let unanswered_since = self.expire_peer_requests(now, transfer_index, slot);
             if let Some(started_at) = unanswered_since.filter(|_| is_live) {
-                transfer.exchanges[slot].is_unresponsive =
-                    peer.is_cell_member() && peer.is_live(now);
-                if let Some(timeline) = self.timelines.get_mut(&transfer.id)
-                    && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
-                {
-                    let duration_us = now - started_at;
-                    timeline.stalls.push(Stall { peer: peer.identity, started_at, duration_us });
-                }
-                self.demote_peer(now, slot);
+                self.record_stall(now, transfer_index, slot, started_at);
             }
         }
+    }
+
+    /// Returns since when the peer has answered nothing, if a request has expired for that reason.
+    fn expire_peer_requests(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+    ) -> Option<Timestamp> {
+        let transfer = &mut self.transfers[transfer_index];
+        let (is_live, exchange) = (transfer.is_live(), &mut transfer.exchanges[slot]);
+        let peer = &self.peers[slot];
+        let path_us = peer.get_reply_time_us(now)
+            + peer.delay.inbound_queue_us
+            + peer.delay.outbound_queue_us;
+        let mut unanswered_since = None;
+        let requests = (1..).zip(&mut exchange.open_requests);
+        for (position, request) in requests.filter(|(_, request)| !request.is_expired) {
+            let waiting_since = request.requested_at.max(exchange.replied_at);
+            let timeout_us = if is_live { PROGRESS_TIMEOUT_US } else { REQUEST_TIMEOUT_US };
+            let has_stopped = now > waiting_since + path_us + timeout_us;
+            let age_us = now - request.requested_at;
+            // A server answers in order, so its oldest requests are the next to be answered.
+            let reply_count = exchange.reply_count - request.earlier_reply_count;
+            let is_imminent = request.requested_at >= exchange.answered_until
+                && position * age_us < u64::from(reply_count) * (path_us + REPLY_WAIT_BAND_US.1);
+            let is_late = !is_imminent
+                && age_us
+                    > path_us + if is_live { REQUEST_TIMEOUT_US } else { BACKGROUND_TIMEOUT_US };
+            if has_stopped || is_late || !peer.is_live(now) {
+                request.is_expired = true;
+                transfer.pending[request.server_kind as usize].remove(request.index);
+                self.counters.requests_expired += 1;
+                unanswered_since = unanswered_since.or(has_stopped.then_some(waiting_since));
+            }
+        }
+        unanswered_since
+    }
+
+    /// Demotes a server that has answered nothing since `started_at`.
+    fn record_stall(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        started_at: Timestamp,
+    ) {
+        let (peer, transfer) = (&self.peers[slot], &mut self.transfers[transfer_index]);
+        transfer.exchanges[slot].is_unresponsive = peer.is_cell_member() && peer.is_live(now);
+        if let Some(timeline) = self.timelines.get_mut(&transfer.id)
+            && timeline.stalls.len() < STALLS_PER_TIMELINE_MAX
+        {
+            let duration_us = now - started_at;
+            timeline.stalls.push(Stall { peer: peer.identity, started_at, duration_us });
+        }
+        self.demote_peer(now, slot);
     }
 }
 

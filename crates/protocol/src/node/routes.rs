@@ -229,15 +229,19 @@ impl<S: ChunkScheme> Node<S> {
         self.router.links = links;
     }
 
-    fn send_routes(&mut self, now: Timestamp, table_index: usize, includes_minor: bool) {
-        let table = &self.router.tables[table_index];
+    /// Returns, by slot, how many stripes this node serves to each peer that forwards them.
+    fn count_subscriptions(&self, now: Timestamp, table: &RouteTable) -> Vec<u32> {
         let count_served = |slot: Slot| match self.peers.get(slot) {
             Some(peer) if is_usable(now, peer) && !peer.lateness.is_stalled() => {
                 table.neighbors[slot].served.count_ones()
             }
             _ => 0,
         };
-        let counts: Vec<u32> = (0..self.peers.get_slot_count()).map(count_served).collect();
+        (0..self.peers.get_slot_count()).map(count_served).collect()
+    }
+
+    fn send_routes(&mut self, now: Timestamp, table_index: usize, includes_minor: bool) {
+        let counts = self.count_subscriptions(now, &self.router.tables[table_index]);
         let total_count: u32 = counts.iter().sum();
         let stripe_us = self.pacer.get_send_time_us(REFERENCE_STRIPE_CHUNKS);
         for slot in self.peers.list_slots() {
@@ -257,9 +261,9 @@ impl<S: ChunkScheme> Node<S> {
             let other_count = total_count - counts[slot];
             let is_due = match includes_minor {
                 true => !changes.is_empty() || other_count != neighbor.sent_other_count,
-                false => changes
-                    .iter()
-                    .any(|(s, new)| is_major_change(&neighbor.sent[usize::from(*s)], new)),
+                false => changes.iter().any(|(stripe, new)| {
+                    is_major_change(&neighbor.sent[usize::from(*stripe)], new)
+                }),
             };
             if !is_due && neighbor.is_introduced {
                 continue;

@@ -17,6 +17,26 @@ const GREEDY_DIVISOR: u32 = 12;
 /// Flooders wait this long after the last chunk of a live block, which other nodes still download.
 const FLOODER_DELAY_US: u64 = 500 * MILLISECOND_US;
 
+/// Requesters are answered in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RequesterClass {
+    Private,
+    /// Has requested little of the witness.
+    Ordinary,
+    Greedy,
+}
+
+impl RequesterClass {
+    /// Returns how many pushes precede each reply while both wait.
+    pub fn get_pushes_per_reply(self) -> u32 {
+        match self {
+            Self::Private => 0,
+            Self::Ordinary => 2,
+            Self::Greedy => 9,
+        }
+    }
+}
+
 impl<S: ChunkScheme> Node<S> {
     pub(super) fn receive_request(
         &mut self,
@@ -49,6 +69,29 @@ impl<S: ChunkScheme> Node<S> {
         let is_flood = indexes.len() > WINDOW_CHUNKS_MAX
             || (indexes.iter().any(|index| exchange.parked.contains(*index))
                 && !self.peers[slot].account.parked_repeats.try_charge(now, 1));
+        let is_all_new = self.park_requests(now, transfer_index, slot, indexes);
+        let allowance = &mut self.peers[slot].account.request_allowance_chunks;
+        Ok(match allowance.checked_sub(indexes.len()) {
+            _ if is_flood => Usefulness::Flood,
+            _ if !is_all_new => Usefulness::Useless,
+            None => Usefulness::Routine,
+            Some(rest) => {
+                *allowance = rest;
+                Usefulness::Useful
+            }
+        })
+    }
+
+    /// Parks `indexes` until they are served. Returns true if the peer had requested none of them before.
+    fn park_requests(
+        &mut self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        slot: Slot,
+        indexes: &[u32],
+    ) -> bool {
+        let transfer = &mut self.transfers[transfer_index];
+        let (id, exchange) = (transfer.id, &mut transfer.exchanges[slot]);
         let mut is_all_new = !indexes.is_empty();
         for &index in indexes {
             let is_new = exchange.ever_requested.insert(index);
@@ -68,16 +111,7 @@ impl<S: ChunkScheme> Node<S> {
                 exchange.servable.push_back(index);
             }
         }
-        let allowance = &mut self.peers[slot].account.request_allowance_chunks;
-        Ok(match allowance.checked_sub(indexes.len()) {
-            _ if is_flood => Usefulness::Flood,
-            _ if !is_all_new => Usefulness::Useless,
-            None => Usefulness::Routine,
-            Some(rest) => {
-                *allowance = rest;
-                Usefulness::Useful
-            }
-        })
+        is_all_new
     }
 
     /// Flooders share a fraction of the uplink, and wait while a live block passes this node.
@@ -89,12 +123,12 @@ impl<S: ChunkScheme> Node<S> {
             })
     }
 
-    /// Returns the index into `uplink::PUSHES_PER_REPLY`, and the slot, of the next peer to answer.
+    /// Returns the next peer to answer.
     pub(super) fn select_requester(
         &mut self,
         now: Timestamp,
         transfer_index: TransferIndex,
-    ) -> Option<(usize, Slot)> {
+    ) -> Option<(RequesterClass, Slot)> {
         let can_serve_flooders = self.can_serve_flooders(now);
         let transfer = &mut self.transfers[transfer_index];
         if transfer.requesters.is_empty() {
@@ -134,8 +168,13 @@ impl<S: ChunkScheme> Node<S> {
                 let is_greedy = exchange.is_unresponsive
                     || exchange.is_served_last
                     || exchange.request_count > transfer.chunk_count / GREEDY_DIVISOR + 4;
-                let class =
-                    if peer.role == PeerRole::Private { 0 } else { 1 + usize::from(is_greedy) };
+                let class = if peer.role == PeerRole::Private {
+                    RequesterClass::Private
+                } else if is_greedy {
+                    RequesterClass::Greedy
+                } else {
+                    RequesterClass::Ordinary
+                };
                 let candidate = (class, exchange.served_count, slot);
                 best = Some(best.map_or(candidate, |best| candidate.min(best)));
             }

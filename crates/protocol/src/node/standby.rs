@@ -90,15 +90,15 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns true if `dialed` is usable, or may yet become so.
-    fn is_promising(&self, now: Timestamp, dialed: &DialedCell) -> bool {
+    fn is_pending_or_usable(&self, now: Timestamp, dialed: &DialedCell) -> bool {
         now < dialed.ready_at || self.is_entry_usable(now, dialed.cell)
     }
 
-    /// Returns the nearest promising cell in this region, or in another.
+    /// Returns the nearest pending or usable cell in this region, or in another.
     fn find_standby_cell(&self, now: Timestamp, is_local: bool) -> Option<u16> {
         let cells = self.standby.cells.iter().filter(|it| self.is_local_cell(it.cell) == is_local);
-        let promising = cells.filter(|dialed| self.is_promising(now, dialed));
-        promising.map(|dialed| dialed.cell).min_by_key(|cell| self.get_cell_rtt_us(*cell))
+        let usable = cells.filter(|dialed| self.is_pending_or_usable(now, dialed));
+        usable.map(|dialed| dialed.cell).min_by_key(|cell| self.get_cell_rtt_us(*cell))
     }
 
     pub(super) fn maintain_standby(&mut self, now: Timestamp) {
@@ -221,8 +221,9 @@ impl<S: ChunkScheme> Node<S> {
                 continue;
             }
             // A region in which cells have failed may have failed as a whole.
-            let failures = (self.standby.cells.iter())
-                .filter(|it| plan.is_same_region(it.cell, cell) && !self.is_promising(now, it));
+            let failures = (self.standby.cells.iter()).filter(|it| {
+                plan.is_same_region(it.cell, cell) && !self.is_pending_or_usable(now, it)
+            });
             let cost_us = self.get_cell_rtt_us(cell) * (1 + failures.count() as u64 / 2);
             // Whatever has taken the members may have taken the links too.
             let link_count = self.peers.iter().filter(|(_, peer)| peer.cell == Some(cell)).count();

@@ -99,39 +99,15 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Sends one `Status` per transfer that has news for the peer, or one without a `Have`.
     fn send_status_with_backlog(&mut self, now: Timestamp, slot: Slot, backlog_us: u64) {
-        let mut interval_us = self.get_status_interval_us(slot);
-        let oldest_pushes = (self.transfers.first().into_iter()).flat_map(|transfer| {
-            [transfer.exchanges[slot].deferred.front(), transfer.member_pushes.front()]
-        });
-        let queue_age_us =
-            oldest_pushes.flatten().map(|push| now - push.queued_at).fold(backlog_us, u64::max);
-        let bypass = self.get_bypass(now, &self.peers[slot]);
-        let is_sentry = self.is_sentry_of(&self.peers[slot]);
-        // A sentry only hands a private peer's chunk on to one member.
-        let duty_cost_us =
-            if is_sentry { self.pacer.get_send_time_us(1) } else { self.get_duty_cost_us() };
-        let private_percent = self.get_private_percent(now, &self.peers[slot]);
-        let is_link_slow = self.is_link_slow(now);
+        let interval_us = self.get_status_interval_us(slot);
         let peer = &mut self.peers[slot];
-        if peer.get_silence_us(now) > IDLE_INTERVAL_US {
-            interval_us = IDLE_INTERVAL_US;
-        }
-        (peer.status_sent_at, peer.status_due_at) = (now, now + interval_us);
-        let is_idle = interval_us > OTHER_INTERVAL_US;
-        let tick_us = if is_idle { super::MAINTENANCE_TICK_US } else { 0 };
-        let status = Status {
-            sent_at: now,
-            interval_us: (interval_us + tick_us) as u32,
-            min_delay_us: peer.delay.get_min_delay_us(),
-            queue_delay_us: peer.get_reported_delay_us(now, is_link_slow),
-            queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
-            backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
-            duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
-            is_sentry,
-            bypass,
-            private_percent: private_percent.try_into().unwrap_or(u16::MAX),
-            have: None,
+        let interval_us = if peer.get_silence_us(now) > IDLE_INTERVAL_US {
+            IDLE_INTERVAL_US
+        } else {
+            interval_us
         };
+        (peer.status_sent_at, peer.status_due_at) = (now, now + interval_us);
+        let status = self.build_status(now, slot, interval_us, backlog_us);
         let mut is_sent = false;
         for transfer_index in 0..self.transfers.len() {
             let transfer = &mut self.transfers[transfer_index];
@@ -157,6 +133,44 @@ impl<S: ChunkScheme> Node<S> {
         }
         if !is_sent {
             self.send(slot, Message::Status(status));
+        }
+    }
+
+    /// Returns the heartbeat for the peer in `slot`, without a `Have`.
+    fn build_status(
+        &self,
+        now: Timestamp,
+        slot: Slot,
+        interval_us: u64,
+        backlog_us: u64,
+    ) -> Status {
+        let peer = &self.peers[slot];
+        let oldest_pushes = (self.transfers.first().into_iter()).flat_map(|transfer| {
+            [transfer.exchanges[slot].deferred.front(), transfer.member_pushes.front()]
+        });
+        let queue_age_us =
+            oldest_pushes.flatten().map(|push| now - push.queued_at).fold(backlog_us, u64::max);
+        let bypass = self.get_bypass(now, peer);
+        let is_sentry = self.is_sentry_of(peer);
+        // A sentry only hands a private peer's chunk on to one member.
+        let duty_cost_us =
+            if is_sentry { self.pacer.get_send_time_us(1) } else { self.get_duty_cost_us() };
+        let private_percent = self.get_private_percent(now, peer);
+        let is_link_slow = self.is_link_slow(now);
+        let is_idle = interval_us > OTHER_INTERVAL_US;
+        let tick_us = if is_idle { super::MAINTENANCE_TICK_US } else { 0 };
+        Status {
+            sent_at: now,
+            interval_us: (interval_us + tick_us) as u32,
+            min_delay_us: peer.delay.get_min_delay_us(),
+            queue_delay_us: peer.get_reported_delay_us(now, is_link_slow),
+            queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
+            backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
+            duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
+            is_sentry,
+            bypass,
+            private_percent: private_percent.try_into().unwrap_or(u16::MAX),
+            have: None,
         }
     }
 

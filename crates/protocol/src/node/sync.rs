@@ -236,7 +236,7 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         let expected_count = self.count_known_peers(CATCH_UP_REPLY_COUNT);
-        let is_reply_expected = self.topology.is_first_dial_pending()
+        let is_reply_expected = self.dialer.is_first_dial_pending()
             || self.peers.iter().any(|(_, peer)| peer.is_live(now) && !peer.sync.has_replied);
         let timeout_us = if is_reply_expected { CATCH_UP_TIMEOUT_US } else { HEADER_QUERY_US };
         let has_timed_out =

@@ -9,9 +9,6 @@ use crate::peer::Slot;
 use crate::transfer::Push;
 use crate::*;
 
-/// Pushes per reply while both wait: for a private peer, for one that has requested little of
-/// the witness, and for any other.
-const PUSHES_PER_REPLY: [u32; 3] = [0, 2, 9];
 /// Waking this much after the pacer allows it halves the number of timeouts.
 const SEND_BATCH_US: u64 = MILLISECOND_US / 2;
 /// Slow members stretch the sending of a witness by its origin to at most this time.
@@ -50,7 +47,7 @@ impl<S: ChunkScheme> Node<S> {
         let push_count = self.transfers[transfer_index].pushes_since_reply;
         // The whole network waits for the pushes of an origin.
         let is_reply_due = self.transfers[transfer_index].origin.is_none()
-            && requester.is_some_and(|(class, _)| push_count >= PUSHES_PER_REPLY[class]);
+            && requester.is_some_and(|(class, _)| push_count >= class.get_pushes_per_reply());
         let is_private_next =
             requester.is_some_and(|(_, slot)| self.is_sentry_of(&self.peers[slot]));
         if !is_private_next && let Some(pause_end) = self.find_public_pause_end(now, transfer_index)
