@@ -1,5 +1,8 @@
 # Review of structure and vocabulary
 
+Two model-run reviews, each by a model that had written none of the code. The [second](#second-review) reversed two
+decisions of the first.
+
 ## Problem
 
 Can a newcomer follow one chunk from the socket to the validator, and name the module that owns each rule?
@@ -51,3 +54,43 @@ identical. That does not cover the daemon, which has its tests.
 Speed, on one busy AMD EPYC machine: `diagnose FILE --blocks 3 --threads 1 --quiet` on `scenarios/reference.toml`
 with a fifth of the nodes took a median of 5.61 s of CPU before the changes of the core and 5.57 s after, in
 eight alternating runs of each (4.39 to 6.65 s, and 4.94 to 6.70 s). The daemon was not measured separately.
+
+## Second review
+
+It covered the 18,000 lines that were added after the first, and the changes that were made while it ran. It read most of the
+simulator, checker, scenario and adversary crates, the real-process backends, most of `node/`, and the daemon's path of a chunk. It did
+not read the daemon's storage, the wire codec, the client, the report's HTML, the Python code or the gossipsub benchmark, and of the
+tests mostly the names. Searches covered all Rust code: long functions, public items without a use, and the list of all words in identifiers.
+
+The nine steps of a chunk matched the code. Finding a rule's owner was harder: `node/` had 37 files, and 51 by the end.
+
+| Finding | Change |
+|---|---|
+| A listing of `node/` showed no structure, and its table was no longer short | Seven directories, each with a table of its files. The cost is `pub(crate)` in place of `pub(super)`; the fields of `Node` stay private |
+| `topology` held rosters and dialing, and `duty` also the export to child cells | `dialer` and `export` |
+| `fetch`, `query`, `blame`, `announce` and `slow_link` had two jobs each; `request_from_peer` had 92 lines and `receive_chunk` 66 | Split by the authors of the changes to those files. `request_from_peer`, which the first review had left, split well once its conditions were a `Server` struct |
+| `forward_chunk`, `expire_requests`, `receive_request`, `send_status`, `list_candidates`, `check_connection`; the daemon's start and stop; a dozen functions of the test tools | Named steps |
+| `Option<()>` only to use `?`, `Option<Option<Slot>>`, `match ()`, an index as a requester's class, five anonymous counters in the sweep | Functions that return what they find, `if`, an enum, a struct |
+| The adversary chose the kind of a forgery by one counter for all peers, so with 3, 6 or 9 peers each got one kind | A counter for each peer, with a test. This is the only change of behavior |
+| "Remnant", "promising", "liar", "harmless", "pile up"; `is_warm` was not the opposite of `is_cold` | Renamed |
+
+No dead function or diary comment was found. Two public functions are used only by tests, and stay as library interface.
+
+A search for repeated runs of six lines reported 87 pairs, and each was examined. One was a copied assertion, now a function. One more
+copy, a constant of both mock validators, was found by reading. Three pairs stay although they are copies: the list of fault kinds in the
+generator, whose order fixes the scenario of each seed; the fields of `Status` in a property test and a fuzz target, which are separate
+workspaces; and the settings of two property tests. The others are constants, fields, signatures and the first lines of tests.
+
+Left as it is:
+
+- "Entry" still has three meanings, although two of them are now in different directories.
+- `Peer`, `Exchange` and `Transfer` collect the fields of many modules. `Exchange` has about 30.
+- `request_ahead`, `list_candidates` and `select_requester` have about 50 lines each. The encoder and the drivers' `execute_action` are longer, as one `match` each.
+- The core grew from 11,500 to 13,200 lines during the review, because late blocks were fixed with new rules. The structure is clearer, but the protocol is not simpler.
+
+The simulator's speed is in [simulator.md](simulator.md#speed).
+
+### Checks
+
+The histories and reports of 41 scenario files, scaled to at most about 130 nodes, and the diagnostics, reports and event counts of the random
+scenarios of seeds 0 to 199 were identical before and after the changes of the test tools, and again around those of the core.

@@ -1,89 +1,23 @@
-//! One relay node. Each submodule adds the methods for one group of rules:
+//! One relay node: its state, and the dispatch of events. Each submodule adds the methods for one
+//! group of rules, and lists which of its files owns which.
 //!
-//! | Module | Owns |
+//! | Module | Rules |
 //! |---|---|
-//! | **The chain** | |
-//! | `validator`, `delivery`, `query` | the validator's calls, publishing included; states and delivery; status listings |
-//! | `announce`, `retention` | which commitments are accepted, and equivocation; restoring and pruning them |
-//! | `timeline` | when each step of a block happened |
-//! | `sync`, `unscheduled` | reconciliation and catch-up, also beyond the schedule |
-//! | **Peers** | |
-//! | `topology`, `connection` | whom to admit and dial; which connections to keep |
-//! | `status`, `offers` | heartbeats and this node's offers; the offers of peers |
-//! | `padding` | the warm-up of new connections |
-//! | `blame`, `evidence` | offenses, budgets, bans and flooders; the store of evidence |
-//! | **Downloading** | |
-//! | `fetch`, `transfers`, `cache` | which bodies to download; the priority and lifetime of a transfer; which bodies to keep in memory |
-//! | `receive` | credit and verification of a chunk |
-//! | `pull`, `requests` | which chunks to request from whom; windows and timeouts |
-//! | `hedge` | the last chunks of a slow download |
-//! | `slow_link`, `slow_pull` | detecting a downlink that is too slow for pushes; requesting over it |
-//! | **Uploading** | |
-//! | `uplink`, `serve` | the order in which chunks are sent; the requests of peers |
-//! | `load` | the queues of both links, which steer the pacer |
-//! | **Cells** | |
-//! | `duty`, `delegation`, `duty_check` | forwarding; which member distributes a chunk; confirming a duty that was given away |
-//! | `origin`, `entry`, `standby` | how a witness enters the network; through which cell; the connections to other such cells |
-//! | `spread` | whether a witness has stopped spreading from its origin |
-//! | `feeder` | where a witness enters a cell whose parent has failed |
-//! | `offload` | requests to other cells while the own one is overloaded |
-//! | `activity`, `shared_duty` | members that do not forward; a peer that gives one duty to many members |
-//! | `sentry`, `bypass`, `handover` | a sentry's share of duties; the uplink of a private node; the witness of a private producer |
-//! | **Without a cell** | |
-//! | `routes`, `stripes` | building stripe trees; forwarding along them |
-//! | `lateness`, `first_copies`, `loss` | slow parents; failed entries, at the root; lossy paths |
-//! | `shortcuts`, `stripe_hedge` | requests beside a parent: for chunks that would be late; for the last chunks |
+//! | `chain` | commitments, the validator's calls, and delivery to it |
+//! | `peers` | connections, heartbeats and blame |
+//! | `download` | fetching, verifying and keeping chunks |
+//! | `upload` | the order and rate of sending |
+//! | `cells` | forwarding in a network with a roster |
+//! | `sentries` | private nodes and their sentries |
+//! | `mesh` | forwarding without a cell, along stripe trees |
 
-mod activity;
-mod announce;
-mod blame;
-mod bypass;
-mod cache;
-mod connection;
-mod delegation;
-mod delivery;
-mod dialer;
-mod duty;
-mod duty_check;
-mod entry;
-mod evidence;
-mod export;
-mod feeder;
-mod fetch;
-mod first_copies;
-mod handover;
-mod hedge;
-mod lateness;
-mod load;
-mod loss;
-mod offers;
-mod offload;
-mod origin;
-mod padding;
-mod pull;
-mod query;
-mod receive;
-mod requests;
-mod retention;
-mod routes;
-mod sentry;
-mod serve;
-mod shared_duty;
-mod shortcuts;
-mod slow_link;
-mod slow_pull;
-mod spread;
-mod standby;
-mod status;
-mod stripe_hedge;
-mod stripes;
-mod sync;
-mod timeline;
-mod topology;
-mod transfers;
-mod unscheduled;
-mod uplink;
-mod validator;
+mod cells;
+mod chain;
+mod download;
+mod mesh;
+mod peers;
+mod sentries;
+mod upload;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -91,12 +25,19 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
-pub(crate) use self::activity::{Activity, Round};
-pub(crate) use self::handover::Handover;
-pub(crate) use self::lateness::{ArrivalRate, Lateness};
-pub(crate) use self::loss::Loss;
-pub(crate) use self::origin::Origin;
-pub(crate) use self::padding::WarmUp;
+pub(crate) use self::cells::activity::{Activity, Round};
+pub(crate) use self::cells::origin::Origin;
+use self::cells::{activity, entry, feeder, standby};
+use self::chain::sync;
+use self::download::{cache, fetch, slow_link, slow_pull};
+pub(crate) use self::mesh::lateness::{ArrivalRate, Lateness};
+pub(crate) use self::mesh::loss::Loss;
+use self::mesh::routes;
+pub(crate) use self::peers::padding::WarmUp;
+use self::peers::{blame, dialer, status, topology};
+pub(crate) use self::sentries::handover::Handover;
+use self::sentries::{bypass, sentry};
+use self::upload::load;
 use crate::downlink::Downlink;
 use crate::ledger::Ledger;
 use crate::limits::{MILLISECOND_US, SECOND_US};
