@@ -137,6 +137,22 @@ checks. With 40 MiB and eight seeds its worst block took 980 ms in cells and 740
 The most expensive frame that was timed is an empty request that cycles through
 stored bodies of 60 MiB: 3.2 µs each, 345 ms for a whole budget (release build, 40 peers). Five others took 0.07 to 0.3 µs.
 
+### The changes after 41666e6
+
+They were read in the same way up to b753e55. No panic, unbounded growth or false blame was found. These findings come
+from reading alone. The authors of the code fixed them, and the review did not reproduce them.
+
+| Finding | Fix |
+|---|---|
+| A quarter of a cell could claim a queue age of 1.5 s, and so stop its repair | The cell's lag is capped by that of its fast members |
+| Failing dials postponed the origin's timeout without end, so it never offered the body | They postpone it up to a witness age of 1 s |
+| On slow links, members that claimed a duty cost of 0 could take every turn | A member as fast as this node keeps its turn |
+| The arrival rate of a silent parent never decayed, so the downlink seemed full | It decays |
+| The downlink's rate overflowed once 18 TB had been received | A saturating product |
+
+At b753e55 all eight fuzz targets ran for 61 s each without a finding (`FUZZ_SANITIZER=none fuzz/run 60`; `node` had 39,356 inputs).
+The `handshake` target had first died of SIGPIPE, which the daemon ignores, so `fuzz/run` now ignores it too.
+
 ### Open after the second review
 
 - A signer that keeps announcing at its rate fills the ledger in 68 minutes, if it has 8,192 scheduled heights. Catch-up
@@ -145,3 +161,5 @@ stored bodies of 60 MiB: 3.2 µs each, 345 ms for a whole budget (release build,
 - The API listener drains the body of a request without a token through a buffer of 256 KiB. It must stay private.
 - While the disk is full, the queue of records keeps one key for each evidence item that was added and removed.
 - Peers can name any pair of cells as a tree. The cache of trees holds 64 kB at 1,000 nodes, and 490 MB at 20,000, by calculation.
+- Not reproduced: two peers can fake packet loss for all paths of a mesh node. A private peer can make its sentry the
+  origin of any live witness, or keep its background transfers waiting by requesting and not reading.
