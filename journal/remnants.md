@@ -42,7 +42,7 @@ at first, so they had missed turns, and were then served last.
 | Change | Case | Before | After |
 |---|---|---|---|
 | A missed turn counts in proportion to the chunks of its round | corrupting peers | 1,215 | 1,148 |
-| The same, which finds a mostly hostile cell later | five cells, full disks | 1,007 | 1,212 |
+| The same, which finds a mostly hostile cell later | five cells, full disks | 1,019 | 1,180 |
 | Members that have sent almost nothing after two rounds are served last, without waiting for the count | the same | 1,180 | 963 |
 | Unless they report a weak uplink | 8 of 32 at 100 Mbit/s | 1,043 | 876 |
 | The turns of weak and inactive members go round, not to the least loaded | the same | 876 | 846 |
