@@ -94,3 +94,11 @@ The simulator's speed is in [simulator.md](simulator.md#speed).
 
 The histories and reports of 41 scenario files, scaled to at most about 130 nodes, and the diagnostics, reports and event counts of the random
 scenarios of seeds 0 to 199 were identical before and after the changes of the test tools, and again around those of the core.
+
+Speed did not fall. `witness-testnet run scenarios/thirty-two-processes.toml` on one otherwise idle machine with 32 AMD EPYC cores, after one
+warm-up each, in three alternating runs. The second commit has all changes since the first, not only those of this review:
+
+| Commit | Median block, ms | Worst block, ms | CPU per node and block, ms |
+|---|---|---|---|
+| 41666e6 | 336, 304, 320 | 357, 333, 332 | 251, 228, 235 |
+| b753e55 | 322, 317, 313 | 350, 339, 340 | 237, 238, 238 |
