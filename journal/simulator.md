@@ -69,7 +69,8 @@ to a random core every 100 ms. Three blocks, seconds of CPU, three runs:
 | The second row with fat LTO and one codegen unit | 38.4, 34.8, 33.5 | -10% |
 
 With ten blocks the second row took 113.1 and 107.6 s against 118.7 and 111.8 s. Only it was kept. Fat LTO would still miss the
-target, and makes the last step of every release build run on one core. The target needs fewer events, which would change the model.
+target, and makes the last step of every release build run on one core. The target probably needs fewer events, which would change the model.
+At b753e55, pinned to two cores of the same machine at a load average of 20 to 35, thirty blocks took 202 s. It was not timed while idle.
 
 **Floods took the memory.** Each flooded connection fills a 4 MiB receive buffer with requests or announcements, which unlike chunks
 are real data. With 125 nodes and 20% flooding that was 6.9 GiB. Equal messages now share one allocation: 0.24 GiB.

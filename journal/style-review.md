@@ -60,7 +60,8 @@ eight alternating runs of each (4.39 to 6.65 s, and 4.94 to 6.70 s). The daemon 
 It covered the 18,000 lines that were added after the first, and the changes that were made while it ran. It read most of the
 simulator, checker, scenario and adversary crates, the real-process backends, most of `node/`, and the daemon's path of a chunk. It did
 not read the daemon's storage, the wire codec, the client, the report's HTML, the Python code or the gossipsub benchmark, and of the
-tests mostly the names. Searches covered all Rust code: long functions, public items without a use, and the list of all words in identifiers.
+tests mostly the names. Searches covered long functions in the workspace, public items without a use, and all words in identifiers.
+Configuration keys and options were not searched again.
 
 The nine steps of a chunk matched the code. Finding a rule's owner was harder: `node/` had 37 files, and 51 by the end.
 
@@ -80,6 +81,7 @@ A search for repeated runs of six lines reported 87 pairs, and each was examined
 copy, a constant of both mock validators, was found by reading. Three pairs stay although they are copies: the list of fault kinds in the
 generator, whose order fixes the scenario of each seed; the fields of `Status` in a property test and a fuzz target, which are separate
 workspaces; and the settings of two property tests. The others are constants, fields, signatures and the first lines of tests.
+On the final code it reported 95 pairs. The new ones are of the same kinds, or region lists in the scenarios of tests.
 
 Left as it is:
 
