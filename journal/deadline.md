@@ -271,3 +271,17 @@ and was dropped.
   seven more round trips for 1 MiB (seed 407319).
 
 So lateness does not fail the sweep by default. CI runs its 300 seeds with `--deadline`.
+
+## A fixed limit of 175 Mbit/s was wrong
+
+The independent check found it, in its scenarios of 20 nodes at 200 Mbit/s. A node that had been throttled, or was only behind,
+stayed unsubscribed, because the mode ended at 227 Mbit/s. Worst block of `netns-partitions`, simulated, mean of 8 seeds:
+
+| Limit for a node that is far behind | ms |
+|---|---|
+| 40 Mbit/s, as before | 791 |
+| 175 Mbit/s | 1,947 |
+| 105 Mbit/s. Rejected: it moves the problem to slower networks | 794 |
+| A third of the fast peers' rate, within 40 and 175 Mbit/s. **Chosen** | 877 |
+
+At 100 and 150 Mbit/s the chosen rule is level with 41666e6: 982 and 910 against 973 and 896.

@@ -64,3 +64,17 @@ fn members_with_weak_uplinks_are_not_served_last() {
     let report = simulate_region(2, &groups, "");
     assert!(report.worst_last_node_ms.unwrap() < 950.0, "{:?}", report.blocks);
 }
+
+/// Its link is below the limit for pushes only while it is throttled, and as fast as all others afterwards.
+#[test]
+fn node_subscribes_again_among_equally_slow_links() {
+    let scenario = r#"
+        seed = 1
+        chain = { block_count = 5, witness_kib = [12288], producer_indexes = [0] }
+        groups = [{ region = "eu", node_count = 20, uplink_mbit = 200, downlink_mbit = 200 }]
+        faults = [{ kind = "throttle", at_ms = 100, duration_ms = 3000, mbit = 5, nodes.fraction = 0.2 }]
+        "#;
+    let report = check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap();
+    assert_eq!(report.violations, []);
+    assert!(report.blocks[4].last_node_ms.unwrap() < 900.0, "{:?}", report.blocks);
+}

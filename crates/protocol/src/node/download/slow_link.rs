@@ -18,6 +18,9 @@ use crate::{ChunkScheme, Timestamp};
 /// A link is slow if one chunk takes longer: 40 Mbit/s, or 175 Mbit/s if peers are far ahead.
 const SLOW_CHUNK_US: u64 = 13 * MILLISECOND_US;
 const OUTPACED_CHUNK_US: u64 = 3 * MILLISECOND_US;
+/// It must also be this many times slower than their links. A node that is only behind for a while
+/// would otherwise never find its link fast again.
+const OUTPACED_FACTOR: u64 = 3;
 /// Their lead is then this much more than what this node has received during the congestion.
 const LEAD_CHUNKS_MIN: u64 = 32;
 /// The peer that is compared. Most of the others may be as slow as this node.
@@ -74,7 +77,22 @@ impl<S: ChunkScheme> Node<S> {
             get_quantile(counts.map(u64::from).collect(), LEAD_PERCENTILE)
                 >= Some(u64::from(transfer.held_count) + lead_min)
         });
-        if is_outpaced { OUTPACED_CHUNK_US } else { SLOW_CHUNK_US }
+        let outpaced_us = || {
+            (OUTPACED_FACTOR * self.get_fast_peer_chunk_us())
+                .clamp(OUTPACED_CHUNK_US, SLOW_CHUNK_US)
+        };
+        if is_outpaced { outpaced_us() } else { SLOW_CHUNK_US }
+    }
+
+    /// Returns the time per chunk that a fast member reports for its uplink, or without a cell a fast peer.
+    fn get_fast_peer_chunk_us(&self) -> u64 {
+        let peers = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.is_cell_member() || !self.topology.has_cell());
+        let costs_us = peers.map(|(_, peer)| peer.duty_cost_us).collect();
+        let cost_us = get_quantile(costs_us, 100 - LEAD_PERCENTILE).unwrap_or(0);
+        cost_us / (self.topology.live_member_count as u64 + 1)
     }
 
     /// Judges the rate since the congestion began. Its first chunk was partly received before.
