@@ -3,6 +3,7 @@
 A model-run check: a language model that wrote none of the relay, the runner or the checker listed the
 promises, wrote the scenarios in `scenarios/independent/final/` with new seeds, and checked the recorded
 histories. No person has reviewed it. It changed no product code and no rule of the checker.
+[The repeated check](#the-repeated-check-with-combined-faults) has the latest results.
 
 ## The promises, and what tests them
 
@@ -145,3 +146,139 @@ The forger test runs with 10 nodes again. The cause was in the adversary: with a
 each peer always got the same kind of forgery, and one kind looks like a newer schedule, which no relay may blame.
 The kinds now rotate per connection. A second model-run reading confirmed the cause, and the test passes with 5, 7,
 10, 11, 13 and 16 nodes. The relay did not change.
+
+# The repeated check, with `combined-faults/`
+
+Again a model-run check, by a model that wrote none of the product and changed none of it. It wrote 14 scenarios with
+new seeds in `scenarios/independent/combined-faults/`. The promises, the commands, the hardware and what is not tested
+are as above, except that a simulated run at 1,000 nodes has six blocks.
+
+| Promise | New scenarios that aim at it |
+|---|---|
+| P1, P4 | `local-restarts-behind-sentries`, `local-mesh-full-size`, `sim-adversaries-at-rotation`, `sim-flapping-region` |
+| P2 | the same, `sim-faulty-sentries`, `sim-mesh-adversaries`, `netns-floods-and-partitions` |
+| P3, the deadline | all: seven with a roster at 1,000 nodes, two of them with sentries, and two fixed meshes of that size |
+| P3, late headers and schedules | `sim-private-producers`, `sim-mesh-adversaries`, both `local-` files |
+| P5 | `netns-floods-and-partitions` (70 s), `sim-adversaries-at-rotation` |
+
+There were three passes: at the release 41666e6, at b753e55, and at 974b1d5, the fix of a regression that the second
+found. The authors of the fixes knew the files and their seeds, and saw two more partial simulated runs between the first
+two passes. So the later passes also used an unseen seed: `--seed` 30,565 higher in the second, 2,891 higher in the third.
+
+Each figure is the worst block with a deadline, in milliseconds, of one run; **bold** breaks P3. "Held" is the time until
+the last relay held the witness, for scenarios with late headers. An empty cell was not run.
+
+## Simulated
+
+| Scenario | 41666e6 | b753e55 | unseen seed | 974b1d5 | unseen seed |
+|---|---|---|---|---|---|
+| `sim-adversaries-at-rotation` | **1,681** | 1,318 | 1,454 | 1,318 | 1,263 |
+| `sim-faulty-sentries` | **8,845** | **2,659** | **2,076** | **2,664** | **1,959** |
+| `sim-flapping-region` | 788 | 1,228 | 1,217 | 1,228 | 1,232 |
+| `sim-isolated-producer` | **1,978** | 1,388 | **1,520** | 1,388 | **1,647** |
+| `sim-mesh-adversaries` | 1,286 | 1,319 | 1,374 | 1,319 | 1,429 |
+| `sim-mesh-restarts` | **2,042** | 1,442 | **1,535** | 1,442 | 1,393 |
+| `sim-private-producers`, held | 1,291 | 1,325 | 1,325 | 1,325 | 1,343 |
+| `sim-successive-neighbors` | **8,140** | **1,518** | **1,590** | **1,518** | **1,513** |
+| `sim-uneven-links` | **1,592** | 1,497 | **1,555** | 1,497 | **1,543** |
+| `hosts-site-faults` | **1,537** | 1,148 | 1,063 | 1,148 | 1,262 |
+| `sim-mixed-adversaries` |  | 1,472 | 1,355 | 1,472 | 1,271 |
+| `sim-mixed-faults` |  | 1,193 | 1,210 | 1,193 | 1,103 |
+| `sim-moving-pause`, held |  | 1,323 | 1,451 | 1,288 | 1,342 |
+| `sim-partition-at-rotation` |  | 1,069 | 1,088 | 1,069 | 1,428 |
+| `sim-producer-faults` |  | 1,017 | 845 | 1,017 | 967 |
+| `sim-sentries-and-schedule` |  | 1,206 | 1,208 | 1,206 | 1,134 |
+| `sim-transit-regions` |  | 1,276 | 1,267 | 1,276 | 1,211 |
+| `hosts-blackout` |  | 824 | 814 | 824 | 800 |
+| `hosts-faults` |  | 1,260 | 1,360 | 1,157 | 1,281 |
+| `netns-adversaries` |  | **1,891** | 704 | 660 | 634 |
+| `netns-partitions` |  | 1,462 | **1,627** | 818 | 867 |
+
+The other eight `local-` and `netns-` files passed in each simulated run.
+
+| Still late at 974b1d5 | Late nodes, file's seed | Unseen seed |
+|---|---|---|
+| `sim-faulty-sentries`: the busiest nodes corrupt, trickle or are partitioned | 2, 6 and 16 in three blocks | 51, 9, 11 and 1 in four |
+| `sim-successive-neighbors`: the producer's peers fail in four groups | 34 of 799; all at 41666e6 | 14 |
+| `sim-isolated-producer`: the producer's region is paused in mid-block | none | 229 of 806 |
+| `sim-uneven-links`: a tenth is throttled and a tenth crashes | none, by 3 ms | 2 |
+
+`sim-mesh-restarts` was late at one node with the unseen seed of the second pass, which was not run at 974b1d5.
+
+## Real processes on one machine
+
+| Scenario | 41666e6 | b753e55 | 974b1d5 |
+|---|---|---|---|
+| `local-mesh-full-size`, held | 332 | 301 | 221 |
+| `local-restarts-behind-sentries`, held | 177 | 246 | 150 |
+| `netns-floods-and-partitions` | 805 | 846 | 658 |
+| `netns-sentry-partitions` | 1,080 | 1,216 | 1,069 |
+| `local-damaged-disks` |  | 438 | 403 |
+| `local-full-size` |  | 332 | 322 |
+| `local-lying-producers` |  | 911 | 919 |
+| `netns-adversaries` |  | 997 | 940 |
+| `netns-mesh` |  | **2,328** | 675 |
+| `netns-partitions` |  | **32,877** | 1,035 |
+| Load average after a run | 20 to 23 | 20 to 36 | 6 to 19 |
+
+- At b753e55 `netns-partitions` missed all 15 blocks, the first by 12 s before any fault. Two alternating runs of each
+  build, at a load of 16 to 28, gave 1,275 and 989 for 41666e6, and 3,204 and 2,126 for b753e55: a regression.
+- Load explains another part. With four such networks at once, the first block took up to 3,374 ms at 41666e6 too.
+  The delay of 12 s did not recur, and its cause was not isolated. The third pass ran on a quieter machine, so it does
+  not show how 974b1d5 behaves under that load.
+
+## 65 hosts
+
+| Run | 41666e6 | b753e55 | 974b1d5 |
+|---|---|---|---|
+| `hosts-faults`: median, worst | 978, 1,474 | 989, **1,608** | 973, 1,331 |
+| Its download ratio | 1.25 | 1.30 | 1.36 |
+| `hosts-site-faults`: median, worst | 928, 1,379 | 942, 1,205 | 944, 1,212 |
+| Its download ratio | 1.33 | 1.42 | 1.43 |
+| `hosts-blackout`: worst; always 2 `no_due_node` as above | 1,347 | 1,134 | 1,142 |
+| `hosts/three-regions-faults`: median, worst | 962, 1,157 | 897, 1,122 | |
+| `hosts/three-regions`, alternating on the same hosts: medians | 879, 863, 871 | 859, 865, 865 | |
+| Its worst blocks | 910, 897, 894 | 881, 882, 896 | |
+| `tests/power_loss.py`, 24 power losses: commitments, witnesses, signatures checked; none lost | 3,165, 532, 240 | 3,073, 520, 240 | |
+
+- The alternating runs gave each build as `--relay-binary`. Otherwise each pass had other hosts.
+- The 1,608 ms were at one node that had returned from a partition. Its relay held the witness at 1,072 ms, and the read
+  ended late while it caught up on older blocks. That partition ended up to 0.9 s after the scenario's time, so the node
+  may not have been due. It counts as a miss here. The fix at 974b1d5 did not aim at it.
+- The pause from outside began at 19.1 s in each run of `hosts-faults`, after the scenario's time.
+
+## Why the download ratio exceeds 1.3 on hosts
+
+The first guess was duplicates during repair. The traffic samples of the run with 1.35 refute it: nodes that never failed
+received one copy per block until the first restart at 43 s, and mostly 1.1 to 2.3 from then to the end.
+
+1. The runner gives a relay on a host 512 MiB of disk cache, which holds eight witnesses. The simulator uses the
+   relay's larger default, and so showed nothing.
+2. After a restart the validator posts every header that is not final. At 41666e6 the relay queued each such body that
+   was not on its disk, also those that it had delivered and evicted.
+3. Only the producer still has those. The restarted nodes stall, and their stalled offers make all other nodes fetch
+   the body again on their behalf.
+
+With `[relay] disk_cache_mib = 512` the simulator gives 1.28, and a traced node that never failed receives blocks 0 to 7
+twice. On hosts, the metrics of nine such nodes agree. For 37 blocks they completed 40 or 41 witnesses at 41666e6 and 45 to 48
+at 974b1d5, and received less than one witness of duplicates in all. So the excess is still whole old witnesses. It was
+not measured with the default disk cache on hosts.
+
+## The checker against the raw history
+
+A separate script, which shares no code with the checker, read every history. It compared each read and served root with
+the published ones, looked for two roots at a node, reads before a header, and blame of a node that was neither an adversary
+nor a faulty producer, and, in runs without a failover, recomputed each block's running nodes and their last read.
+
+- It found nothing that the checker had missed. Its first reports of blame were its own error: it took faults in the
+  file's order, and a history numbers them by time.
+- Its worst times equal the checker's, except by up to 10 ms on hosts, where it ignores the measured clock offsets.
+- It does not know links or sentries, so it could not confirm which private nodes were cut off and therefore not due.
+
+## Verdict at 974b1d5
+
+- **P1, P2, P4 and P5** held in every run of the three passes, and no power loss lost anything that was confirmed.
+- **P3** held in the last pass with real processes and on 65 hosts, and in all of `final/` with both seeds. **It does not
+  hold everywhere:** 4 of the 9 new scenarios at 1,000 nodes miss it with at least one seed, by up to 1.2 s.
+- **Targets:** 1.1 s with 20% failed is missed in most simulated runs that combine faults. The download ratio of 1.3 is missed
+  on hosts, by more than at the release. Resident memory stayed at or below 355 MiB.
