@@ -58,3 +58,9 @@ Three hundred handshakes are too costly for every failure, so they need evidence
 These seeds were also used for tuning. The margin is thin, and the checked file itself, whose strikes come in the second
 block, takes 1,518. The bottleneck is three round trips of slow start after the last strike. Neither the 300 handshakes nor
 their heartbeats were measured on real hosts, which had only 65 nodes.
+
+## What it costs
+
+A single strike on the producer's peers now starts the large dial too. `hard/lost-producer-neighbors` took 1,022 to 1,030 before
+that trigger existed, and takes 1,235 with it, in one seed; other changes lie between those runs, so the cause is likely but
+not isolated. That misses the target of 1.1 s, in exchange for a deadline that a repeated attack had missed by seconds.
