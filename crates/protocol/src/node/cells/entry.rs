@@ -73,7 +73,7 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(crate) fn get_entry_tree(&self) -> Option<TreeId> {
         let own = self.topology.membership.as_ref()?;
-        Some(TreeId { root_cell: self.entry.cell.unwrap_or(own.cell), leaf_cell: own.cell })
+        Some(TreeId { root_cell: self.get_entry_cell()?, leaf_cell: own.cell })
     }
 
     /// Returns false if a chunk that only `peer` holds must count as lost.

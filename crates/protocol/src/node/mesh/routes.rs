@@ -117,11 +117,9 @@ fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
 impl<S: ChunkScheme> Node<S> {
     /// Opens and closes tables as the chain advances.
     pub(crate) fn maintain_routes(&mut self, now: Timestamp) {
-        let turns = self.ledger.schedule.get_turns();
-        let first_index = turns.partition_point(|turn| turn.last_height < self.ledger.tip_height);
+        let turns = self.ledger.schedule.list_turns_from(self.ledger.tip_height);
         let count = if !self.topology.has_cell() { ROUTE_TABLES_MAX } else { 0 };
-        let producers: Vec<PublicKey> =
-            turns[first_index..].iter().take(count).map(|turn| turn.producer).collect();
+        let producers: Vec<PublicKey> = turns.take(count).map(|turn| turn.producer).collect();
         let is_needed = |producer: PublicKey| {
             let mut live = self.transfers.iter().filter(|transfer| transfer.is_live());
             producers.contains(&producer)

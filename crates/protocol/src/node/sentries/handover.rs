@@ -206,8 +206,7 @@ impl<S: ChunkScheme> Node<S> {
             let has_declined = first.is_some_and(|first| first.exchanges[*slot].has_declined);
             peer.is_cell_member() && peer.is_live(now) && peer.is_subscriber && !has_declined
         });
-        now < self.isolated_until
-            || (members.count() + 1) * 3 < own.plan.list_members(own.cell).len()
+        now < self.isolated_until || !own.plan.is_quorum(own.cell, members.count() + 1)
     }
 
     /// Makes a sentry the origin of a witness that a private peer hands over.
