@@ -50,6 +50,19 @@ at first, so they had missed turns, and were then served last.
 | A round counts only if this node had its own turn. Rejected | 20% corrupt | 953 | 1,102 |
 | Queued pushes are sorted again when a member's rank changes. Rejected | five cells, full disks | 964 | 963 |
 
+Further options, as the mean of all blocks:
+
+| Option | Case | Without | With |
+|---|---|---|---|
+| Nobody is served last for being idle. Rejected | 20% trickle at 1 Mbit/s, first block | 1,145 | 1,248 |
+| Only if half of the cell is idle, and no member is excused. Rejected | 70% throttled | 1,493 | 1,913 |
+| Idle means a twelfth of the share, not a quarter. Dropped: no clear gain | the same, with half of the cell | 1,913 | 1,874 |
+| A weak uplink is no excuse if its downlink has a queue. Kept | 70% throttled | 1,480 | 1,422 |
+| Members far slower than the fastest fifth have no turns. Kept | the same | 1,582 | 1,428 |
+| The origin gives such members no duties either. Rejected: little gain for another rule | the same | 1,352 | 1,297 |
+
+The case with 70% throttled stays marginal: 4 of 10 seeds were late when it was last run with several, and its test uses one that is not.
+
 A peer that trickles can claim a weak uplink too, and is then served like an honest one. That costs about 100 ms with a fifth at 50 Mbit/s.
 
 ## Open: a region of last sentries
