@@ -42,8 +42,10 @@ pub(crate) struct Entry {
     pub is_stored: bool,
     /// The validator could read the witness at some time since the start.
     pub was_available: bool,
-    /// When a transfer last began on behalf of a peer.
-    pub proxied_at: Option<Timestamp>,
+    /// The commitment was read from disk, so the validator has probably had the witness before.
+    pub is_restored: bool,
+    /// When a search last began on behalf of a peer.
+    pub searched_at: Option<Timestamp>,
 }
 
 #[derive(Debug, Default)]

@@ -100,6 +100,9 @@ pub const WARM_UP_BYTES_MAX: u64 = 2 * PADDING_BYTES_MAX as u64;
 /// zero, such a body waits for its header or for the refill.
 pub const HEADERLESS_BURST_BYTES: u64 = 384 * MIB;
 pub const HEADERLESS_BYTES_PER_S: u64 = 90 * MIB;
+/// Searches for a body on behalf of peers. Each takes a transfer for 8 s. At zero, none is started.
+pub const SEARCH_BURST_BODIES: u64 = 12;
+pub const SEARCH_BODIES_PER_S: u64 = 2;
 
 const _: () = {
     assert!(USELESS_BYTES_PER_S + CONTROL_BYTES_PER_S <= 64 * KIB);

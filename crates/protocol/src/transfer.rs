@@ -92,6 +92,8 @@ pub(crate) struct Exchange {
     pub summary: Option<Arc<ChunkSummary>>,
     pub summary_count: u32,
     pub tree: Option<TreeId>,
+    /// The offer is stalled at one chunk, as that of a search is. Such a peer imports nothing.
+    pub is_searching: bool,
     /// Chunks that were sent to the peer or received from it.
     pub exchanged: ChunkSet,
     /// The `Transfer::get_have_version` that the peer last received.

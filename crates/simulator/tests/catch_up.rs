@@ -6,8 +6,7 @@ use witness_checker::{Event, check_history};
 use witness_scenario::{Plan, Scenario};
 use witness_simulator::run_scenario;
 
-/// The readers alone need about 1.35. A download that stalls beside a holder makes all its peers fetch
-/// the body too, which costs 1.55 or more.
+/// The readers alone need about 1.3. If their peers fetched the bodies too, it would be 1.55 or more.
 #[test]
 fn only_the_reader_fetches_an_evicted_body_that_a_neighbor_holds() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");

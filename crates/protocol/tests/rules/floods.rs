@@ -67,15 +67,15 @@ fn peer_that_repeats_a_parked_request_once_is_no_flooder() {
 }
 
 #[test]
-fn stalled_flooder_makes_no_node_fetch_an_evicted_body() {
+fn stalled_flooder_makes_no_node_search_for_an_evicted_body() {
     let mut network = Network::configure_line(3);
     (network.hosts[1].config.memory_cache_bytes, network.hosts[1].has_disk_cache) =
         (4 * MIB as u64, false);
     let mut network = network.start();
     let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, MIB)).collect();
     blocks.iter().for_each(|block| network.assert_on_time(block));
-    let count_fetches = |network: &mut Network, block: &Block| {
-        let completed_count = network.get_node(1).get_counters().bodies_completed;
+    let count_fetched_bytes = |network: &mut Network, block: &Block| {
+        let received_bytes = network.get_node(1).get_counters().chunk_bytes_received;
         let id = block.get_commitment_id();
         let have = Some(Have {
             id,
@@ -86,11 +86,11 @@ fn stalled_flooder_makes_no_node_fetch_an_evicted_body() {
         });
         network.inject_message(2, 1, &Message::Status(Status { have, ..Status::default() }));
         network.advance_time(3000);
-        network.get_node(1).get_counters().bodies_completed - completed_count
+        network.get_node(1).get_counters().chunk_bytes_received - received_bytes
     };
-    assert_eq!(count_fetches(&mut network, &blocks[0]), 1);
+    assert_eq!(count_fetched_bytes(&mut network, &blocks[0]), 64 * KIB as u64);
     network.inject_message(2, 1, &Message::SyncReply(Box::default()));
-    assert_eq!(count_fetches(&mut network, &blocks[1]), 0);
+    assert_eq!(count_fetched_bytes(&mut network, &blocks[1]), 0);
 }
 
 /// Catch-up sends more offers and requests than anything else that an honest node does.

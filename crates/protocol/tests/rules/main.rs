@@ -6,6 +6,7 @@ mod budgets;
 mod commitments;
 mod connections;
 mod early_announcements;
+mod evicted_bodies;
 mod false_claims;
 mod floods;
 mod harness;

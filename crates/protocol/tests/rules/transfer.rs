@@ -218,58 +218,6 @@ fn peer_that_reads_slowly_delays_no_node() {
     }
 }
 
-/// Delivers eight blocks along a line whose last two nodes can cache only four.
-fn overfill_caches() -> (Network, Vec<Block>) {
-    let mut network = Network::configure_line(3);
-    for host in &mut network.hosts[1..] {
-        (host.config.memory_cache_bytes, host.has_disk_cache) = (4 * MIB as u64, false);
-    }
-    let mut network = network.start();
-    let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, MIB)).collect();
-    blocks.iter().for_each(|block| network.assert_on_time(block));
-    (network, blocks)
-}
-
-#[test]
-fn evicted_body_is_fetched_again_on_demand() {
-    let (mut network, blocks) = overfill_caches();
-    assert!(!network.is_delivered(2, &blocks[0]));
-    // Only the producer has the body, two hops away.
-    network.demand_witness(2, &blocks[0]);
-    network.advance_time(5000);
-    assert!(network.is_delivered(2, &blocks[0]));
-}
-
-#[test]
-fn bodies_that_await_headers_do_not_starve_catch_up() {
-    let mut network = Network::configure_line(2);
-    (network.hosts[1].config.memory_cache_bytes, network.hosts[1].has_disk_cache) =
-        (2 * MIB as u64, false);
-    let mut network = network.start();
-    let blocks: Vec<Block> = (1..=6).map(|height| Block::new(PRODUCER, height, MIB)).collect();
-    network.assert_on_time(&blocks[0]);
-    for block in &blocks[1..] {
-        network.publish_witness(block);
-        network.submit_header(0, block);
-        network.advance_time(1000);
-    }
-    network.submit_header(1, &blocks[1]);
-    network.demand_witness(1, &blocks[1]);
-    network.advance_time(DEADLINE_MS);
-    assert!(network.is_delivered(1, &blocks[1]));
-}
-
-#[test]
-fn body_that_only_a_peer_needs_is_not_stored() {
-    let (mut network, blocks) = overfill_caches();
-    network.hosts.iter_mut().for_each(|host| host.has_disk_cache = true);
-    network.demand_witness(2, &blocks[0]);
-    network.advance_time(5000);
-    let id = blocks[0].get_commitment_id();
-    assert!(network.hosts[2].stored_bodies.contains_key(&id));
-    assert!(!network.hosts[1].stored_bodies.contains_key(&id));
-}
-
 #[test]
 fn private_producer_and_validator_work_through_sentries() {
     let mut network = Network::configure_managed(10);

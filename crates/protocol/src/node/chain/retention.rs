@@ -21,6 +21,7 @@ impl<S: ChunkScheme> Node<S> {
                 let entry = self.ledger.entries.entry(key).or_default();
                 entry.choice = Some((id, announcement));
                 entry.acceptance = Acceptance::Accepted;
+                entry.is_restored = true;
                 entry.is_stored = stored.bodies.contains(&id);
             }
         }

@@ -191,10 +191,10 @@ impl<S: ChunkScheme> Node<S> {
             self.close_transfer(transfer_index, false);
         }
         // The body is in memory already and cannot be fetched, so it is kept even without room.
+        self.cache.remove(&id);
         self.reserve_memory(now, commitment.witness_len, self.get_priority(&key, true), false);
-        self.cache.insert_empty(now, id, &commitment);
-        let body = self.cache.get_mut(&id).expect("the body was just inserted");
-        body.is_pinned = true;
+        let body = self.cache.reserve_body(now, id, &commitment);
+        (body.is_pinned, body.is_proxy) = (true, false);
         for (index, chunk) in (0..).zip(chunks) {
             body.insert_chunk(index, chunk);
         }

@@ -37,7 +37,7 @@ pub(crate) struct Body<V> {
     pub chunks: Vec<Option<V>>,
     /// The chunks below this index are present.
     pub prefix_count: u32,
-    /// The whole length is reserved from the start.
+    /// A download reserves the whole length from its start. A search reserves nothing.
     cost_bytes: u64,
     used_at: Timestamp,
     protected_until: Timestamp,
@@ -50,6 +50,10 @@ pub(crate) struct Body<V> {
 impl<V> Body<V> {
     pub fn is_complete(&self) -> bool {
         self.prefix_count as usize == self.chunks.len()
+    }
+
+    pub fn is_search(&self) -> bool {
+        self.cost_bytes == 0
     }
 
     /// Returns true if `prefix_count` grew.
@@ -93,23 +97,42 @@ impl<V> Cache<V> {
         self.bodies.get_mut(id)
     }
 
-    pub fn insert_empty(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment) {
+    /// Inserts an empty body for a search, which holds at most one chunk.
+    pub fn insert_unreserved(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment) {
         let chunk_count = commitment.get_chunk_count() as usize;
         let body = Body {
             chunks: std::iter::repeat_with(|| None).take(chunk_count).collect(),
             prefix_count: 0,
-            cost_bytes: commitment.witness_len.max(BODY_COST_BYTES_MIN),
+            cost_bytes: 0,
             used_at: now,
             protected_until: 0,
             is_pinned: false,
-            is_proxy: false,
+            is_proxy: true,
         };
         self.remove(&id);
-        self.used_bytes += body.cost_bytes;
         self.bodies.insert(id, body);
     }
 
-    fn remove(&mut self, id: &CommitmentId) {
+    /// Returns the body, with its whole length counted. It is inserted if necessary.
+    pub fn reserve_body(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        commitment: &Commitment,
+    ) -> &mut Body<V> {
+        if !self.bodies.contains_key(&id) {
+            self.insert_unreserved(now, id, commitment);
+        }
+        let body = self.bodies.get_mut(&id).expect("the body was just inserted");
+        if body.is_search() {
+            body.cost_bytes = commitment.witness_len.max(BODY_COST_BYTES_MIN);
+            body.used_at = now;
+            self.used_bytes += body.cost_bytes;
+        }
+        body
+    }
+
+    pub fn remove(&mut self, id: &CommitmentId) {
         self.used_bytes -= self.bodies.remove(id).map_or(0, |body| body.cost_bytes);
     }
 }
@@ -133,7 +156,7 @@ impl<S: ChunkScheme> Node<S> {
             return true;
         }
         let mut candidates: Vec<_> = (self.cache.bodies.iter())
-            .filter(|(id, body)| !body.is_pinned && !self.is_entering(id))
+            .filter(|(id, body)| !(body.is_pinned || body.is_search() || self.is_entering(id)))
             .filter_map(|(id, body)| {
                 let rank = self.rank_eviction(now, id, body, priority, is_catch_up)?;
                 Some((rank, body.used_at, *id, body.cost_bytes))

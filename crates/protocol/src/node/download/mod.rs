@@ -3,6 +3,7 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `fetch` | which bodies to download |
+//! | `search` | finding a body that no peer holds, and who relays it |
 //! | `transfers` | the priority and lifetime of a transfer |
 //! | `cache` | which bodies to keep in memory |
 //! | `receive` | credit and verification of a chunk |
@@ -18,6 +19,7 @@ pub(super) mod hedge;
 pub(super) mod pull;
 mod receive;
 pub(super) mod requests;
+pub(super) mod search;
 pub(super) mod slow_link;
 pub(super) mod slow_pull;
 mod transfers;

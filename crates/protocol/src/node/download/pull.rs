@@ -237,7 +237,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             let is_receiving = exchange.summary_count > 0
                 || ((transfer.held_count == 0 || is_background) && exchange.summary.is_some());
-            if is_member && is_receiving && !peer.is_recovering(now) {
+            if is_member && is_receiving && !exchange.is_searching && !peer.is_recovering(now) {
                 scan.reliable_members.push(peer.identity);
             }
         }
@@ -275,6 +275,9 @@ impl<S: ChunkScheme> Node<S> {
         let mut request_count_max = (get_request_window(now, peer))
             .saturating_sub(exchange.open_requests.len())
             .min(self.downlink.get_request_allowance(now));
+        if !transfer.is_live() {
+            request_count_max = request_count_max.min(self.get_background_allowance());
+        }
 
         if scan.overdue_us.is_some() && !is_import {
             let share = REPAIR_PASS_CHUNKS / (scan.reliable_members.len() + 1);

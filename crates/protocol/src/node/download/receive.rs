@@ -2,6 +2,7 @@
 
 use witness_commitment::CommitmentId;
 
+use super::search::PROBE_INDEX;
 use crate::node::peers::blame::{Outcome, Usefulness};
 use crate::node::{Node, TransferIndex};
 use crate::peer::{Slot, Subscription};
@@ -64,9 +65,11 @@ impl<S: ChunkScheme> Node<S> {
 
     /// A chunk without credit is discarded unverified. It is no offense, because a reply to a
     /// request that a `Decline` voided looks the same.
-    fn has_credit(&self, Arrival { transfer_index, slot, was_requested, .. }: Arrival) -> bool {
+    fn has_credit(&self, arrival: Arrival) -> bool {
+        let Arrival { transfer_index, slot, index, was_requested, .. } = arrival;
         !self.transfers[transfer_index].exchanges[slot].is_corrupt
             && (was_requested || self.peers[slot].subscription != Subscription::Withdrawn)
+            && (index == PROBE_INDEX || !self.is_search(transfer_index))
     }
 
     /// Ends the exchange with the sender of a chunk that failed verification, and asks other peers.

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 
 use witness_commitment::CommitmentId;
 
+use super::search::SEARCH_US;
 use crate::ledger::Acceptance;
 use crate::limits::*;
 use crate::node::peers::blame::Usefulness;
@@ -19,6 +20,9 @@ use crate::*;
 const LIVE_BYTES_PER_S: u64 = 50 * MIB;
 /// A background transfer without progress or use for this long is closed.
 pub(crate) const CLOSE_US: u64 = 2 * SECOND_US;
+/// The open requests of all background transfers. The windows of dozens of holders would together
+/// overflow the downlink, and their replies cannot be recalled when a live block begins.
+const BACKGROUND_REQUESTS_MAX: usize = 160;
 
 impl<S: ChunkScheme> Node<S> {
     pub(crate) fn get_priority(&self, key: &CommitmentKey, is_live: bool) -> Priority {
@@ -115,7 +119,11 @@ impl<S: ChunkScheme> Node<S> {
     /// opens the transfer again.
     pub(crate) fn close_transfer(&mut self, transfer_index: TransferIndex, is_body_gone: bool) {
         self.record_all_sources(transfer_index);
+        let is_search = self.is_search(transfer_index);
         let transfer = self.transfers.remove(transfer_index);
+        if is_search {
+            self.cache.remove(&transfer.id);
+        }
         for slot in self.peers.list_slots() {
             let exchange = &transfer.exchanges[slot];
             let is_waiting = !exchange.servable.is_empty()
@@ -153,6 +161,14 @@ impl<S: ChunkScheme> Node<S> {
         })
     }
 
+    /// Returns how many more chunks the background transfers may request.
+    pub(crate) fn get_background_allowance(&self) -> usize {
+        let transfers = self.transfers.iter().filter(|transfer| !transfer.is_live());
+        let requests = transfers.flat_map(|it| &it.exchanges).flat_map(|it| &it.open_requests);
+        BACKGROUND_REQUESTS_MAX
+            .saturating_sub(requests.filter(|request| !request.is_expired).count())
+    }
+
     pub(crate) fn update_priorities(&mut self, now: Timestamp) {
         for transfer_index in 0..self.transfers.len() {
             let transfer = &self.transfers[transfer_index];
@@ -165,18 +181,23 @@ impl<S: ChunkScheme> Node<S> {
     pub(crate) fn maintain_transfers(&mut self, now: Timestamp) {
         self.update_priorities(now);
         for transfer_index in (0..self.transfers.len()).rev() {
+            self.maintain_search(now, transfer_index);
             let is_preempted = self.is_preempted(transfer_index);
+            let is_search = self.is_search(transfer_index);
             let transfer = &mut self.transfers[transfer_index];
             if is_preempted && !transfer.is_stalled && transfer.held_count > 0 {
                 transfer.progressed_at = now;
             }
             let key = transfer.get_key();
-            let has_timed_out = transfer.has_timed_out(now);
+            let has_timed_out =
+                transfer.has_timed_out(now) || (is_search && !transfer.is_complete());
             let is_changed =
                 std::mem::replace(&mut transfer.is_stalled, has_timed_out) != has_timed_out;
             let active_at =
                 if transfer.is_complete() { transfer.used_at } else { transfer.progressed_at };
-            if !transfer.is_live() && now > active_at + CLOSE_US {
+            let close_at =
+                if is_search { transfer.opened_at + SEARCH_US } else { active_at + CLOSE_US };
+            if !transfer.is_live() && now > close_at {
                 self.fail_fetch(now, key);
                 self.close_transfer(transfer_index, false);
             } else if is_changed {

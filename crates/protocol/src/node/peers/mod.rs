@@ -15,7 +15,7 @@ pub(super) mod blame;
 mod connection;
 pub(super) mod dialer;
 mod evidence;
-mod offers;
+pub(super) mod offers;
 pub(super) mod padding;
 pub(super) mod status;
 pub(super) mod topology;

@@ -1,10 +1,33 @@
 //! The offers of peers, which arrive in their heartbeats.
 
 use super::blame::{Outcome, Usefulness, build_malformed};
+use crate::node::download::search::PROBE_INDEX;
 use crate::node::{Node, TransferIndex};
 use crate::peer::Slot;
-use crate::transfer::Offer;
+use crate::transfer::{Offer, Transfer};
 use crate::*;
+
+/// Queues the missing chunks that the peer in `slot` offers beyond `previous`. A search needs only one.
+pub(crate) fn queue_offers<V>(
+    now: Timestamp,
+    transfer: &mut Transfer<V>,
+    slot: Slot,
+    previous: Option<&ChunkSummary>,
+    is_search: bool,
+) {
+    let (is_complete, exchange) = (transfer.is_complete(), &mut transfer.exchanges[slot]);
+    let Some(summary) = exchange.summary.as_deref().filter(|_| !is_complete) else { return };
+    let (word_count, mask) =
+        if is_search { (1, 1 << PROBE_INDEX) } else { (summary.get_word_count(), u64::MAX) };
+    for word_index in previous.map_or(0, |previous| previous.full_word_count as usize)..word_count {
+        let known = previous.map_or(0, |previous| previous.get_word(word_index));
+        let bits =
+            summary.get_word(word_index) & mask & !known & !transfer.held.get_word(word_index);
+        if bits != 0 && exchange.offers.len() < transfer.chunk_count as usize {
+            exchange.offers.push_back(Offer { offered_at: now, word_index, bits });
+        }
+    }
+}
 
 impl<S: ChunkScheme> Node<S> {
     pub(crate) fn receive_have(&mut self, now: Timestamp, slot: Slot, have: Have) -> Outcome {
@@ -52,6 +75,7 @@ impl<S: ChunkScheme> Node<S> {
         slot: Slot,
         have: Have,
     ) -> bool {
+        let is_search = self.is_search(transfer_index);
         let transfer = &mut self.transfers[transfer_index];
         let summary_count = have.chunks.count_chunks() as u32;
         if summary_count < transfer.chunk_count && !have.is_stalled {
@@ -60,31 +84,22 @@ impl<S: ChunkScheme> Node<S> {
         if self.peers[slot].is_cell_member() || transfer.tree.is_none() {
             transfer.tree = transfer.tree.or(have.tree);
         }
-        let (is_complete, exchange) = (transfer.is_complete(), &mut transfer.exchanges[slot]);
+        let exchange = &mut transfer.exchanges[slot];
         exchange.has_declined = false;
         exchange.tree = have.tree;
+        exchange.is_searching = have.is_stalled && summary_count == 1;
         // Offers only grow until a `Decline`, which bounds the queue of offers by the chunk count.
         if exchange.is_corrupt
             || (exchange.summary.is_some() && summary_count <= exchange.summary_count)
         {
             return false;
         }
-        let previous = exchange.summary.as_deref();
-        if !is_complete {
-            let first_word = previous.map_or(0, |previous| previous.full_word_count as usize);
-            for word_index in first_word..have.chunks.get_word_count() {
-                let known = previous.map_or(0, |previous| previous.get_word(word_index));
-                let bits =
-                    have.chunks.get_word(word_index) & !known & !transfer.held.get_word(word_index);
-                if bits != 0 && exchange.offers.len() < transfer.chunk_count as usize {
-                    exchange.offers.push_back(Offer { offered_at: now, word_index, bits });
-                }
-            }
-        }
+        let previous = exchange.summary.replace(have.chunks);
+        exchange.summary_count = summary_count;
+        queue_offers(now, transfer, slot, previous.as_deref(), is_search);
         // An honest peer answers the announcement with an empty offer, before it gets any chunk.
         let is_first_offer =
             previous.is_none() && self.peers[slot].connected_at < transfer.progressed_at;
-        (exchange.summary, exchange.summary_count) = (Some(have.chunks), summary_count);
         self.check_offer(now, transfer_index, slot, is_first_offer);
         true
     }

@@ -1,0 +1,128 @@
+//! Bodies that were evicted are fetched again, through as few nodes as possible.
+
+use crate::harness::*;
+
+/// Delivers eight blocks in a network where only the producer can cache more than four.
+fn overfill_caches(mut network: Network) -> (Network, Vec<Block>) {
+    for host in &mut network.hosts[1..] {
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (4 * MIB as u64, false);
+    }
+    let mut network = network.start();
+    let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    (network, blocks)
+}
+
+/// Demands `block` at `node` once a second, as a waiting client does.
+fn demand_for_seconds(network: &mut Network, node: usize, block: &Block, second_count: usize) {
+    for _ in 0..second_count {
+        network.demand_witness(node, block);
+        network.advance_time(1000);
+    }
+}
+
+fn list_completed_counts(network: &Network) -> Vec<u64> {
+    let nodes = 0..network.hosts.len();
+    nodes.map(|node| network.get_node(node).get_counters().bodies_completed).collect()
+}
+
+#[test]
+fn only_the_nodes_on_one_path_relay_an_evicted_body() {
+    // Nodes 1, 2 and 3 each join the holder to node 4. Node 6 is behind the reader.
+    let links = [(0, 1), (0, 2), (0, 3), (1, 4), (2, 4), (3, 4), (4, 5), (5, 6)];
+    let (mut network, blocks) = overfill_caches(Network::configure_mesh(7, &links));
+    demand_for_seconds(&mut network, 5, &blocks[0], 20);
+    assert!(network.is_delivered(5, &blocks[0]));
+    let counts = list_completed_counts(&network);
+    assert_eq!(counts[1..4].iter().sum::<u64>(), 3 * 8 + 1);
+    assert_eq!(counts[4..], [9, 9, 8]);
+}
+
+#[test]
+fn evicted_body_crosses_a_long_line() {
+    let (mut network, blocks) = overfill_caches(Network::configure_line(20));
+    demand_for_seconds(&mut network, 19, &blocks[0], 12);
+    assert!(network.is_delivered(19, &blocks[0]));
+}
+
+#[test]
+fn relay_that_withholds_all_but_the_first_chunk_is_replaced() {
+    for withholder in [1, 2] {
+        let links = [(0, 1), (0, 2), (1, 3), (2, 3)];
+        let (mut network, blocks) = overfill_caches(Network::configure_mesh(4, &links));
+        network.hosts[withholder].is_faulty = true;
+        network.set_filter(
+            withholder,
+            |_, message| !matches!(message, Message::Chunk { chunk, .. } if chunk.index > 0),
+        );
+        demand_for_seconds(&mut network, 3, &blocks[0], 5);
+        assert!(network.is_delivered(3, &blocks[0]), "withholder is {withholder}");
+    }
+}
+
+#[test]
+fn search_for_a_body_that_no_node_holds_ends() {
+    let links = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 1), (4, 5)];
+    let (mut network, blocks) = overfill_caches(Network::configure_mesh(6, &links));
+    network.crash_node(PRODUCER);
+    demand_for_seconds(&mut network, 5, &blocks[0], 5);
+    network.crash_node(5);
+    network.advance_time(20_000);
+    network.record_messages(2);
+    network.advance_time(60_000);
+    assert_eq!(network.hosts[2].count_sent(|sent| matches!(sent, Message::Decline { .. })), 0);
+}
+
+#[test]
+fn restarted_node_fetches_no_old_body_for_a_repeated_header() {
+    let (mut network, mut blocks) = overfill_caches(Network::configure_line(2));
+    blocks.extend((9..=12).map(|height| Block::new(PRODUCER, height, MIB)));
+    blocks[8..].iter().for_each(|block| network.assert_on_time(block));
+    network.advance_time(5000);
+    network.restart_node(1);
+    blocks[..4].iter().for_each(|block| network.submit_header(1, block));
+    network.advance_time(5000);
+    assert_eq!(list_completed_counts(&network)[1], 0);
+    demand_for_seconds(&mut network, 1, &blocks[0], 1);
+    assert!(network.is_delivered(1, &blocks[0]));
+}
+
+#[test]
+fn evicted_body_is_fetched_again_on_demand() {
+    let (mut network, blocks) = overfill_caches(Network::configure_line(3));
+    assert!(!network.is_delivered(2, &blocks[0]));
+    // Only the producer has the body, two hops away.
+    network.demand_witness(2, &blocks[0]);
+    network.advance_time(5000);
+    assert!(network.is_delivered(2, &blocks[0]));
+}
+
+#[test]
+fn bodies_that_await_headers_do_not_starve_catch_up() {
+    let mut network = Network::configure_line(2);
+    (network.hosts[1].config.memory_cache_bytes, network.hosts[1].has_disk_cache) =
+        (2 * MIB as u64, false);
+    let mut network = network.start();
+    let blocks: Vec<Block> = (1..=6).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    network.assert_on_time(&blocks[0]);
+    for block in &blocks[1..] {
+        network.publish_witness(block);
+        network.submit_header(0, block);
+        network.advance_time(1000);
+    }
+    network.submit_header(1, &blocks[1]);
+    network.demand_witness(1, &blocks[1]);
+    network.advance_time(DEADLINE_MS);
+    assert!(network.is_delivered(1, &blocks[1]));
+}
+
+#[test]
+fn body_that_only_a_peer_needs_is_not_stored() {
+    let (mut network, blocks) = overfill_caches(Network::configure_line(3));
+    network.hosts.iter_mut().for_each(|host| host.has_disk_cache = true);
+    network.demand_witness(2, &blocks[0]);
+    network.advance_time(5000);
+    let id = blocks[0].get_commitment_id();
+    assert!(network.hosts[2].stored_bodies.contains_key(&id));
+    assert!(!network.hosts[1].stored_bodies.contains_key(&id));
+}
