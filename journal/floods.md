@@ -132,15 +132,18 @@ true in the rule tests, where the producer then waited 400 ms to serve requests,
 Surplus commitments now count half for it. Letting all useless frames count half cost a replay flood's first block 19 to 161 ms
 in three seeds, and was reverted.
 
-Beyond about 30,000 the reads pause, and that stays. With six real processes, 8 MiB blocks and 28,000 commitments the next
+Beyond about 30,000 the reads paused. With six real processes, 8 MiB blocks and 28,000 commitments the next
 block took 50 ms, and with 50,000 it took 13.3 s.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
 | Read on to the next block | It is behind the surplus in one TLS stream, and P5 forbids reading more than 82,000 in a minute |
 | Spend the rest of the 16 MiB on surplus | It moves the threshold to 60,000, for one more budget. Surplus is not verified, so any peer could spend it |
-| Close the connection, which discards the backlog | Useless traffic never disconnects, because an honest peer can cause it |
-| The sender reconnects | It works today (`producer_beyond_its_budget_is_read_again_once_it_reconnects`). A relay does not do it by itself, because it signs at most four blocks for a height and never gets there |
+| Close the connection, which discards the backlog | Not for useless traffic in general, because an honest peer can cause it. And a new connection would get the rest of the flood |
+| The sender reconnects | It works, but a relay does not do it by itself, because it signs at most four blocks for a height and never gets there |
+| Make the surplus an offense | The ban would outlast the block, and mark the producer as a flooder for 30 s |
+| After 1,024 in a row for one full height, which no relay sends, pause at 92% of the budget and close when the next block is due (kept) | With 50,000 the next block took 1,037 ms and the one after it 564, because the new connection got no subscription |
+| And a new connection is subscribed unless it is beyond the threshold of withdrawal (kept) | 96 and 81 ms; 120 and 68 with 100,000; 122 and 60 with a million |
 
 ## The end of a pause
 

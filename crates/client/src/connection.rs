@@ -104,9 +104,10 @@ async fn connect_socket(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?;
-    // A system default of BBR would pace a publish with timers (`journal/daemon-cpu.md`).
+    // A system default of BBR would pace a publish with timers (`journal/daemon-cpu.md`). A kernel
+    // may refuse Reno, which costs only speed.
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+    let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"reno");
     socket.connect(address).await
 }
 

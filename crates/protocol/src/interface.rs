@@ -260,6 +260,8 @@ pub enum CloseReason {
     ConnectionLimit,
     #[error("nothing was received within the idle timeout")]
     IdleTimeout,
+    #[error("a backlog of surplus commitments would delay the producer's next block")]
+    SurplusBacklog,
     #[error("the topology no longer needs it")]
     Unneeded,
     #[error("the peer exceeded its budget of invalid bytes")]

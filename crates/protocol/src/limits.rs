@@ -32,7 +32,7 @@ pub const HEADERS_MAX: usize = 2 * COMMITMENTS_MAX;
 pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
 /// Beyond it, the oldest item of the offender with the most items is removed.
 pub const EVIDENCE_ITEMS_MAX: usize = 1024;
-/// Beyond it, the oldest timeline is removed.
+/// Beyond it, the timeline farthest from the tip is removed.
 pub const TIMELINES_MAX: usize = 512;
 /// Announcements of one peer's catch-up reply that wait for the schedule: half an hour of blocks.
 /// Those of lower heights are dropped, and requested again when the schedule arrives.

@@ -7,7 +7,7 @@ use witness_commitment::PublicKey;
 
 use crate::delay::{DELAY_US_MAX, DelayEstimator};
 use crate::limits::*;
-use crate::node::{Activity, Lateness, Loss, WarmUp};
+use crate::node::{Activity, Lateness, Loss, Surplus, WarmUp};
 use crate::ranking::Ranking;
 use crate::token_bucket::TokenBucket;
 use crate::{Bypass, ConnectionId, PeerRole, Timestamp};
@@ -156,6 +156,7 @@ pub(crate) struct Peer {
     /// gave a duty as the producer's relay.
     pub depended_at: Option<Timestamp>,
     pub sync: SyncState,
+    pub surplus: Surplus,
     pub warm_up: WarmUp,
     pub padding_credit_bytes: u32,
     pub padding_owed_bytes: u32,
@@ -203,6 +204,7 @@ impl Peer {
             request_window: None,
             depended_at: None,
             sync: SyncState::default(),
+            surplus: Surplus::default(),
             warm_up: WarmUp::default(),
             padding_credit_bytes: 0,
             padding_owed_bytes: 0,

@@ -23,6 +23,8 @@ const REGION_SIZE_MIN: usize = 4;
 /// Links from each member into an adjacent cell. With 20% of the nodes down, 0.2% of the members
 /// lose all four.
 const LINKS_PER_MEMBER: usize = 4;
+/// Peers can name any pair of cells. Beyond this many trees, a further leaf cell is ignored.
+const TREES_PER_ROOT_MAX: usize = 64;
 
 /// Costs in milliseconds by which a tree is chosen. The roster has no distances, so they are
 /// typical values for a 60 MiB witness at 1 Gbit/s.
@@ -42,8 +44,15 @@ struct Cell {
     /// Roster indexes.
     members: Vec<usize>,
     neighbors: BTreeSet<u16>,
-    /// The trees that have this cell as their root, by `TreeId::leaf_cell`. Each is the parent of every cell.
-    trees: OnceLock<Vec<OnceLock<Vec<u16>>>>,
+    /// The trees that have this cell as their root. The first has no other leaf cell.
+    trees: OnceLock<Box<[OnceLock<Tree>; TREES_PER_ROOT_MAX]>>,
+}
+
+#[derive(Debug)]
+struct Tree {
+    leaf_cell: u16,
+    /// By cell.
+    parents: Vec<u16>,
 }
 
 #[derive(Debug)]
@@ -174,8 +183,15 @@ impl Plan {
     /// cell that is not in this plan.
     pub fn get_tree(&self, id: TreeId) -> Option<&[u16]> {
         let root = self.cells.get(usize::from(id.root_cell))?;
-        let trees = root.trees.get_or_init(|| vec![OnceLock::new(); self.cells.len()]);
-        Some(trees.get(usize::from(id.leaf_cell))?.get_or_init(|| self.compute_tree(id)))
+        self.cells.get(usize::from(id.leaf_cell))?;
+        let [plain, others @ ..] =
+            &**root.trees.get_or_init(|| Box::new([const { OnceLock::new() }; TREES_PER_ROOT_MAX]));
+        let build_tree =
+            |leaf_cell| Tree { leaf_cell, parents: self.compute_tree(TreeId { leaf_cell, ..id }) };
+        let with_leaf = (others.iter().take_while(|_| id.leaf_cell != id.root_cell))
+            .map(|tree| tree.get_or_init(|| build_tree(id.leaf_cell)))
+            .find(|tree| tree.leaf_cell == id.leaf_cell);
+        Some(&with_leaf.unwrap_or_else(|| plain.get_or_init(|| build_tree(id.root_cell))).parents)
     }
 
     pub fn list_children(&self, id: TreeId, cell: u16) -> impl Iterator<Item = u16> {

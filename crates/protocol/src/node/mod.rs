@@ -34,6 +34,7 @@ pub(crate) use self::mesh::lateness::{ArrivalRate, Lateness};
 pub(crate) use self::mesh::loss::Loss;
 use self::mesh::routes;
 pub(crate) use self::peers::padding::WarmUp;
+pub(crate) use self::peers::surplus::Surplus;
 use self::peers::{blame, dialer, status, topology};
 pub(crate) use self::sentries::handover::Handover;
 use self::sentries::{bypass, sentry};

@@ -110,3 +110,13 @@ fn order_of_the_roster_and_letter_case_of_regions_do_not_matter() {
     edited.iter_mut().step_by(2).for_each(|node| node.region.make_ascii_uppercase());
     assert_eq!(list_links(&nodes), list_links(&edited));
 }
+
+#[test]
+fn ignores_further_leaf_cells_once_a_root_has_its_limit_of_trees() {
+    let plan = Plan::new(&build_nodes(3000, LAYOUTS[1]));
+    let get_address =
+        |leaf_cell| plan.get_tree(TreeId { root_cell: 0, leaf_cell }).unwrap().as_ptr();
+    let addresses: BTreeSet<_> = (0..plan.cells.len() as u16).rev().map(get_address).collect();
+    assert!(plan.cells.len() > TREES_PER_ROOT_MAX);
+    assert_eq!(addresses.len(), TREES_PER_ROOT_MAX);
+}

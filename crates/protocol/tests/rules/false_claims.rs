@@ -97,3 +97,27 @@ fn false_claims_delay_no_block_in_a_fixed_mesh() {
     let links: Vec<_> = (0..NODE_COUNT).flat_map(list_links).collect();
     assert_on_time_beside_false_claims(Network::configure_mesh(NODE_COUNT, &links));
 }
+
+/// Node 9 gets each chunk early from an accomplice, and hands one to its sentry every 50 ms.
+#[test]
+fn private_peer_cannot_delay_its_sentry_by_handing_over_a_foreign_witness() {
+    let mut network = Network::configure_managed(10);
+    let roster = Network::build_roster(1, 0..9);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    network.hosts[9].config.roster = None;
+    network.hosts[9].add_peer(8);
+    network.hosts[9].is_faulty = true;
+    network.hosts[8].config.private_peers.push(get_identity(9));
+    let mut network = network.start();
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    let block = Block::new(PRODUCER, 2, 40 * MIB);
+    network.publish_block(&block);
+    for chunk in block.chunks.iter().rev().take(DEADLINE_MS as usize / 50) {
+        let duty = Some(Duty { is_handover: true, ..Duty::default() });
+        let message = Message::Chunk { id: block.get_commitment_id(), duty, chunk: chunk.to_raw() };
+        network.advance_time(10);
+        network.inject_message(9, 8, &message);
+        network.advance_time(40);
+    }
+    network.assert_delivered(&block);
+}

@@ -148,11 +148,24 @@ fn producer_still_pushes_after_surplus_commitments_within_its_budget() {
 }
 
 #[test]
-fn producer_beyond_its_budget_is_read_again_once_it_reconnects() {
+fn next_block_is_on_time_after_surplus_commitments_beyond_the_budget() {
     let mut network = start_after_surplus(60_000);
+    network.advance_time(1000);
     assert!(network.hosts[1].read_byte_counts[&PRODUCER] < 8 * MIB as u64);
-    network.restart_node(PRODUCER);
     network.assert_on_time(&Block::new(PRODUCER, 2, 8 * MIB));
+    network.assert_no_evidence();
+}
+
+#[test]
+fn commitments_for_future_heights_displace_no_timeline_near_the_tip() {
+    let mut network = start_with_later_signer();
+    for announcement in sign_announcements(SIGNER, 100..700) {
+        network.inject_message(SIGNER, 1, &build_announce(announcement));
+    }
+    (2..=4).for_each(|height| network.assert_on_time(&Block::new(PRODUCER, height, KIB)));
+    for height in 1..=4 {
+        assert_eq!(network.get_node(1).list_timelines(height).len(), 1, "height is {height}");
+    }
 }
 
 #[test]

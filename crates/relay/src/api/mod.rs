@@ -10,6 +10,7 @@ mod monitoring;
 mod pauses;
 mod publish;
 mod read;
+mod read_priority;
 mod read_times;
 mod response_slots;
 mod server;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
-use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
@@ -34,6 +35,7 @@ use witness_protocol::BlockId;
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
 use self::pauses::Pauses;
+use self::read_priority::ReadPriority;
 use self::read_times::ReadTimes;
 use self::response_slots::ResponseSlots;
 use self::upload::UploadBudget;
@@ -60,6 +62,7 @@ struct Api {
     upload_budget: UploadBudget,
     response_slots: ResponseSlots,
     disk_read_slots: Semaphore,
+    read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
 }
@@ -75,6 +78,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
         disk_read_slots: Semaphore::new(witness_body::DISK_READS_MAX),
+        read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
     });
@@ -135,8 +139,8 @@ fn build_api_routes() -> Router<Arc<Api>> {
 /// Checks the token, and gives every response its `Relay-Instance` and its count in the metrics.
 async fn handle_request(State(api): ApiState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let mut response = if !request.uri().path().starts_with("/v1") || api.has_valid_token(&request)
-    {
+    let has_token = api.has_valid_token(&request);
+    let mut response = if has_token || !request.uri().path().starts_with("/v1") {
         next.run(request).await
     } else {
         let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \
@@ -144,6 +148,10 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
         let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
         ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
     };
+    if !has_token {
+        // Otherwise anyone could grow the buffers of every connection, by pipelining or by a body.
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     let instance = HeaderValue::from_str(&api.instance).expect("the instance is hexadecimal");
     response.headers_mut().insert(INSTANCE_HEADER, instance);
     let route = route.as_ref().map_or("other", MatchedPath::as_str);

@@ -33,6 +33,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A drain fills its connection's buffer, and needs no token. Beyond this many, the connection closes.
+static DRAIN_SLOTS: Semaphore = Semaphore::const_new(16);
 
 /// Ends the connection of a request, even if the socket is full. Every request has one as an extension.
 #[derive(Clone, Default)]
@@ -114,8 +116,13 @@ impl Body for DrainingBody {
 
 impl Drop for DrainingBody {
     fn drop(&mut self) {
-        if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream()) {
-            let drain = async move { while let Some(Ok(_)) = body.frame().await {} };
+        if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream())
+            && let Ok(slot) = DRAIN_SLOTS.try_acquire()
+        {
+            let drain = async move {
+                while let Some(Ok(_)) = body.frame().await {}
+                drop(slot);
+            };
             tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, drain));
         }
     }

@@ -59,6 +59,7 @@ impl WitnessReader {
     async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
         let chunk_count = self.commitment.get_chunk_count();
         while self.batch.is_empty() && self.next_index < chunk_count {
+            self.api.apply_read_priority(self.block, self.next_index).await;
             self.batch = self.fetch_batch().await?.into();
             self.slot.record_progress();
         }

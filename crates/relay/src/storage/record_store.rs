@@ -25,6 +25,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Receives the result of the next commit.
 pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
 
+/// The latest record of each key, or `None` to remove it.
+type Records = BTreeMap<String, Option<Record>>;
+
 /// The records that the store's thread has not yet taken.
 #[derive(Default)]
 pub(crate) struct RecordQueue {
@@ -35,8 +38,7 @@ pub(crate) struct RecordQueue {
 
 #[derive(Default)]
 struct QueueState {
-    /// The latest record of each key, or `None` to remove it.
-    records: BTreeMap<String, Option<Record>>,
+    records: Records,
     sync_requests: Vec<SyncRequest>,
     is_closed: bool,
 }
@@ -65,7 +67,7 @@ impl RecordQueue {
         let is_removal = matches!(record, Record::Prune(_) | Record::RemoveEvidence(_));
         let value = (!is_removal).then_some(record);
         self.update_state(|state| {
-            state.records.extend(keys.into_iter().map(|key| (key, value.clone())));
+            merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));
         });
     }
 
@@ -139,8 +141,8 @@ impl RecordStore {
     ) -> anyhow::Result<()> {
         let mut records = BTreeMap::new();
         loop {
-            let mut batch = queue.take_batch(!records.is_empty());
-            records.append(&mut batch.records);
+            let batch = queue.take_batch(!records.is_empty());
+            merge_records(&mut records, batch.records);
             let result = match self.commit_records(&records, metrics) {
                 Ok(ids) => {
                     records.clear();
@@ -176,7 +178,7 @@ impl RecordStore {
     /// Returns the IDs of the commitments among `records`.
     fn commit_records(
         &mut self,
-        records: &BTreeMap<String, Option<Record>>,
+        records: &Records,
         metrics: &Metrics,
     ) -> Result<Vec<CommitmentId>, DatabaseError> {
         if !records.is_empty() {
@@ -197,6 +199,18 @@ impl RecordStore {
     }
 }
 
+/// An evidence item is written once, so its removal cancels a write that has not happened. Peers could
+/// otherwise make `records` grow for as long as the disk is full.
+fn merge_records(records: &mut Records, newer: impl IntoIterator<Item = (String, Option<Record>)>) {
+    for (key, record) in newer {
+        if record.is_none() && matches!(records.get(&key), Some(Some(Record::Evidence(_)))) {
+            records.remove(&key);
+        } else {
+            records.insert(key, record);
+        }
+    }
+}
+
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
     let mut stored = StoredState::default();
     for (key, value) in database.load_rows()? {
@@ -205,4 +219,24 @@ fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
         stored.apply_record(record);
     }
     Ok(stored)
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::PublicKey;
+    use witness_protocol::{Evidence, Offense};
+
+    use super::*;
+
+    #[test]
+    fn removal_cancels_only_evidence_that_is_not_written() {
+        let queue = RecordQueue::default();
+        let offense = Offense::MalformedFrame { reason: String::new() };
+        let (chain_id, offender) = ("test".parse().unwrap(), PublicKey([1; 32]));
+        let evidence = Evidence { id: 2, chain_id, offender, is_proof: false, offense };
+        queue.queue_record(Record::Evidence(evidence));
+        [1, 2].into_iter().for_each(|id| queue.queue_record(Record::RemoveEvidence(id)));
+        let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
+        assert_eq!(queue.take_batch(false).records, expected);
+    }
 }

@@ -62,21 +62,32 @@ async fn holds_no_replies_beyond_the_sync_budget() {
     assert!(growth_kib < 48 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
 
-#[tokio::test]
-async fn buffers_no_long_request_head_for_a_client_without_a_token() {
+/// Sends `request` on each of 400 connections, which stay open.
+async fn assert_little_buffered(request: &[u8]) {
     let mut network = Network::create(1);
     network[0].config.storage.memory_cache_mib = 16;
     network.start_all().await;
-    let head = [b"GET /healthz HTTP/1.1\r\nX: ", &[b'x'; 200 << 10][..]].concat();
     let (initial_kib, mut streams) = (read_peak_rss_kib(&network[0]), Vec::new());
     for _ in 0..400 {
         let address = network[0].config.api.listen_address.as_str();
         let mut stream = TcpStream::connect(address).await.unwrap();
         // The node may close the connection before the end.
-        let _ = stream.write_all(&head).await;
+        let _ = stream.write_all(request).await;
         streams.push(stream);
     }
     network[0].client.get_status().await.unwrap();
     let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
     assert!(growth_kib < 24 << 10, "the peak resident memory grew by {growth_kib} KiB");
+}
+
+#[tokio::test]
+async fn buffers_no_long_request_head_for_a_client_without_a_token() {
+    assert_little_buffered(&[b"GET /healthz HTTP/1.1\r\nX: ", &[b'x'; 200 << 10][..]].concat())
+        .await;
+}
+
+#[tokio::test]
+async fn drains_few_request_bodies_for_clients_without_a_token() {
+    let head = b"PUT /v1/schedule HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n";
+    assert_little_buffered(&[head, &vec![0; 1 << 20][..]].concat()).await;
 }

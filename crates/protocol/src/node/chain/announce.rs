@@ -58,6 +58,7 @@ impl<S: ChunkScheme> Node<S> {
             || !self.has_valid_len(&commitment)
             || !self.is_admissible_from_peer(now, &key)
         {
+            self.count_surplus(now, slot, &key);
             return Ok(Usefulness::Surplus);
         }
         let verified = announcement

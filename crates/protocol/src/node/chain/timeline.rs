@@ -17,7 +17,11 @@ impl<S: ChunkScheme> Node<S> {
         source: Option<Slot>,
     ) {
         if self.timelines.len() >= TIMELINES_MAX {
-            self.timelines.pop_first();
+            // Commitments for future heights must not displace the timelines around the tip.
+            let ends = [self.timelines.keys().next_back(), self.timelines.keys().next()];
+            let farthest = (ends.into_iter().flatten().copied())
+                .max_by_key(|id| self.ledger.get_tip_distance(id.height));
+            self.timelines.retain(|id, _| Some(*id) != farthest);
         }
         let timeline = Timeline {
             height: commitment.height,

@@ -143,12 +143,15 @@ impl<S: ChunkScheme> Node<S> {
             true => withdrawal.get_used_percent(now).max(useless.get_used_percent(now) / 2),
             false => 100,
         };
+        // A new connection has no withdrawal to keep.
+        let renewal_percent =
+            if now == peer.connected_at { WITHDRAWAL_PERCENT } else { RENEWAL_PERCENT };
         match (peer.subscription, used_percent) {
             (Subscription::Active, WITHDRAWAL_PERCENT..) => {
                 peer.subscription = Subscription::Withdrawing;
                 self.send(slot, Message::Unsubscribe);
             }
-            (Subscription::Withdrawn, ..RENEWAL_PERCENT) => {
+            (Subscription::Withdrawn, _) if used_percent < renewal_percent => {
                 peer.subscription = Subscription::Active;
                 self.send(slot, Message::Subscribe);
             }

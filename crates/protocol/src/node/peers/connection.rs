@@ -159,6 +159,9 @@ impl<S: ChunkScheme> Node<S> {
                 Some(peer) if peer.get_silence_us(now) > IDLE_TIMEOUT_US => {
                     self.close_connection(slot, CloseReason::IdleTimeout);
                 }
+                Some(peer) if peer.surplus.is_discard_due(now) => {
+                    self.close_connection(slot, CloseReason::SurplusBacklog);
+                }
                 Some(peer) if peer.subscription == Subscription::Withdrawn => {
                     self.enforce_budgets(now, slot);
                 }

@@ -9,6 +9,7 @@
 //! | `offers` | the offers of peers |
 //! | `padding` | the warm-up of new connections |
 //! | `blame` | offenses, budgets, bans and flooders |
+//! | `surplus` | discarding a producer's backlog of surplus commitments |
 //! | `evidence` | the stored evidence |
 
 pub(super) mod blame;
@@ -18,4 +19,5 @@ mod evidence;
 pub(super) mod offers;
 pub(super) mod padding;
 pub(super) mod status;
+pub(super) mod surplus;
 pub(super) mod topology;
