@@ -2,22 +2,28 @@
 //!
 //! Each peer has its own request window, and dozens of them together hold seconds of a slow link.
 //! Those requests expire in the link's queue and are repeated elsewhere, until duplicates fill the
-//! link. So after its downlink has been saturated, a node requests no faster than it received then,
-//! less what peers push to it. Otherwise there is no limit.
+//! link. So after its downlink has been saturated, a node requests no faster than it received then.
+//!
+//! A request for a chunk that may still be pushed risks a duplicate. That costs nothing while the link
+//! has room, and delays the whole witness while it is full.
+
+use std::collections::VecDeque;
 
 use witness_commitment::CHUNK_LEN;
 
 use crate::Timestamp;
 use crate::limits::{MILLISECOND_US, SECOND_US};
 
-/// The period over which the receive rate is measured.
+/// The period over which the capacity is measured.
 const PERIOD_US: u64 = 400 * MILLISECOND_US;
 /// A period with fewer bytes says nothing about the link: its delay has another cause.
 const PERIOD_BYTES_MIN: u64 = 3 * CHUNK_LEN as u64;
 /// Requests may run this far ahead of the link.
 const REQUEST_LEAD_US: u64 = 150 * MILLISECOND_US;
-/// Pushes that fill the link keep requests stopped until this long after the last one.
-const PUSH_HOLD_US: u64 = 100 * MILLISECOND_US;
+/// The link is full while it carries this share of its capacity.
+const FULL_PERCENT: u64 = 85;
+/// The period over which the current receive rate is averaged.
+const RATE_WINDOW_US: u64 = 60 * MILLISECOND_US;
 /// The limit ends this long after the last saturated period.
 const LIMIT_LIFETIME_US: u64 = 20 * SECOND_US;
 
@@ -26,8 +32,12 @@ pub(crate) struct Downlink {
     /// `None` while requests are not limited.
     bytes_per_s: Option<u64>,
     expires_at: Timestamp,
-    /// When the link would have carried the chunks that were requested or pushed so far.
+    /// When the link would have carried the chunks that were requested so far.
     busy_until: Timestamp,
+    /// The highest rate of any period.
+    peak_bytes_per_s: u64,
+    /// The node's running total at each sample of the last `RATE_WINDOW_US`.
+    samples: VecDeque<(Timestamp, u64)>,
     period: Period,
     saturated_at: Option<Timestamp>,
 }
@@ -48,6 +58,10 @@ impl Downlink {
         if is_saturated {
             self.saturated_at = Some(now);
         }
+        self.samples.push_back((now, received_bytes));
+        while self.samples.get(1).is_some_and(|(at, _)| at + RATE_WINDOW_US <= now) {
+            self.samples.pop_front();
+        }
         let period = &mut self.period;
         let interval_us = now - std::mem::replace(&mut period.sampled_at, now);
         period.saturated_us += if is_saturated { interval_us } else { 0 };
@@ -57,6 +71,7 @@ impl Downlink {
         }
         let byte_count = received_bytes - period.received_bytes;
         let rate = byte_count.saturating_mul(SECOND_US) / duration_us;
+        self.peak_bytes_per_s = self.peak_bytes_per_s.max(rate);
         // A much longer period contains a pause of this process.
         let is_measurement = period.saturated_us * 3 > duration_us * 2
             && byte_count >= PERIOD_BYTES_MIN
@@ -90,12 +105,18 @@ impl Downlink {
         }
     }
 
-    /// A push counts for a quarter more than its length, so that a full link leaves no allowance.
-    pub fn record_push(&mut self, now: Timestamp) {
-        if let Some(chunk_us) = self.get_chunk_us() {
-            let busy_until = self.busy_until.max(now) + chunk_us + chunk_us / 4;
-            self.busy_until = busy_until.min(now + REQUEST_LEAD_US + PUSH_HOLD_US + chunk_us);
-        }
+    /// Returns true if the link has no room for duplicates. Until a queue has shown its capacity, that
+    /// is assumed to be at least `uplink_bytes_per_s`.
+    pub fn is_full(&self, uplink_bytes_per_s: u64) -> bool {
+        let capacity = self.bytes_per_s.unwrap_or(self.peak_bytes_per_s.max(uplink_bytes_per_s));
+        self.get_receive_rate() * 100 >= capacity.saturating_mul(FULL_PERCENT)
+    }
+
+    /// Returns the bytes per second of the last `RATE_WINDOW_US`.
+    pub fn get_receive_rate(&self) -> u64 {
+        self.samples.front().zip(self.samples.back()).map_or(0, |(first, last)| {
+            (last.1 - first.1) * SECOND_US / (last.0 - first.0).max(RATE_WINDOW_US)
+        })
     }
 
     fn get_chunk_us(&self) -> Option<u64> {

@@ -22,6 +22,8 @@ const FIRST_PROBE_US: u64 = 90 * MILLISECOND_US;
 const PROBE_BACKOFF_US: u64 = 30 * SECOND_US;
 /// A measured rate may be temporary, so the next probe above it waits less.
 const MEASURED_PROBE_BACKOFF_US: u64 = SECOND_US;
+/// Below the link's rate, each adjustment without a queue adds one part in this many.
+const RECOVERY_DIVISOR: u64 = 32;
 const DRAIN_US: u64 = 200 * MILLISECOND_US;
 const RATE_MIN_BYTES_PER_S: u64 = 1_000_000;
 const RATE_MAX_BYTES_PER_S: u64 = 12_000_000_000;
@@ -114,6 +116,15 @@ impl Pacer {
         self.bytes_per_s / (1250 * PAYLOAD_PERCENT)
     }
 
+    /// Returns the rate of the link: the configured one, or a lower one that was measured.
+    pub fn get_link_bytes_per_s(&self) -> u64 {
+        self.link_bytes_per_s
+    }
+
+    pub fn get_configured_bytes_per_s(&self) -> u64 {
+        self.configured_bytes_per_s
+    }
+
     pub fn get_next_send_at(&self) -> Timestamp {
         self.next_send_at
     }
@@ -164,7 +175,7 @@ impl Pacer {
             (throughput.map(|it| it * ESTIMATE_PERCENT / 100)).filter(|it| *it < estimate_max);
         self.bytes_per_s = match (queue, estimate) {
             // A node that delegates all its duties measures nothing, so it must recover while idle.
-            (None, _) => rate.max((rate + rate / 256).min(self.link_bytes_per_s)),
+            (None, _) => rate.max((rate + rate / RECOVERY_DIVISOR).min(self.link_bytes_per_s)),
             (Some(QueueSample { is_link_full: true, .. }), Some(estimate)) => {
                 self.link_bytes_per_s = estimate;
                 self.measurement_expires_at = now + MEASUREMENT_LIFETIME_US;
@@ -237,7 +248,7 @@ impl Pacer {
             (rate + rate * step_count / 128).min(RATE_MAX_BYTES_PER_S)
         } else if was_limiting && rate < link && delay_us < BAND_BELOW_LINK_US.0 {
             self.increase_count = increase_count;
-            (rate + rate / 32).min(link)
+            (rate + rate / RECOVERY_DIVISOR).min(link)
         } else {
             rate
         }

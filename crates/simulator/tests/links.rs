@@ -24,6 +24,17 @@ fn simulate_region(block_count: usize, groups: &[&str], sections: &str) -> Repor
     report
 }
 
+/// Their downlinks are full throughout, so each duplicate delays them. The bytes alone take 880 ms.
+#[test]
+fn slower_members_request_no_duplicates() {
+    let groups = [
+        "node_count = 44, uplink_mbit = 1000, downlink_mbit = 1000",
+        "node_count = 20, uplink_mbit = 600, downlink_mbit = 600",
+    ];
+    let report = simulate_region(1, &groups, "");
+    assert!(report.usage.download_ratio.unwrap() < 1.02, "{:?}", report.usage);
+}
+
 /// The delays that the throttled members report are those of their own downlinks.
 #[test]
 fn throttled_majority_does_not_lower_the_rate_of_other_members() {

@@ -10,7 +10,6 @@
 use witness_commitment::{CHUNK_LEN, PublicKey};
 
 use crate::node::sentries::sentry::COPY_PERCENT;
-use crate::node::upload::load::SATURATED_DOWNLINK_US;
 use crate::node::{Node, TransferIndex};
 use crate::peer::{Peer, Slot};
 use crate::transfer::Exchange;
@@ -30,8 +29,8 @@ const FULL_ROUND_PERCENT: u32 = 80;
 /// had this many turns.
 const IDLE_SHARE_DIVISOR: u64 = 4;
 const EVIDENCE_ROUND_COUNT: usize = 2;
-/// An uplink is weak if a duty takes this many times as long as on this node.
-const WEAK_COST_FACTOR: u64 = 3;
+/// An uplink is weak if a duty takes this much of the time that it takes on this node.
+const WEAK_COST_PERCENT: u64 = 140;
 /// If more than one in this many members is idle, the others are served first.
 const OVERLOAD_DIVISOR: usize = 5;
 /// Missed turns are counted in this many parts.
@@ -118,9 +117,8 @@ impl<S: ChunkScheme> Node<S> {
             u64::from(transfer.held_count) * CHUNK_LEN as u64 / (member_count as u64 + 1);
         let has_evidence = transfer.held_count as usize >= EVIDENCE_ROUND_COUNT * member_count;
         let is_idle = |peer: &Peer, exchange: &Exchange| {
-            // A member whose uplink alone is weak says so, gets few duties, and is due like the others.
-            let is_excused = peer.duty_cost_us >= WEAK_COST_FACTOR * own_cost_us
-                && peer.delay.outbound_queue_us <= SATURATED_DOWNLINK_US;
+            // A member with a slower link says so, gets few duties, and is due like the others.
+            let is_excused = peer.duty_cost_us * 100 >= WEAK_COST_PERCENT * own_cost_us;
             // A sentry has a smaller share, or none.
             let weight = self.shares.get_weight(peer.private_percent).min(COPY_PERCENT);
             let expected_bytes = share_bytes * u64::from(weight) / u64::from(COPY_PERCENT);
@@ -128,7 +126,8 @@ impl<S: ChunkScheme> Node<S> {
                 && !is_excused
                 && exchange.useful_bytes * IDLE_SHARE_DIVISOR < expected_bytes
         };
-        let members = self.peers.iter_live_members(now);
+        // A member that has unsubscribed gets no pushes, so it does not overload the cell.
+        let members = self.peers.iter_live_members(now).filter(|(_, peer)| peer.is_subscriber);
         let idle_count =
             members.filter(|(slot, peer)| is_idle(peer, &transfer.exchanges[*slot])).count();
         let is_overloaded = idle_count * OVERLOAD_DIVISOR > member_count;

@@ -116,6 +116,7 @@ impl<S: ChunkScheme> Node<S> {
             + self.get_backlog_us()
             + duty_cost_us
             + slow_link_us
+            + self.cell_load.inbound_wait_us
             + get_load_penalty_us(private_percent);
         let transfer = &self.transfers[transfer_index];
         let has_turn_passed = transfer.held_count as usize > 2 * self.topology.live_member_count;

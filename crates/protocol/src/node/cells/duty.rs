@@ -112,7 +112,10 @@ impl<S: ChunkScheme> Node<S> {
         let leaf_cell = self.peers[source].cell.unwrap_or(own_cell);
         let tree = duty.tree.unwrap_or(TreeId { root_cell: own_cell, leaf_cell });
         self.transfers[transfer_index].tree = Some(tree);
-        let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX;
+        // Members that have passed this duty on offer the chunk. Any other one has a duty of its own.
+        let is_distributed = self.count_offers_in_cell(now, transfer_index, index, source)
+            > usize::from(duty.delegation_count.saturating_sub(1));
+        let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX && !is_distributed;
         let mut duty = Duty { tree: Some(tree), ..duty };
         let delegate =
             can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
@@ -123,7 +126,7 @@ impl<S: ChunkScheme> Node<S> {
             self.counters.duties_delegated += 1;
             duty.delegation_count += 1;
             self.queue_duty(now, transfer_index, slot, index, duty);
-        } else {
+        } else if !is_distributed {
             self.distribute_chunk(now, transfer_index, index);
         }
     }
@@ -159,7 +162,9 @@ impl<S: ChunkScheme> Node<S> {
                 }
                 Some(duty)
             }
-            None if was_imported && !self.is_offered_in_cell(now, transfer_index, index) => {
+            None if was_imported
+                && self.count_offers_in_cell(now, transfer_index, index, source) == 0 =>
+            {
                 self.record_import(transfer_index, source);
                 Some(Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() })
             }
@@ -167,20 +172,24 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn is_offered_in_cell(
+    /// Counts the credible members other than `source` that offer the chunk.
+    fn count_offers_in_cell(
         &self,
         now: Timestamp,
         transfer_index: TransferIndex,
         index: u32,
-    ) -> bool {
-        let exchanges = &self.transfers[transfer_index].exchanges;
-        self.peers.iter().any(|(slot, peer)| {
+        source: Slot,
+    ) -> usize {
+        let transfer = &self.transfers[transfer_index];
+        let holders = self.peers.iter().filter(|&(slot, peer)| {
             peer.is_cell_member()
-                && !self.transfers[transfer_index].is_source(slot)
+                && slot != source
+                && transfer.exchanges[slot].has_offered(index)
+                && !transfer.is_source(slot)
                 && !peer.bypass.contains(index)
-                && exchanges[slot].has_offered(index)
-                && is_credible(now, peer, &exchanges[slot])
-        })
+                && is_credible(now, peer, &transfer.exchanges[slot])
+        });
+        holders.count()
     }
 
     /// Pushes a chunk to every member. The random start spreads the arrivals at each downlink.

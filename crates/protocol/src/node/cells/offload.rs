@@ -30,7 +30,7 @@ impl<S: ChunkScheme> Node<S> {
             || !transfer.is_offering()
             || self.is_link_slow(now)
             || self.is_preempted(transfer_index)
-            || self.downlink.is_congested(now)
+            || !self.can_afford_duplicates(now)
         {
             return;
         }

@@ -118,7 +118,7 @@ impl<S: ChunkScheme> Node<S> {
             && now >= transfer.next_hedge_at
             && (1..=MISSING_CHUNKS_MAX).contains(&missing_count)
             && !self.is_link_slow(now)
-            && !self.downlink.is_congested(now)
+            && self.can_afford_duplicates(now)
             && !self.is_preempted(transfer_index)
     }
 

@@ -281,7 +281,9 @@ impl<S: ChunkScheme> Node<S> {
 
         if scan.overdue_us.is_some() && !is_import {
             let share = REPAIR_PASS_CHUNKS / (scan.reliable_members.len() + 1);
-            request_count_max = request_count_max.min(REPAIR_BATCH_CHUNKS.max(share));
+            let batch_len =
+                if self.is_downlink_full() { 0 } else { REPAIR_BATCH_CHUNKS.max(share) };
+            request_count_max = request_count_max.min(batch_len);
         }
         Server { slot, kind, is_import, is_supplier, wait_us, first_wait_us, request_count_max }
     }

@@ -50,7 +50,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         let chunk =
             S::verify_chunk(&commitment, chunk).map_err(|_| self.reject_chunk(now, arrival))?;
-        let is_repeated = self.record_arrival(now, arrival);
+        let is_repeated = self.record_arrival(arrival);
         if !self.transfers[transfer_index].held.contains(index) {
             self.accept_new_chunk(now, arrival, chunk);
         } else if !self.accept_duplicate(now, arrival, is_repeated) {
@@ -86,10 +86,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns true if this verified chunk was exchanged with its sender before.
-    fn record_arrival(&mut self, now: Timestamp, arrival: Arrival) -> bool {
-        if !arrival.was_requested {
-            self.downlink.record_push(now);
-        }
+    fn record_arrival(&mut self, arrival: Arrival) -> bool {
         let exchange = &mut self.transfers[arrival.transfer_index].exchanges[arrival.slot];
         exchange.arrival_rate.record_chunk();
         // The sender holds the chunk, so its own request for it has ended.

@@ -164,7 +164,7 @@ impl<S: ChunkScheme> Node<S> {
             min_delay_us: peer.delay.get_min_delay_us(),
             queue_delay_us: peer.get_reported_delay_us(now, is_link_slow),
             queue_age_us: queue_age_us.try_into().unwrap_or(u32::MAX),
-            backlog_us: backlog_us.min(LOAD_US_MAX) as u32,
+            backlog_us: (backlog_us + self.cell_load.inbound_wait_us).min(LOAD_US_MAX) as u32,
             duty_cost_us: duty_cost_us.min(LOAD_US_MAX) as u32,
             is_sentry,
             bypass,

@@ -28,8 +28,12 @@ const ORIGIN_SEND_US_MAX: u64 = 700 * MILLISECOND_US;
 const TYPICAL_DUTY_COST_US: u64 = 20 * MILLISECOND_US;
 /// The turns of one member in a large witness.
 const ROUND_COUNT: u64 = 30;
-/// Members that forward nothing have the longest backlogs, and may be the majority.
-const BACKLOG_PERCENTILE: usize = 20;
+/// Members that forward nothing have the highest costs and backlogs, and may be the majority.
+const FORWARDER_PERCENTILE: usize = 20;
+/// A heartbeat overtakes the chunks that its sender has queued, so a duty waits this many times as long.
+const INBOUND_WAIT_FACTOR: u64 = 5;
+/// A downlink is throttled if it has a queue below this share of the configured rate.
+const THROTTLED_PERCENT: u64 = 40;
 
 /// With a longer queue on the downlink, late pushes are on their way and repair would repeat them.
 pub(crate) const SATURATED_DOWNLINK_US: u64 = 25 * MILLISECOND_US;
@@ -46,6 +50,8 @@ pub(crate) struct CellLoad {
     pub backlog_us: u64,
     /// How long one chunk occupies a member's uplink.
     pub chunk_us: u64,
+    /// How long a duty waits behind pushes on its way to this node, while that is throttled.
+    pub inbound_wait_us: u64,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -73,18 +79,31 @@ impl<S: ChunkScheme> Node<S> {
         };
         let (deferred_counts, duty_costs_us): (Vec<_>, Vec<_>) =
             members.clone().map(|(slot, peer)| (count_deferred(slot), peer.duty_cost_us)).unzip();
+        let fast_cost_us = get_quantile(duty_costs_us.clone(), FORWARDER_PERCENTILE).unwrap_or(0);
         let duty_cost_us = get_quantile(duty_costs_us, 50).unwrap_or(0);
-        let slack_us = duty_cost_us.saturating_sub(TYPICAL_DUTY_COST_US);
+        // A slow majority gets no turns beside fast members, if this node is one of those.
+        let slack_us = (duty_cost_us.min(fast_cost_us.max(self.get_duty_cost_us())))
+            .saturating_sub(TYPICAL_DUTY_COST_US);
         let backlogs_us = members.map(|(_, peer)| peer.busy_until.saturating_sub(now)).collect();
         CellLoad {
+            inbound_wait_us: self.estimate_inbound_wait_us(now),
             deferred_count: deferred_counts.len()
                 * get_quantile(deferred_counts, 50).unwrap_or(0) as usize,
             slack_us,
-            backlog_us: get_quantile(backlogs_us, BACKLOG_PERCENTILE)
+            backlog_us: get_quantile(backlogs_us, FORWARDER_PERCENTILE)
                 .unwrap_or(0)
                 .min(ROUND_COUNT * slack_us),
             chunk_us: duty_cost_us / (self.topology.live_member_count as u64 + 1),
         }
+    }
+
+    /// A link that carries its configured rate has a queue too, but the cell needs its uplink.
+    fn estimate_inbound_wait_us(&self, now: Timestamp) -> u64 {
+        let is_throttled = self.has_live_download()
+            && self.downlink.get_receive_rate() * 100
+                < self.pacer.get_configured_bytes_per_s() * THROTTLED_PERCENT;
+        let queue_us = if is_throttled { self.get_downlink_queue_us(now) } else { 0 };
+        INBOUND_WAIT_FACTOR * queue_us.saturating_sub(QUEUE_US)
     }
 
     /// At the pacer's interval, measures the cell and the uplink, and adjusts the rate.
@@ -184,6 +203,15 @@ impl<S: ChunkScheme> Node<S> {
             peers.filter(|peer| peer.is_live(now) && (is_cell_silent || peer.is_cell_member()));
         let queues = samples.map(|peer| peer.loss.discount_holds(now, peer.delay.inbound_queue_us));
         get_quantile(queues.collect(), 33).unwrap_or(0)
+    }
+
+    pub(crate) fn is_downlink_full(&self) -> bool {
+        self.downlink.is_full(self.pacer.get_link_bytes_per_s())
+    }
+
+    /// Returns true if a duplicate would delay no other chunk.
+    pub(crate) fn can_afford_duplicates(&self, now: Timestamp) -> bool {
+        !self.is_downlink_full() && self.get_downlink_queue_us(now) <= SATURATED_DOWNLINK_US
     }
 
     pub(crate) fn measure_downlink(&mut self, now: Timestamp) {
