@@ -136,7 +136,7 @@ class Chain:
         for name, read in (("median", median), ("worst", worst), ("worst of all", reads[-1])):
             print(f"{name}: {read.latency_s.result() * 1000:.0f} ms")
         for relay in self.validators:
-            assert relay.call("GET", "/v1/evidence").parse_json() == []
+            assert relay.get_json("/v1/evidence") == []
         if self.scale.is_full_size:
             for read in reversed(reads):
                 is_in_time = read.latency_s.result() <= read.grace_s + DEADLINE_S

@@ -293,7 +293,10 @@ def main() -> None:
     if arguments.command == "check":
         sys.exit(check_logs(arguments.directory))
     host = Host(arguments)
-    host.repeat_first_start() if arguments.first_start else host.run_load()
+    if arguments.first_start:
+        host.repeat_first_start()
+    else:
+        host.run_load()
 
 
 if __name__ == "__main__":

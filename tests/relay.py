@@ -127,6 +127,9 @@ class Relay:
         assert response.status < 300, f"{self.directory.name}: {method} {path}: {response.body!r}"
         return response
 
+    def get_json(self, path: str) -> Any:
+        return self.call("GET", path).parse_json()
+
     def wait_until_ready(self) -> None:
         description = f"{self.directory.name} is ready"
         wait_until(lambda: self.send_request("GET", "/readyz").status == 200, description)

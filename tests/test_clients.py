@@ -43,7 +43,7 @@ def test_example_validator_survives_a_relay_that_loses_its_disk(
             )
             if height == 2:
                 wait_until(
-                    lambda: relay.call("GET", "/v1/status").parse_json()["header_height"] == 2,
+                    lambda: relay.get_json("/v1/status")["header_height"] == 2,
                     "the validator waits for block 2",
                 )
                 relay.kill()
@@ -68,7 +68,7 @@ def test_commands_publish_read_and_diagnose_a_witness(network: Network) -> None:
     assert commitment["witness_root"] == run_command("b3sum", "--no-names", witness_file)
 
     wait_until(
-        lambda: any(t["completed_at"] for t in relay.call("GET", "/v1/timeline/1").parse_json()),
+        lambda: any(t["completed_at"] for t in relay.get_json("/v1/timeline/1")),
         "the relay holds the witness",
     )
     for arguments, exit_code in [

@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from chain import MIB, Chain, Scale
@@ -13,7 +14,7 @@ StartChain = Callable[[list[Relay]], Chain]
 OWN_WITNESS_BYTES_MAX = 4096 * MIB
 LINK_MBIT = 1000
 # TCP payload per Ethernet frame at an MTU of 1,500.
-LINK_PAYLOAD_SHARE = 1448 / 1514
+LINK_PAYLOAD_FRACTION = 1448 / 1514
 
 
 def schedule_turn(network: Network, chain: Chain, relay: Relay, producer: str) -> int:
@@ -34,8 +35,13 @@ def restart_relay(chain: Chain, relay: Relay) -> None:
     relay.wait_until_ready()
 
 
+def apply_roster(relays: list[Relay], roster_file: Path) -> None:
+    for relay in relays:
+        relay.run_cli("roster", "apply", roster_file)
+
+
 def is_connected(relay: Relay, identity: str) -> bool:
-    peers = relay.call("GET", "/v1/peers").parse_json()
+    peers = relay.get_json("/v1/peers")
     return any(peer["identity"] == identity and peer["connected"] for peer in peers)
 
 
@@ -70,8 +76,7 @@ def test_roster_change_adds_and_removes_nodes_without_restart(
     roster_file = network.directory / "next-roster.toml"
     effective_height = chain.height + 4
     write_roster(roster_file, members, version=2, effective_height=effective_height)
-    for relay in relays:
-        relay.run_cli("roster", "apply", roster_file)
+    apply_roster(relays, roster_file)
     joining.settings["network.roster_file"] = str(roster_file)
     joining.start()
     joining.call("PUT", "/v1/schedule", build_schedule(staying[0].producer))
@@ -82,8 +87,7 @@ def test_roster_change_adds_and_removes_nodes_without_restart(
 
     # The previous roster is still admitted, so one more version revokes the identity.
     write_roster(roster_file, members, version=3, effective_height=chain.height + 2)
-    for relay in members:
-        relay.run_cli("roster", "apply", roster_file)
+    apply_roster(members, roster_file)
     wait_until(
         lambda: not any(is_connected(relay, leaving.identity) for relay in members),
         "the removed node is disconnected",
@@ -91,7 +95,7 @@ def test_roster_change_adds_and_removes_nodes_without_restart(
 
     # This relay's roster_file still has version 1.
     restart_relay(chain, staying[-1])
-    assert staying[-1].call("GET", "/v1/roster").parse_json()["version"] == 3
+    assert staying[-1].get_json("/v1/roster")["version"] == 3
     chain.wait_for_blocks(2)
     chain.stop_and_check()
 
@@ -108,8 +112,7 @@ def test_key_rotation_restarts_only_the_rotating_node(
     rotating.settings["identity_key_file"] = "identity-2.key"
     rotating.settings["producer_key_files"] = ["producer.key", "producer-2.key"]
     write_roster(network.roster_file, relays, version=2, effective_height=chain.height + 3)
-    for relay in relays:
-        relay.run_cli("roster", "apply", network.roster_file)
+    apply_roster(relays, network.roster_file)
     restart_relay(chain, rotating)
     wait_until(lambda: is_connected(others[0], rotating.identity), "the new identity is connected")
 
@@ -132,7 +135,7 @@ def test_stalled_finality_and_dead_validator_do_not_fill_the_disk(
     peaks = [0] * len(relays)
     while chain.height < scale.stalled_block_count:
         chain.wait_for_blocks(1)
-        peaks = [max(peak, measure_data_bytes(r)) for peak, r in zip(peaks, relays, strict=True)]
+        peaks = list(map(max, peaks, map(measure_data_bytes, relays)))
     print(f"\nlargest data directories in MiB: {[peak // MIB for peak in peaks]}")
     chain.stop_and_check()
     for peak, limit in zip(peaks, limits, strict=True):
@@ -214,10 +217,10 @@ def test_returning_validator_fetches_missed_blocks_beside_live_ones(
 
     fetch_mbit = sum(len(chain.get_witness(h)) for h in missed_heights) * 8e-6 / duration_s
     live_mbit = sum(scale.witness_lens) / len(scale.witness_lens) * 8e-6 / scale.block_interval_s
-    spare_share = fetch_mbit / (LINK_MBIT * LINK_PAYLOAD_SHARE - live_mbit)
+    spare_fraction = fetch_mbit / (LINK_MBIT * LINK_PAYLOAD_FRACTION - live_mbit)
     print(
-        f"\nfetched in {duration_s:.1f} s: {fetch_mbit:.0f} Mbit/s, {spare_share:.0%} of the spare rate"
+        f"\nfetched in {duration_s:.1f} s: {fetch_mbit:.0f} Mbit/s, {spare_fraction:.0%} of the spare rate"
     )
     chain.stop_and_check()
     if scale.is_full_size:
-        assert spare_share >= 0.7
+        assert spare_fraction >= 0.7

@@ -13,6 +13,7 @@ use hyper::body::{Frame, Incoming};
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use hyper::{Method, Response};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::connection::{Connection, RESPONSE_TIMEOUT, create_body, read_body, read_json};
 use crate::types::*;
@@ -48,7 +49,7 @@ impl Client {
     }
 
     pub async fn get_schedule(&self) -> Result<ScheduleBody> {
-        read_json(self.send_get("/v1/schedule").await?).await
+        self.get_json("/v1/schedule").await
     }
 
     pub async fn put_roster(&self, roster: &Roster) -> Result<()> {
@@ -56,7 +57,7 @@ impl Client {
     }
 
     pub async fn get_roster(&self) -> Result<Roster> {
-        read_json(self.send_get("/v1/roster").await?).await
+        self.get_json("/v1/roster").await
     }
 
     /// Posts headers that the validator has authenticated.
@@ -121,7 +122,7 @@ impl Client {
     }
 
     pub async fn get_commitment(&self, height: u64, block_hash: Hash) -> Result<CommitmentBody> {
-        read_json(self.send_get(&format!("/v1/commitments/{height}/{block_hash}")).await?).await
+        self.get_json(&format!("/v1/commitments/{height}/{block_hash}")).await
     }
 
     /// Chooses the side with `witness_root` of an equivocated block.
@@ -142,21 +143,20 @@ impl Client {
 
     /// Returns up to `limit` evidence items, with IDs above `after_id`. IDs start at 1.
     pub async fn list_evidence(&self, after_id: u64, limit: usize) -> Result<Vec<Evidence>> {
-        read_json(self.send_get(&format!("/v1/evidence?after={after_id}&limit={limit}")).await?)
-            .await
+        self.get_json(&format!("/v1/evidence?after={after_id}&limit={limit}")).await
     }
 
     pub async fn list_peers(&self) -> Result<Vec<PeerInfo>> {
-        read_json(self.send_get("/v1/peers").await?).await
+        self.get_json("/v1/peers").await
     }
 
     pub async fn get_status(&self) -> Result<Status> {
-        read_json(self.send_get("/v1/status").await?).await
+        self.get_json("/v1/status").await
     }
 
     /// Returns one timeline for each block that the relay knows at `height`.
     pub async fn get_timelines(&self, height: u64) -> Result<Vec<TimelineBody>> {
-        read_json(self.send_get(&format!("/v1/timeline/{height}")).await?).await
+        self.get_json(&format!("/v1/timeline/{height}")).await
     }
 
     /// Succeeds if the relay is running.
@@ -207,6 +207,10 @@ impl Client {
         let timeout = timeout.saturating_add(RESPONSE_TIMEOUT);
         let response = self.connection.send_request(request, create_body(""), timeout).await?;
         WitnessStream::new(response, timeout)
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        read_json(self.send_get(path).await?).await
     }
 
     async fn send_get(&self, path: &str) -> Result<Response<Incoming>> {

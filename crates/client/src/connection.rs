@@ -74,8 +74,9 @@ impl Connection {
             request.body(body).map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let response = apply_timeout(timeout, self.pool.request(request)).await?;
         let response = response.map_err(|error| {
-            let causes =
-                std::iter::successors(Some(&error as &dyn std::error::Error), |e| e.source());
+            let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| {
+                cause.source()
+            });
             let root_cause = causes.last().unwrap_or(&error);
             Error::Connection(format!("{}: {root_cause}", self.authority).into())
         })?;

@@ -24,6 +24,7 @@
 mod client;
 mod connection;
 mod error;
+mod event_follower;
 mod session;
 pub mod types;
 mod witness;

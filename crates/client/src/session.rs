@@ -5,14 +5,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt};
+use futures_util::Stream;
 use tokio::time::{Instant, sleep};
 
+use crate::event_follower::EventFollower;
 use crate::types::*;
-use crate::{Client, EventStream, Result, Witness};
+use crate::{Client, Result, Witness};
 
 /// Short against the block interval, so that a restarted relay soon has its headers again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds memory while finality stalls: 36 hours of blocks. The lowest heights are dropped first.
 const HEADER_COUNT_MAX: usize = 65_536;
 /// Keeps one request near 200 KiB.
@@ -135,7 +136,7 @@ impl Session {
     ///
     /// While the stream is polled, a restarted relay gets its state at once, without another call.
     pub fn follow_events(&self) -> impl Stream<Item = Result<RelayEvent>> + Send + use<> {
-        let follower = EventFollower { session: self.clone(), events: None, last_event_id: None };
+        let follower = EventFollower::new(self.clone());
         futures_util::stream::unfold(follower, |mut follower| async move {
             Some((follower.read_event().await, follower))
         })
@@ -190,7 +191,7 @@ impl Session {
         result
     }
 
-    async fn resend_state_if_stale(&self) -> Result<()> {
+    pub(crate) async fn resend_state_if_stale(&self) -> Result<()> {
         let mut synchronized_instance = self.synchronized_instance.lock().await;
         // A relay that restarts during the loop changes the instance again.
         while *synchronized_instance != self.client.get_instance() {
@@ -230,39 +231,4 @@ fn ignore_conflict(result: Result<()>) -> Result<()> {
     result.or_else(
         |error| if matches!(error.status(), Some(400 | 409)) { Ok(()) } else { Err(error) },
     )
-}
-
-struct EventFollower {
-    session: Session,
-    events: Option<EventStream>,
-    last_event_id: Option<String>,
-}
-
-impl EventFollower {
-    async fn read_event(&mut self) -> Result<RelayEvent> {
-        loop {
-            match self.read_from_connection().await {
-                Ok(Some(event)) => return Ok(event),
-                Err(error) if !error.is_retryable() => return Err(error),
-                Ok(None) | Err(_) => self.events = None,
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    async fn read_from_connection(&mut self) -> Result<Option<RelayEvent>> {
-        let events = match &mut self.events {
-            Some(events) => events,
-            None => {
-                let events = self.session.client.open_events(self.last_event_id.as_deref()).await?;
-                self.session.resend_state_if_stale().await?;
-                self.events.insert(events)
-            }
-        };
-        let Some((id, event)) = events.next().await.transpose()? else { return Ok(None) };
-        if !id.is_empty() {
-            self.last_event_id = Some(id);
-        }
-        Ok(Some(event))
-    }
 }

@@ -16,8 +16,8 @@ fn build_penalty(peer: usize) -> Event {
 /// Returns the `honest_penalty_count` if node 5 reports `event` at `time_ms`.
 fn count_honest_penalties(sections: &str, time_ms: i64, event: Event) -> usize {
     let mut fixture = Fixture::new(sections);
-    fixture.add(time_ms, 5, event);
-    let report = fixture.check();
+    fixture.add_record(time_ms, 5, event);
+    let report = fixture.build_report();
     assert_eq!(report.violations.len(), report.honest_penalty_count);
     report.honest_penalty_count
 }
@@ -46,9 +46,9 @@ fn adversary_is_blamed_only_after_it_starts_and_never_for_the_producer() {
 #[test]
 fn repeated_start_record_does_not_make_an_adversary_honest_before_it() {
     let mut fixture = Fixture::new(&build_adversary("corrupt_chunks", &[3], 3000));
-    fixture.add(4000, 5, build_penalty(3));
-    fixture.add(5000, 3, Event::DisruptionStarted { disruption_index: 0 });
-    assert_eq!(fixture.check().honest_penalty_count, 0);
+    fixture.add_record(4000, 5, build_penalty(3));
+    fixture.add_record(5000, 3, Event::DisruptionStarted { disruption_index: 0 });
+    assert_eq!(fixture.build_report().honest_penalty_count, 0);
 }
 
 #[test]
@@ -60,16 +60,16 @@ fn producer_is_blamed_only_for_the_kind_and_block_of_its_fault() {
     ] {
         for kind in ["invalid_witness", "equivocation", "invalid_chunk"] {
             let mut fixture = Fixture::new(&build_producer_fault(fault_kind, ""));
-            fixture.add(9000, 5, build_evidence(kind, 0, 1));
+            fixture.add_record(9000, 5, build_evidence(kind, 0, 1));
             assert_eq!(
-                fixture.check().honest_penalty_count,
+                fixture.build_report().honest_penalty_count,
                 usize::from(!justified_kinds.contains(&kind))
             );
         }
         let mut fixture = Fixture::new(&build_producer_fault(fault_kind, ""));
-        fixture.add(9000, 5, build_evidence(justified_kinds[0], 0, 2));
-        fixture.add(9000, 5, build_evidence(justified_kinds[0], 4, 1));
-        assert_eq!(fixture.check().honest_penalty_count, 2);
+        fixture.add_record(9000, 5, build_evidence(justified_kinds[0], 0, 2));
+        fixture.add_record(9000, 5, build_evidence(justified_kinds[0], 4, 1));
+        assert_eq!(fixture.build_report().honest_penalty_count, 2);
     }
     let failover = build_producer_fault("failover", "after_ms = 600");
     assert_eq!(count_honest_penalties(&failover, 9000, build_penalty(0)), 1);
@@ -100,9 +100,9 @@ fn equivocation_evidence_needs_two_valid_signatures_of_a_node_that_signs_conflic
 #[test]
 fn invalid_verdict_must_leave_evidence_against_the_producer() {
     let mut fixture = Fixture::new(&build_producer_fault("invalid_witness", ""));
-    fixture.add(3200, 5, Event::VerdictSubmitted { block: 1, is_valid: false });
+    fixture.add_record(3200, 5, Event::VerdictSubmitted { block: 1, is_valid: false });
     fixture.assert_rules(&[Rule::MissingBlame]);
-    fixture.add(3300, 5, build_evidence("invalid_witness", 0, 1));
+    fixture.add_record(3300, 5, build_evidence("invalid_witness", 0, 1));
     fixture.assert_rules(&[]);
 }
 
@@ -110,16 +110,16 @@ fn invalid_verdict_must_leave_evidence_against_the_producer() {
 fn corrupt_chunks_must_leave_evidence_against_their_server() {
     let mut fixture = Fixture::new(&build_adversary("corrupt_chunks", &[3], 0));
     let traffic = Traffic { payload_sent_bytes: 8 << 20, ..Traffic::default() };
-    fixture.add(9000, 3, Event::TrafficSampled(traffic));
+    fixture.add_record(9000, 3, Event::TrafficSampled(traffic));
     fixture.assert_rules(&[Rule::MissingBlame]);
-    fixture.add(300, 5, build_evidence("invalid_chunk", 3, 0));
+    fixture.add_record(300, 5, build_evidence("invalid_chunk", 3, 0));
     fixture.assert_rules(&[]);
 }
 
 #[test]
 fn report_counts_the_violations_that_it_does_not_list() {
     let mut fixture = Fixture::new("");
-    (0..500).for_each(|time_ms| fixture.add(time_ms, 5, build_penalty(3)));
-    let report = fixture.check();
+    (0..500).for_each(|time_ms| fixture.add_record(time_ms, 5, build_penalty(3)));
+    let report = fixture.build_report();
     assert_eq!((report.honest_penalty_count, report.violations.len()), (500, 101));
 }

@@ -28,7 +28,7 @@ fn missing_end_publish_or_fault_is_an_incomplete_history() {
 #[test]
 fn relay_that_exits_by_itself_fails_the_run_and_stays_due() {
     let mut fixture = Fixture::new("");
-    fixture.add(5000, 3, Event::ProcessExited { status: "signal 6".into() });
+    fixture.add_record(5000, 3, Event::ProcessExited { status: "signal 6".into() });
     fixture.remove_delivery(3, 3);
     fixture.assert_rules(&[Rule::Undelivered, Rule::UnexpectedExit]);
 }
@@ -36,7 +36,7 @@ fn relay_that_exits_by_itself_fails_the_run_and_stays_due() {
 #[test]
 fn record_outside_the_scenario_is_an_error() {
     let mut fixture = Fixture::new("");
-    fixture.add(0, 3, Event::WitnessHeld { block: 4 });
-    let message = fixture.try_check().unwrap_err().to_string();
+    fixture.add_record(0, 3, Event::WitnessHeld { block: 4 });
+    let message = fixture.try_build_report().unwrap_err().to_string();
     assert_eq!(message, "a record names block 4, but the scenario has only 4");
 }

@@ -12,7 +12,7 @@ fn deadline_is_exactly_1500_ms_and_ignores_the_relays_claim_to_hold() {
     fixture.move_read(1501, 3, 0);
     fixture.assert_rules(&[Rule::MissedDeadline]);
 
-    let block = &fixture.check().blocks[0];
+    let block = &fixture.build_report().blocks[0];
     assert_eq!((block.last_node_ms, block.last_node), (Some(1501.0), Some(3)));
     assert_eq!((block.two_thirds_ms, block.last_held_ms), (Some(700.0), Some(700.0)));
     assert_eq!((block.due_node_count, block.floor_ms.round()), (9, 168.0));
@@ -23,7 +23,7 @@ fn undelivered_witness_has_infinite_latency() {
     let mut fixture = Fixture::new("");
     fixture.remove_read(3, 1);
     fixture.assert_rules(&[Rule::Undelivered]);
-    let report = fixture.check();
+    let report = fixture.build_report();
     assert_eq!((report.blocks[1].last_node_ms, report.worst_last_node_ms), (None, None));
     assert_eq!(report.median_last_node_ms, Some(700.0));
 }
@@ -33,7 +33,7 @@ fn later_fault_does_not_exempt_a_missed_deadline() {
     let mut fixture = Fixture::new(&build_fault("crash", &[3], "at_ms = 1500"));
     fixture.remove_delivery(3, 0);
     fixture.assert_rules(&[Rule::MissedDeadline]);
-    assert_eq!(fixture.check().blocks[0].last_node_ms, None);
+    assert_eq!(fixture.build_report().blocks[0].last_node_ms, None);
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn deadline_applies_up_to_twenty_percent_of_simultaneous_faults() {
     let mut fixture = Fixture::new(&(pause + &build_adversary("withhold", &[3], 2000)));
     fixture.move_read(9000, 5, 1);
     fixture.assert_rules(&[]);
-    let block = &fixture.check().blocks[1];
+    let block = &fixture.build_report().blocks[1];
     assert_eq!((block.due_node_count, block.exemption), (0, Some(Exemption::TooManyFaults)));
     assert_eq!(block.last_node_ms, Some(7000.0));
 }
@@ -103,7 +103,10 @@ fn throttled_node_is_due_while_its_link_can_carry_the_witness() {
     assert_eq!(Fixture::new(&throttle).list_due_counts(), [8, 8, 8, 9]);
 
     let long_line = "topology.kind = 'line'\nlinks = [{ between = ['eu', 'eu'], rtt_ms = 300 }]";
-    assert_eq!(Fixture::new(long_line).check().blocks[0].exemption, Some(Exemption::LinksTooSlow));
+    assert_eq!(
+        Fixture::new(long_line).build_report().blocks[0].exemption,
+        Some(Exemption::LinksTooSlow)
+    );
 }
 
 #[test]
@@ -142,10 +145,10 @@ fn late_header_needs_no_read_after_a_crash_or_an_eviction() {
     let crash = build_fault("crash", &[3], "at_ms = 3000");
     for (sections, capacity_mib) in [(format!("{delay}{crash}"), 1024), (delay, 64)] {
         let mut fixture = Fixture::new(&sections);
-        fixture.add(-1, 3, Event::CacheConfigured { capacity_mib });
+        fixture.add_record(-1, 3, Event::CacheConfigured { capacity_mib });
         fixture.remove_read(3, 0);
         fixture.assert_rules(&[]);
-        assert_eq!(fixture.check().blocks[0].last_node_ms, Some(700.0));
+        assert_eq!(fixture.build_report().blocks[0].last_node_ms, Some(700.0));
     }
 }
 
@@ -178,8 +181,8 @@ fn only_the_listed_producer_faults_lift_the_deadline() {
 #[test]
 fn deadline_applies_once_a_crashed_producer_has_uploaded_a_full_copy() {
     let mut fixture = Fixture::new(&build_producer_fault("crash_after_publish", "after_ms = 300"));
-    fixture.add(2300, 0, Event::ProcessKilled);
-    fixture.add(3300, 0, Event::ProcessStarted);
+    fixture.add_record(2300, 0, Event::ProcessKilled);
+    fixture.add_record(3300, 0, Event::ProcessStarted);
     (2..10).for_each(|node| fixture.remove_delivery(node, 1));
     fixture.assert_rules(&[Rule::Undelivered]);
     fixture.remove_delivery(1, 1);
@@ -197,12 +200,12 @@ fn deadline_applies_once_a_crashed_producer_has_uploaded_a_full_copy() {
 fn build_interrupted_upload(sections: &str, receivers: &[usize], last_upload_ms: i64) -> Fixture {
     let crash = build_producer_fault("crash_after_publish", "after_ms = 300");
     let mut fixture = Fixture::new(&format!("{sections}{crash}"));
-    fixture.add(2300, 0, Event::ProcessKilled);
-    fixture.add(3300, 0, Event::ProcessStarted);
+    fixture.add_record(2300, 0, Event::ProcessKilled);
+    fixture.add_record(3300, 0, Event::ProcessStarted);
     (1..10).for_each(|node| fixture.remove_delivery(node, 1));
     for (chunk_index, &node) in (0..320).zip(receivers.iter().cycle()) {
         let time_ms = if chunk_index == 319 { last_upload_ms } else { 2200 };
-        fixture.add(time_ms, node, Event::ChunkUploaded { block: 1, chunk_index });
+        fixture.add_record(time_ms, node, Event::ChunkUploaded { block: 1, chunk_index });
     }
     fixture
 }
@@ -213,7 +216,7 @@ fn full_copy_may_be_spread_over_connected_running_nodes() {
     assert_eq!(fixture.list_due_counts(), [9; 4]);
     fixture.assert_rules(&[Rule::Undelivered]);
 
-    let get_exemption = |fixture: Fixture| fixture.check().blocks[1].exemption;
+    let get_exemption = |fixture: Fixture| fixture.build_report().blocks[1].exemption;
     let expected = Some(Exemption::ProducerDown);
     assert_eq!(get_exemption(build_interrupted_upload("", &[1, 2, 3], 3300)), expected);
     let pause = build_fault("pause", &[2], "at_ms = 2250");
@@ -226,9 +229,9 @@ fn full_copy_may_be_spread_over_connected_running_nodes() {
 #[test]
 fn acknowledged_publish_survives_the_producers_crash() {
     let mut fixture = Fixture::new(&build_producer_fault("crash_after_publish", "after_ms = 300"));
-    fixture.add(2200, 0, Event::PublishFinished { block: 1, error: None });
-    fixture.add(2300, 0, Event::ProcessKilled);
-    fixture.add(3300, 0, Event::ProcessStarted);
+    fixture.add_record(2200, 0, Event::PublishFinished { block: 1, error: None });
+    fixture.add_record(2300, 0, Event::ProcessKilled);
+    fixture.add_record(3300, 0, Event::ProcessStarted);
     (1..10).for_each(|node| fixture.remove_delivery(node, 1));
     fixture.assert_rules(&[Rule::LostPublish]);
     (1..9).for_each(|node| fixture.add_read(9000, node, 1));
@@ -242,7 +245,7 @@ fn deadline_applies_to_the_successors_block_in_a_failover() {
     let mut fixture = Fixture::new(&build_producer_fault("failover", "after_ms = 600"));
     fixture.remove_delivery(3, 1);
     fixture.assert_rules(&[]);
-    let report = fixture.check();
+    let report = fixture.build_report();
     assert_eq!(report.replaced_blocks[0].exemption, Some(Exemption::Descheduled));
     assert_eq!((report.blocks.len(), report.blocks[1].publish_ms), (4, 2600.0));
     fixture.remove_delivery(0, 2);
@@ -252,8 +255,8 @@ fn deadline_applies_to_the_successors_block_in_a_failover() {
 #[test]
 fn publish_call_of_a_running_producer_must_succeed() {
     let mut fixture = Fixture::new("");
-    fixture.add(100, 0, Event::PublishFinished { block: 0, error: None });
+    fixture.add_record(100, 0, Event::PublishFinished { block: 0, error: None });
     fixture.assert_rules(&[]);
-    fixture.add(2100, 0, Event::PublishFinished { block: 1, error: Some("503".into()) });
+    fixture.add_record(2100, 0, Event::PublishFinished { block: 1, error: Some("503".into()) });
     fixture.assert_rules(&[Rule::FailedPublish]);
 }

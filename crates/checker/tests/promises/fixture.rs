@@ -35,20 +35,28 @@ impl Fixture {
         for block in &plan.blocks {
             let content = fixture.get_content(block.sequence);
             let event = Event::PublishStarted { block: block.sequence, content };
-            fixture.add(block.publish_ms, block.producer, event);
+            fixture.add_record(block.publish_ms, block.producer, event);
         }
         for node in 0..plan.nodes.len() {
-            fixture.add(-20_000, node, Event::ProcessStarted);
-            fixture.add(END_MS, node, Event::RunFinished);
+            fixture.add_record(-20_000, node, Event::ProcessStarted);
+            fixture.add_record(END_MS, node, Event::RunFinished);
             for update in &plan.schedule_updates {
                 let time_ms = plan.get_schedule_ms(node, update, &selections);
-                fixture.add(time_ms, node, Event::ScheduleSubmitted { version: update.version });
+                fixture.add_record(
+                    time_ms,
+                    node,
+                    Event::ScheduleSubmitted { version: update.version },
+                );
             }
             for block in &plan.blocks {
                 let header_ms = plan.get_header_ms(node, block, &selections);
                 let held_ms = block.publish_ms + READ_DELAY_MS;
-                fixture.add(header_ms, node, Event::HeaderSubmitted { block: block.sequence });
-                fixture.add(held_ms, node, Event::WitnessHeld { block: block.sequence });
+                fixture.add_record(
+                    header_ms,
+                    node,
+                    Event::HeaderSubmitted { block: block.sequence },
+                );
+                fixture.add_record(held_ms, node, Event::WitnessHeld { block: block.sequence });
                 fixture.add_read(held_ms.max(header_ms + 10), node, block.sequence);
             }
         }
@@ -60,12 +68,12 @@ impl Fixture {
 
     fn add_disruption(&mut self, node: usize, disruption_index: usize) {
         let disruption = self.plan.disruptions[disruption_index].clone();
-        self.add(disruption.start_ms, node, Event::DisruptionStarted { disruption_index });
+        self.add_record(disruption.start_ms, node, Event::DisruptionStarted { disruption_index });
         if let Some(end_ms) = disruption.end_ms {
-            self.add(end_ms, node, Event::DisruptionEnded { disruption_index });
+            self.add_record(end_ms, node, Event::DisruptionEnded { disruption_index });
             if matches!(disruption.effect, Effect::Fault(fault) if fault.is_crash()) {
-                self.add(disruption.start_ms, node, Event::ProcessKilled);
-                self.add(end_ms, node, Event::ProcessStarted);
+                self.add_record(disruption.start_ms, node, Event::ProcessKilled);
+                self.add_record(end_ms, node, Event::ProcessStarted);
             }
         }
     }
@@ -74,13 +82,17 @@ impl Fixture {
         Content { len: self.plan.blocks[block].witness_len, root: [block as u8; 32] }
     }
 
-    pub fn add(&mut self, time_ms: i64, node: usize, event: Event) {
+    pub fn add_record(&mut self, time_ms: i64, node: usize, event: Event) {
         self.records.push(Record { time_us: time_ms * 1000, node, event });
     }
 
     pub fn add_read(&mut self, time_ms: i64, node: usize, block: usize) {
         let content = self.get_content(block);
-        self.add(time_ms, node, Event::WitnessRead { block, client: Client::Validator, content });
+        self.add_record(
+            time_ms,
+            node,
+            Event::WitnessRead { block, client: Client::Validator, content },
+        );
     }
 
     pub fn remove_read(&mut self, node: usize, sequence: usize) {
@@ -101,23 +113,23 @@ impl Fixture {
         self.add_read(time_ms, node, block);
     }
 
-    pub fn try_check(&self) -> Result<Report, CheckError> {
+    pub fn try_build_report(&self) -> Result<Report, CheckError> {
         let scenario_toml = self.scenario_toml.clone();
         let manifest = Manifest { scenario_toml, backend: "sim".into(), origin_unix_ms: 0 };
         check_history(&History::new(manifest, self.records.clone()))
     }
 
-    pub fn check(&self) -> Report {
-        self.try_check().unwrap()
+    pub fn build_report(&self) -> Report {
+        self.try_build_report().unwrap()
     }
 
     pub fn list_due_counts(&self) -> Vec<usize> {
-        self.check().blocks.iter().map(|block| block.due_node_count).collect()
+        self.build_report().blocks.iter().map(|block| block.due_node_count).collect()
     }
 
     #[track_caller]
     pub fn assert_rules(&self, expected: &[Rule]) {
-        let violations = self.check().violations;
+        let violations = self.build_report().violations;
         let rules: Vec<Rule> = violations.iter().map(|violation| violation.rule).collect();
         assert_eq!(rules, expected, "{violations:#?}");
     }

@@ -11,7 +11,7 @@ const KIB: u64 = 1 << 10;
 fn build_flood(sections: &str, samples: &[(i64, u64)]) -> Fixture {
     let mut fixture = Fixture::new(&(build_adversary("flood_invalid", &[3], 0) + sections));
     for &(time_s, byte_count) in samples {
-        fixture.add(time_s * 1000, 5, Event::FloodRead { peer: 3, byte_count });
+        fixture.add_record(time_s * 1000, 5, Event::FloodRead { peer: 3, byte_count });
     }
     fixture
 }
@@ -55,9 +55,9 @@ fn only_a_restart_of_the_reader_starts_a_new_first_minute() {
 fn flooders_own_count_exposes_a_relay_that_reports_nothing() {
     let mut fixture = build_flood("", &[]);
     let build_sample = |byte_count| Event::FloodSent { target: 5, byte_count, connection_count: 2 };
-    fixture.add(30_000, 3, build_sample(48 * MIB));
+    fixture.add_record(30_000, 3, build_sample(48 * MIB));
     fixture.assert_rules(&[]);
-    fixture.add(31_000, 3, build_sample(49 * MIB));
+    fixture.add_record(31_000, 3, build_sample(49 * MIB));
     fixture.assert_rules(&[Rule::FloodCapExceeded]);
 }
 
@@ -65,8 +65,8 @@ fn flooders_own_count_exposes_a_relay_that_reports_nothing() {
 fn flooders_own_count_may_include_one_receive_buffer_of_a_fixed_mesh() {
     let mut fixture = build_flood("[topology]\nkind = 'random'\ndegree = 4\n", &[]);
     let build_sample = |byte_count| Event::FloodSent { target: 5, byte_count, connection_count: 1 };
-    fixture.add(30_000, 3, build_sample(56 * MIB));
+    fixture.add_record(30_000, 3, build_sample(56 * MIB));
     fixture.assert_rules(&[]);
-    fixture.add(31_000, 3, build_sample(57 * MIB));
+    fixture.add_record(31_000, 3, build_sample(57 * MIB));
     fixture.assert_rules(&[Rule::FloodCapExceeded]);
 }

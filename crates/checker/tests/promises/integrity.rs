@@ -24,11 +24,11 @@ fn wrong_bytes_break_p1_before_a_restart_and_p4_after_it() {
     for event in [build_read(OTHER_CONTENT), build_probe(OTHER_CONTENT, 0), build_probe(content, 1)]
     {
         let mut fixture = Fixture::new(&crash);
-        fixture.add(9500, 3, build_probe(content, 0));
+        fixture.add_record(9500, 3, build_probe(content, 0));
         fixture.assert_rules(&[]);
-        assert_eq!(fixture.check().coverage.after_restart_count, 1);
-        fixture.add(7000, 3, event.clone());
-        fixture.add(9500, 3, event);
+        assert_eq!(fixture.build_report().coverage.after_restart_count, 1);
+        fixture.add_record(7000, 3, event.clone());
+        fixture.add_record(9500, 3, event);
         fixture.assert_rules(&[Rule::WrongBytes, Rule::WrongBytesAfterRestart]);
     }
 }
@@ -38,25 +38,29 @@ fn wrong_bytes_are_no_delivery() {
     let mut fixture = Fixture::new("");
     fixture.remove_read(3, 1);
     let content = OTHER_CONTENT;
-    fixture.add(2500, 3, Event::WitnessRead { block: 1, client: Client::Validator, content });
+    fixture.add_record(
+        2500,
+        3,
+        Event::WitnessRead { block: 1, client: Client::Validator, content },
+    );
     fixture.assert_rules(&[Rule::WrongBytes, Rule::Undelivered]);
 }
 
 #[test]
 fn adversary_may_serve_wrong_bytes_only_once_it_has_started() {
     let mut fixture = Fixture::new(&build_adversary("corrupt_chunks", &[3], 3000));
-    fixture.add(3000, 3, build_probe(fixture.get_content(1), 1));
+    fixture.add_record(3000, 3, build_probe(fixture.get_content(1), 1));
     fixture.assert_rules(&[]);
-    fixture.add(2999, 3, build_probe(fixture.get_content(1), 1));
+    fixture.add_record(2999, 3, build_probe(fixture.get_content(1), 1));
     fixture.assert_rules(&[Rule::WrongBytes]);
 }
 
 #[test]
 fn accepted_commitment_must_be_the_signed_one() {
     let mut fixture = Fixture::new("");
-    fixture.add(3000, 3, build_commitment(fixture.get_content(1)));
+    fixture.add_record(3000, 3, build_commitment(fixture.get_content(1)));
     fixture.assert_rules(&[]);
-    fixture.add(3000, 4, build_commitment(OTHER_CONTENT));
+    fixture.add_record(3000, 4, build_commitment(OTHER_CONTENT));
     fixture.assert_rules(&[Rule::UnsignedCommitment]);
 }
 
@@ -65,7 +69,7 @@ fn published_content_under_another_signer_or_height_is_unsigned() {
     for (height, signer) in [(2, Some(4)), (2, None), (3, Some(0))] {
         let mut fixture = Fixture::new(&build_adversary("forge_announcements", &[4], 0));
         let content = fixture.get_content(1);
-        fixture.add(3000, 3, Event::CommitmentRead { block: 1, height, signer, content });
+        fixture.add_record(3000, 3, Event::CommitmentRead { block: 1, height, signer, content });
         fixture.assert_rules(&[Rule::UnsignedCommitment]);
     }
 }
@@ -80,7 +84,7 @@ fn build_replaced_producer(kind: &str) -> Fixture {
         format!("[[adversaries]]\nkind = '{kind}'\nnodes.fraction = 0.0\nat_ms = 8000\n"),
     ];
     let mut fixture = Fixture::new(&sections.concat());
-    fixture.add(8000, 0, Event::DisruptionStarted { disruption_index: 1 });
+    fixture.add_record(8000, 0, Event::DisruptionStarted { disruption_index: 1 });
     fixture
 }
 
@@ -100,7 +104,7 @@ fn replaced_producers_commitment_is_accepted_only_under_a_schedule_that_still_na
         ("withhold", 9000, 3, &[Rule::UnsignedCommitment]),
     ] {
         let mut fixture = build_replaced_producer(kind);
-        fixture.add(time_ms, node, build_forgery(OTHER_CONTENT));
+        fixture.add_record(time_ms, node, build_forgery(OTHER_CONTENT));
         fixture.assert_rules(expected);
     }
 }
@@ -117,8 +121,8 @@ fn replaced_producers_commitment_is_never_changed_returned_or_served() {
         ),
     ] {
         let mut fixture = build_replaced_producer("flood_invalid");
-        fixture.add(9000, 3, build_forgery(content));
-        fixture.add(9500, 3, event);
+        fixture.add_record(9000, 3, build_forgery(content));
+        fixture.add_record(9500, 3, event);
         fixture.assert_rules(&[expected]);
     }
 }
@@ -127,11 +131,11 @@ fn replaced_producers_commitment_is_never_changed_returned_or_served() {
 fn nodes_may_differ_in_an_equivocation_but_none_may_switch_even_after_a_wipe() {
     let wipe = build_fault("crash_wipe", &[3], "at_ms = 8000, duration_ms = 1000");
     let mut fixture = Fixture::new(&(build_producer_fault("equivocate", "") + &wipe));
-    fixture.add(2000, 0, Event::PublishStarted { block: 1, content: OTHER_CONTENT });
+    fixture.add_record(2000, 0, Event::PublishStarted { block: 1, content: OTHER_CONTENT });
     fixture.remove_read(4, 1);
-    fixture.add(2500, 4, build_read(OTHER_CONTENT));
+    fixture.add_record(2500, 4, build_read(OTHER_CONTENT));
     fixture.assert_rules(&[]);
-    fixture.add(9500, 3, build_commitment(OTHER_CONTENT));
+    fixture.add_record(9500, 3, build_commitment(OTHER_CONTENT));
     fixture.assert_rules(&[Rule::ChangedCommitment]);
 }
 
@@ -149,8 +153,8 @@ fn wiped_node_may_switch_only_if_no_honest_neighbor_was_running() {
             build_fault("crash", &[crashed], "at_ms = 8000"),
         ];
         let mut fixture = Fixture::new(&sections.concat());
-        fixture.add(2000, 0, Event::PublishStarted { block: 1, content: OTHER_CONTENT });
-        fixture.add(9500, 1, build_read(OTHER_CONTENT));
+        fixture.add_record(2000, 0, Event::PublishStarted { block: 1, content: OTHER_CONTENT });
+        fixture.add_record(9500, 1, build_read(OTHER_CONTENT));
         fixture.assert_rules(expected);
     }
 }

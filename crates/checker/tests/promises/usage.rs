@@ -16,15 +16,15 @@ fn sums_counters_across_restarts_and_keeps_padding_apart() {
         padding_received_bytes: PUBLISHED_BYTES / 10,
         padding_sent_bytes: 0,
     };
-    (1..10).for_each(|node| fixture.add(8000, node, Event::TrafficSampled(traffic)));
+    (1..10).for_each(|node| fixture.add_record(8000, node, Event::TrafficSampled(traffic)));
     let traffic = Traffic {
         payload_received_bytes: PUBLISHED_BYTES * 9 / 10,
         padding_received_bytes: 0,
         ..traffic
     };
-    fixture.add(11_000, 3, Event::TrafficSampled(traffic));
+    fixture.add_record(11_000, 3, Event::TrafficSampled(traffic));
 
-    let usage = fixture.check().usage;
+    let usage = fixture.build_report().usage;
     assert_eq!((usage.download_ratio, usage.padding_ratio), (Some(1.1), Some(0.1)));
     assert_eq!((usage.max_upload_ratio, usage.busiest_node), (Some(2.0), Some(3)));
 }
@@ -35,10 +35,10 @@ fn measures_resources_of_honest_nodes_from_the_first_publish() {
     for node in 0..10 {
         for (time_ms, cpu_ms, rss_mib) in [(-1, 1000, 10), (9000, 1400, 100 + node as u64)] {
             let resources = Resources { cpu_ms, rss_kib: rss_mib << 10, ..Resources::default() };
-            fixture.add(time_ms, node, Event::ResourcesSampled(resources));
+            fixture.add_record(time_ms, node, Event::ResourcesSampled(resources));
         }
     }
-    let usage = fixture.check().usage;
+    let usage = fixture.build_report().usage;
     assert_eq!((usage.cpu_ms_per_block, usage.max_rss_mib), (Some(100.0), Some(108.0)));
     let trend: Vec<f64> = usage.resource_trend.iter().map(|period| period.max_rss_mib).collect();
     assert_eq!(trend, [10.0, 108.0]);
@@ -49,7 +49,7 @@ fn writes_the_documented_keys() {
     let mut fixture = Fixture::new("");
     fixture.remove_read(3, 0);
     let directory = tempfile::tempdir().unwrap();
-    fixture.check().write(directory.path()).unwrap();
+    fixture.build_report().write(directory.path()).unwrap();
     let text = std::fs::read_to_string(directory.path().join("report.json")).unwrap();
     let report: Value = serde_json::from_str(&text).unwrap();
     for (pointer, expected) in [

@@ -1,9 +1,6 @@
 //! The byte-capped directory of witness bodies, evicted in the order in which they were stored.
-//!
-//! File names carry all metadata, so the index is rebuilt from a directory listing. Each stored
-//! copy has a name of its own, so a delayed removal never hits a newer copy of the same body.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -13,6 +10,7 @@ use tracing::warn;
 use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
 
 use super::body_file::{BodyReader, get_file_len, write_body};
+use super::body_index::{Entry, Index};
 use crate::files::sync_parent_directory;
 
 /// A producer's witnesses cannot be regenerated, so the cap does not evict those that are not final.
@@ -24,73 +22,6 @@ const RESERVED_BYTES: u64 = 256 << 20;
 
 /// For this long the write of a cached body pauses for commits. No client waits for it.
 const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
-
-const BLOCK_BYTES: u64 = 4096;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Entry {
-    /// Orders the copies by the time of storing.
-    sequence: u64,
-    id: CommitmentId,
-    witness_len: u64,
-    /// This node published it.
-    is_own: bool,
-}
-
-impl Entry {
-    fn format_file_name(&self) -> String {
-        let extension = if self.is_own { "own" } else { "cached" };
-        format!("{}-{}-{}.{extension}", self.id, self.witness_len, self.sequence)
-    }
-
-    fn parse_file_name(name: &str) -> Option<Self> {
-        let fields: Vec<_> = name.split(['-', '.']).collect();
-        let &[height, digest, witness_len, sequence, extension @ ("own" | "cached")] = &fields[..]
-        else {
-            return None;
-        };
-        let digest = hex::decode(digest).ok()?.try_into().ok()?;
-        Some(Self {
-            // Both are far below these limits unless the name is damaged.
-            sequence: sequence.parse().ok().filter(|sequence| *sequence < 1 << 62)?,
-            witness_len: witness_len.parse().ok().filter(|len| *len < 1 << 40)?,
-            id: CommitmentId { height: height.parse().ok()?, digest },
-            is_own: extension == "own",
-        })
-    }
-
-    fn get_disk_len(&self) -> u64 {
-        get_file_len(self.witness_len).next_multiple_of(BLOCK_BYTES)
-    }
-}
-
-#[derive(Default)]
-struct Index {
-    entries: BTreeMap<u64, Entry>,
-    sequences: BTreeMap<CommitmentId, u64>,
-    next_sequence: u64,
-    total_bytes: u64,
-    own_bytes: u64,
-}
-
-impl Index {
-    /// Returns the older copy that `entry` replaces.
-    fn insert_entry(&mut self, entry: Entry) -> Option<Entry> {
-        let replaced = self.remove_entry(entry.id);
-        self.entries.insert(entry.sequence, entry);
-        self.sequences.insert(entry.id, entry.sequence);
-        self.total_bytes += entry.get_disk_len();
-        self.own_bytes += u64::from(entry.is_own) * entry.get_disk_len();
-        replaced
-    }
-
-    fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
-        let entry = self.entries.remove(&self.sequences.remove(&id)?)?;
-        self.total_bytes -= entry.get_disk_len();
-        self.own_bytes -= u64::from(entry.is_own) * entry.get_disk_len();
-        Some(entry)
-    }
-}
 
 pub(crate) struct BodyCache {
     directory: PathBuf,
@@ -253,6 +184,7 @@ mod tests {
     use witness_commitment::{Hash, PublicKey, split_witness};
 
     use super::*;
+    use crate::storage::body_index::BLOCK_BYTES;
 
     /// Stores a body of one disk block, and returns the heights that this evicted.
     fn store_body(cache: &BodyCache, height: u64, is_own: bool, finalized_height: u64) -> Vec<u64> {

@@ -10,7 +10,7 @@ use tracing::{debug, warn};
 use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
 use witness_protocol::Event;
 
-use super::body_cache::Entry;
+use super::body_index::Entry;
 use super::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
 use crate::metrics::Metrics;

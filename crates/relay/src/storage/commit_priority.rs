@@ -11,21 +11,26 @@ use parking_lot::Mutex;
 const PAUSE_AFTER_COMMIT: Duration = Duration::from_millis(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The commits in progress, and when the latest one ended.
-static COMMITS: Mutex<(usize, Option<Instant>)> = Mutex::new((0, None));
+struct Commits {
+    running_count: usize,
+    ended_at: Option<Instant>,
+}
+
+static COMMITS: Mutex<Commits> = Mutex::new(Commits { running_count: 0, ended_at: None });
 
 pub(super) fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
-    COMMITS.lock().0 += 1;
+    COMMITS.lock().running_count += 1;
     let result = commit();
     let mut commits = COMMITS.lock();
-    *commits = (commits.0 - 1, Some(Instant::now()));
+    commits.running_count -= 1;
+    commits.ended_at = Some(Instant::now());
     result
 }
 
 /// Sleeps while commits have the disk, but not beyond `deadline`, so that they cannot starve a write.
 pub(super) fn yield_to_commits(deadline: Instant) {
     let is_disk_reserved = || {
-        let (running_count, ended_at) = *COMMITS.lock();
+        let Commits { running_count, ended_at } = *COMMITS.lock();
         running_count > 0 || ended_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_COMMIT)
     };
     while is_disk_reserved() && Instant::now() < deadline {

@@ -18,7 +18,7 @@ use super::commit_priority::run_commit;
 use crate::files::sync_parent_directory;
 
 /// Covers the tables, the encoding of records and the body files.
-pub(crate) const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 1;
 
 /// redb's default cache of 1 GiB would count against the relay's memory.
 const CACHE_BYTES: usize = 4 << 20;
@@ -212,7 +212,7 @@ mod tests {
 
     use super::*;
 
-    fn make_rows(indexes: std::ops::Range<u32>) -> Rows {
+    fn build_rows(indexes: std::ops::Range<u32>) -> Rows {
         indexes.map(|index| (index.to_string(), format!("{index:0200}"))).collect()
     }
 
@@ -231,11 +231,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("state.redb");
         let mut database = Database::lock(path.clone()).unwrap();
-        commit_rows(&mut database, &make_rows(0..3));
+        commit_rows(&mut database, &build_rows(0..3));
         database.commit_changes(&[("0".to_owned(), None)].into()).unwrap();
         assert!(matches!(load_rows(&path), Err(DatabaseError::Locked)));
         drop(database);
-        assert_eq!(load_rows(&path).unwrap(), make_rows(1..3));
+        assert_eq!(load_rows(&path).unwrap(), build_rows(1..3));
     }
 
     #[test]
@@ -243,7 +243,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
         let mut database = Database::lock(original.clone()).unwrap();
-        let expected = make_rows(0..40);
+        let expected = build_rows(0..40);
         commit_rows(&mut database, &expected);
         // Copying an open database gives the files that a SIGKILL leaves.
         let content = fs::read(&original).unwrap();
@@ -280,7 +280,7 @@ mod tests {
     fn starts_empty_after_quarantining_a_damaged_file() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("state.redb");
-        commit_rows(&mut Database::lock(path.clone()).unwrap(), &make_rows(0..1));
+        commit_rows(&mut Database::lock(path.clone()).unwrap(), &build_rows(0..1));
         fs::write(&path, []).unwrap();
         let mut database = Database::lock(path).unwrap();
         assert!(matches!(database.load_rows(), Err(DatabaseError::Damaged(_))));

@@ -5,14 +5,17 @@
 
 mod body_cache;
 mod body_file;
+mod body_index;
 mod body_queue;
 mod commit_priority;
 mod database;
+mod record_queue;
 mod record_store;
 mod signing_record;
 
 pub(crate) use body_cache::BodyCache;
 pub(crate) use body_file::{READ_RETRY_DELAY, is_transient_error};
 pub(crate) use body_queue::BodyQueue;
-pub(crate) use record_store::{RecordQueue, RecordStore, SyncRequest};
+pub(crate) use record_queue::{RecordQueue, SyncRequest};
+pub(crate) use record_store::RecordStore;
 pub(crate) use signing_record::{SignError, Signer};

@@ -3,105 +3,22 @@
 //! The driver queues records without waiting. The store's thread commits all that are queued with
 //! one fsync, and after a failure keeps the latest record of each key and retries.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use parking_lot::{Condvar, Mutex};
-use tokio::sync::oneshot;
 use tracing::{error, info};
 use witness_commitment::CommitmentId;
-use witness_protocol::{CommitmentKey, Event, Record, StoredState};
+use witness_protocol::{Event, Record, StoredState};
 
 use super::database::{Changes, Database, DatabaseError};
+use super::record_queue::{RecordQueue, Records, merge_records};
 use crate::engine_handle::EngineHandle;
 use crate::files::sync_parent_directory;
 use crate::metrics::Metrics;
 
 const FILE_NAME: &str = "state.redb";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Receives the result of the next commit.
-pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
-
-/// The latest record of each key, or `None` to remove it.
-type Records = BTreeMap<String, Option<Record>>;
-
-/// The records that the store's thread has not yet taken.
-#[derive(Default)]
-pub(crate) struct RecordQueue {
-    state: Mutex<QueueState>,
-    changed: Condvar,
-    last_error: Mutex<Option<String>>,
-}
-
-#[derive(Default)]
-struct QueueState {
-    records: Records,
-    sync_requests: Vec<SyncRequest>,
-    is_closed: bool,
-}
-
-impl RecordQueue {
-    pub(crate) fn queue_record(&self, record: Record) {
-        let format_key = |kind: &str, CommitmentKey { height, block_hash, producer }| {
-            format!("{kind}/{height:020}/{block_hash}/{producer}")
-        };
-        let keys = match &record {
-            Record::Commitment(announcement) => {
-                vec![format_key("commitment", (&announcement.commitment).into())]
-            }
-            Record::Equivocation(proof) => vec![format_key("equivocation", proof.get_key())],
-            &Record::Prune(key) => {
-                vec![format_key("commitment", key), format_key("equivocation", key)]
-            }
-            Record::Schedule(_) => vec!["schedule".to_owned()],
-            Record::Roster(_) => vec!["roster".to_owned()],
-            Record::Finalized(_) => vec!["finalized".to_owned()],
-            Record::Evidence(witness_protocol::Evidence { id, .. })
-            | Record::RemoveEvidence(id) => {
-                vec![format!("evidence/{id:020}")]
-            }
-        };
-        let is_removal = matches!(record, Record::Prune(_) | Record::RemoveEvidence(_));
-        let value = (!is_removal).then_some(record);
-        self.update_state(|state| {
-            merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));
-        });
-    }
-
-    /// Answers `request` when every record queued so far is on disk, or has failed to get there.
-    pub(crate) fn request_sync(&self, request: SyncRequest) {
-        self.update_state(|state| state.sync_requests.push(request));
-    }
-
-    /// Makes the store's thread commit what is queued and return.
-    pub(crate) fn close(&self) {
-        self.update_state(|state| state.is_closed = true);
-    }
-
-    /// Returns why the latest commit failed, if it did.
-    pub(crate) fn get_error(&self) -> Option<String> {
-        self.last_error.lock().clone()
-    }
-
-    fn update_state(&self, update: impl FnOnce(&mut QueueState)) {
-        update(&mut self.state.lock());
-        self.changed.notify_one();
-    }
-
-    fn take_batch(&self, is_retry: bool) -> QueueState {
-        let mut state = self.state.lock();
-        self.changed.wait_while(&mut state, |state| {
-            !is_retry
-                && state.records.is_empty()
-                && state.sync_requests.is_empty()
-                && !state.is_closed
-        });
-        std::mem::take(&mut state)
-    }
-}
 
 pub(crate) struct RecordStore {
     database: Database,
@@ -139,7 +56,7 @@ impl RecordStore {
         engine: &EngineHandle,
         metrics: &Metrics,
     ) -> anyhow::Result<()> {
-        let mut records = BTreeMap::new();
+        let mut records = Records::new();
         loop {
             let batch = queue.take_batch(!records.is_empty());
             merge_records(&mut records, batch.records);
@@ -156,8 +73,7 @@ impl RecordStore {
                 }
                 Err(error) => return Err(error).context("cannot write the commitment store"),
             };
-            let previous_error =
-                std::mem::replace(&mut *queue.last_error.lock(), result.clone().err());
+            let previous_error = queue.replace_error(result.clone().err());
             match (&result, previous_error) {
                 (Err(error), None) => error!("{error}; no commitment is accepted until it can"),
                 (Ok(()), Some(_)) => info!("the commitment store is writable again"),
@@ -199,18 +115,6 @@ impl RecordStore {
     }
 }
 
-/// An evidence item is written once, so its removal cancels a write that has not happened. Peers could
-/// otherwise make `records` grow for as long as the disk is full.
-fn merge_records(records: &mut Records, newer: impl IntoIterator<Item = (String, Option<Record>)>) {
-    for (key, record) in newer {
-        if record.is_none() && matches!(records.get(&key), Some(Some(Record::Evidence(_)))) {
-            records.remove(&key);
-        } else {
-            records.insert(key, record);
-        }
-    }
-}
-
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
     let mut stored = StoredState::default();
     for (key, value) in database.load_rows()? {
@@ -219,24 +123,4 @@ fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
         stored.apply_record(record);
     }
     Ok(stored)
-}
-
-#[cfg(test)]
-mod tests {
-    use witness_commitment::PublicKey;
-    use witness_protocol::{Evidence, Offense};
-
-    use super::*;
-
-    #[test]
-    fn removal_cancels_only_evidence_that_is_not_written() {
-        let queue = RecordQueue::default();
-        let offense = Offense::MalformedFrame { reason: String::new() };
-        let (chain_id, offender) = ("test".parse().unwrap(), PublicKey([1; 32]));
-        let evidence = Evidence { id: 2, chain_id, offender, is_proof: false, offense };
-        queue.queue_record(Record::Evidence(evidence));
-        [1, 2].into_iter().for_each(|id| queue.queue_record(Record::RemoveEvidence(id)));
-        let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
-        assert_eq!(queue.take_batch(false).records, expected);
-    }
 }

@@ -124,7 +124,7 @@ mod tests {
             .unwrap()
     }
 
-    fn make_commitment(height: u64, root_byte: u8) -> Commitment {
+    fn build_commitment(height: u64, root_byte: u8) -> Commitment {
         Commitment {
             height,
             block_hash: Hash([2; 32]),
@@ -139,7 +139,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let sign = |chain_id, root_byte| {
             open_signer(directory.path(), chain_id)
-                .sign_commitment(make_commitment(5, root_byte), None)
+                .sign_commitment(build_commitment(5, root_byte), None)
         };
         let first = sign("a", 1).unwrap();
         assert!(matches!(sign("a", 2), Err(SignError::Conflict(Hash([1, ..])))));
@@ -151,12 +151,12 @@ mod tests {
     fn refuses_a_pruned_height_although_the_node_has_lost_its_finality() {
         let directory = tempfile::tempdir().unwrap();
         let signer = open_signer(directory.path(), "a");
-        signer.sign_commitment(make_commitment(5, 1), None).unwrap();
-        signer.sign_commitment(make_commitment(6, 1), Some(5)).unwrap();
+        signer.sign_commitment(build_commitment(5, 1), None).unwrap();
+        signer.sign_commitment(build_commitment(6, 1), Some(5)).unwrap();
         drop(signer);
         let signer = open_signer(directory.path(), "a");
         assert_eq!(signer.state.lock().commitments.len(), 1);
-        let result = signer.sign_commitment(make_commitment(5, 2), None);
+        let result = signer.sign_commitment(build_commitment(5, 2), None);
         assert!(matches!(result, Err(SignError::Finalized(5))));
     }
 }

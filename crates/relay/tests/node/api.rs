@@ -53,7 +53,7 @@ async fn delivers_lengths_around_chunk_and_job_boundaries() {
     let lengths = [1, CHUNK_LEN - 1, CHUNK_LEN, CHUNK_LEN + 1, 16 * CHUNK_LEN, 33 * CHUNK_LEN - 1];
     for (height, witness_len) in (1..).zip(lengths) {
         let block = Block::generate(height, witness_len);
-        let commitment = network[0].publish(&block).await.unwrap().announcement.commitment;
+        let commitment = network[0].publish_witness(&block).await.unwrap().announcement.commitment;
         assert_eq!(commitment.witness_root, Hash(blake3::hash(&block.witness).into()));
         network[1].assert_delivers(&block).await;
     }
@@ -146,15 +146,20 @@ async fn refuses_a_publish_and_says_whether_the_block_is_signed() {
     assert_eq!(send_witness(0, &block.witness).await, (200, None));
     assert_eq!(send_witness(0, b"other").await, (409, Some(true)));
     network[0].client.put_finalized(2).await.unwrap();
-    assert_eq!(network[0].publish(&Block::generate(2, 10)).await.unwrap_err().status(), Some(409));
+    assert_eq!(
+        network[0].publish_witness(&Block::generate(2, 10)).await.unwrap_err().status(),
+        Some(409)
+    );
 }
 
 #[tokio::test]
 async fn signs_one_of_several_concurrent_witnesses_for_a_block() {
     let network = Network::start_line(1).await;
     let blocks: Vec<_> = (1..=8).map(|witness_len| Block::generate(1, witness_len)).collect();
-    let results =
-        futures_util::future::join_all(blocks.iter().map(|block| network[0].publish(block))).await;
+    let results = futures_util::future::join_all(
+        blocks.iter().map(|block| network[0].publish_witness(block)),
+    )
+    .await;
     let conflicts = results
         .iter()
         .filter(|result| result.as_ref().is_err_and(|error| error.status() == Some(409)));
@@ -180,7 +185,7 @@ async fn takes_chain_state_before_it_is_ready_and_holds_witness_calls() {
     let (producer, validator) = network.nodes.split_at_mut(1);
     let publish = async {
         producer[0].start_ready().await;
-        producer[0].publish(&block).await.unwrap();
+        producer[0].publish_witness(&block).await.unwrap();
     };
     let (bytes, ()) = tokio::join!(validator[0].read_witness(&block, TIMEOUT), publish);
     assert_eq!(bytes.unwrap(), block.witness);
@@ -190,7 +195,7 @@ async fn takes_chain_state_before_it_is_ready_and_holds_witness_calls() {
 async fn ends_a_wait_when_the_header_names_another_producer() {
     let network = Network::start_line(1).await;
     let (node, block) = (&network[0], Block::generate(1, 1000));
-    node.publish(&block).await.unwrap();
+    node.publish_witness(&block).await.unwrap();
     let headers = [Header { producer: PublicKey([1; 32]), ..block.get_header() }];
     let read = tokio::time::timeout(TIMEOUT, node.read_witness(&block, 10 * TIMEOUT));
     let (result, _) = tokio::join!(read, node.client.post_headers(&headers));
@@ -229,7 +234,7 @@ async fn serves_others_while_clients_stall_and_completes_their_evicted_witness()
     network[1].config.storage.memory_cache_mib = 16;
     network.start_all().await;
     let first = Block::generate(1, 12 << 20);
-    network[0].publish(&first).await.unwrap();
+    network[0].publish_witness(&first).await.unwrap();
     network[1].assert_delivers(&first).await;
     let mut stalled_reads = Vec::new();
     for _ in 0..8 {
@@ -244,7 +249,7 @@ async fn serves_others_while_clients_stall_and_completes_their_evicted_witness()
 
     for height in 2..=4 {
         let block = Block::generate(height, 12 << 20);
-        network[0].publish(&block).await.unwrap();
+        network[0].publish_witness(&block).await.unwrap();
         network[1].assert_delivers(&block).await;
     }
     let is_evicted =
@@ -262,7 +267,7 @@ async fn ends_a_stalled_upload_that_holds_the_memory_budget() {
     let headers = format!("Content-Length: {}\r\nExpect: 100-continue\r\n", 128 << 20);
     let mut stalled = network[0].send_head(&request_line, &headers).await;
     assert!(read_head(&mut stalled).await.starts_with("http/1.1 100"));
-    network[0].publish(&Block::generate(2, 1000)).await.unwrap();
+    network[0].publish_witness(&Block::generate(2, 1000)).await.unwrap();
     let response = read_response(&mut stalled).await;
     assert_eq!((response.status, response.json["signed"].as_bool()), (408, Some(false)));
 }
@@ -275,7 +280,7 @@ async fn keeps_the_memory_cap_when_future_heights_are_published_in_a_burst() {
     let blocks: Vec<_> = (100..112).map(|height| Block::generate(height, 1 << 20)).collect();
     network[0].post_header(&Block::generate(1, 1)).await;
     for block in &blocks {
-        network[0].publish(block).await.unwrap();
+        network[0].publish_witness(block).await.unwrap();
         let metrics = network[0].client.get_metrics().await.unwrap();
         let used =
             metrics.lines().find_map(|line| line.strip_prefix("witness_relay_memory_cache_bytes "));
@@ -293,7 +298,7 @@ async fn resumes_events_and_reports_a_gap_after_a_restart() {
     let mut network = Network::start_line(1).await;
     let block = Block::generate(1, 1000);
     let mut events = network[0].client.open_events(None).await.unwrap();
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[0].assert_delivers(&block).await;
     network[0].client.post_verdict(1, block.hash, Verdict::Invalid).await.unwrap();
     let mut history = Vec::new();

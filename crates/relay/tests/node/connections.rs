@@ -16,7 +16,7 @@ use crate::support::*;
 
 async fn assert_relays(network: &Network, height: u64, receiver_index: usize) {
     let block = Block::generate(height, 200_000);
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[receiver_index].assert_delivers(&block).await;
 }
 
@@ -76,7 +76,7 @@ async fn keeps_the_first_of_two_processes_that_share_an_identity() {
 async fn keeps_one_of_two_processes_that_start_together_with_one_identity() {
     let network = start_with_shared_identity(Duration::ZERO).await;
     let block = Block::generate(1, 200_000);
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     let deliveries = [1, 2].map(|index| Box::pin(network[index].assert_delivers(&block)));
     futures_util::future::select_all(deliveries).await;
     assert_eq!(network[0].client.get_status().await.unwrap().connected_peer_count, 1);
@@ -105,7 +105,7 @@ async fn logs_another_chain_id_or_protocol_version_without_blame() {
 #[tokio::test]
 async fn sends_nothing_to_an_identity_that_is_not_admitted() {
     let network = Network::start_line(1).await;
-    network[0].publish(&Block::generate(1, 10)).await.unwrap();
+    network[0].publish_witness(&Block::generate(1, 10)).await.unwrap();
     let mut connection = TestPeer::generate().dial_node(&network[0]).await;
     assert!(connection.0.receive_message().await.is_err());
     network[0].wait_for_log("not in the roster, peers or private_peers").await;
@@ -180,7 +180,7 @@ async fn peer_that_never_reads_delays_no_other_peer() {
     // Together these are more than the socket buffers of both sides hold.
     for height in 1..=4 {
         let block = Block::generate(height, 8 << 20);
-        network[0].publish(&block).await.unwrap();
+        network[0].publish_witness(&block).await.unwrap();
         network[1].assert_delivers(&block).await;
     }
     network.assert_no_blame().await;

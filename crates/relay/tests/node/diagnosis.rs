@@ -71,7 +71,7 @@ async fn relay_without_headers_reports_a_missing_and_an_expiring_schedule() {
 
     assert_eq!(run_command(sentry, "timeline 5").0, 4);
     sentry.wait_until_ready().await;
-    network[0].publish(&Block::generate(5, 10)).await.unwrap();
+    network[0].publish_witness(&Block::generate(5, 10)).await.unwrap();
     wait_for_output(sentry, "status", "ends at height 20, and the chain has reached height 5")
         .await;
     wait_for_metric(sentry, "tip_height 5").await;
@@ -83,7 +83,7 @@ async fn timeline_shows_a_pause_of_the_relay_itself() {
     let (receiver, block) = (&network[1], Block::generate(1, 10));
     receiver.post_header(&block).await;
     receiver.send_signal(Signal::STOP);
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     tokio::time::sleep(Duration::from_millis(800)).await;
     receiver.send_signal(Signal::CONT);
     for _ in 0..2 {
@@ -98,7 +98,7 @@ async fn timeline_shows_a_pause_of_the_relay_itself() {
 async fn aborted_stream_counts_as_a_timeout() {
     let mut network = Network::start_line(1).await;
     let (node, block) = (&mut network[0], Block::generate(1, 40 * CHUNK_LEN));
-    node.publish(&block).await.unwrap();
+    node.publish_witness(&block).await.unwrap();
     node.stop().await;
     // The end of the only copy is damaged, so the response begins and cannot complete.
     let path = node.wait_for_body_file(&block).await;
@@ -136,7 +136,7 @@ async fn download_histogram_counts_a_witness_once_although_it_is_fetched_again()
     network.start_all().await;
     let blocks = [1, 2, 3].map(|height| Block::generate(height, 1 << 20));
     for block in &blocks {
-        network[0].publish(block).await.unwrap();
+        network[0].publish_witness(block).await.unwrap();
         network[1].assert_delivers(block).await;
     }
     network[1].assert_delivers(&blocks[0]).await;

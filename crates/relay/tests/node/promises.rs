@@ -36,7 +36,7 @@ async fn p1_ignores_an_unscheduled_signer() {
         network[1].client.get_status().await.unwrap().counters.useless_bytes_received > 0
     })
     .await;
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[1].assert_delivers(&block).await;
 }
 
@@ -44,7 +44,7 @@ async fn p1_ignores_an_unscheduled_signer() {
 async fn p1_rejects_a_conflicting_commitment_after_a_restart() {
     let (mut network, peer) = start_with_peer().await;
     let block = Block::generate(1, WITNESS_LEN);
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[1].assert_delivers(&block).await;
     network[1].kill().await;
     network[1].start_ready().await;
@@ -64,7 +64,8 @@ async fn p1_rejects_a_conflicting_commitment_after_a_restart() {
 async fn p1_accepts_neither_side_without_a_record_until_a_root_is_pinned() {
     let (mut network, peer) = start_with_peer().await;
     let block = Block::generate(1, WITNESS_LEN);
-    let root = network[0].publish(&block).await.unwrap().announcement.commitment.witness_root;
+    let root =
+        network[0].publish_witness(&block).await.unwrap().announcement.commitment.witness_root;
     network[1].assert_delivers(&block).await;
     let (conflicting, _) = block.with_other_witness().sign(&get_producer_key());
     let mut connection = peer.join_node(&network[1]).await;
@@ -97,7 +98,7 @@ async fn p2_blames_exactly_the_server_of_a_corrupt_chunk() {
     connection.send_chunk(&announcement, corrupt).await;
     wait_until("the peer is blamed", async || !network[1].list_offenses().await.is_empty()).await;
 
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[1].assert_delivers(&block).await;
     assert_eq!(network[1].list_offenses().await, [("invalid_chunk", peer.identity)]);
     assert_eq!(network[0].list_offenses().await, []);
@@ -122,7 +123,7 @@ async fn p2_blames_a_malformed_frame_but_not_one_that_is_cut_by_a_close() {
 async fn p3_relays_without_a_header_and_delivers_when_it_comes() {
     let network = Network::start_line(3).await;
     let block = Block::generate(1, WITNESS_LEN);
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[2].assert_delivers(&block).await;
     let error = network[1].read_witness(&block, Duration::ZERO).await.unwrap_err();
     assert_eq!(error.state(), Some(WitnessState::AwaitingHeader));
@@ -140,7 +141,7 @@ async fn p3_routes_around_a_paused_and_a_crashed_node_and_both_catch_up() {
     network[1].send_signal(Signal::STOP);
     network[2].kill().await;
     let block = Block::generate(1, WITNESS_LEN);
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[4].assert_delivers(&block).await;
 
     network[1].send_signal(Signal::CONT);
@@ -158,7 +159,7 @@ async fn p5_caps_a_flooder_across_reconnects_from_other_ports_and_addresses() {
     let (announcement, chunks) = block.sign(&get_producer_key());
     let chunk = RawChunk { bytes: vec![0; CHUNK_LEN].into(), ..chunks[0].to_raw() };
     let message = Message::Chunk { id: announcement.commitment.compute_id(), duty: None, chunk };
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
     network[1].assert_delivers(&block).await;
 
     let started_at = Instant::now();
@@ -170,7 +171,7 @@ async fn p5_caps_a_flooder_across_reconnects_from_other_ports_and_addresses() {
         let _ = tokio::time::timeout(Duration::from_millis(300), flood).await;
     }
     let next_block = Block::generate(2, WITNESS_LEN);
-    network[0].publish(&next_block).await.unwrap();
+    network[0].publish_witness(&next_block).await.unwrap();
     network[1].assert_delivers(&next_block).await;
 
     let peers = network[1].client.list_peers().await.unwrap();

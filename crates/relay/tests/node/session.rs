@@ -21,7 +21,7 @@ async fn restores_schedule_finality_and_headers_on_an_empty_relay() {
     let (session, block) = (Session::new(network[1].client.clone()), Block::generate(5, 100_000));
     session.put_schedule(&build_schedule()).await.unwrap();
     session.post_headers(&[block.get_header()]).await.unwrap();
-    network[0].publish(&block).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
 
     network[1].kill().await;
     assert!(matches!(session.put_finalized(3).await, Err(Error::Connection(_))));
@@ -66,7 +66,7 @@ async fn event_stream_reports_a_gap_and_resends_headers_after_a_restart() {
     // A stream starts at the present, so publish until it has connected.
     let publish_blocks = async {
         for height in 1.. {
-            network[0].publish(&Block::generate(height, 1)).await.unwrap();
+            network[0].publish_witness(&Block::generate(height, 1)).await.unwrap();
         }
     };
     tokio::select! {

@@ -24,7 +24,7 @@ fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
 async fn store_blocks(network: &Network, count: u64) -> Vec<Block> {
     let blocks: Vec<_> = (1..=count).map(|height| Block::generate(height, WITNESS_LEN)).collect();
     for block in &blocks {
-        network[0].publish(block).await.unwrap();
+        network[0].publish_witness(block).await.unwrap();
         network[1].assert_delivers(block).await;
     }
     for block in &blocks {
@@ -47,7 +47,7 @@ async fn keeps_schedule_roster_finality_evidence_and_witness_after_sigkill() {
     }];
     let roster = Roster { version: 4, nodes, ..Roster::default() };
     node.client.put_roster(&roster).await.unwrap();
-    let announcement = node.publish(&block).await.unwrap().announcement;
+    let announcement = node.publish_witness(&block).await.unwrap().announcement;
     node.assert_delivers(&block).await;
     node.client.post_verdict(7, block.hash, Verdict::Invalid).await.unwrap();
     node.client.put_finalized(3).await.unwrap();
@@ -71,7 +71,7 @@ async fn keeps_schedule_roster_finality_evidence_and_witness_after_sigkill() {
 async fn producer_refuses_other_bytes_after_losing_its_data_directory() {
     let mut network = Network::start_line(1).await;
     let (node, block) = (&mut network[0], Block::generate(1, WITNESS_LEN));
-    let announcement = node.publish(&block).await.unwrap().announcement;
+    let announcement = node.publish_witness(&block).await.unwrap().announcement;
     for is_wiped in [false, true] {
         node.kill().await;
         if is_wiped {
@@ -82,7 +82,7 @@ async fn producer_refuses_other_bytes_after_losing_its_data_directory() {
         let response = node.send_request(&request_line, block.with_other_witness().witness).await;
         assert_eq!((response.status, response.json["signed"].as_bool()), (409, Some(true)));
     }
-    assert_eq!(node.publish(&block).await.unwrap().announcement, announcement);
+    assert_eq!(node.publish_witness(&block).await.unwrap().announcement, announcement);
     node.assert_delivers(&block).await;
 }
 
@@ -90,7 +90,7 @@ async fn producer_refuses_other_bytes_after_losing_its_data_directory() {
 async fn producer_does_not_start_with_a_damaged_signing_record() {
     let mut network = Network::start_line(1).await;
     let node = &mut network[0];
-    node.publish(&Block::generate(1, 10)).await.unwrap();
+    node.publish_witness(&Block::generate(1, 10)).await.unwrap();
     node.kill().await;
     let files = list_files(&node.directory);
     fs::write(files.iter().find(|path| path.extension() == Some("redb".as_ref())).unwrap(), "")
@@ -134,7 +134,7 @@ async fn fetches_a_flipped_truncated_or_swapped_body_again() {
 async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
     let mut network = Network::start_line(1).await;
     let (node, block) = (&mut network[0], Block::generate(1, WITNESS_LEN));
-    let commitment = node.publish(&block).await.unwrap().announcement.commitment;
+    let commitment = node.publish_witness(&block).await.unwrap().announcement.commitment;
     node.kill().await;
     edit_file(&node.wait_for_body_file(&block).await, |content| content[2 * CHUNK_LEN] ^= 1);
     let peer = TestPeer::admitted_by(node);
@@ -169,7 +169,7 @@ async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
     }
     node.post_header(&block).await;
     assert_eq!(node.read_witness(&block, Duration::ZERO).await.unwrap_err().status(), Some(404));
-    node.publish(&block).await.unwrap();
+    node.publish_witness(&block).await.unwrap();
     node.assert_delivers(&block).await;
 }
 
@@ -203,7 +203,7 @@ async fn accepts_nothing_on_a_full_disk_and_recovers_without_a_restart() {
     let (first, second) = (Block::generate(1, WITNESS_LEN), Block::generate(2, WITNESS_LEN));
     network[1].set_disk_full(true);
     network[1].post_header(&first).await;
-    network[0].publish(&first).await.unwrap();
+    network[0].publish_witness(&first).await.unwrap();
     wait_until("the status reports the failed write", async || {
         let warnings = network[1].client.get_status().await.unwrap().warnings;
         warnings.iter().any(|warning| warning.contains("state.redb: File too large"))
@@ -227,7 +227,7 @@ async fn accepts_nothing_on_a_full_disk_and_recovers_without_a_restart() {
         network[0].send_request(&format!("PUT {}", second.get_witness_path()), "other").await;
     assert_eq!((response.status, response.json["signed"].as_bool()), (507, Some(false)));
     network[0].set_disk_full(false);
-    network[0].publish(&second).await.unwrap();
+    network[0].publish_witness(&second).await.unwrap();
     network[1].assert_delivers(&second).await;
     network.assert_no_blame().await;
 }
@@ -240,7 +240,7 @@ async fn second_process_refuses_the_data_directory() {
     network[1].spawn_process();
     assert!(!network[1].wait_for_exit().await.success());
     assert!(network[1].read_log().contains("in use by another process"));
-    network[0].publish(&Block::generate(1, 10)).await.unwrap();
+    network[0].publish_witness(&Block::generate(1, 10)).await.unwrap();
 }
 
 #[tokio::test]
@@ -252,7 +252,7 @@ async fn caps_both_caches_and_fetches_an_evicted_witness_on_demand() {
     network.start_all().await;
     let blocks: Vec<_> = (1..=6).map(|height| Block::generate(height, 1 << 20)).collect();
     for block in &blocks {
-        network[0].publish(block).await.unwrap();
+        network[0].publish_witness(block).await.unwrap();
         network[1].assert_delivers(block).await;
     }
     network[1].wait_for_body_file(&blocks[5]).await;
@@ -266,7 +266,7 @@ async fn caps_both_caches_and_fetches_an_evicted_witness_on_demand() {
 /// Returns a restarted producer, whose only copy of `block` is on disk, and a peer's connection.
 async fn restart_after_publish(block: &Block) -> (Network, PeerConnection) {
     let mut network = Network::start_line(1).await;
-    network[0].publish(block).await.unwrap();
+    network[0].publish_witness(block).await.unwrap();
     network[0].stop().await;
     let peer = TestPeer::admitted_by(&mut network[0]);
     network[0].config.log.filter = "debug".to_owned();
@@ -303,16 +303,16 @@ async fn keeps_a_stored_body_when_publishing_it_again_fails() {
     let (node, block) = (&mut network[0], Block::generate(1, 8 << 20));
     node.config.storage.memory_cache_mib = 16;
     node.start_ready().await;
-    node.publish(&block).await.unwrap();
+    node.publish_witness(&block).await.unwrap();
     // The records fit this limit on file size, and a second copy of the body does not.
     let limit = Rlimit { current: Some(7 << 20), maximum: None };
     prlimit(Some(node.get_pid()), Resource::Fsize, limit).unwrap();
-    node.publish(&block).await.unwrap_err();
+    node.publish_witness(&block).await.unwrap_err();
     node.set_disk_full(false);
     for height in 2..=4 {
         let evicting_block = Block::generate(height, 8 << 20);
         node.post_header(&evicting_block).await;
-        node.publish(&evicting_block).await.unwrap();
+        node.publish_witness(&evicting_block).await.unwrap();
     }
     node.post_header(&block).await;
     assert_eq!(node.get_state(&block).await, Some(WitnessState::Available));

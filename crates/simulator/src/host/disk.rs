@@ -22,6 +22,8 @@ use crate::time::Nanos;
 pub struct Body {
     pub commitment: Commitment,
     pub damaged_index: Option<u32>,
+    /// Orders the bodies by the time of storing.
+    sequence: u64,
 }
 
 #[derive(Clone, Default)]
@@ -43,8 +45,9 @@ impl Contents {
         match change {
             Change::WriteRecord(record) => self.records.apply_record(*record),
             Change::WriteBody(commitment) => {
-                self.bodies
-                    .insert(commitment.compute_id(), Body { commitment, damaged_index: None });
+                let sequence = self.bodies.values().map(|it| it.sequence + 1).max().unwrap_or(0);
+                let body = Body { commitment, damaged_index: None, sequence };
+                self.bodies.insert(commitment.compute_id(), body);
             }
             Change::DeleteBody(id) => drop(self.bodies.remove(&id)),
             Change::Replace(contents) => *self = *contents,
@@ -130,7 +133,7 @@ impl Disk {
         self.idle_at
     }
 
-    /// Returns the lowest bodies that must go so that the rest fit into `capacity_bytes`. A body
+    /// Returns the oldest bodies that must go so that the rest fit into `capacity_bytes`. A body
     /// that `is_protected` stays.
     fn list_evictions(
         &self,
@@ -142,7 +145,9 @@ impl Disk {
             total_len += body.commitment.witness_len;
             total_len > capacity_bytes && !is_protected(&body.commitment)
         };
-        self.contents.bodies.iter().rev().filter(is_evicted).map(|(id, _)| *id).collect()
+        let mut bodies: Vec<_> = self.contents.bodies.iter().collect();
+        bodies.sort_by_key(|(_, body)| body.sequence);
+        bodies.into_iter().rev().filter(is_evicted).map(|(id, _)| *id).collect()
     }
 
     fn apply_change(&mut self, now: Nanos, change: Change) {

@@ -215,7 +215,7 @@ impl TestNode {
         find_file().unwrap()
     }
 
-    pub async fn publish(&self, block: &Block) -> witness_client::Result<CommitmentBody> {
+    pub async fn publish_witness(&self, block: &Block) -> witness_client::Result<CommitmentBody> {
         self.client.publish_witness(block.height, block.hash, block.witness.clone()).await
     }
 

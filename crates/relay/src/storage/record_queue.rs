@@ -1,0 +1,127 @@
+//! The records on their way from the driver to the store's thread, and their keys in the database.
+
+use std::collections::BTreeMap;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+use witness_protocol::{CommitmentKey, Evidence, Record};
+
+/// Receives the result of the next commit.
+pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
+
+/// The latest record of each key, or `None` to remove it.
+pub(super) type Records = BTreeMap<String, Option<Record>>;
+
+/// The records that the store's thread has not yet taken.
+#[derive(Default)]
+pub(crate) struct RecordQueue {
+    state: Mutex<Batch>,
+    changed: Condvar,
+    last_error: Mutex<Option<String>>,
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    pub records: Records,
+    pub sync_requests: Vec<SyncRequest>,
+    pub is_closed: bool,
+}
+
+impl RecordQueue {
+    pub(crate) fn queue_record(&self, record: Record) {
+        let format_key = |kind: &str, CommitmentKey { height, block_hash, producer }| {
+            format!("{kind}/{height:020}/{block_hash}/{producer}")
+        };
+        let keys = match &record {
+            Record::Commitment(announcement) => {
+                vec![format_key("commitment", (&announcement.commitment).into())]
+            }
+            Record::Equivocation(proof) => vec![format_key("equivocation", proof.get_key())],
+            &Record::Prune(key) => {
+                vec![format_key("commitment", key), format_key("equivocation", key)]
+            }
+            Record::Schedule(_) => vec!["schedule".to_owned()],
+            Record::Roster(_) => vec!["roster".to_owned()],
+            Record::Finalized(_) => vec!["finalized".to_owned()],
+            Record::Evidence(Evidence { id, .. }) | Record::RemoveEvidence(id) => {
+                vec![format!("evidence/{id:020}")]
+            }
+        };
+        let is_removal = matches!(record, Record::Prune(_) | Record::RemoveEvidence(_));
+        let value = (!is_removal).then_some(record);
+        self.update_state(|state| {
+            merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));
+        });
+    }
+
+    /// Answers `request` when every record queued so far is on disk, or has failed to get there.
+    pub(crate) fn request_sync(&self, request: SyncRequest) {
+        self.update_state(|state| state.sync_requests.push(request));
+    }
+
+    /// Makes the store's thread commit what is queued and return.
+    pub(crate) fn close(&self) {
+        self.update_state(|state| state.is_closed = true);
+    }
+
+    /// Returns why the latest commit failed, if it did.
+    pub(crate) fn get_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
+    }
+
+    pub(super) fn replace_error(&self, error: Option<String>) -> Option<String> {
+        std::mem::replace(&mut self.last_error.lock(), error)
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut Batch)) {
+        update(&mut self.state.lock());
+        self.changed.notify_one();
+    }
+
+    /// Waits for a record, a request or the close, unless `is_retry`.
+    pub(super) fn take_batch(&self, is_retry: bool) -> Batch {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| {
+            !is_retry
+                && state.records.is_empty()
+                && state.sync_requests.is_empty()
+                && !state.is_closed
+        });
+        std::mem::take(&mut state)
+    }
+}
+
+/// An evidence item is written once, so its removal cancels a write that has not happened. Peers could
+/// otherwise make `records` grow for as long as the disk is full.
+pub(super) fn merge_records(
+    records: &mut Records,
+    newer: impl IntoIterator<Item = (String, Option<Record>)>,
+) {
+    for (key, record) in newer {
+        if record.is_none() && matches!(records.get(&key), Some(Some(Record::Evidence(_)))) {
+            records.remove(&key);
+        } else {
+            records.insert(key, record);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::PublicKey;
+    use witness_protocol::Offense;
+
+    use super::*;
+
+    #[test]
+    fn removal_cancels_only_evidence_that_is_not_written() {
+        let queue = RecordQueue::default();
+        let offense = Offense::MalformedFrame { reason: String::new() };
+        let (chain_id, offender) = ("test".parse().unwrap(), PublicKey([1; 32]));
+        let evidence = Evidence { id: 2, chain_id, offender, is_proof: false, offense };
+        queue.queue_record(Record::Evidence(evidence));
+        [1, 2].into_iter().for_each(|id| queue.queue_record(Record::RemoveEvidence(id)));
+        let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
+        assert_eq!(queue.take_batch(false).records, expected);
+    }
+}
