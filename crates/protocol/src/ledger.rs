@@ -62,6 +62,8 @@ pub(crate) struct Ledger {
     pub tip_height: u64,
     /// A completed body does not move the tip before this time.
     tip_held_until: Timestamp,
+    /// Until then, a recent live announcement shows that the tip is that of the chain.
+    tip_confirmed_until: Timestamp,
     /// By signer. Only a scheduled one gets an entry.
     distant_budgets:
         BTreeMap<PublicKey, TokenBucket<DISTANT_BURST_COMMITMENTS, DISTANT_COMMITMENTS_PER_S>>,
@@ -138,10 +140,20 @@ impl Ledger {
         key.height.abs_diff(self.tip_height) > NEAR_HEIGHT_COUNT && !self.has_header(key)
     }
 
-    /// Returns true if `key` is far from the tip, and its signer has used up its budget for those.
+    /// Returns true if `key` is far from the tip, and its signer's budget or the ledger has no room for those.
     pub fn exceeds_rate(&self, now: Timestamp, key: &CommitmentKey) -> bool {
         let budget = self.distant_budgets.get(&key.producer);
-        budget.is_some_and(|budget| budget.get_debt_end() > now) && self.is_distant(key)
+        let is_full = now < self.tip_confirmed_until
+            && self.entries.len() >= DISTANT_COMMITMENTS_MAX
+            && key.height > self.tip_height;
+        (is_full || budget.is_some_and(|budget| budget.get_debt_end() > now))
+            && self.is_distant(key)
+    }
+
+    pub fn observe_live_announcement(&mut self, now: Timestamp, height: u64) {
+        if height.abs_diff(self.tip_height) <= TIP_STEP_HEIGHTS {
+            self.tip_confirmed_until = now + TIP_STALE_US;
+        }
     }
 
     /// Counts a new commitment or proof for `key`. Returns false if it exceeds the signer's rate.

@@ -26,6 +26,9 @@ pub const COMMITMENTS_MAX: usize = 32_768;
 /// times the chain's rate. At zero, a ready node refuses them, and any other does not forward them.
 pub const DISTANT_BURST_COMMITMENTS: u64 = 512;
 pub const DISTANT_COMMITMENTS_PER_S: u64 = 8;
+/// With more commitments, a node that gets live blocks at its tip refuses those far above it. Every
+/// restart verifies and reconciles the whole ledger, so one signer must not be able to fill it.
+pub const DISTANT_COMMITMENTS_MAX: usize = 2048;
 /// Beyond it, the lowest headers are forgotten.
 pub const HEADERS_MAX: usize = 2 * COMMITMENTS_MAX;
 /// Finalized commitments are kept for this many heights, and for as long as their bodies.

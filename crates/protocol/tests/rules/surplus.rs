@@ -53,6 +53,19 @@ fn commitments_for_future_heights_exhaust_no_budget_between_honest_nodes() {
     assert_useless_bytes_within(&network, 0);
 }
 
+#[test]
+fn signer_that_keeps_to_its_rate_does_not_fill_the_ledger() {
+    let mut network = start_with_later_signer();
+    let announcements = sign_announcements(SIGNER, 100..3700);
+    for (height, batch) in (2..).zip(announcements.chunks(40)) {
+        batch.iter().for_each(|item| network.inject_message(SIGNER, 1, &build_announce(*item)));
+        network.assert_on_time(&Block::new(PRODUCER, height, KIB));
+        network.advance_time(5000 - DEADLINE_MS);
+    }
+    let commitment_count = network.get_node(2).get_status().commitment_count;
+    assert!((2048..2200).contains(&commitment_count), "commitment_count is {commitment_count}");
+}
+
 /// A node that catches up admits every commitment, but must not pass the flood on.
 #[test]
 fn future_commitments_that_one_node_holds_do_not_spread_by_reconciliation() {

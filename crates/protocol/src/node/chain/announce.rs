@@ -115,6 +115,7 @@ impl<S: ChunkScheme> Node<S> {
             self.broadcast_message(source, &Message::Announce { announcement, is_live });
         }
         if is_live {
+            self.ledger.observe_live_announcement(now, key.height);
             // Every live peer answers with a heartbeat, which exposes one that has just failed.
             for peer in self.peers.iter_mut() {
                 let answer_at = now + peer.delay.get_rtt_us() + HEARTBEAT_GRACE_US;
