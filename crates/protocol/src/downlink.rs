@@ -105,11 +105,16 @@ impl Downlink {
         }
     }
 
-    /// Returns true if the link has no room for duplicates. Until a queue has shown its capacity, that
-    /// is assumed to be at least `uplink_bytes_per_s`.
+    /// Returns true if the link has no room for duplicates.
     pub fn is_full(&self, uplink_bytes_per_s: u64) -> bool {
+        self.get_load_percent(uplink_bytes_per_s) >= FULL_PERCENT
+    }
+
+    /// Returns the share of its capacity that the link carries. Until a queue has shown the capacity,
+    /// that is assumed to be at least `uplink_bytes_per_s`.
+    pub fn get_load_percent(&self, uplink_bytes_per_s: u64) -> u64 {
         let capacity = self.bytes_per_s.unwrap_or(self.peak_bytes_per_s.max(uplink_bytes_per_s));
-        self.get_receive_rate() * 100 >= capacity.saturating_mul(FULL_PERCENT)
+        self.get_receive_rate() * 100 / capacity.max(1)
     }
 
     /// Returns the bytes per second of the last `RATE_WINDOW_US`.

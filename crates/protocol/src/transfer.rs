@@ -39,6 +39,8 @@ pub(crate) struct Offer {
 /// kind, in descending order, so that a false offer never keeps a better server from being asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ServerKind {
+    /// Answers long before a distant server would.
+    Near,
     Proven,
     /// Outside the cell, and has sent no chunk of this witness.
     Unproven,
@@ -204,7 +206,7 @@ pub(crate) struct Transfer<V> {
     /// A summary of `held`, if it is current.
     pub summary: Option<Arc<ChunkSummary>>,
     /// Chunks with an unexpired request, indexed by `ServerKind`.
-    pub pending: [ChunkSet; 3],
+    pub pending: [ChunkSet; 4],
     /// Chunks that this node requested on behalf of its cell.
     pub importing: ChunkSet,
     /// Chunks from a private peer whose duty may yet arrive.
@@ -214,6 +216,8 @@ pub(crate) struct Transfer<V> {
     pub round: Round,
     /// This node and most members lack many chunks.
     pub is_cell_behind: bool,
+    /// This node has given up on its cell, and requests every chunk for itself.
+    pub is_detached: bool,
 
     /// Indexed by slot.
     pub exchanges: Vec<Exchange>,
@@ -274,6 +278,7 @@ impl<V> Transfer<V> {
             bypass_repair_count: 0,
             round: Round::default(),
             is_cell_behind: false,
+            is_detached: false,
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),
             duty_pushes: VecDeque::new(),
             member_pushes: VecDeque::new(),

@@ -251,10 +251,10 @@ impl<S: ChunkScheme> Node<S> {
             self.check_duties(now, transfer_index);
             self.measure_lateness(now, transfer_index);
             self.expire_requests(now, transfer_index);
+            self.check_detachment(now, transfer_index);
             self.request_chunks(now, transfer_index);
             self.test_subscriber(transfer_index);
             self.hedge_stripes(now, transfer_index);
-            self.offload_cell(now, transfer_index);
             self.hedge_requests(now, transfer_index);
             self.request_ahead(now, transfer_index);
         }

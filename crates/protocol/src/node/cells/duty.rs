@@ -113,9 +113,10 @@ impl<S: ChunkScheme> Node<S> {
         let tree = duty.tree.unwrap_or(TreeId { root_cell: own_cell, leaf_cell });
         self.transfers[transfer_index].tree = Some(tree);
         // Members that have passed this duty on offer the chunk. Any other one has a duty of its own.
-        let is_distributed = self.count_offers_in_cell(now, transfer_index, index, source)
-            > usize::from(duty.delegation_count.saturating_sub(1));
-        let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX && !is_distributed;
+        let needs_distribution = !self.transfers[transfer_index].is_detached
+            && self.count_offers_in_cell(now, transfer_index, index, source)
+                <= usize::from(duty.delegation_count.saturating_sub(1));
+        let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX && needs_distribution;
         let mut duty = Duty { tree: Some(tree), ..duty };
         let delegate =
             can_delegate.then(|| self.select_delegate(now, transfer_index, index, duty)).flatten();
@@ -126,7 +127,7 @@ impl<S: ChunkScheme> Node<S> {
             self.counters.duties_delegated += 1;
             duty.delegation_count += 1;
             self.queue_duty(now, transfer_index, slot, index, duty);
-        } else if !is_distributed {
+        } else if needs_distribution {
             self.distribute_chunk(now, transfer_index, index);
         }
     }

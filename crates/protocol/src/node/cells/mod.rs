@@ -13,16 +13,16 @@
 //! | `standby` | the connections to other cells that could take it |
 //! | `spread` | whether the witness spreads from there |
 //! | `feeder` | how a witness enters a cell whose parent has failed |
-//! | `offload` | requests to other cells while the own one is overloaded |
+//! | `detach` | downloading without a cell that is overloaded |
 
 pub(super) mod activity;
 mod delegation;
+mod detach;
 mod duty;
 mod duty_check;
 pub(super) mod entry;
 mod export;
 pub(super) mod feeder;
-mod offload;
 pub(super) mod origin;
 mod shared_duty;
 pub(super) mod spread;

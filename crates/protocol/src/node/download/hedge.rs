@@ -110,8 +110,8 @@ impl<S: ChunkScheme> Node<S> {
         let is_idle = now > transfer.progressed_at + IDLE_US_MAX;
         let is_behind = missing_count * age_us > held_count * REMAINING_US_MAX;
         let is_slow = match self.topology.membership {
-            Some(_) => age_us >= CELL_AGE_US_MIN && is_idle,
-            None => age_us >= AGE_US_MIN && (is_idle || is_behind),
+            Some(_) if !transfer.is_detached => age_us >= CELL_AGE_US_MIN && is_idle,
+            _ => age_us >= AGE_US_MIN && (is_idle || is_behind),
         };
         is_slow
             && transfer.is_live()

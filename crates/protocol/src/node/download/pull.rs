@@ -105,7 +105,8 @@ impl OfferScan {
 impl<S: ChunkScheme> Node<S> {
     /// Returns true if the chunks of this transfer normally arrive without a request.
     pub(crate) fn waits_for_pushes(&self, transfer_index: TransferIndex) -> bool {
-        self.topology.has_cell() && self.transfers[transfer_index].is_live()
+        let transfer = &self.transfers[transfer_index];
+        self.topology.has_cell() && transfer.is_live() && !transfer.is_detached
     }
 
     /// Returns the lag that most members stay within.
@@ -137,7 +138,8 @@ impl<S: ChunkScheme> Node<S> {
         let is_offering = self.transfers[transfer_index].is_accepted;
         let queue_us_max =
             if self.has_few_members() { FEW_MEMBERS_QUEUE_US_MAX } else { SATURATED_DOWNLINK_US };
-        if waits && (!is_offering || self.get_downlink_queue_us(now) > queue_us_max) {
+        let has_many_servers = waits || self.transfers[transfer_index].is_detached;
+        if has_many_servers && (!is_offering || self.get_downlink_queue_us(now) > queue_us_max) {
             return;
         }
         let overdue_us = waits.then(|| {
@@ -254,13 +256,20 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Server {
         let (peer, transfer) = (&self.peers[slot], &self.transfers[transfer_index]);
         let exchange = &transfer.exchanges[slot];
-        let is_import =
-            self.topology.has_cell() && (!peer.is_cell_member() || transfer.is_source(slot));
+        let is_import = self.topology.has_cell()
+            && !transfer.is_detached
+            && (!peer.is_cell_member() || transfer.is_source(slot));
         let is_last_resort = !is_credible(now, peer, exchange);
         let is_supplier = is_import && !is_last_resort && self.bypass.is_supplier(peer);
+        let is_near = match scan.overdue_us {
+            Some(_) => is_supplier || !is_import,
+            None => transfer.is_detached && self.is_final_server(transfer_index, slot),
+        };
         let kind = if is_last_resort {
             ServerKind::LastResort
-        } else if is_import && transfer.is_live() && !is_supplier && exchange.useful_bytes == 0 {
+        } else if is_near {
+            ServerKind::Near
+        } else if is_import && transfer.is_live() && exchange.useful_bytes == 0 {
             ServerKind::Unproven
         } else {
             ServerKind::Proven
@@ -300,8 +309,8 @@ impl<S: ChunkScheme> Node<S> {
         let exchange = &transfer.exchanges[server.slot];
         let expected = (scan.parent_waits.as_ref())
             .map(|waits| self.find_expected_chunks(now, transfer_index, server.slot, waits));
-        // In the background nodes without a common cell start at different chunks of a single holder.
-        let start = if transfer.priority.is_background {
+        // Nodes that take no turns start at different chunks of a holder, and then supply each other.
+        let start = if transfer.priority.is_background || transfer.is_detached {
             (score_importer(&self.config.identity, 0) >> 32) as usize % exchange.offers.len().max(1)
         } else {
             0
@@ -371,8 +380,8 @@ impl<S: ChunkScheme> Node<S> {
         for pending in &transfer.pending[..=server.kind as usize] {
             excluded |= pending.get_word(word);
         }
-        // A private node has few servers, and the reliable one may be the slower.
-        let is_fallback = peer.is_sentry && age_us > OVERDUE_US;
+        // A private or detached node has few servers, and the reliable ones may be the slower.
+        let is_fallback = (peer.is_sentry || transfer.is_detached) && age_us > OVERDUE_US;
         if !peer.is_reliable(now) && !is_fallback {
             excluded |= scan.offered_reliably[word];
         }

@@ -75,6 +75,10 @@ impl Dialer {
         self.targets.keys()
     }
 
+    fn count_extras(&self) -> usize {
+        self.targets.values().filter(|it| matches!(it.purpose, Purpose::Extra { .. })).count()
+    }
+
     pub fn is_first_dial_pending(&self) -> bool {
         self.targets.values().any(|target| target.is_dialing && target.attempt_count == 1)
     }
@@ -123,15 +127,26 @@ impl Dialer {
 impl<S: ChunkScheme> Node<S> {
     /// Dials up to `count` more roster nodes, half of them from this node's region.
     pub(crate) fn add_extra_peers(&mut self, now: Timestamp, count: usize) {
-        let targets = self.dialer.targets.values();
-        let extra_count =
-            targets.filter(|target| matches!(target.purpose, Purpose::Extra { .. })).count();
-        if now >= self.dialer.next_extra_dial_at && extra_count < EXTRA_PEERS_MAX {
+        if now >= self.dialer.next_extra_dial_at && self.dialer.count_extras() < EXTRA_PEERS_MAX {
             self.dialer.next_extra_dial_at = now + EXTRA_DIAL_INTERVAL_US;
             let purpose = Purpose::build_extra(now);
-            (0..count).for_each(|index| self.add_random_target(purpose, index % 2 == 1));
+            let own_region =
+                self.topology.membership.as_ref().map(|own| own.plan.get_region(own.cell));
+            for index in 0..count {
+                self.add_random_target(purpose, own_region.filter(|_| index % 2 == 1));
+            }
             self.dial_targets(now);
         }
+    }
+
+    /// Dials roster nodes of each region in turn, until `count` extra ones are targets.
+    pub(crate) fn ensure_extra_peers(&mut self, now: Timestamp, count: usize) {
+        let Some(own) = &self.topology.membership else { return };
+        let region_count = own.plan.get_region(own.plan.get_cell_count() - 1) + 1;
+        for index in self.dialer.count_extras()..count {
+            self.add_random_target(Purpose::build_extra(now), Some(index % region_count));
+        }
+        self.dial_targets(now);
     }
 
     /// Dials these nodes of the active roster, given by index, and keeps them for `lifetime_us`.
@@ -163,15 +178,16 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn add_random_target(&mut self, purpose: Purpose, prefers_own_region: bool) {
+    fn add_random_target(&mut self, purpose: Purpose, preferred_region: Option<usize>) {
         const DRAW_COUNT: usize = 32;
         let Some(roster) = self.topology.active.clone() else { return };
         let Some(own) = roster.find_node(&self.config.identity) else { return };
         let unconnected_count = (roster.nodes.len() - 1).saturating_sub(self.peers.len());
         for draw in 0..DRAW_COUNT.min(unconnected_count * 4) {
-            let node = &roster.nodes[self.random.random_range(0..roster.nodes.len())];
-            let is_near = node.region.eq_ignore_ascii_case(&own.region);
-            if (is_near || !prefers_own_region || draw >= DRAW_COUNT * 3 / 4)
+            let index = self.random.random_range(0..roster.nodes.len());
+            let (node, plan) = (&roster.nodes[index], roster.get_plan());
+            let region = plan.get_region(plan.get_cell(index));
+            if (preferred_region.is_none_or(|it| it == region) || draw >= DRAW_COUNT * 3 / 4)
                 && node.identity != own.identity
                 && !self.dialer.is_target(&node.identity)
                 && self.peers.find_identity(&node.identity).is_none()
@@ -199,7 +215,7 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         if random_count < RANDOM_PEER_COUNT {
-            self.add_random_target(Purpose::Random, false);
+            self.add_random_target(Purpose::Random, None);
         }
         let reliable_count = self.peers.count_reliable(now);
         // A dial to a failed region stays pending for seconds, which a live block cannot wait.

@@ -21,7 +21,7 @@ const SLOWDOWN_MAX: u32 = 4;
 /// Two copies of 60 MiB take 1,070 ms at 1 Gbit/s, so such a sentry is the last choice for other work.
 const SATURATED_PERCENT: u32 = 2 * COPY_PERCENT;
 const SATURATED_PENALTY_US: u64 = 200 * MILLISECOND_US;
-/// While a private peer waits, it leaves public peers one part in this many of its uplink.
+/// While a private peer waits, it or a detached sentry leaves public peers one part in this many of its uplink.
 const SATURATED_SLOWDOWN: usize = 20;
 /// A sentry is demoted if the others supply this many times its chunks, plus this many. The
 /// second value covers two runs of the bypass.
@@ -215,11 +215,12 @@ impl<S: ChunkScheme> Node<S> {
         let is_waiting = self
             .list_waiting_private_peers(transfer)
             .any(|peer| peer.is_blocked && peer.is_live(now));
-        let interval_us = if self.shares.private_percent >= SATURATED_PERCENT {
-            self.pacer.get_send_time_us(SATURATED_SLOWDOWN)
-        } else {
-            self.shares.scale_send_time_us(self.pacer.get_send_time_us(1))
-        };
+        let interval_us =
+            if self.shares.private_percent >= SATURATED_PERCENT || transfer.is_detached {
+                self.pacer.get_send_time_us(SATURATED_SLOWDOWN)
+            } else {
+                self.shares.scale_send_time_us(self.pacer.get_send_time_us(1))
+            };
         (is_waiting && transfer.origin.is_none() && transfer.duty_pushes.is_empty())
             .then_some(transfer.public_sent_at + interval_us)
             .filter(|pause_end| now < *pause_end)
