@@ -147,10 +147,6 @@ impl Plan {
         self.cells[usize::from(cell)].region
     }
 
-    pub fn is_same_region(&self, first: u16, second: u16) -> bool {
-        self.get_region(first) == self.get_region(second)
-    }
-
     /// Returns the index of `node` among the members of its cell, which is below 64.
     pub fn get_position(&self, node: usize) -> usize {
         self.positions[node].1

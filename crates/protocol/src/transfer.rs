@@ -8,7 +8,7 @@ use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 
 use crate::chunk_set::ChunkSet;
 use crate::limits::{INITIAL_CREDIT_CHUNKS, MILLISECOND_US};
-use crate::node::{ArrivalRate, Handover, Origin, Round};
+use crate::node::{ArrivalRate, Gaps, Handover, Origin, Round};
 use crate::peer::{Peer, Slot};
 use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, PeerRole, Timestamp, TreeId};
@@ -214,6 +214,7 @@ pub(crate) struct Transfer<V> {
     /// Bypassed chunks that had to be requested from the plan after all.
     pub bypass_repair_count: u32,
     pub round: Round,
+    pub gaps: Gaps,
     /// This node and most members lack many chunks.
     pub is_cell_behind: bool,
     /// This node has given up on its cell, and requests every chunk for itself.
@@ -277,6 +278,7 @@ impl<V> Transfer<V> {
             bypassed: ChunkSet::default(),
             bypass_repair_count: 0,
             round: Round::default(),
+            gaps: Gaps::default(),
             is_cell_behind: false,
             is_detached: false,
             exchanges: std::iter::repeat_with(Exchange::default).take(slot_count).collect(),

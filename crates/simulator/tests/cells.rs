@@ -115,7 +115,7 @@ fn simulate_region_failure(producer_region: &str, fraction: f64) -> Report {
 }
 
 #[test]
-fn standby_cell_replaces_the_region_of_the_producer() {
+fn random_peers_replace_the_region_of_the_producer() {
     let report = simulate_region_failure("singapore", 1.0);
     assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
 }

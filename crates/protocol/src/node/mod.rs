@@ -26,8 +26,9 @@ use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 
 pub(crate) use self::cells::activity::{Activity, Round};
+pub(crate) use self::cells::gaps::Gaps;
 pub(crate) use self::cells::origin::Origin;
-use self::cells::{activity, entry, feeder, standby};
+use self::cells::{activity, entry, feeder, sample};
 use self::chain::sync;
 use self::download::{cache, fetch, slow_link, slow_pull};
 pub(crate) use self::mesh::lateness::{ArrivalRate, Lateness};
@@ -99,7 +100,7 @@ pub struct Node<S: ChunkScheme> {
     owes_padding: bool,
     feeder: feeder::Feeder,
     entry: entry::Entry,
-    standby: standby::Standby,
+    sample: sample::Sample,
     inactive_members: activity::MemberMask,
     /// The earliest time at which any flooder gets its next reply.
     next_flooder_send_at: Timestamp,
@@ -144,7 +145,7 @@ impl<S: ChunkScheme> Node<S> {
             owes_padding: false,
             feeder: feeder::Feeder::default(),
             entry: entry::Entry::default(),
-            standby: standby::Standby::default(),
+            sample: sample::Sample::default(),
             inactive_members: 0,
             next_flooder_send_at: 0,
             resumed_at: now,
@@ -242,7 +243,7 @@ impl<S: ChunkScheme> Node<S> {
             self.next_maintenance_at = now + MAINTENANCE_TICK_US;
             self.maintain_connections(now);
             self.maintain_topology(now);
-            self.maintain_standby(now);
+            self.maintain_sample(now);
             self.maintain_sync(now);
             self.maintain_transfers(now);
             self.maintain_routes(now);
@@ -257,6 +258,7 @@ impl<S: ChunkScheme> Node<S> {
             self.hedge_stripes(now, transfer_index);
             self.hedge_requests(now, transfer_index);
             self.request_ahead(now, transfer_index);
+            self.request_gaps(now, transfer_index);
         }
         self.adjust_pacer(now);
         self.measure_downlink(now);

@@ -166,7 +166,9 @@ impl<S: ChunkScheme> Node<S> {
             None if was_imported
                 && self.count_offers_in_cell(now, transfer_index, index, source) == 0 =>
             {
-                self.record_import(transfer_index, source);
+                if !self.transfers[transfer_index].gaps.requested.contains(index) {
+                    self.record_import(transfer_index, source);
+                }
                 Some(Duty { tree: self.transfers[transfer_index].tree, ..Duty::default() })
             }
             None => None,

@@ -132,7 +132,7 @@ impl<S: ChunkScheme> Node<S> {
                 is_observer(other_slot, other) && (is_origin || other.is_reliable(now))
             });
         let origin = self.transfers[transfer_index].origin.as_ref();
-        let attempt_count = origin.map_or(1, |origin| origin.attempt_counts[index as usize]);
+        let attempt_count = origin.map_or(1, |origin| origin.attempts[index as usize].get_count());
         (is_live && !is_observable)
             || self.count_holders(now, transfer_index, index, is_observer) >= attempt_count
     }

@@ -15,7 +15,7 @@ use crate::{ChunkScheme, Timestamp};
 const ACTIVE_SCORE_MIN: u8 = 2;
 const SCORE_MAX: u8 = 4;
 /// With fewer members, each one's share would be too much for four links.
-const MEMBER_COUNT_MIN: usize = 7;
+pub(super) const MEMBER_COUNT_MIN: usize = 7;
 /// The shares follow changes of the members at this interval.
 const REQUEST_INTERVAL_US: u64 = 30 * MILLISECOND_US;
 /// Requests run this far ahead of the feeder's offers: 300 ms at 1 Gbit/s.
@@ -121,8 +121,10 @@ impl<S: ChunkScheme> Node<S> {
             return;
         };
         for index in 0..transfer.chunk_count.min(offered_count + LEAD_CHUNKS) {
-            let is_in_cell = scan.offered_in_cell[index as usize / 64] >> (index % 64) & 1 == 1;
-            if is_in_cell || transfer.held.contains(index) || transfer.importing.contains(index) {
+            if scan.is_offered_in_cell(index)
+                || transfer.held.contains(index)
+                || transfer.importing.contains(index)
+            {
                 continue;
             }
             let link_index = index as usize % requests.len();

@@ -1,23 +1,23 @@
 //! How a witness enters the network.
 //!
-//! The producer's relay gives each chunk, as a duty, to one member of the entry cell, which is the
-//! root of the tree, and gives again what does not spread from there. `entry` chooses that cell.
+//! The producer's relay gives each chunk, as a duty, to one member of its cell, which is the root of the
+//! tree, or scatters the chunks if `entry` says so. Then it gives again what has not spread.
 
 use std::collections::VecDeque;
 
 use super::duty::select_recipient;
+use super::scatter::{Group, Scoreboard};
 use super::spread::Spread;
-use crate::chunk_set::ChunkSet;
 use crate::limits::MILLISECOND_US;
 use crate::node::{Node, TransferIndex};
 use crate::peer::{Peer, Slot};
 use crate::transfer::Push;
-use crate::{ChunkScheme, Duty, Timestamp};
+use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 
 /// No duty goes to a peer whose uplink is further behind.
 const RECIPIENT_BACKLOG_US_MAX: u64 = 80 * MILLISECOND_US;
 pub(crate) const ATTEMPT_COUNT_MAX: u8 = 4;
-/// With fewer reliable members in the entry cell, any reliable peer gets duties.
+/// With fewer reliable members, any reliable peer gets duties.
 const ENTRY_MEMBER_COUNT_MIN: usize = 4;
 /// With fewer reliable peers than this, the relay dials more.
 const ENTRY_PEER_COUNT_MIN: usize = 12;
@@ -26,13 +26,34 @@ const ORIGIN_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 /// It does so at once for a witness up to this size if most peers have unsubscribed, as on slow links.
 const PULLED_CHUNKS_MAX: u32 = 64;
 
+/// The duties that were given for one chunk.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Attempts {
+    /// The group of each recipient.
+    pub groups: Vec<Group>,
+    pub sent_at: Timestamp,
+}
+
+impl Attempts {
+    /// Counts them, up to `ATTEMPT_COUNT_MAX`.
+    pub fn get_count(&self) -> u8 {
+        self.groups.len().min(ATTEMPT_COUNT_MAX.into()) as u8
+    }
+}
+
 /// The state of the producer's relay for one witness.
 #[derive(Debug, Default)]
 pub(crate) struct Origin {
     /// The chunks below this index were sent at least once.
     pub next_index: u32,
+    /// Chunks whose duty has failed in the relay's cell.
     pub retries: VecDeque<u32>,
-    pub attempt_counts: Vec<u8>,
+    /// Chunks that `coverage` wants in further cells, the most urgent last.
+    pub uncovered: Vec<u32>,
+
+    /// By chunk index.
+    pub attempts: Vec<Attempts>,
+    pub scoreboard: Scoreboard,
     pub sent_at: Timestamp,
     /// This node is a sentry, and the chunks arrive from a private producer.
     pub is_handed_over: bool,
@@ -46,11 +67,12 @@ pub(crate) struct Origin {
 
 impl Origin {
     pub fn new(now: Timestamp, chunk_count: u32) -> Self {
-        Self { attempt_counts: vec![0; chunk_count as usize], sent_at: now, ..Self::default() }
+        let attempts = vec![Attempts { groups: Vec::new(), sent_at: now }; chunk_count as usize];
+        Self { attempts, sent_at: now, ..Self::default() }
     }
 
     fn is_sent(&self) -> bool {
-        self.next_index as usize == self.attempt_counts.len() && self.retries.is_empty()
+        self.next_index as usize == self.attempts.len() && self.retries.is_empty()
     }
 }
 
@@ -58,7 +80,8 @@ impl<S: ChunkScheme> Node<S> {
     /// Starts to distribute a witness that this node's producer has signed.
     pub(crate) fn start_origin(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         self.reset_entry(now);
-        let tree = self.get_entry_tree();
+        let own = self.topology.membership.as_ref();
+        let tree = own.map(|own| TreeId { root_cell: own.cell, leaf_cell: own.cell });
         let is_split = self.needs_split(now, transfer_index);
         let transfer = &mut self.transfers[transfer_index];
         transfer.origin = Some(Origin { is_split, ..Origin::new(now, transfer.chunk_count) });
@@ -76,10 +99,37 @@ impl<S: ChunkScheme> Node<S> {
             return self.select_handover_push(now, transfer_index);
         }
         self.skip_spread_chunks(now, transfer_index);
-        let index = self.select_origin_chunk(now, transfer_index)?;
-        let entry_cell = self.get_entry_cell();
-        let is_member = |peer: &Peer| entry_cell.is_some() && peer.cell == entry_cell;
-        let exchanges = &self.transfers[transfer_index].exchanges;
+        let (index, slot) = match self.select_origin_chunk(now, transfer_index) {
+            Some(index) => (
+                index,
+                self.select_origin_recipient(now, transfer_index, index, self.entry.is_scattered)?,
+            ),
+            None => {
+                let index = self.transfers[transfer_index].origin.as_mut()?.uncovered.pop()?;
+                (index, self.select_origin_recipient(now, transfer_index, index, true)?)
+            }
+        };
+        let group = self.get_group(&self.peers[slot]);
+        let origin = self.transfers[transfer_index].origin.as_mut()?;
+        origin.next_index = origin.next_index.max(index + 1);
+        origin.retries.pop_front_if(|retry| *retry == index);
+        origin.uncovered.retain(|other| *other != index);
+        let attempts = &mut origin.attempts[index as usize];
+        attempts.groups.push(group);
+        (attempts.sent_at, origin.sent_at) = (now, now);
+        origin.scoreboard.record_attempt(group, false);
+        Some(self.assign_duty(now, slot, index, Duty::default()))
+    }
+
+    /// Chooses a member of the relay's cell, or with `is_scattered` any peer.
+    fn select_origin_recipient(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+        index: u32,
+        is_scattered: bool,
+    ) -> Option<Slot> {
+        let transfer = &self.transfers[transfer_index];
         let is_usable = |peer: &Peer| peer.is_reliable(now) && self.is_entry_observer(peer);
         // A private peer has no cell to pass a duty to.
         let recipients = self
@@ -87,33 +137,25 @@ impl<S: ChunkScheme> Node<S> {
             .filter(|(_, peer)| !self.is_sentry_of(peer));
         let usable = recipients.clone().filter(|(_, peer)| is_usable(peer));
         let has_usable = usable.clone().next().is_some();
-        let member_count = usable.filter(|(_, peer)| is_member(peer)).count();
-        // Cold connections take only the overflow of the others.
-        let has_cell = member_count >= ENTRY_MEMBER_COUNT_MIN
-            && entry_cell.is_some_and(|cell| {
-                self.has_entry_quorum(cell, is_usable) && self.is_entry_warm(now, cell)
-            });
+        let member_count = usable.filter(|(_, peer)| peer.is_cell_member()).count();
+        let backlog_us_max =
+            RECIPIENT_BACKLOG_US_MAX + self.get_planned_backlog_us() + self.cell_load.slack_us;
         let candidates = recipients.filter(|(slot, peer)| {
             (is_usable(peer) || !has_usable)
-                && (is_member(peer) || !has_cell)
                 && !peer.is_blocked
-                && peer.busy_until
-                    < now
-                        + RECIPIENT_BACKLOG_US_MAX
-                        + self.get_planned_backlog_us()
-                        + self.cell_load.slack_us
-                && exchanges[*slot].has_push_credit()
+                && peer.busy_until < now + backlog_us_max
+                && transfer.exchanges[*slot].has_push_credit()
         });
-        let slot = select_recipient(now, candidates)?;
-        let origin = self.transfers[transfer_index].origin.as_mut()?;
-        if index == origin.next_index {
-            origin.next_index += 1;
-        } else {
-            origin.retries.pop_front();
+        if is_scattered {
+            return self.select_scatter_recipient(
+                now,
+                transfer.origin.as_ref()?,
+                index,
+                candidates,
+            );
         }
-        origin.attempt_counts[index as usize] += 1;
-        origin.sent_at = origin.sent_at.max(now);
-        Some(self.assign_duty(now, slot, index, Duty::default()))
+        let has_cell = member_count >= ENTRY_MEMBER_COUNT_MIN;
+        select_recipient(now, candidates.filter(|(_, peer)| peer.is_cell_member() || !has_cell))
     }
 
     /// Returns the first unsent chunk, or else the first retry that is still needed.
@@ -130,43 +172,16 @@ impl<S: ChunkScheme> Node<S> {
             }
             let index = *origin.retries.front()?;
             // Each earlier recipient may hold the chunk without passing it on.
-            let attempt_count = origin.attempt_counts[index as usize];
-            if attempt_count < ATTEMPT_COUNT_MAX
-                && self.count_entry_holders(now, transfer_index, index) <= attempt_count
+            let attempt_count = origin.attempts[index as usize].get_count();
+            let is_observer = |_, peer: &Peer| self.is_entry_observer(peer);
+            if !self.entry.is_scattered
+                && attempt_count < ATTEMPT_COUNT_MAX
+                && self.count_holders(now, transfer_index, index, is_observer) <= attempt_count
                 && self.list_recipients(now, transfer_index, index).next().is_some()
             {
                 return Some(index);
             }
             self.transfers[transfer_index].origin.as_mut()?.retries.pop_front();
-        }
-    }
-
-    /// Counts holders as `count_holders` does. After a relocation only the new entry cell counts.
-    fn count_entry_holders(&self, now: Timestamp, transfer_index: TransferIndex, index: u32) -> u8 {
-        let cell = self.entry.get_foreign_cell();
-        self.count_holders(now, transfer_index, index, |_, peer| {
-            self.is_entry_observer(peer) && (cell.is_none() || peer.cell == cell)
-        })
-    }
-
-    /// Once nothing else is to be sent, gives again what only peers that have since failed hold.
-    fn retry_lost_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        let transfer = &self.transfers[transfer_index];
-        let Some(origin) = transfer.origin.as_ref().filter(|origin| origin.is_sent()) else {
-            return;
-        };
-        let mut unchecked = ChunkSet::default();
-        for check in &transfer.duty_checks {
-            unchecked.insert(check.index);
-        }
-        let is_lost = |index: &u32| {
-            !unchecked.contains(*index)
-                && origin.attempt_counts[*index as usize] < ATTEMPT_COUNT_MAX
-                && self.count_entry_holders(now, transfer_index, *index) == 0
-        };
-        let retries = (0..transfer.chunk_count).filter(is_lost).collect();
-        if let Some(origin) = &mut self.transfers[transfer_index].origin {
-            origin.retries = retries;
         }
     }
 
@@ -180,16 +195,15 @@ impl<S: ChunkScheme> Node<S> {
         let has_stopped = self.check_accepted_handover(now, transfer_index);
         let is_handed_over =
             self.uses_handover(transfer_index).then(|| self.check_handover(now, transfer_index));
-        if self.topology.has_cell() {
-            self.retry_lost_chunks(now, transfer_index);
-        }
+        let is_covered = self.check_coverage(now, transfer_index);
         let live = self.peers.iter().filter(|(_, peer)| peer.is_live(now));
         let subscriber_count = live.clone().filter(|(_, peer)| peer.is_subscriber).count();
         let transfer = &mut self.transfers[transfer_index];
         let is_pulled =
             subscriber_count * 2 < live.count() && transfer.chunk_count <= PULLED_CHUNKS_MAX;
         transfer.used_at = now;
-        let is_settled = transfer.duty_checks.is_empty() || !self.topology.has_cell();
+        let is_settled =
+            (is_covered && transfer.duty_checks.is_empty()) || !self.topology.has_cell();
         transfer.origin.take_if(|origin| {
             is_handed_over.unwrap_or(origin.is_sent() && is_settled)
                 || has_stopped

@@ -93,6 +93,10 @@ struct Candidate {
 }
 
 impl OfferScan {
+    pub fn is_offered_in_cell(&self, index: u32) -> bool {
+        self.offered_in_cell[index as usize / 64] >> (index % 64) & 1 == 1
+    }
+
     /// Returns how many members import the chunk before `identity`, up to `IMPORTER_COUNT`.
     pub fn rank_importer(&self, identity: &PublicKey, index: u32) -> u64 {
         let own_score = score_importer(identity, index);

@@ -168,6 +168,7 @@ impl<S: ChunkScheme> Node<S> {
             self.actions.push_back(Action::ChunksReadable(block));
         }
         transfer.held.insert(index);
+        transfer.gaps.highest_index = transfer.gaps.highest_index.max(index);
         transfer.held_count += 1;
         transfer.summary = None;
         (transfer.progressed_at, transfer.used_at) = (now, now);

@@ -53,7 +53,7 @@ impl<S: ChunkScheme> Node<S> {
             let is_near = peer.is_cell_member()
                 || self.is_tree_neighbor(transfer.tree, peer.cell)
                 || peer.depended_at.is_some_and(|at| peer.status_due_at < at + DEPENDENCE_US);
-            let is_near = transfer.is_live() && (is_near || transfer.origin.is_some());
+            let is_near = transfer.is_live() && is_near;
             is_active.then_some(if is_near { TREE_INTERVAL_US } else { OTHER_INTERVAL_US })
         };
         self.transfers.iter().find_map(get_active_interval_us).unwrap_or(

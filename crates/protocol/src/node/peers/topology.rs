@@ -136,8 +136,8 @@ impl<S: ChunkScheme> Node<S> {
             let plan = roster.get_plan().clone();
             Some(Membership { cell: plan.get_cell(plan.find_node(&identity)?), plan })
         });
-        // Cell indexes belong to one plan.
-        (self.feeder, self.entry, self.standby) = Default::default();
+        // Cell and roster indexes belong to one plan.
+        (self.feeder, self.entry, self.sample) = Default::default();
         self.dialer.expire_targets(now);
         let rosters = [topology.active.clone(), topology.rosters.last().cloned()];
         for roster in rosters.into_iter().flatten() {

@@ -245,15 +245,14 @@ impl<S: ChunkScheme> Node<S> {
             && now > transfer.progressed_at + HANDOVER_TIMEOUT_US + self.cell_load.slack_us
     }
 
-    /// Advances a sentry's origin past the chunks that most of the entry cell has from another sentry.
+    /// Advances a sentry's origin past the chunks that most of its cell has from another sentry.
     pub(crate) fn skip_spread_chunks(&mut self, now: Timestamp, transfer_index: TransferIndex) {
-        let entry_cell = self.get_entry_cell();
         let transfer = &mut self.transfers[transfer_index];
         let Some(origin @ Origin { is_handed_over: true, .. }) = &mut transfer.origin else {
             return;
         };
         let members = (self.peers.iter())
-            .filter(|(_, peer)| peer.cell == entry_cell && peer.is_live(now))
+            .filter(|(_, peer)| peer.is_cell_member() && peer.is_live(now))
             .map(|(slot, _)| &transfer.exchanges[slot])
             .filter(|exchange| !exchange.has_false_offer);
         let is_spread = |index| {

@@ -144,16 +144,12 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns the peers whose reports describe the uplink, and whether they are members of the cell
     /// that gets this node's chunks.
     fn select_uplink_samples(&self, now: Timestamp) -> (Vec<&Peer>, bool) {
-        let cell = if self.is_origin() {
-            // Sockets to another region are blocked by their congestion windows.
-            self.get_entry_cell().filter(|cell| self.is_local_cell(*cell))
-        } else {
-            self.topology.membership.as_ref().map(|own| own.cell)
-        };
+        // The sockets of a scattered witness are blocked by their congestion windows.
+        let is_scattering = self.is_origin() && self.entry.is_scattered;
         // A peer that has unsubscribed keeps a queue on its own downlink.
         let peers = self.peers.iter().map(|(_, peer)| peer);
         let live = peers.filter(|peer| peer.is_live(now) && peer.is_subscriber);
-        let members = live.clone().filter(|peer| cell.is_some() && peer.cell == cell);
+        let members = live.clone().filter(|peer| peer.is_cell_member() && !is_scattering);
         // An inactive member may have one too, or get no pushes.
         let active = members.clone().filter(|peer| !peer.activity.is_inactive);
         match (active.clone().count(), members.clone().count()) {

@@ -1,0 +1,111 @@
+//! The random sample of the network to which a producer's relay connects.
+//!
+//! The plan is public, and a fifth of the nodes is more than all the cells around a producer. But most of a
+//! private, random sample works. It shows whether a witness spreads, and takes it if the relay's cell does not.
+//! A connection to another region needs about seven round trips to reach its rate, which is too long for a
+//! block in flight. So the sample is connected while the relay's turn is near.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IndexedRandom;
+
+use crate::limits::{MILLISECOND_US, SECOND_US};
+use crate::node::Node;
+use crate::{ChunkScheme, Timestamp};
+
+/// Turns, from the current one, whose producers have a sample.
+const TURN_COUNT: usize = 3;
+/// Half of these connections carry 1 Gbit/s once they are warm.
+const SAMPLE_SIZE: usize = 28;
+/// The interval at which lost nodes are replaced, and the time for which a node stays connected without that.
+const RENEWAL_US: u64 = SECOND_US;
+const LIFETIME_US: u64 = 1500 * MILLISECOND_US;
+/// Against an attack on its peers, the relay dials more nodes than can be faulty in a roster of 1,000.
+/// The nearest regions come first, because those connections are soonest at their rate.
+const WAVE_SIZE: usize = 32;
+const WAVE_COUNT: usize = 10;
+/// A region may fail as a whole, so it gets no more waves than this.
+const REGION_WAVE_COUNT_MAX: usize = 3;
+/// The handshakes of one wave occupy a core for about this time, and chunks wait behind them.
+const WAVE_INTERVAL_US: u64 = 20 * MILLISECOND_US;
+
+#[derive(Debug, Default)]
+pub(crate) struct Sample {
+    /// Roster indexes.
+    nodes: Vec<usize>,
+    renewal_at: Timestamp,
+    /// The region of each wave of dials during the current witness.
+    pub waves: Vec<usize>,
+    /// By region, as of the last renewal.
+    rtts_us: BTreeMap<usize, u64>,
+    next_wave_at: Timestamp,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    fn is_turn_near(&self) -> bool {
+        let listed = self.topology.list_own_producers(&self.config.identity);
+        let turns = self.ledger.schedule.list_turns_from(self.ledger.tip_height);
+        turns.take(TURN_COUNT).any(|turn| {
+            self.config.producers.contains(&turn.producer) || listed.contains(&turn.producer)
+        })
+    }
+
+    /// Keeps the sample connected. It has no nodes of this region, which can be dialed when they are needed.
+    pub(crate) fn maintain_sample(&mut self, now: Timestamp) {
+        if now < self.sample.renewal_at || !(self.is_turn_near() || self.is_origin()) {
+            return;
+        }
+        let (Some(roster), Some(own)) = (self.topology.active.clone(), &self.topology.membership)
+        else {
+            return;
+        };
+        self.sample.renewal_at = now + RENEWAL_US;
+        let own_region = own.plan.get_region(own.cell);
+        for (_, peer) in self.peers.iter().filter(|(_, peer)| peer.is_live(now)) {
+            if let (Some(cell), Some(rtt_us)) = (peer.cell, peer.delay.measured_rtt_us) {
+                self.sample.rtts_us.insert(own.plan.get_region(cell), rtt_us);
+            }
+        }
+        self.sample.nodes.retain(|node| {
+            let slot = self.peers.find_identity(&roster.nodes[*node].identity);
+            slot.is_some_and(|slot| self.peers[slot].is_live(now))
+        });
+        let remote = self.list_unconnected_nodes().filter(|(_, region)| *region != own_region);
+        let nodes: Vec<usize> = remote.map(|(node, _)| node).collect();
+        let count = SAMPLE_SIZE - self.sample.nodes.len();
+        self.sample.nodes.extend(nodes.choose_multiple(&mut self.random, count));
+        self.add_extra_nodes(now, &self.sample.nodes.clone(), LIFETIME_US);
+    }
+
+    /// Dials the next wave, if one is due.
+    pub(crate) fn dial_wave(&mut self, now: Timestamp) {
+        let Sample { waves, next_wave_at, rtts_us, .. } = &self.sample;
+        if now < *next_wave_at || waves.len() == WAVE_COUNT {
+            return;
+        }
+        let mut nodes: Vec<(usize, usize)> = self.list_unconnected_nodes().collect();
+        let nearest = nodes.iter().map(|(_, region)| *region).min_by_key(|region| {
+            let wave_count = waves.iter().filter(|it| *it == region).count();
+            (wave_count / REGION_WAVE_COUNT_MAX, rtts_us.get(region).map_or(u64::MAX, |it| *it))
+        });
+        nodes.retain(|(_, region)| Some(*region) == nearest);
+        let nodes: Vec<usize> =
+            nodes.choose_multiple(&mut self.random, WAVE_SIZE).map(|it| it.0).collect();
+        self.sample.waves.extend(nearest);
+        self.sample.next_wave_at = now + WAVE_INTERVAL_US;
+        self.add_extra_nodes(now, &nodes, LIFETIME_US);
+    }
+
+    /// Iterates over the roster index and the region of each node that is neither connected nor dialed.
+    fn list_unconnected_nodes(&self) -> impl Iterator<Item = (usize, usize)> {
+        let plans = self.topology.active.iter().zip(&self.topology.membership);
+        plans.flat_map(move |(roster, own)| {
+            let nodes = roster.nodes.iter().enumerate().filter(move |(index, node)| {
+                own.plan.get_cell(*index) != own.cell
+                    && self.dialer.get_purpose(&node.identity).is_none()
+                    && self.peers.find_identity(&node.identity).is_none()
+            });
+            nodes.map(|(index, _)| (index, own.plan.get_region(own.plan.get_cell(index))))
+        })
+    }
+}
