@@ -23,7 +23,7 @@ Hosts measured a download ratio of 1.36 and 1.43. Counting completed background 
 | The flood carries only the first chunk, and a request follows its path back (kept) | Below. The chunk is verified, so only a node with a path to a holder can offer it |
 | A restarted node does not fetch old bodies for repeated headers (kept) | Restarts: 1.33 to 1.01, with no download for a peer left |
 
-With one reader far from the only holder, 14 blocks and four seeds. A read fails after 4 s:
+With one reader far from the only holder, 14 blocks and four seeds, before the second fix below. A read fails after 4 s:
 
 | Network | Ratio before | After | Reads that failed, before | After |
 |---|---|---|---|---|
@@ -53,6 +53,9 @@ In the line the ratio rose because more bodies now cross it.
 | Four seeds | Ratio before | After | Worst block before | After | Failed reads before | After |
 |---|---|---|---|---|---|---|
 | Readers | 1.57 to 1.78 | 1.43 to 1.50 | 1,089 | 765 | 8 | 0 |
+
+These figures predate a correction of the simulated disk, which now evicts in the order of storing, as the daemon does. Clients then read
+more evicted bodies: the ratio is 1.49 to 1.58, the worst block 969, and 2 reads of 6,332 fail. The restarts stay at 1.01.
 
 The readers still miss 1.3, and no relay can meet it there: with the file's seed, the bodies that clients read again are 0.36
 copies by themselves. A relay of the previous release never asks for a relay, so beside newer ones it finds only bodies that a peer holds.

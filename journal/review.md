@@ -1,6 +1,7 @@
 # Reviews of the finished system
 
-Both are model-run reviews. The [second](#second-review) covers the code from commit 0fcd528 on.
+All three are model-run reviews. The [second](#second-review) covers the code from commit 0fcd528 on, and the
+[third](#third-review) closes what that one left open.
 
 ## Problem
 
@@ -51,7 +52,7 @@ offense: a commitment ID fixes the length, and a node forwards only what it has 
 - Suspected and not reproduced: a `Decline` fails a duty and forgets the push, so a distant peer that
   alternates it with offers might draw one chunk repeatedly (`repeat_duty`). In a 48-node rule test such a
   peer got at most 2 chunks from any parent, so the code is unchanged.
-- A stalled offer makes a node fetch an evicted body for its peer, up to 90 MiB/s between live blocks.
+- A stalled offer made every node fetch an evicted body. [evicted-bodies.md](evicted-bodies.md) has the fix.
 - Faulty nodes can take all 128 unplanned connections of a node. Its planned and outbound ones are unaffected.
 - Only the newest roster is stored, so after a restart the previous one is admitted only if it is the file.
 - A pinned root that matches no known commitment is not stored.
@@ -153,13 +154,35 @@ from reading alone. The authors of the code fixed them, and the review did not r
 At b753e55 all eight fuzz targets ran for 61 s each without a finding (`FUZZ_SANITIZER=none fuzz/run 60`; `node` had 39,356 inputs).
 The `handshake` target had first died of SIGPIPE, which the daemon ignores, so `fuzz/run` now ignores it too.
 
-### Open after the second review
+## Third review
 
-- A signer that keeps announcing at its rate fills the ledger in 68 minutes, if it has 8,192 scheduled heights. Catch-up
-  then takes 364 round trips.
-- 512 commitments for future heights displace all timelines but the newest one below them.
-- The API listener drains the body of a request without a token through a buffer of 256 KiB. It must stay private.
-- While the disk is full, the queue of records keeps one key for each evidence item that was added and removed.
-- Peers can name any pair of cells as a tree. The cache of trees holds 64 kB at 1,000 nodes, and 490 MB at 20,000, by calculation.
-- Not reproduced: two peers can fake packet loss for all paths of a mesh node. A private peer can make its sentry the
-  origin of any live witness, or keep its background transfers waiting by requesting and not reading.
+### What the second review had left open
+
+Real-process figures are from one shared machine at a load of 30 to 40.
+
+| Item | Reproduced | Outcome | Test |
+|---|---|---|---|
+| A signer that keeps to its rate fills the ledger with future heights | With 32,768 commitments a start verified them for 2 s, and catch-up took 7.2 s at a round trip of 20 ms | A node that gets live blocks at its tip refuses them beyond 2,048 commitments. A node whose validator lags sees no such blocks, so it keeps relaying | `signer_that_keeps_to_its_rate_does_not_fill_the_ledger` |
+| 50,000 surplus commitments delayed the producer's next block by 13 s | Earlier, with six processes | 96 ms; [floods.md](floods.md#a-producers-surplus-commitments) has the options | `next_block_is_on_time_after_surplus_commitments_beyond_the_budget` |
+| Future heights displace the timelines | From the code | The timeline farthest from the tip is removed | `commitments_for_future_heights_displace_no_timeline_near_the_tip` |
+| The API drains bodies without a token | 800 connections raised the peak resident memory by 268 and 303 MiB | 18 MiB with 32 drains at a time; the limit is now 16. A connection without a token ends after one response, so pipelining cannot grow its buffers either | `drains_few_request_bodies_for_clients_without_a_token` |
+| A full disk keeps a key for each removed evidence item | From the code | A removal cancels the unwritten item. Pruned commitments still leave two keys per block | `removal_cancels_only_evidence_that_is_not_written` |
+| The cache of trees grows with the cube of the cell count | From the code | 64 trees per root: 50 MB at 20,000 nodes, by calculation. Up to 64 cells nothing changes | `ignores_further_leaf_cells_once_a_root_has_its_limit_of_trees` |
+| A private peer makes its sentry the origin of a foreign witness | With one chunk every 50 ms, the sentry held 40 MiB about 100 ms after its cell | Harmless and unchanged: an origin that lacks chunks still gets them | `private_peer_cannot_delay_its_sentry_by_handing_over_a_foreign_witness` |
+| A private peer that does not read keeps its sentry's background transfers waiting | Not run | Unchanged. The operator configures that peer, live blocks are unaffected, and other nodes serve old ones | |
+| Two peers fake packet loss for all paths of a mesh node | Upper bound, with loss assumed at every node: the worst blocks of `mesh/pause`, `withhold` and `trickle` rose by 180 to 310 ms, to at most 1,647 | LOSS_OUTCOME | |
+
+### A live read beside reads of old blocks
+
+On hosts one validator's read ended 536 ms after its relay held the witness, while it caught up. In the core a live block already
+has priority. But all responses share the API's thread in equal parts. With a relay on two cores and 60 MiB, ten reads each:
+
+| Read of the newest block | Before | Older reads yield while it copies a backlog |
+|---|---|---|
+| Alone | 24 to 50 ms | 23 to 35 ms |
+| Beside seven reads of older blocks | 113 to 243 ms | 55 to 129 ms |
+| The last of those seven | 211 to 343 ms | 230 to 339 ms |
+
+Yielding during the whole live read was not built: a stream lasts as long as the download, and a late header must be served within
+250 ms. The validator's own copies and hashing share its cores too, which no relay can prevent. The hosts run was not repeated, and no
+test asserts this speed. The other delay, by replies to background requests, is in [evicted-bodies.md](evicted-bodies.md#wrong-guesses).

@@ -1,6 +1,6 @@
 # Review of structure and vocabulary
 
-Two model-run reviews, each by a model that had written none of the code. The [second](#second-review) reversed two
+Three model-run reviews, each by a model that had written none of the code. The [second](#second-review) reversed two
 decisions of the first.
 
 ## Problem
@@ -104,3 +104,21 @@ warm-up each, in three alternating runs. The second commit has all changes since
 |---|---|---|---|
 | 41666e6 | 336, 304, 320 | 357, 333, 332 | 251, 228, 235 |
 | b753e55 | 322, 317, 313 | 350, 339, 340 | 237, 238, 238 |
+
+## Third review
+
+It read what the others had not: the daemon's storage and configuration, the codec, the client, the Python code, and the support code of the
+process tests. Of the other tests it read some of the core's, and the names and words of all.
+
+| Finding | Change |
+|---|---|
+| `wire.rs` encoded and decoded, with unnamed lengths and duty types | `wire/encode.rs`, `wire/decode.rs`, and constants |
+| `body_cache.rs` held the index and the directory, `record_store.rs` the queue and the store, `session.rs` also the event stream | Split |
+| The client failed to connect if the kernel refused Reno. The server's copy of that call had been fixed by the first review | It ignores the refusal |
+| The simulated disk evicted the lowest height, and the daemon the body that was stored first | The simulator follows the daemon |
+| Eight client calls, and several system tests, repeated the reading of JSON; three repeated the applying of a roster | One function each |
+| `make_`, `add`, `check` and `publish` without a noun, `_SHARE` for a fraction, a tuple for the state of commits | Renamed |
+
+No dead code was found, and the daemon reads every configuration key. Left as it is: `tests/power_loss.py` repeats a few helpers of
+`tests/relay.py`, because it is copied to hosts as one file. Each file of simulator tests has its own line that runs and checks a plan.
+The search for repeated runs reported 102 pairs; the first 70 were examined by their positions, and are of the kinds listed above.
