@@ -55,7 +55,8 @@ In the line the ratio rose because more bodies now cross it.
 | Readers | 1.57 to 1.78 | 1.43 to 1.50 | 1,089 | 765 | 8 | 0 |
 
 These figures predate a correction of the simulated disk, which now evicts in the order of storing, as the daemon does. Clients then read
-more evicted bodies: the ratio is 1.49 to 1.58, the worst block 969, and 2 reads of 6,332 fail. The restarts stay at 1.01.
+more evicted bodies: the ratio is 1.49 to 1.58, the worst block was 969 (747 once duplicates were kept off full downlinks, in one run), and 2 reads of 6,332 fail. The restarts stay at 1.01.
 
 The readers still miss 1.3, and no relay can meet it there: with the file's seed, the bodies that clients read again are 0.36
-copies by themselves. A relay of the previous release never asks for a relay, so beside newer ones it finds only bodies that a peer holds.
+copies by themselves. All searches share one rate, so a peer that keeps naming other evicted bodies can delay a reader's search.
+A relay of the previous release never asks for a relay, so beside newer ones it finds only bodies that a peer holds.

@@ -59,8 +59,10 @@ impl<S: ChunkScheme> Node<S> {
         }
         let is_awaited = transfer.requesters.iter().any(|&slot| {
             let parked = &transfer.exchanges[slot].parked;
-            !self.peers[slot].is_flooding(now)
-                && (PROBE_INDEX + 1..transfer.chunk_count).any(|index| parked.contains(index))
+            let has_other_request = parked.get_word(0) & !(1 << PROBE_INDEX) != 0
+                || (1..transfer.get_word_count())
+                    .any(|word_index| parked.get_word(word_index) != 0);
+            has_other_request && !self.peers[slot].is_flooding(now)
         });
         if is_awaited {
             self.fetcher.queue_relay(transfer.get_key());

@@ -68,6 +68,10 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(crate) fn mark_live(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         let transfer = &mut self.transfers[transfer_index];
+        if !transfer.is_live() {
+            // The wait for a relay must not delay hedging.
+            transfer.next_hedge_at = 0;
+        }
         let witness_len = transfer.announcement.commitment.witness_len;
         transfer.live_until = now + DEADLINE_US + witness_len * SECOND_US / LIVE_BYTES_PER_S;
     }
