@@ -220,9 +220,16 @@ impl Peer {
         self.is_trusted(now) && !self.activity.is_inactive
     }
 
-    /// Returns true if the peer is live, and neither demoted nor flooding.
+    /// Returns true if the peer is live, and has not left its cell's forwarding by unsubscribing.
+    fn is_participating(&self, now: Timestamp) -> bool {
+        self.is_live(now) && (self.is_subscriber || self.cell.is_none())
+    }
+
+    /// Returns true if the peer participates, and is neither demoted nor flooding.
     pub fn is_trusted(&self, now: Timestamp) -> bool {
-        self.is_live(now) && !self.account.ranking.is_demoted(now) && !self.is_flooding(now)
+        self.is_participating(now)
+            && !self.account.ranking.is_demoted(now)
+            && !self.is_flooding(now)
     }
 
     /// Returns true if the connection is new, and padding has not yet opened its congestion window.
@@ -345,9 +352,9 @@ impl Peers {
         self.iter().map(|(slot, _)| slot).collect()
     }
 
-    /// Iterates over the live members of this node's cell.
+    /// Iterates over the live members of this node's cell that have not unsubscribed.
     pub fn iter_live_members(&self, now: Timestamp) -> impl Iterator<Item = (Slot, &Peer)> + Clone {
-        self.iter().filter(move |(_, peer)| peer.is_cell_member() && peer.is_live(now))
+        self.iter().filter(move |(_, peer)| peer.is_cell_member() && peer.is_participating(now))
     }
 
     pub fn count_reliable(&self, now: Timestamp) -> usize {

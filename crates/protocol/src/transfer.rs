@@ -13,6 +13,10 @@ use crate::peer::{Peer, Slot};
 use crate::route_table::StripeMask;
 use crate::{ChunkSummary, CommitmentKey, Duty, PeerRole, Timestamp, TreeId};
 
+/// A peer is far behind if it offers less than this share of what this node holds, less these chunks.
+const BEHIND_PERCENT: u32 = 75;
+const OFFER_LAG_CHUNKS: u32 = 32;
+
 /// The time in which a witness is promised to reach every node.
 pub(crate) const DEADLINE_US: u64 = 1500 * MILLISECOND_US;
 /// A download without a new chunk for this long is stalled.
@@ -155,6 +159,11 @@ impl Exchange {
     /// Returns false if the peer has declined the transfer, or has served an invalid chunk of it.
     pub fn accepts_chunks(&self) -> bool {
         !self.has_declined && !self.is_corrupt
+    }
+
+    /// Returns true if the peer is far behind a node that holds `held_count` chunks.
+    pub fn is_far_behind(&self, held_count: u32) -> bool {
+        (self.summary_count + OFFER_LAG_CHUNKS) * 100 < held_count * BEHIND_PERCENT
     }
 
     pub fn needs_push(&self, index: u32) -> bool {

@@ -45,6 +45,16 @@ fn throttled_majority_does_not_lower_the_rate_of_other_members() {
     assert!(report.blocks.iter().all(|block| block.due_node_count >= 8), "{:?}", report.blocks);
 }
 
+/// At this rate they stay subscribed, and until their pacers follow they claim to be idle.
+#[test]
+fn duties_avoid_members_that_are_throttled_in_mid_block() {
+    let fault =
+        r#"faults = [{ kind = "throttle", at_ms = 100, mbit = 250, nodes.fraction = 0.7 }]"#;
+    let report =
+        simulate_region(1, &["node_count = 64, uplink_mbit = 1000, downlink_mbit = 1000"], fault);
+    assert!(report.blocks[0].due_node_count >= 16, "{:?}", report.blocks);
+}
+
 #[test]
 fn member_measures_an_uplink_that_is_slower_than_configured() {
     let groups = [

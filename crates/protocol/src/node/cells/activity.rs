@@ -12,7 +12,7 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use crate::node::sentries::sentry::COPY_PERCENT;
 use crate::node::{Node, TransferIndex};
 use crate::peer::{Peer, Slot};
-use crate::transfer::Exchange;
+use crate::transfer::{DEADLINE_US, Exchange};
 use crate::{ChunkScheme, Timestamp};
 
 /// A member that has missed more turns is inactive. Each further one halves its share of turns.
@@ -108,7 +108,7 @@ impl<S: ChunkScheme> Node<S> {
             !identities.fold(0, |mask, identity| mask | self.get_member_bit(identity));
     }
 
-    /// Decides which members are served last: idle ones, if they are many or leave requests unanswered.
+    /// Decides which members are served last: idle or too slow ones, if they are many or leave requests unanswered.
     pub(crate) fn rank_members(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         let own_cost_us = self.get_duty_cost_us();
         let transfer = &mut self.transfers[transfer_index];
@@ -116,18 +116,23 @@ impl<S: ChunkScheme> Node<S> {
         let share_bytes =
             u64::from(transfer.held_count) * CHUNK_LEN as u64 / (member_count as u64 + 1);
         let has_evidence = transfer.held_count as usize >= EVIDENCE_ROUND_COUNT * member_count;
+        let (held_count, chunk_count) = (transfer.held_count, transfer.chunk_count);
         let is_idle = |peer: &Peer, exchange: &Exchange| {
             // A member with a slower link says so, gets few duties, and is due like the others.
             let is_excused = peer.duty_cost_us * 100 >= WEAK_COST_PERCENT * own_cost_us;
             // A sentry has a smaller share, or none.
             let weight = self.shares.get_weight(peer.private_percent).min(COPY_PERCENT);
             let expected_bytes = share_bytes * u64::from(weight) / u64::from(COPY_PERCENT);
-            (peer.activity.is_inactive || has_evidence)
-                && !is_excused
-                && exchange.useful_bytes * IDLE_SHARE_DIVISOR < expected_bytes
+            // Such a member cannot be on time, and its pushes would delay those that can.
+            let is_too_slow = peer.duty_cost_us * u64::from(chunk_count)
+                > DEADLINE_US * (member_count as u64 + 1)
+                && exchange.is_far_behind(held_count);
+            is_too_slow
+                || (peer.activity.is_inactive || has_evidence)
+                    && !is_excused
+                    && exchange.useful_bytes * IDLE_SHARE_DIVISOR < expected_bytes
         };
-        // A member that has unsubscribed gets no pushes, so it does not overload the cell.
-        let members = self.peers.iter_live_members(now).filter(|(_, peer)| peer.is_subscriber);
+        let members = self.peers.iter_live_members(now);
         let idle_count =
             members.filter(|(slot, peer)| is_idle(peer, &transfer.exchanges[*slot])).count();
         let is_overloaded = idle_count * OVERLOAD_DIVISOR > member_count;

@@ -94,8 +94,6 @@ impl<S: ChunkScheme> Node<S> {
         if !self.entry.is_scattered {
             return;
         }
-        // Sockets to failing and new peers block, and their delays are not those of the uplink.
-        self.pacer.restore_rate();
         if self.entry.is_attacked || self.sample.waves.is_empty() {
             self.dial_wave(now);
             if let Some(origin) = &mut self.transfers[transfer_index].origin {

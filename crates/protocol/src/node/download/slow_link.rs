@@ -31,8 +31,6 @@ const QUEUE_US: u64 = 25 * MILLISECOND_US;
 const DETECTION_US: u64 = 60 * MILLISECOND_US;
 /// A peer that fell silent this long before the congestion has failed, and says nothing about it.
 pub(crate) const FAILED_LEAD_US: u64 = 300 * MILLISECOND_US;
-/// On a younger connection, heartbeats wait for the congestion window instead of the link.
-const SLOW_START_RTT_COUNT: u64 = 16;
 /// The mode ends if the link has had no queue for this long.
 const LIFETIME_US: u64 = 60 * SECOND_US;
 
@@ -108,8 +106,8 @@ impl<S: ChunkScheme> Node<S> {
         let started_at = if is_continued { self.congestion.started_at } else { now };
         let (mut peer_count, mut delayed_count, mut silent_count) = (0, 0, 0);
         for (_, peer) in self.peers.iter() {
-            let is_warm = now > peer.connected_at + SLOW_START_RTT_COUNT * peer.delay.get_rtt_us();
-            if is_warm && peer.expected_by + FAILED_LEAD_US > started_at {
+            // On a cold connection, heartbeats wait for the congestion window instead of the link.
+            if !peer.is_cold(now) && peer.expected_by + FAILED_LEAD_US > started_at {
                 peer_count += 1;
                 let queue_us = peer.loss.discount_holds(now, peer.delay.inbound_queue_us);
                 let is_silent =

@@ -112,7 +112,13 @@ impl<S: ChunkScheme> Node<S> {
             return;
         }
         self.update_cell_state(now);
-        let queue = self.measure_uplink_queue(now);
+        let queue = if self.is_origin() && self.entry.is_scattered {
+            // Sockets to failing and new peers block, and their delays are not those of the uplink.
+            self.pacer.restore_rate();
+            None
+        } else {
+            self.measure_uplink_queue(now)
+        };
         let unsent = self
             .transfers
             .iter()
@@ -141,15 +147,23 @@ impl<S: ChunkScheme> Node<S> {
         self.cell_load = self.measure_cell_load(now);
     }
 
-    /// Returns the peers whose reports describe the uplink, and whether they are members of the cell
-    /// that gets this node's chunks.
+    /// Iterates over the live peers whose delays are evidence of this node's links. One that is far
+    /// behind in a live block has queues on its own.
+    fn iter_observers(&self, now: Timestamp) -> impl Iterator<Item = &Peer> + Clone {
+        let transfer = self.transfers.first().filter(|it| it.is_live() && it.origin.is_none());
+        let is_behind = move |slot: Slot| {
+            transfer.is_some_and(|it| it.exchanges[slot].is_far_behind(it.held_count))
+        };
+        let peers =
+            self.peers.iter().filter(move |(slot, it)| it.is_live(now) && !is_behind(*slot));
+        peers.map(|(_, peer)| peer)
+    }
+
+    /// Returns the peers whose reports describe the uplink, and whether they are members of its cell.
     fn select_uplink_samples(&self, now: Timestamp) -> (Vec<&Peer>, bool) {
-        // The sockets of a scattered witness are blocked by their congestion windows.
-        let is_scattering = self.is_origin() && self.entry.is_scattered;
         // A peer that has unsubscribed keeps a queue on its own downlink.
-        let peers = self.peers.iter().map(|(_, peer)| peer);
-        let live = peers.filter(|peer| peer.is_live(now) && peer.is_subscriber);
-        let members = live.clone().filter(|peer| peer.is_cell_member() && !is_scattering);
+        let live = self.iter_observers(now).filter(|peer| peer.is_subscriber);
+        let members = live.clone().filter(|peer| peer.is_cell_member());
         // An inactive member may have one too, or get no pushes.
         let active = members.clone().filter(|peer| !peer.activity.is_inactive);
         match (active.clone().count(), members.clone().count()) {
@@ -189,14 +203,13 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns the queueing delay that most members' heartbeats share, which is the downlink's own.
-    /// Behind a very long queue most members seem silent, and then the other peers show the delay.
+    /// If most members are behind, or seem silent behind a very long queue, the other peers show it.
     pub(crate) fn get_downlink_queue_us(&self, now: Timestamp) -> u64 {
-        let peers = self.peers.iter().map(|(_, peer)| peer);
-        let members = peers.clone().filter(|peer| peer.is_cell_member());
-        let is_cell_silent =
-            members.clone().filter(|peer| peer.is_live(now)).count() * 2 < members.count();
-        let samples =
-            peers.filter(|peer| peer.is_live(now) && (is_cell_silent || peer.is_cell_member()));
+        let member_count = self.peers.iter().filter(|(_, peer)| peer.is_cell_member()).count();
+        let observers = self.iter_observers(now);
+        let has_cell_majority =
+            observers.clone().filter(|peer| peer.is_cell_member()).count() * 2 >= member_count;
+        let samples = observers.filter(|peer| !has_cell_majority || peer.is_cell_member());
         let queues = samples.map(|peer| peer.loss.discount_holds(now, peer.delay.inbound_queue_us));
         get_quantile(queues.collect(), 33).unwrap_or(0)
     }
