@@ -38,19 +38,28 @@ const LINK_FREE_MS: u32 = 600;
 /// Together below the highest penalty for lateness.
 const UPLINK_PRICE_MAX: u32 = 2000;
 const LINK_PRICE_MAX: u32 = 800;
+/// During a block, an uplink's busy time beyond the first time also counts as delay, up to the second.
+const OVERLOAD_MS: u32 = 680;
+const QUEUE_MS_MAX: u32 = 600;
 /// A lower load is no advantage, because chunks arrive no faster than the producer sends them.
 const UPLINK_MS_MIN: u32 = 400;
 /// If the farthest node of the subtree gets a stripe later than the first time, the excess costs its
 /// square over the second.
 const SHORT_ROUTE_MS: u32 = 250;
 const EXCESS_SCALE_MS: u32 = 300;
-/// A parent is compared at once if its delay rises by the first time, or exceeds the best by the
-/// second, and is replaced if that gains the third.
-const SLOWDOWN_MS: u32 = 120;
-const DETOUR_MS: u32 = 350;
+/// A parent is replaced at once if its delay exceeds the best by the first time (between blocks, by
+/// the second), and that gains the third.
+const DETOUR_MS: u32 = 120;
+const IDLE_DETOUR_MS: u32 = 350;
 const REPAIR_GAIN_MS: u32 = 200;
-/// Balancing moves a stripe with a probability of its gain, capped, over `MOVE_SCALE_MS`.
-const MOVE_SCALE_MS: u32 = 1600;
+/// The least gain for which balancing moves a stripe.
+const BALANCE_GAIN_MS: u32 = 60;
+/// During a block, a move adds this time to the new route, and the delays of both links up to the second.
+const MOVE_MS: u32 = 20;
+const MOVE_LINK_MS_MAX: u32 = 130;
+/// Balancing moves a stripe with a probability of its gain, capped, over one of these two.
+const MOVE_SCALE_MS: u32 = 600;
+const IDLE_MOVE_SCALE_MS: u32 = 1600;
 const MOVE_GAIN_MS_MAX: u32 = 400;
 /// A second copy is sent only after all first ones, and offered with this further delay.
 const SECOND_COPY_MS: u16 = 700;
@@ -95,8 +104,6 @@ pub(crate) struct Stripe {
     pub parent: Option<Slot>,
     /// The delay of the route through `parent`.
     pub delay_ms: u32,
-    /// The lowest `delay_ms` since the parent was last compared with the other peers.
-    compared_delay_ms: u32,
     pub subscribed_at: Timestamp,
     /// The delay to the farthest node that gets the stripe through this one.
     pub height_ms: u32,
@@ -111,6 +118,8 @@ pub(crate) struct RouteTable {
     pub is_root: bool,
     /// A block of the producer was in flight at the last update.
     pub is_in_use: bool,
+    /// This node cannot serve, because a commitment waits for its disk. It offers no routes.
+    pub is_suspended: bool,
     /// Stands for this node in a [`RoutePath`].
     tag: u16,
     pub stripes: [Stripe; STRIPE_COUNT],
@@ -136,6 +145,7 @@ impl RouteTable {
             producer,
             is_root,
             is_in_use: false,
+            is_suspended: false,
             tag: random.random_range(1..=u16::MAX),
             stripes: Default::default(),
             neighbors: Vec::new(),
@@ -191,6 +201,17 @@ impl RouteTable {
         heights.max().unwrap_or(0).next_multiple_of(HEIGHT_STEP_MS).min(HEIGHT_MS_MAX)
     }
 
+    /// Returns the time that moving the stripe to `slot` loses during a block. The new parent starts
+    /// late, and repeats the chunks that are in flight from the old one.
+    fn get_move_delay_ms(&self, links: &[Option<Link>], slot: Slot, stripe: usize) -> u32 {
+        let get_link_ms =
+            |slot: Slot| links[slot].map_or(0, |it| it.delay_ms.min(MOVE_LINK_MS_MAX));
+        match self.stripes[stripe].parent {
+            parent if parent == Some(slot) => 0,
+            parent => MOVE_MS + get_link_ms(slot) + parent.map_or(0, get_link_ms),
+        }
+    }
+
     /// Returns the delay of the stripe through the peer, and its cost plus the price of the load.
     fn score_parent(
         &self,
@@ -215,9 +236,12 @@ impl RouteTable {
         let price = (uplink_ms.pow(2) / UPLINK_SCALE_MS).min(UPLINK_PRICE_MAX)
             + (link_excess_ms / 2).min(LINK_PRICE_MAX)
             + if is_second_copy { SECOND_COPY_PRICE } else { 0 };
+        let queue_ms = uplink_ms.saturating_sub(OVERLOAD_MS).min(QUEUE_MS_MAX);
+        let block_ms = queue_ms + self.get_move_delay_ms(links, slot, stripe);
+        let costed_ms = delay_ms + if self.is_in_use { block_ms } else { 0 };
         let excess_ms =
-            (delay_ms + height_ms.min(COSTED_HEIGHT_MS_MAX)).saturating_sub(SHORT_ROUTE_MS);
-        Some((delay_ms, delay_ms + excess_ms.pow(2) / EXCESS_SCALE_MS + price))
+            (costed_ms + height_ms.min(COSTED_HEIGHT_MS_MAX)).saturating_sub(SHORT_ROUTE_MS);
+        Some((delay_ms, costed_ms + excess_ms.pow(2) / EXCESS_SCALE_MS + price))
     }
 
     /// Draws a new tag if a stripe has only routes that list the current one. Another node near the
@@ -234,25 +258,27 @@ impl RouteTable {
         }
     }
 
-    /// Replaces parents that have failed or slowed. With `balance_margin_ms`, it also moves a few
-    /// stripes to peers whose score is lower by that margin. `links` is indexed by slot, and has
-    /// `None` for a peer that cannot be used.
+    /// Replaces parents that have failed or slowed. If `is_balance_due`, it also moves a few stripes
+    /// to peers with a lower score. `links` is indexed by slot, and has `None` for an unusable peer.
     pub fn select_parents(
         &mut self,
         now: Timestamp,
         links: &[Option<Link>],
-        balance_margin_ms: Option<u32>,
+        is_balance_due: bool,
         random: &mut impl Rng,
     ) {
         let open = self.neighbors.iter().filter(|neighbor| neighbor.is_open);
         let stripe_times = open.map(|neighbor| neighbor.stripe_ms.into()).collect();
         self.typical_stripe_ms = STRIPE_MS.max(get_quantile(stripe_times, 33).unwrap_or(0) as u32);
+        let (detour_ms, move_scale_ms) = match self.is_in_use {
+            true => (DETOUR_MS, MOVE_SCALE_MS),
+            false => (IDLE_DETOUR_MS, IDLE_MOVE_SCALE_MS),
+        };
         for index in 0..STRIPE_COUNT {
-            let Stripe { parent, compared_delay_ms, .. } = self.stripes[index];
             let height_ms = self.compute_height_ms(links, index);
             self.stripes[index].height_ms = height_ms;
             let score = |slot| self.score_parent(links, slot, index, height_ms);
-            let current = parent.and_then(score);
+            let current = self.stripes[index].parent.and_then(score);
             let best = (0..links.len())
                 .filter_map(|slot| Some((slot, score(slot)?)))
                 .min_by_key(|(_, (_, score))| *score);
@@ -262,23 +288,15 @@ impl RouteTable {
             };
             let (delay_ms, score) = current.unwrap_or((u32::MAX, u32::MAX));
             let gain = score - best_score;
-            let has_slowed =
-                delay_ms > compared_delay_ms + SLOWDOWN_MS || delay_ms > best_delay_ms + DETOUR_MS;
             // Peers that see the same load must not all react to it.
-            let is_moved = (has_slowed && gain > REPAIR_GAIN_MS)
-                || balance_margin_ms.is_some_and(|margin_ms| {
-                    gain > margin_ms
-                        && random.random_range(0..MOVE_SCALE_MS) < gain.min(MOVE_GAIN_MS_MAX)
-                });
+            let is_moved = (delay_ms > best_delay_ms + detour_ms && gain > REPAIR_GAIN_MS)
+                || (is_balance_due
+                    && gain > BALANCE_GAIN_MS
+                    && random.random_range(0..move_scale_ms) < gain.min(MOVE_GAIN_MS_MAX));
             if is_moved {
                 self.set_parent(now, index, Some(best_slot));
             }
-            let stripe = &mut self.stripes[index];
-            stripe.delay_ms = if is_moved { best_delay_ms } else { delay_ms };
-            stripe.compared_delay_ms = match is_moved || has_slowed {
-                true => stripe.delay_ms,
-                false => compared_delay_ms.min(delay_ms),
-            };
+            self.stripes[index].delay_ms = if is_moved { best_delay_ms } else { delay_ms };
         }
         self.limit_fan_out(links);
     }
@@ -304,6 +322,7 @@ impl RouteTable {
             _ if self.is_root => Route::Offered { delay_ms: copy_ms, path },
             None => Route::Absent,
             Some(parent) if parent == slot => Route::Subscribed { height_ms: height_ms as u16 },
+            Some(_) if self.is_suspended => Route::Absent,
             Some(parent) => {
                 if let Route::Offered { path: upstream, .. } =
                     self.neighbors[parent].received[index]
@@ -331,5 +350,22 @@ mod tests {
         let links = [(32, false), (3000, true)]
             .map(|(delay_ms, is_stalled)| Some(Link { delay_ms, stripe_ms: 0, is_stalled }));
         assert_eq!(table.compute_height_ms(&links, 0), 48);
+    }
+
+    #[test]
+    fn stripe_leaves_a_distant_parent_for_a_small_gain_only_between_blocks() {
+        for (is_in_use, expected_parent) in [(true, 0), (false, 1)] {
+            let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+            let mut table = RouteTable::new(PublicKey([1; 32]), false, &mut random);
+            table.neighbors.resize(2, Neighbor::default());
+            for (slot, delay_ms) in [(0, 400), (1, 250)] {
+                table.set_route(slot, 0, Route::Offered { delay_ms, path: [0; 8] });
+            }
+            table.set_parent(0, 0, Some(0));
+            table.is_in_use = is_in_use;
+            let links = [Some(Link { delay_ms: 128, stripe_ms: 0, is_stalled: false }); 2];
+            (0..100).for_each(|_| table.select_parents(0, &links, true, &mut random));
+            assert_eq!(table.stripes[0].parent, Some(expected_parent));
+        }
     }
 }

@@ -128,8 +128,8 @@ pub(crate) struct Exchange {
     pub arrival_rate: ArrivalRate,
     /// The stripes that this node has subscribed to at the peer during the transfer.
     pub credited_stripes: StripeMask,
-    /// This node has requested a chunk only to see whether it is valid.
-    pub is_tested: bool,
+    /// When this node requested chunks only to see whether the peer serves valid ones.
+    pub probed_at: Option<Timestamp>,
 
     /// Pushes that wait for the peer's socket, credit or heartbeat.
     pub deferred: VecDeque<Push>,

@@ -254,7 +254,7 @@ impl<S: ChunkScheme> Node<S> {
             self.expire_requests(now, transfer_index);
             self.check_detachment(now, transfer_index);
             self.request_chunks(now, transfer_index);
-            self.test_subscriber(transfer_index);
+            self.probe_peer(now, transfer_index);
             self.hedge_stripes(now, transfer_index);
             self.hedge_requests(now, transfer_index);
             self.request_ahead(now, transfer_index);

@@ -225,7 +225,67 @@ fn producer_keeps_its_entries_while_the_offers_of_first_copies_are_only_delayed(
     network.record_messages(PRODUCER);
     network.publish_block(&Block::new(PRODUCER, 1, 32 * MIB));
     network.advance_time(300);
-    let is_route =
-        |message: &RawMessage| matches!(message, Message::Routes(it) if !it.changes.is_empty());
-    assert_eq!(network.hosts[PRODUCER].count_sent(is_route), 0);
+    assert_eq!(network.hosts[PRODUCER].count_sent(is_route_change), 0);
+}
+
+fn is_route_change(message: &RawMessage) -> bool {
+    matches!(message, Message::Routes(routes) if !routes.changes.is_empty())
+}
+
+#[test]
+fn probes_expose_a_corrupting_node_to_all_of_its_peers() {
+    let mut network = start_mesh();
+    network.start_adversary(ADVERSARY, Adversary::CorruptChunks);
+    network.assert_on_time(&Block::new(PRODUCER, 1, 32 * MIB));
+    for node in [PRODUCER, 2, 5, 13] {
+        assert_eq!(network.list_offenses(node), [("invalid_chunk", ADVERSARY)], "node {node}");
+    }
+}
+
+/// Returns whether the producer moves a first copy within `duration_ms` of publishing, if `ADVERSARY`
+/// sends no chunk to the nodes in `targets`.
+fn is_entry_replaced(targets: &'static [usize], duration_ms: u64) -> bool {
+    let mut network = start_mesh();
+    network.hosts[ADVERSARY].is_faulty = true;
+    network.set_filter(ADVERSARY, move |target, message| {
+        !(matches!(message, Message::Chunk { .. }) && targets.contains(&target))
+    });
+    network.record_messages(PRODUCER);
+    network.publish_block(&Block::new(PRODUCER, 1, 32 * MIB));
+    network.advance_time(duration_ms);
+    network.hosts[PRODUCER].count_sent(is_route_change) > 0
+}
+
+#[test]
+fn producer_replaces_an_entry_that_does_not_answer_its_probes() {
+    assert!(is_entry_replaced(&[PRODUCER], 250));
+    assert!(!is_entry_replaced(&[], 700));
+}
+
+#[test]
+fn producer_replaces_an_entry_that_answers_only_its_probes() {
+    assert!(is_entry_replaced(&[2, 5, 13], 700));
+}
+
+#[test]
+fn producer_replaces_an_entry_that_unsubscribes() {
+    let mut network = start_mesh();
+    network.record_messages(PRODUCER);
+    network.inject_message(ADVERSARY, PRODUCER, &Message::Unsubscribe);
+    network.advance_time(100);
+    assert!(network.hosts[PRODUCER].count_sent(is_route_change) > 0);
+}
+
+#[test]
+fn node_that_cannot_store_the_commitment_withdraws_its_routes() {
+    let mut network = start_mesh();
+    network.hosts[6].is_disk_full = true;
+    network.record_messages(6);
+    network.publish_block(&Block::new(PRODUCER, 1, WITNESS_LEN));
+    network.advance_time(200);
+    let is_withdrawal = |message: &RawMessage| match message {
+        Message::Routes(routes) => routes.changes.iter().any(|(_, route)| *route == Route::Absent),
+        _ => false,
+    };
+    assert!(network.hosts[6].count_sent(is_withdrawal) >= 4);
 }

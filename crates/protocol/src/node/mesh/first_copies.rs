@@ -1,10 +1,11 @@
 //! How the root of stripe trees finds an entry that does not forward its first copies.
 //!
-//! The root receives no chunks, so it relies on the offers and routes of its other peers. A failure
-//! further down delays those too, and replacing a good entry costs more than keeping a bad one for a
+//! The root receives no chunks, so beyond its probes it relies on its other peers' offers and routes.
+//! A failure further down delays those too, and replacing a good entry costs more than keeping a bad one for a
 //! moment: the root sends the stripes again, into trees that are not balanced yet. So it acts early
 //! only if the entry itself reports that its subscribers have left.
 
+use super::probes::has_probe_timed_out;
 use crate::limits::MILLISECOND_US;
 use crate::node::{Node, TransferIndex};
 use crate::peer::Slot;
@@ -20,6 +21,8 @@ const LONG_RETURN_TIMEOUT_US: u64 = 300 * MILLISECOND_US;
 /// The entry has failed if this many first copies have timed out, and less than this share returned.
 const RETURN_COUNT_MIN: usize = 4;
 const RETURN_PERCENT_MIN: usize = 20;
+/// Only the latest first copies count, because an entry can fail after a good start.
+const RETURN_COUNT_MAX: usize = 32;
 /// This long after the announcement, routes show the graph and no longer a repair in progress.
 const REPAIRED_US: u64 = 1000 * MILLISECOND_US;
 
@@ -39,7 +42,10 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &self.transfers[transfer_index];
         let trusts_routes =
             !claims_subscribers(&table.neighbors[slot]) || now > transfer.opened_at + REPAIRED_US;
-        transfer.exchanges[slot].has_false_offer
+        let exchange = &transfer.exchanges[slot];
+        exchange.has_false_offer
+            || exchange.is_corrupt
+            || has_probe_timed_out(now, &self.peers[slot], exchange)
             || self.lacks_returns(now, table, transfer_index, slot)
             || (trusts_routes && table.is_disconnected(now, self.router.get_links(), slot))
     }
@@ -68,6 +74,7 @@ impl<S: ChunkScheme> Node<S> {
             let mut others = transfer.exchanges.iter().enumerate().filter(|(it, _)| *it != slot);
             others.any(|(_, other)| !other.has_false_offer && other.has_offered(index))
         };
+        let due = due.rev().take(RETURN_COUNT_MAX);
         let due_count = due.clone().count();
         let return_count = due.filter(|(_, index)| has_returned(*index)).count();
         due_count >= RETURN_COUNT_MIN && return_count * 100 < due_count * RETURN_PERCENT_MIN

@@ -21,21 +21,25 @@ const DECAY_TICK_COUNT: u64 = 512;
 const RECOVERY_CHUNK_COUNT: u64 = 64;
 /// A parent's rate is averaged over this time, and judged once it has owed a chunk for that long.
 const RATE_WINDOW_US: u64 = 80 * MILLISECOND_US;
-/// A parent has stalled if it needs longer, at its recent rate, for the chunks that it owes.
-const DRAIN_US_MAX: u64 = 900 * MILLISECOND_US;
+/// A parent has stalled if it needs longer, at its recent rate, for the chunks that it owes. On
+/// a slow network the limit is the time in which this node's uplink sends `DRAIN_CHUNKS`.
+const DRAIN_US_MAX: u64 = 500 * MILLISECOND_US;
+const DRAIN_CHUNKS: usize = 896;
 /// A parent is behind if it has owed a chunk for this long.
 const BEHIND_US: u64 = 400 * MILLISECOND_US;
 /// A parent has stalled if its first offer is this much later than its routes predict.
 const FIRST_OFFER_US: u64 = 60 * MILLISECOND_US;
 /// How much faster than time the penalty grows while a peer is behind.
 const SLOW_GAIN: u64 = 2;
-/// For each chunk that another peer delivered on request, once those outnumber the parent's own.
-/// An honest peer with poor routes looks the same, so this alone never counts as a stall.
+/// For each chunk that another peer delivered on request, once those exceed one part in
+/// `REPAIRED_DIVISOR` of the parent's own. An honest peer with poor routes looks the same, so this
+/// alone never counts as a stall.
 const REPAIR_LATENESS_US: u64 = 40 * MILLISECOND_US;
+const REPAIRED_DIVISOR: u64 = 4;
 const STALLED_US_MIN: u64 = LATENESS_US_MAX / 2;
 /// No more owed chunks count. A busy parent serves each subscriber at least every
 /// `stripes::SERVICE_INTERVAL_US`, and that rate must not look like a stall.
-const OWED_CHUNKS_MAX: usize = 32;
+const OWED_CHUNKS_MAX: usize = 64;
 
 /// How a peer keeps up with the stripes that it should forward.
 #[derive(Clone, Copy, Debug)]
@@ -136,7 +140,7 @@ impl<S: ChunkScheme> Node<S> {
         let Some(slot) = parent.filter(|slot| *slot != server) else { return };
         let exchange = &mut self.transfers[transfer_index].exchanges[slot];
         exchange.repaired_bytes += CHUNK_LEN as u64;
-        if exchange.repaired_bytes > exchange.useful_bytes {
+        if exchange.repaired_bytes * REPAIRED_DIVISOR > exchange.useful_bytes {
             let lateness = &mut self.peers[slot].lateness;
             let room_us = STALLED_US_MIN.saturating_sub(lateness.penalty_us);
             lateness.add_penalty(REPAIR_LATENESS_US.min(room_us));
@@ -185,10 +189,11 @@ impl<S: ChunkScheme> Node<S> {
             return if has_failed { Pace::Stalled } else { Pace::Timely };
         }
         let (owed_count, due_at) = self.count_owed_chunks(now, table, transfer_index, slot);
+        let drain_us_max = DRAIN_US_MAX.max(self.pacer.get_send_time_us(DRAIN_CHUNKS));
         // A retransmission holds back every frame, and is no fault of the peer.
         let has_stopped = now > due_at + RATE_WINDOW_US
             && now <= self.peers[slot].heard_at + crate::node::ACTIVE_TICK_US
-            && exchange.arrival_rate.estimate_duration_us(owed_count) > DRAIN_US_MAX;
+            && exchange.arrival_rate.estimate_duration_us(owed_count) > drain_us_max;
         if has_stopped
             || exchange.is_corrupt
             || self.is_offer_overdue(now, table, transfer_index, slot)

@@ -2,7 +2,7 @@
 //!
 //! A retransmission holds a whole connection back for a round trip, heartbeats included. That must
 //! not count as a failure, because each new parent sends again what is still in flight. The first
-//! hold on a long path shows only after the peer has been given up, so holds on a few paths make
+//! hold on a long path shows only after the peer has been given up, so holds on half of the long paths make
 //! the node expect them on all.
 
 use crate::limits::{MILLISECOND_US, SECOND_US};
@@ -89,8 +89,15 @@ impl<S: ChunkScheme> Node<S> {
         loss.hold_count = (loss.count_holds(now) + 1).min(HOLD_COUNT_MIN - 1);
         loss.held_at = now;
         let hold_count: u32 = self.peers.iter().map(|(_, peer)| peer.loss.count_holds(now)).sum();
-        if hold_count >= HOLD_COUNT_MIN {
-            for Peer { loss, delay, .. } in self.peers.iter_mut() {
+        if hold_count < HOLD_COUNT_MIN {
+            return;
+        }
+        // A peer can fake holds, so a minority must not slow the detection of failures on other paths.
+        let long = self.peers.iter().filter(|(_, peer)| peer.delay.get_rtt_us() >= HOLD_US_MIN);
+        let held_count = long.clone().filter(|(_, peer)| peer.loss.count_holds(now) > 0).count();
+        let is_common = held_count * 2 >= long.count();
+        for Peer { loss, delay, .. } in self.peers.iter_mut() {
+            if is_common || loss.count_holds(now) > 0 {
                 loss.gap_us = delay.get_rtt_us() * GAP_RTT_PERCENT / 100 + GAP_MARGIN_US;
                 loss.lossy_until = now + LOSSY_US;
             }

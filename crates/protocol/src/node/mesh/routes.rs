@@ -28,6 +28,8 @@ const PADDING_RTT_COUNT: u64 = 2;
 const OVERFLOW_QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// The root sees no downloads, so it assumes that a block is in flight for this long.
 const ROOT_BUSY_US: u64 = 1300 * MILLISECOND_US;
+/// A node whose commitment is not on disk after this time withdraws its routes.
+const PERSIST_TIMEOUT_US: u64 = 80 * MILLISECOND_US;
 /// Changes that arrive within this time are forwarded together.
 const BATCH_US: u64 = 3 * MILLISECOND_US;
 /// Queueing at each hop. It also keeps trees shallow, and their loops within a `RoutePath`.
@@ -40,9 +42,6 @@ const FLOODER_MS: u32 = 500;
 const MAJOR_CHANGE_MS: u16 = 60;
 /// Balancing steps are one to two times this far apart.
 const BALANCE_INTERVAL_US: u64 = 50 * MILLISECOND_US;
-/// The least gain for a move. During a block it is higher, because a move causes duplicates.
-const IDLE_MARGIN_MS: u32 = 60;
-const BUSY_MARGIN_MS: u32 = 300;
 
 #[derive(Debug, Default)]
 pub(crate) struct Router {
@@ -101,7 +100,9 @@ fn is_major_change(old: &Route, new: &Route) -> bool {
 
 /// The values are rounded, so that noise causes no messages.
 fn measure_link(now: Timestamp, peer: &Peer) -> Option<Link> {
-    let rtt_us = peer.delay.measured_rtt_us.filter(|_| is_usable(now, peer) && peer.may_push())?;
+    // A peer that has unsubscribed has a slow link.
+    let may_forward = is_usable(now, peer) && peer.may_push() && peer.is_subscriber;
+    let rtt_us = peer.delay.measured_rtt_us.filter(|_| may_forward)?;
     let flooder_ms = if peer.is_flooding(now) { FLOODER_MS } else { 0 };
     let stripe_bytes = (REFERENCE_STRIPE_CHUNKS * witness_commitment::CHUNK_LEN) as u64;
     let penalty_ms = (peer.lateness.penalty_us / (32 * MILLISECOND_US)) as u32 * 32;
@@ -189,6 +190,8 @@ impl<S: ChunkScheme> Node<S> {
         let slots = 0..self.peers.get_slot_count();
         let links: Vec<_> = slots.map(|slot| measure_link(now, self.peers.get(slot)?)).collect();
         let is_stale = std::mem::take(&mut self.router.is_stale) || links != self.router.links;
+        let is_suspended = (self.transfers.iter())
+            .any(|it| it.is_live() && !it.is_accepted && now > it.opened_at + PERSIST_TIMEOUT_US);
         for table_index in 0..self.router.tables.len() {
             let table = &mut self.router.tables[table_index];
             let is_balance_due = now >= table.next_balance_at;
@@ -205,6 +208,7 @@ impl<S: ChunkScheme> Node<S> {
                 is_active && transfer.is_live() && transfer.get_key().producer == table.producer
             });
             let has_ended = std::mem::replace(&mut table.is_in_use, is_in_use) && !is_in_use;
+            table.is_suspended = is_suspended;
             if table.is_root {
                 table.select_entries(now, &links, !is_in_use);
                 if has_ended {
@@ -214,13 +218,7 @@ impl<S: ChunkScheme> Node<S> {
                 if is_balance_due && !is_in_use {
                     table.resolve_tag_collision(&mut self.random);
                 }
-                let margin_ms = if is_in_use { BUSY_MARGIN_MS } else { IDLE_MARGIN_MS };
-                table.select_parents(
-                    now,
-                    &links,
-                    is_balance_due.then_some(margin_ms),
-                    &mut self.random,
-                );
+                table.select_parents(now, &links, is_balance_due, &mut self.random);
             }
             self.send_routes(now, table_index, is_balance_due);
         }

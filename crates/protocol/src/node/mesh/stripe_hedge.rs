@@ -1,8 +1,6 @@
-//! Requests that duplicate a parent's pushes on purpose: the last chunks of a late download, and one
-//! chunk that tests a subscriber.
+//! Requests that duplicate a parent's pushes on purpose: the last chunks of a late download.
 
 use super::routes::is_usable;
-use crate::chunk_set::iterate_word;
 use crate::limits::MILLISECOND_US;
 use crate::node::download::hedge::list_hedged_chunks;
 use crate::node::{Node, TransferIndex};
@@ -16,8 +14,6 @@ const MISSING_CHUNKS_MAX: u32 = 48;
 const ROUND_US: u64 = 160 * MILLISECOND_US;
 /// A parent with a shorter backlog has already sent the chunks that it offers.
 const IDLE_BACKLOG_US: u64 = 20 * MILLISECOND_US;
-/// Subscribers are tested only if this node's own backlog is longer.
-const TEST_BACKLOG_US: u64 = 60 * MILLISECOND_US;
 
 impl<S: ChunkScheme> Node<S> {
     /// Once the download is late, requests each of its last chunks from one more peer. The request
@@ -91,26 +87,5 @@ impl<S: ChunkScheme> Node<S> {
         };
         let server_us = peer.delay.get_rtt_us() + peer.busy_until.saturating_sub(now);
         Some(u64::from(upstream_ms) * MILLISECOND_US + server_us)
-    }
-
-    /// Requests one chunk from a subscriber that has sent none. A corrupting peer loses the parents
-    /// that have noticed, and would otherwise take a whole copy from one that has not.
-    pub(crate) fn test_subscriber(&mut self, transfer_index: TransferIndex) {
-        let Some(table) = self.find_subscriber_table(transfer_index) else { return };
-        let transfer = &self.transfers[transfer_index];
-        let test = self.peers.iter().find_map(|(slot, _)| {
-            let exchange = &transfer.exchanges[slot];
-            let is_unknown = exchange.useful_bytes == 0
-                && !exchange.is_tested
-                && table.neighbors[slot].served != 0
-                && self.router.is_forwarding(slot);
-            let offer = exchange.offers.back().filter(|_| is_unknown)?;
-            let missing = offer.bits & !transfer.held.get_word(offer.word_index);
-            Some((slot, iterate_word(offer.word_index, missing).last()?))
-        });
-        if let Some((slot, index)) = test.filter(|_| self.get_backlog_us() > TEST_BACKLOG_US) {
-            self.transfers[transfer_index].exchanges[slot].is_tested = true;
-            self.send_hedge(transfer_index, slot, &[index]);
-        }
     }
 }

@@ -14,13 +14,11 @@ use crate::route_table::{
 use crate::transfer::Transfer;
 use crate::*;
 
-/// A peer that has requested more than one part in this many of a witness is served last.
-const GREEDY_DIVISOR: u32 = 4;
 /// From this round trip on, a peer's parents together use `SHARE_PERCENT` of its link, and each at
 /// least `SHARE_PERCENT_MIN`.
 const LIMITED_RTT_US_MIN: u64 = 100 * MILLISECOND_US;
 const SHARE_PERCENT: u64 = 97;
-const SHARE_PERCENT_MIN: u64 = 12;
+const SHARE_PERCENT_MIN: u64 = 20;
 /// While the peer reports a longer queue, these two apply instead.
 const CONGESTED_QUEUE_US: u64 = 8 * MILLISECOND_US;
 const CONGESTED_SHARE_PERCENT: u64 = 85;
@@ -30,7 +28,7 @@ const LIMITED_CHUNKS_MIN: u64 = 96;
 /// How much of its share a parent can save up.
 const PUSH_BURST_US: u64 = 20 * MILLISECOND_US;
 /// A peer that is owed chunks gets one at least this often.
-const SERVICE_INTERVAL_US: u64 = 20 * MILLISECOND_US;
+const SERVICE_INTERVAL_US: u64 = 6 * MILLISECOND_US;
 /// A subtree's height counts this many times, because a higher one also has more nodes and queues.
 const HEIGHT_WEIGHT: u64 = 2;
 /// A peer with more stripes here has few other parents, so its one connection cannot make up for a
@@ -149,11 +147,11 @@ impl<S: ChunkScheme> Node<S> {
             && peer.delay.get_rtt_us() >= LIMITED_RTT_US_MIN
             && missing_count >= LIMITED_CHUNKS_MIN;
         let Some(summary) = exchange.summary.as_deref().filter(|_| is_limited) else { return 0 };
-        // Requests do not count, or two parents would each claim the same chunks.
         let pushed = expand_mask(table.get_pushed_stripes(slot));
         let words = summary.full_word_count as usize..transfer.get_word_count();
-        let own_count: u64 =
-            words.map(|word| u64::from((pushed & !summary.get_word(word)).count_ones())).sum();
+        let owed =
+            words.map(|word| (pushed | exchange.parked.get_word(word)) & !summary.get_word(word));
+        let own_count: u64 = owed.map(|bits| u64::from(bits.count_ones())).sum();
         let queue_us = peer.loss.discount_holds(now, peer.delay.outbound_queue_us);
         let percent = if queue_us > CONGESTED_QUEUE_US {
             (own_count * CONGESTED_SHARE_PERCENT / missing_count).max(CONGESTED_SHARE_PERCENT_MIN)
@@ -191,19 +189,31 @@ impl<S: ChunkScheme> Node<S> {
             seen |= bit;
             is_first
         });
-        let is_greedy = exchange.request_count > transfer.chunk_count / GREEDY_DIVISOR;
         let chunk_us = self.pacer.get_send_time_us(1) as i64;
+        // When the root repeats a failed entry's stripes, some of their chunks are already in the mesh.
+        let has_returned = |index: u32| {
+            let mut exchanges = transfer.exchanges.iter().enumerate();
+            exchanges.any(|(slot, it)| self.router.is_forwarding(slot) && it.has_offered(index))
+        };
         let chunks = firsts.map(|index| {
             let stripe = get_stripe(index);
-            let is_last = table.is_second_copy(slot, stripe)
-                || (is_greedy && exchange.parked.contains(index));
+            let is_last =
+                table.is_second_copy(slot, stripe) || (table.is_root && has_returned(index));
             let position = if is_last { index + transfer.chunk_count } else { index };
             let lead_us =
                 if is_last || table.is_root { 0 } else { get_lead_us(table, slot, peer, stripe) };
             let deadline_us = i64::from(position) * chunk_us - lead_us as i64;
             OwedChunk { class, deadline_us, index, slot }
         });
-        chunks.min()
+        let mut chunk = chunks.min()?;
+        if !table.is_root && exchange.parked.contains(chunk.index) {
+            // The peer's parent sends the stripe from its start, so replies begin at its end.
+            let stripe = expand_mask(1 << get_stripe(chunk.index));
+            let words = list_owed_words(table, transfer, slot, peer);
+            chunk.index =
+                words.flat_map(|(word, bits)| iterate_word(word, bits & stripe)).last()?;
+        }
+        Some(chunk)
     }
 
     /// Counts the chunks that a new subscription or request may wait behind.
