@@ -170,7 +170,7 @@ Real-process figures are from one shared machine at a load of 30 to 40.
 | The cache of trees grows with the cube of the cell count | From the code | 64 trees per root: 50 MB at 20,000 nodes, by calculation. Up to 64 cells nothing changes | `ignores_further_leaf_cells_once_a_root_has_its_limit_of_trees` |
 | A private peer makes its sentry the origin of a foreign witness | With one chunk every 50 ms, the sentry held 40 MiB about 100 ms after its cell | Harmless and unchanged: an origin that lacks chunks still gets them | `private_peer_cannot_delay_its_sentry_by_handing_over_a_foreign_witness` |
 | A private peer that does not read keeps its sentry's background transfers waiting | Not run | Unchanged. The operator configures that peer, live blocks are unaffected, and other nodes serve old ones | |
-| Two peers fake packet loss for all paths of a mesh node | Upper bound, with loss assumed at every node: the worst blocks of `mesh/pause`, `withhold` and `trickle` rose by 180 to 310 ms, to at most 1,647 | LOSS_OUTCOME | |
+| Two peers fake packet loss for all paths of a mesh node | Upper bound, with loss assumed at every node: the worst blocks of `mesh/pause`, `withhold` and `trickle` rose by 180 to 310 ms, to at most 1,647 | Loss is assumed for all paths only if half of the long ones had holds. Not measured again | |
 
 ### A live read beside reads of old blocks
 
