@@ -76,7 +76,7 @@ The own cell for four nodes costs a producer in such a region about 80 ms at 1,0
 ## Open
 
 If a producer's whole region fails in mid-block, its relay had to dial across an ocean and wait for slow start:
-2,499 in `scenarios/independent/final`'s moving pause. [A standby cell](standby.md) solved that later.
+2,499 in `scenarios/independent/final`'s moving pause. [A standby cell](entry.md) solved that later.
 
 A producer that is killed 100 ms into its upload and restarts needs 5 s to spread that block, which has no
 deadline. Its peers request the same chunks. Importing from a sole holder in turns helps only while the block is
