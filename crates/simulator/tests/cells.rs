@@ -121,6 +121,54 @@ fn random_peers_replace_the_region_of_the_producer() {
 }
 
 #[test]
+fn witness_is_scattered_past_two_hostile_regions() {
+    let report = simulate(
+        r#"
+        seed = 1
+        chain = { block_count = 1, witness_kib = [61440], producer_regions = ["singapore"] }
+        groups = [
+          { region = "frankfurt", node_count = 192, uplink_mbit = 1000, downlink_mbit = 1000 },
+          { region = "singapore", node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000 },
+          { region = "tokyo", node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000 },
+        ]
+        links = [
+          { between = ["frankfurt", "singapore"], rtt_ms = 160 },
+          { between = ["frankfurt", "tokyo"], rtt_ms = 227 },
+          { between = ["singapore", "tokyo"], rtt_ms = 70 },
+        ]
+        adversaries = [
+          { kind = "corrupt_chunks", at_ms = 300, nodes = { fraction = 1.0, region = "singapore" } },
+          { kind = "corrupt_chunks", at_ms = 300, nodes = { fraction = 1.0, region = "tokyo" } },
+        ]
+        "#,
+    );
+    assert!(get_worst_ms(&report) < 1150.0, "{}", get_worst_ms(&report));
+}
+
+/// The corruption begins so late that the tree loses some of the last chunks.
+#[test]
+fn distant_cells_request_their_gaps_ahead_of_offers() {
+    let report = simulate(
+        r#"
+        seed = 1
+        chain = { block_count = 1, witness_kib = [61440], producer_regions = ["frankfurt"] }
+        groups = [
+          { region = "frankfurt", node_count = 64, uplink_mbit = 1000, downlink_mbit = 1000 },
+          { region = "singapore", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 },
+          { region = "tokyo", node_count = 64, uplink_mbit = 1000, downlink_mbit = 1000 },
+        ]
+        links = [
+          { between = ["frankfurt", "singapore"], rtt_ms = 160 },
+          { between = ["frankfurt", "tokyo"], rtt_ms = 227 },
+          { between = ["singapore", "tokyo"], rtt_ms = 70 },
+        ]
+        adversaries = [{ kind = "corrupt_chunks", at_ms = 450, nodes = { fraction = 0.2 } }]
+        "#,
+    );
+    assert!(get_worst_ms(&report) < 1020.0, "{}", get_worst_ms(&report));
+}
+
+#[test]
 fn last_node_of_a_region_pulls_from_the_others() {
     let report = simulate_region_failure("frankfurt", 0.98);
     assert!(get_worst_ms(&report) < 1350.0, "{}", get_worst_ms(&report));

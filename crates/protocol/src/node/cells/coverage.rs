@@ -23,9 +23,11 @@ const CELL_WEIGHT: u32 = 1 << 10;
 /// a multiple of the slack.
 const OVERDUE_US: u64 = 220 * MILLISECOND_US;
 const OVERDUE_SLACK_FACTOR: u64 = 4;
-/// The attempts for a chunk that is not overdue, and the time between them.
+/// The attempts for a chunk that is not overdue, and the time between them: before and after someone has
+/// passed it on, perhaps only to peers that cannot forward.
 const EARLY_ATTEMPT_COUNT_MAX: usize = 5;
 const EARLY_INTERVAL_US: u64 = 30 * MILLISECOND_US;
+const PASSED_ON_INTERVAL_US: u64 = 200 * MILLISECOND_US;
 
 /// The weight of the peers that lack one chunk, and of those that are overdue with it.
 #[derive(Clone, Copy, Default)]
@@ -67,9 +69,14 @@ impl<S: ChunkScheme> Node<S> {
             let attempts = &origin.attempts[*index as usize];
             is_decisive(votes[*index as usize].overdue)
                 || ((self.entry.is_scattered || attempts.groups.len() > 2)
-                    && !is_passed_on(*index)
                     && attempts.groups.len() < EARLY_ATTEMPT_COUNT_MAX
-                    && now > attempts.sent_at + EARLY_INTERVAL_US)
+                    && now
+                        > attempts.sent_at
+                            + if is_passed_on(*index) {
+                                PASSED_ON_INTERVAL_US
+                            } else {
+                                EARLY_INTERVAL_US
+                            })
         });
         // The last one goes first: of those that most cells lack, the one that was sent earliest.
         uncovered.sort_by_key(|index| {

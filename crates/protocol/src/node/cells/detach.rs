@@ -35,7 +35,7 @@ impl<S: ChunkScheme> Node<S> {
             || !transfer.is_offering()
             || self.is_link_slow(now)
             || !self.can_afford_duplicates(now)
-            || self.count_leaders(now, transfer_index) < LEADER_COUNT_MIN
+            || !self.is_behind_other_cells(now, transfer_index)
             || !(self.lacks_uplinks(now) || self.has_slow_pushes(now, transfer_index))
         {
             return;
@@ -51,8 +51,12 @@ impl<S: ChunkScheme> Node<S> {
         self.ensure_extra_peers(now, EXTRA_PEER_COUNT);
     }
 
-    /// Counts the reliable peers in other cells that are `LEAD_CHUNKS_MIN` ahead of this node.
-    fn count_leaders(&self, now: Timestamp, transfer_index: TransferIndex) -> usize {
+    /// Returns true if reliable peers in other cells are `LEAD_CHUNKS_MIN` ahead of this node.
+    pub(crate) fn is_behind_other_cells(
+        &self,
+        now: Timestamp,
+        transfer_index: TransferIndex,
+    ) -> bool {
         let transfer = &self.transfers[transfer_index];
         let chunk_us = self.pacer.get_send_time_us(1).max(1);
         let leaders = self.peers.iter().filter(|(slot, peer)| {
@@ -69,7 +73,7 @@ impl<S: ChunkScheme> Node<S> {
                 && !peer.is_cell_member()
                 && peer.is_reliable(now)
         });
-        leaders.count()
+        leaders.count() >= LEADER_COUNT_MIN
     }
 
     /// Returns true if the reliable members are too few to serve all members and their private peers.

@@ -113,10 +113,10 @@ impl<S: ChunkScheme> Node<S> {
             Some(_) if !transfer.is_detached => age_us >= CELL_AGE_US_MIN && is_idle,
             _ => age_us >= AGE_US_MIN && (is_idle || is_behind),
         };
-        is_slow
-            && transfer.is_live()
+        transfer.is_live()
             && now >= transfer.next_hedge_at
             && (1..=MISSING_CHUNKS_MAX).contains(&missing_count)
+            && (is_slow || self.is_behind_other_cells(now, transfer_index))
             && !self.is_link_slow(now)
             && self.can_afford_duplicates(now)
             && !self.is_preempted(transfer_index)
@@ -132,13 +132,25 @@ impl<S: ChunkScheme> Node<S> {
     ) {
         let has_cell = self.topology.has_cell();
         servers.retain(|slot| !has_cell || self.peers[*slot].is_live(now));
+        let is_behind = self.is_behind_other_cells(now, transfer_index);
+        let transfer = &self.transfers[transfer_index];
         servers.sort_by_key(|&slot| {
             let peer = &self.peers[slot];
-            let exchange = &self.transfers[transfer_index].exchanges[slot];
+            let exchange = &transfer.exchanges[slot];
             let is_slow = exchange.is_unresponsive || !peer.is_subscriber || !peer.is_live(now);
             // A member that has pushed is proven. Without a cell, such a peer is the slow parent.
             let is_idle = exchange.useful_bytes == 0;
             let delay_us = peer.delay.get_rtt_us() + peer.delay.inbound_queue_us;
+            if is_behind {
+                // The members are what has kept this node behind, so a peer that has finished is better.
+                let is_incomplete = exchange.summary_count < transfer.chunk_count;
+                return (
+                    is_slow,
+                    is_incomplete,
+                    !peer.is_reliable(now),
+                    delay_us + peer.queue_age_us + peer.duty_cost_us,
+                );
+            }
             (is_slow, is_idle == has_cell, !peer.is_reliable(now), delay_us)
         });
         for slot in servers {
