@@ -23,6 +23,8 @@ const CELL_WEIGHT: u32 = 1 << 10;
 /// a multiple of the slack.
 const OVERDUE_US: u64 = 220 * MILLISECOND_US;
 const OVERDUE_SLACK_FACTOR: u64 = 4;
+/// A chunk that nobody has passed on in this time counts as lost.
+const PASSING_TIMEOUT_US: u64 = 200 * MILLISECOND_US;
 /// The attempts for a chunk that is not overdue, and the time between them: before and after someone has
 /// passed it on, perhaps only to peers that cannot forward.
 const EARLY_ATTEMPT_COUNT_MAX: usize = 5;
@@ -59,6 +61,10 @@ impl<S: ChunkScheme> Node<S> {
                 scoreboard.record_attempt(*group, is_successful && count == attempts.groups.len());
             }
         }
+        let timeout_us = PASSING_TIMEOUT_US + OVERDUE_SLACK_FACTOR * self.cell_load.slack_us;
+        let lost = (0..votes.len() as u32).filter(|index| !is_passed_on(*index));
+        let sent_times = lost.map(|index| origin.attempts[index as usize].sent_at);
+        self.entry.record_losses(sent_times.filter(|sent_at| now > sent_at + timeout_us));
         let mut uncovered: Vec<u32> = (0..)
             .zip(&votes)
             .filter(|(_, it)| is_decisive(it.missing))

@@ -16,8 +16,9 @@ const SPREAD_WINDOW_US: u64 = 100 * MILLISECOND_US;
 const SPREAD_PERCENT_MIN: u32 = 40;
 /// A cell that has stopped a witness is avoided for this time.
 const AVOIDANCE_US: u64 = 30 * SECOND_US;
-/// Fewer lost peers do not suggest an attack, however few the relay has.
+/// Fewer lost peers, or lost chunks of a scattered witness, do not suggest an attack.
 const ATTACKED_PEER_COUNT_MIN: usize = 6;
+const ATTACKED_CHUNK_COUNT_MIN: usize = 48;
 /// Dials postpone the timeout of the origin up to this age of the witness.
 const DIAL_WAIT_US: u64 = SECOND_US;
 
@@ -30,7 +31,22 @@ pub(crate) struct Entry {
     /// The trusted peers in other cells at `started_at`. Losing a third of them suggests an attack.
     initial_peer_count: usize,
     is_attacked: bool,
+    /// The last time at which the witness was not yet scattered.
+    scattered_at: Timestamp,
     spread: Spread,
+}
+
+impl Entry {
+    /// Returns true if the relay's cell has recently stopped a witness.
+    pub fn is_cell_suspect(&self, now: Timestamp) -> bool {
+        self.stopped_at.is_some_and(|at| now < at + AVOIDANCE_US)
+    }
+
+    /// Takes many losses of scattered chunks for an attack. `sent_times` has one time for each lost chunk.
+    pub fn record_losses(&mut self, sent_times: impl Iterator<Item = Timestamp>) {
+        let lost_count = sent_times.filter(|sent_at| *sent_at > self.scattered_at).count();
+        self.is_attacked |= self.is_scattered && lost_count >= ATTACKED_CHUNK_COUNT_MIN;
+    }
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -64,7 +80,8 @@ impl<S: ChunkScheme> Node<S> {
     pub(crate) fn reset_entry(&mut self, now: Timestamp) {
         // A cell whose members then fell silent has only failed, and is not hostile.
         let stopped_at = self.entry.stopped_at.filter(|at| {
-            now < at + AVOIDANCE_US && !self.has_quorum(|peer| peer.account.absent_at > Some(*at))
+            self.entry.is_cell_suspect(now)
+                && !self.has_quorum(|peer| peer.account.absent_at > Some(*at))
         });
         self.entry = Entry { started_at: now, stopped_at, ..Entry::default() };
         self.entry.initial_peer_count = self.count_initial_peers(now);
@@ -81,9 +98,11 @@ impl<S: ChunkScheme> Node<S> {
         if !self.has_other_cells() {
             return;
         }
-        let was_scattered = self.entry.is_scattered;
-        if !was_scattered && self.detect_stop(now, transfer_index) {
-            self.entry.stopped_at = Some(now);
+        if !self.entry.is_scattered {
+            self.entry.scattered_at = now;
+            if self.detect_stop(now, transfer_index) {
+                self.entry.stopped_at = Some(now);
+            }
         }
         self.entry.is_attacked |=
             self.entry.initial_peer_count.saturating_sub(self.count_initial_peers(now))

@@ -17,7 +17,9 @@ use crate::{ChunkScheme, Timestamp};
 const TURN_COUNT: usize = 3;
 /// Half of these connections carry 1 Gbit/s once they are warm.
 const SAMPLE_SIZE: usize = 28;
-/// The interval at which lost nodes are replaced, and the time for which a node stays connected without that.
+/// Whatever has taken the relay's cell may take more of its peers during the next witness.
+const LARGE_SAMPLE_SIZE: usize = 128;
+/// The interval at which unreliable nodes are replaced, and the time for which a node stays connected without that.
 const RENEWAL_US: u64 = SECOND_US;
 const LIFETIME_US: u64 = 1500 * MILLISECOND_US;
 /// Against an attack on its peers, the relay dials more nodes than can be faulty in a roster of 1,000.
@@ -68,11 +70,13 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.sample.nodes.retain(|node| {
             let slot = self.peers.find_identity(&roster.nodes[*node].identity);
-            slot.is_some_and(|slot| self.peers[slot].is_live(now))
+            slot.is_some_and(|slot| self.peers[slot].is_reliable(now))
         });
         let remote = self.list_unconnected_nodes().filter(|(_, region)| *region != own_region);
         let nodes: Vec<usize> = remote.map(|(node, _)| node).collect();
-        let count = SAMPLE_SIZE - self.sample.nodes.len();
+        let size = if self.entry.is_cell_suspect(now) { LARGE_SAMPLE_SIZE } else { SAMPLE_SIZE };
+        self.sample.nodes.truncate(size);
+        let count = size - self.sample.nodes.len();
         self.sample.nodes.extend(nodes.choose_multiple(&mut self.random, count));
         self.add_extra_nodes(now, &self.sample.nodes.clone(), LIFETIME_US);
     }
