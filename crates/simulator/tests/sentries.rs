@@ -214,3 +214,40 @@ fn last_sentry_of_two_private_nodes_keeps_its_uplink_for_them() {
     let faults = "faults = [{ kind = 'pause', at_ms = -100, nodes.fraction = 0.2 }]";
     check_plan(&build_two_cell_plan(0, 0.4, faults), 1350.0);
 }
+
+/// Returns the plan of a producer in "us", and of `faults` in "eu", whose nearest region is "uk".
+fn build_three_region_plan(seed: u64, faults: &str) -> Plan {
+    let scenario = format!(
+        r#"
+        seed = {seed}
+        chain = {{ block_count = 1, witness_kib = [61440], producer_regions = ["us"] }}
+        topology.sentry_fraction = 0.3
+        groups = [
+            {{ region = "eu", node_count = 28, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = "uk", node_count = 42, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = "us", node_count = 42, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [
+            {{ between = ["eu", "eu"], rtt_ms = 2 }},
+            {{ between = ["uk", "uk"], rtt_ms = 2 }},
+            {{ between = ["us", "us"], rtt_ms = 2 }},
+            {{ between = ["eu", "uk"], rtt_ms = 18 }},
+            {{ between = ["eu", "us"], rtt_ms = 93 }},
+            {{ between = ["uk", "us"], rtt_ms = 77 }},
+        ]
+        {faults}
+        "#
+    );
+    Plan::parse(&scenario).unwrap()
+}
+
+/// Three quarters of "eu" take chunks and forward few. Its other members would need 1,700 ms.
+#[test]
+fn members_of_a_useless_cell_download_from_other_cells() {
+    for (seed, at_ms) in [(1, 100), (3, 100), (3, -2000)] {
+        let nodes = "nodes = { fraction = 0.75, region = 'eu' }";
+        let faults =
+            format!("adversaries = [{{ kind = 'trickle', mbit = 20, at_ms = {at_ms}, {nodes} }}]");
+        check_plan(&build_three_region_plan(seed, &faults), 1200.0);
+    }
+}

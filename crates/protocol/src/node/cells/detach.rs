@@ -100,9 +100,18 @@ impl<S: ChunkScheme> Node<S> {
         {
             return false;
         }
-        let offered = self.scan_offers(now, transfer_index, None, true).offered_in_cell;
-        let queued = (0..).zip(offered).map(|(word, bits)| bits & !transfer.held.get_word(word));
-        queued.map(u64::count_ones).sum::<u32>() >= QUEUED_CHUNKS_MAX
+        let mut queued = vec![0; transfer.get_word_count()];
+        for (slot, _) in self.peers.iter_live_members(now) {
+            // Members wait for each other, so one that claims a long lead probably lies.
+            let exchange = &transfer.exchanges[slot];
+            if exchange.summary_count < transfer.held_count + QUEUED_CHUNKS_MAX / 2 {
+                for offer in &exchange.offers {
+                    queued[offer.word_index] |=
+                        offer.bits & !transfer.held.get_word(offer.word_index);
+                }
+            }
+        }
+        queued.into_iter().map(u64::count_ones).sum::<u32>() >= QUEUED_CHUNKS_MAX
     }
 
     /// Returns true if the peer in `slot` may be asked for the last chunks of a detached download

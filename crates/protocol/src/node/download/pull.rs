@@ -320,6 +320,9 @@ impl<S: ChunkScheme> Node<S> {
             0
         };
         let offers = exchange.offers.range(start..).chain(exchange.offers.range(..start));
+        // Once nothing arrives, a duplicate costs less than the wait for a bypassed chunk.
+        let is_idle = now > transfer.progressed_at + OVERDUE_US;
+        let has_skew = scan.overdue_us.is_some() && !is_idle;
         // A chunk that another request may yet bring waits for those that nobody has requested.
         let (mut first, mut repeated) = (Vec::new(), Vec::new());
         for offer in offers.take_while(|offer| now >= offer.offered_at + server.first_wait_us) {
@@ -329,7 +332,7 @@ impl<S: ChunkScheme> Node<S> {
             let (word, age_us) = (offer.word_index, now - offer.offered_at);
             let is_bypassed = server.is_supplier && self.bypass.words.contains_word(word);
             let is_import = server.is_import && !is_bypassed;
-            let skew_us = scan.overdue_us.map_or(0, |_| self.bypass.get_skew_us(peer, word));
+            let skew_us = if has_skew { self.bypass.get_skew_us(peer, word) } else { 0 };
             if !is_bypassed
                 && (server.is_supplier || skew_us > 0)
                 && age_us < server.wait_us + skew_us

@@ -143,10 +143,7 @@ impl<S: ChunkScheme> Node<S> {
             let is_late = !is_imminent
                 && age_us
                     > path_us + if is_live { REQUEST_TIMEOUT_US } else { BACKGROUND_TIMEOUT_US };
-            // The other sentry is as near, and may be much faster.
-            let is_replaceable =
-                is_live && peer.is_sentry && age_us > path_us + PROGRESS_TIMEOUT_US;
-            if has_stopped || is_late || is_replaceable || !peer.is_live(now) {
+            if has_stopped || is_late || !peer.is_live(now) {
                 request.is_expired = true;
                 transfer.pending[request.server_kind as usize].remove(request.index);
                 self.counters.requests_expired += 1;
