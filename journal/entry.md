@@ -1,9 +1,96 @@
-# When the producer's region fails
+# When the producer's cell or region fails
 
 Figures are simulated, in ms to the last node for 60 MiB, on the reference network or on a version of it with about
 500 nodes. Runs that differ only in their seed vary by about 100 ms, so each figure names its number of seeds.
 
 ## Problem
+
+At 4d3baec the relay moved its entry from one cell to the next, with a warm standby cell in the nearest region
+([below](#the-standby-cell-until-4d3baec)). Each independent check had found another late case, and each had been fixed
+alone. So a script drew one-block scenarios at 500 nodes: one to four faults or adversaries of ten kinds, a fifth in all,
+on the producer's peers, the busiest nodes, whole regions or random nodes, from 60 ms before the publish to 1.3 s after.
+**11 of 79 were late.** The worst needed no combination: the busiest fifth corrupts from 300 ms on, and the block takes 6,681.
+
+That fifth is the producer's region and the nearest one. The traces showed three causes:
+
+1. Trying cells in turn costs 100 to 400 ms for each hostile one, and the standby cell was hostile too.
+2. The check of the spread counted only first attempts, so after the last new chunk no entry could fail any more.
+3. After four attempts, all at the same cell, the relay gave up. Every node then pulled the rest from the relay itself.
+
+The same script was the most useful step of this work. The hand-written cases had all been met.
+
+## Options
+
+The first rows are the mean, and the number of late runs, of the 12 to 14 worst scenarios, one seed each. The sets
+differ a little between rows, so each row has its own comparison.
+
+| Change | Before | After | Outcome |
+|---|---|---|---|
+| Coverage: 12 random peers, one vote per cell, and overdue chunks go to another cell | 1,742, 8 late | 1,411, 6 | kept |
+| An idle uplink repeats unconfirmed chunks at once; retries count in the check of the spread | 1,411, 6 | 1,360, 4 | the first part kept |
+| All peers get chunks after the second failure | 1,396, 3 | 1,393, 4 | no gain |
+| The spread is checked chunk by chunk | 1,281, 2 | 1,258, 2 | rejected: a lag of 100 ms would end a healthy entry |
+| No check that chunks leave the region | 1,258, 2 | 1,258, 2 | removed; coverage does that |
+| No standby cell. After one new local cell, cells among 28 random peers take turns | 1,258, 2 | 1,206, 0 | the sample kept |
+| The same without the local cell | 1,206, 0 | 1,203, 0 | see below |
+
+Wrong guess: that equal turns are enough, because most of a random sample is honest. An attack on the producer's peers
+takes the sample first, and none of the 12 scenarios had one with corrupting peers. Two seeds each:
+
+| Design | Its peers corrupt | They trickle | The busiest corrupt, from two regions |
+|---|---|---|---|
+| 4d3baec | 1,163, 1,291 | 1,188, 1,302 | 6,681, 3,720 |
+| Equal turns among all peers | never | never | 1,182, 1,173 |
+| And new dials after any stop | 1,473, 1,487 | 1,266, 1,298 | not run |
+| Three scopes in turn: the cell, new nodes of the region, all peers | 2,161, never | 1,134, 1,204 | 1,534, 1,729 |
+| Chunks in proportion to each group's successes. **Chosen** | 1,064, 1,079 | 1,252, 1,282 | 1,219, 1,213 |
+
+"Never" is not within 2.3 s. Any fixed order of scopes is wrong for one of the attacks. Proportional shares need no order and no
+timeout: a group that passes on nothing gets a few chunks, and then no more.
+
+| Value | Mean of 12 | Chosen value |
+|---|---|---|
+| 90 ms between early attempts, not 30 | 1,230 | 1,205 |
+| Distance counts more: 30 ms of passing time, not 100 | 1,213 | 1,205 |
+| One initial success, not two | 1,216, 2 late | 1,205 |
+
+Early attempts first applied after any loss. In two cells with a fifth trickling, the last 100 chunks were then distributed
+twice, and the download ratio rose from 1.02 to 1.05. They now need a scattered witness, or three failures of that chunk.
+
+## Waves
+
+Last time the large dial was suspected of slowing `hard/lost-producer-neighbors`. It did: 265 handshakes at once occupy the
+event loop for about 200 ms, and the relay sent 40% of its rate meanwhile. Two seeds each, at 1,000 nodes:
+
+| Dials | One strike on its peers | Four strikes |
+|---|---|---|
+| Ten cells at once | 1,195 | 1,179 |
+| One cell | 1,014 | 2,127 |
+| Three cells | 1,045 | 1,628 |
+| One cell every 40 ms | 1,089 | 1,419 |
+| One every 20 ms. **Chosen** | 1,096 | 1,230 |
+
+Random nodes of all regions were worse than the nearest region first (1,713 against 1,477 and 1,610 in one scenario): a chunk
+in a cold socket across an ocean arrives after the deadline.
+
+## An attack over several blocks
+
+The independent check then wrote `staggered-faults/sim-slow-and-lying-neighbors`, in which three groups of the producer's
+peers turn hostile in successive blocks. 4d3baec never delivers its second and third block, and the first version of the
+scattering never delivered the second: it dialed only after losing peers, and these stayed connected. Two seeds each:
+
+| Change | Second block | Third block |
+|---|---|---|
+| 48 lost chunks start the waves too | 1,505, 1,601 | 1,722, 1,773 |
+| And unreliable nodes of the sample are replaced | 1,456, 1,537 | 1,599, 1,868 |
+| And the waves start at each publish. Rejected | 1,464, 1,480 | 1,558, 1,600 |
+| Instead, a sample of 128 for 30 s after a stop. **Chosen** | 1,387, 1,404 | 1,187, 1,360 |
+
+New connections are too slow however early they start; only warm ones help.
+
+## The standby cell, until 4d3baec
+
+### Problem
 
 The producer's relay could leave a failed entry cell, but only by dialing. Within its region that takes 15 ms. If the
 whole region had failed, it tried the local cells one after another, then needed 4 round trips to connect across an ocean
@@ -13,7 +100,7 @@ region returned at the publish, and 8,140 when the producer's peers failed in fo
 An earlier entry said that a warm standby cell "would not help, because its members are the producer's peers too".
 That holds for an attack on the peers. It was wrong for a regional outage, which is the likelier fault.
 
-## Options
+### Options
 
 | Change | Case | Before | After |
 |---|---|---|---|
@@ -31,7 +118,7 @@ The first three parts were built and measured together, so their single gains ar
 Peers in other regions also show whether chunks leave the entry's region. That check is ignored once a cell has been
 hostile, because those peers are then probably hostile too, and would send the relay to a hostile standby cell.
 
-## An attack that follows the relay
+### An attack that follows the relay
 
 Each strike takes 50 of the relay's current peers. Noticing a failure takes 115 ms, so with one cell at a time nearly
 nothing spread in the first 600 ms. What helps is more peers than the attacker may take.
@@ -59,7 +146,7 @@ These seeds were also used for tuning. The margin is thin, and the checked file 
 block, takes 1,518. The bottleneck is three round trips of slow start after the last strike. Neither the 300 handshakes nor
 their heartbeats were measured on real hosts, which had only 65 nodes.
 
-## What it costs
+### What it costs
 
 A single strike on the producer's peers now starts the large dial too. `hard/lost-producer-neighbors` took 1,022 to 1,030 before
 that trigger existed, and takes 1,235 with it, in one seed; other changes lie between those runs, so the cause is likely but
