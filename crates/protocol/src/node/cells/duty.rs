@@ -19,6 +19,8 @@ use crate::{ChunkScheme, Duty, Timestamp, TreeId};
 const DELEGATION_COUNT_MAX: u8 = 2;
 /// An announcement that is read this soon after a pause has waited in a socket.
 const RESUMPTION_US: u64 = 150 * MILLISECOND_US;
+/// In a cell with less lag, a second distribution of a chunk costs less than believing a false offer.
+const LOADED_LAG_US_MIN: u64 = 50 * MILLISECOND_US;
 const ASSIGNED_US_MAX: u64 = 200 * MILLISECOND_US;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,9 +115,10 @@ impl<S: ChunkScheme> Node<S> {
         let tree = duty.tree.unwrap_or(TreeId { root_cell: own_cell, leaf_cell });
         self.transfers[transfer_index].tree = Some(tree);
         // Members that have passed this duty on offer the chunk. Any other one has a duty of its own.
-        let needs_distribution = !self.transfers[transfer_index].is_detached
-            && self.count_offers_in_cell(now, transfer_index, index, source)
-                <= usize::from(duty.delegation_count.saturating_sub(1));
+        let is_redundant = self.count_offers_in_cell(now, transfer_index, index, source)
+            > usize::from(duty.delegation_count.saturating_sub(1))
+            && self.get_cell_lag_us(now, transfer_index) >= LOADED_LAG_US_MIN;
+        let needs_distribution = !self.transfers[transfer_index].is_detached && !is_redundant;
         let can_delegate = duty.delegation_count < DELEGATION_COUNT_MAX && needs_distribution;
         let mut duty = Duty { tree: Some(tree), ..duty };
         let delegate =
