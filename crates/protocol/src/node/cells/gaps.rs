@@ -61,7 +61,7 @@ impl<S: ChunkScheme> Node<S> {
         let transfer = &mut self.transfers[transfer_index];
         let end = transfer.gaps.advance_history(now, delay_us, transfer.chunk_count).unwrap_or(0);
         let mut gaps: Vec<u32> = (0..end).filter(|index| !transfer.held.contains(*index)).collect();
-        if gaps.is_empty() {
+        if gaps.is_empty() || !self.can_afford_duplicates(now) {
             return;
         }
         let scan = self.scan_offers(now, transfer_index, None, true);

@@ -148,9 +148,12 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Iterates over the live peers whose delays are evidence of this node's links. One that is far
-    /// behind in a live block has queues on its own.
+    /// behind in a live block has queues on its own. In stripe trees, it is only further from the root.
     fn iter_observers(&self, now: Timestamp) -> impl Iterator<Item = &Peer> + Clone {
-        let transfer = self.transfers.first().filter(|it| it.is_live() && it.origin.is_none());
+        let transfer = self
+            .transfers
+            .first()
+            .filter(|it| it.is_live() && it.origin.is_none() && self.topology.has_cell());
         let is_behind = move |slot: Slot| {
             transfer.is_some_and(|it| it.exchanges[slot].is_far_behind(it.held_count))
         };
