@@ -260,7 +260,7 @@ and was dropped.
   on such paths.
 - **Links of 400 Mbit/s for 60 MiB.** The checker's bound leaves out the publish call and the path through the tree, which
   take up to 150 ms. A whole cell at that rate takes up to 1,930.
-- **Survivors at 600 Mbit/s** in a cell that has lost most members: 1,548 in `sim-uneven-links.toml`.
+- **Survivors at 600 Mbit/s** in a cell that has lost most members: 1,548 in `sim-uneven-links.toml`. The last section has later figures for this case and the next.
 - **The block in which most of a cell is throttled** to 150 or 200 Mbit/s: up to 1,750 with 60% of 256 nodes.
 - **A link that becomes slow while megabytes of padding are in flight** (seed 934519), and a private producer or node
   whose sentries are slow (933354, 939883).
@@ -285,3 +285,71 @@ stayed unsubscribed, because the mode ended at 227 Mbit/s. Worst block of `netns
 | A third of the fast peers' rate, within 40 and 175 Mbit/s. **Chosen** | 877 |
 
 At 100 and 150 Mbit/s the chosen rule is level with 41666e6: 982 and 910 against 973 and 896.
+
+## Duplicates on full downlinks, and throttled cells
+
+The start is `4d3baec`. Times are ms to the last due node for 60 MiB. "Pause" and "throttle" are the two faults of
+`sim-uneven-links.toml`, each alone, with 30% of its nodes. Rows give the mean of the worst block over 3 to 7 seeds.
+
+### Members at 600 Mbit/s
+
+A trace of every chunk showed that the late members' downlinks were full from 400 ms on, and that 200 to 350 of
+the chunks on them were duplicates. Their queue stayed below the 25 ms that stop repair, so they requested what was
+waiting in the members' sockets. And a chunk that was both imported and exported was distributed twice.
+
+| Option | Pause | Throttle |
+|---|---|---|
+| Start | 1,384 | 1,387 |
+| No repair or offload above 75% of the link's rate; unsubscribed members do not overload a cell | 1,322 | 1,329 |
+| On top of that, alone: no distribution of a chunk that another member offers | 1,268 | 1,288 |
+| Alone: pushes no longer use up the request allowance, which had held repair for 100 ms at the end | 1,303 | 1,293 |
+| Alone: only pushes count toward a full link | 1,342 | 1,348 |
+| The first two together, at 85%. **Chosen** | 1,255 | 1,269 |
+
+- No gain: offering chunks as soon as they are requested, which cancels their pushes (1,306 against 1,315 in a smaller case).
+- Repairing on a full link after 150 or 300 ms more took members at 400 Mbit/s from 1,569 to about 1,700.
+- A mistake: believing any member's offer. False offers by a fifth raised the slowest region's median from about 890 to 1,180.
+  A distribution is now skipped only where pushes lag by 50 ms, which cost nothing elsewhere (1,308 against 1,302).
+- Requests for gaps, added later, obey the same rule: 1,258 instead of 1,301.
+
+### Most of a cell is throttled
+
+Throttled members claim to be idle until their pacers follow, so the origin gave them the same chunk up to three times.
+The case is 64 nodes, of which 70% fall to 250 Mbit/s at 100 ms of a block. Other changes landed between the rows.
+
+| Option | Second block | First block |
+|---|---|---|
+| Start | | 1,637 |
+| With the changes above | 1,651 | |
+| Alone: margins follow the fast members, not the median | 1,526 | |
+| Alone: a throttled member reports its downlink's queue as backlog | 1,338 | |
+| Both, and only peers that keep up are evidence of a node's links | 1,207 | 1,230 |
+| Members that report a link too slow for the deadline are served last | 1,127 | 1,104 |
+
+- A mistake: at first every member reported its queue. Those at 600 Mbit/s then got no turns, counted as idle and were served
+  last: 1,330 without any fault, and 1,461 instead of 1,293 beside a pause. The small cases had not shown it, and the whole
+  scenario took 1,788. Now only a link below 40% of its configured rate reports, and a link that is 1.4 times slower is excused.
+- The only fast member of a throttled cell took the members' queues for its own, and requested nothing for 400 ms: 1,916,
+  and 1,369 with the filter on peers. In stripe trees that filter made a test late, so it applies only in cells.
+- Unsubscribed members still had turns as importers. Counting them as absent gained 170 to 310 ms in four networks with a third throttled.
+- No gain: the 5th percentile of the delays instead of the 33rd; never lowering the rate while the downlink is full;
+  probing above a measured rate after 200 ms instead of 1 s.
+
+### Starved processes
+
+One machine with 32 cores, at a load of 20 to 60 from other work; the 20 nodes of `netns-partitions.toml` without its faults.
+
+- Confined to one core for 6 or 8 s, the first blocks took 7.8 and 9.2 s, which resembles the unexplained 12 s. A block that is not
+  complete when it stops being live is fetched only between the later ones. After the blocks that the confinement had delayed, all took 450 to 1,030 ms.
+- Wrong guesses: that a measured link rate or the slow-link mode outlasts the starvation. With every relay stopped for 10 to 250 ms
+  at random, no pacer adopted a measured rate, and at most one node entered the mode, which it left afterwards.
+- An idle pacer regained only 0.4% of its rate per adjustment. It now regains 3%, as a busy one does.
+- Dropped: letting the pacer make up for 25 ms of lateness instead of 4. The times stayed within the noise (1,016 to 2,014 against 900 to
+  1,971), and the bursts lowered the rates to about 130 of 200 Mbit/s.
+
+### What remains
+
+- At 400 Mbit/s the bytes take 1,315 ms, and begin to arrive about 190 ms after the publish call in the farthest region. Most such
+  nodes receive no duplicate.
+- A cell with a dozen members at 600 Mbit/s that must feed other cells uses its uplinks fully.
+- `has_left_slow_start` is still a second definition of a cold connection. Stripe trees use it, and their padding takes longer than 12 round trips.
