@@ -82,6 +82,13 @@ fn first_block_with_corrupting_nodes_has_a_margin() {
 }
 
 #[test]
+fn stall_detection_and_shortcuts_bypass_parents_at_a_tenth_of_the_link_rate() {
+    let mut scenario = load_distant_mesh("trickle.toml", 2, 1, 5);
+    scenario.adversaries[0].mbit = Some(100.0);
+    assert_block_within(&simulate_scenario(scenario), 0, 1270.0);
+}
+
+#[test]
 fn warm_up_lets_one_long_connection_carry_a_whole_copy() {
     let mut scenario = load_distant_mesh("pause.toml", 1, 1, 1);
     scenario.faults.clear();

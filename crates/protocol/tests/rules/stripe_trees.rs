@@ -1,6 +1,7 @@
 //! Stripe trees: how nodes without a cell forward, and what a lying peer can do to them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::harness::*;
 
@@ -288,4 +289,26 @@ fn node_that_cannot_store_the_commitment_withdraws_its_routes() {
         _ => false,
     };
     assert!(network.hosts[6].count_sent(is_withdrawal) >= 4);
+}
+
+#[test]
+fn last_chunk_is_requested_from_a_peer_that_has_not_offered_it() {
+    const TARGET: usize = 6;
+    let mut network = start_mesh();
+    let is_dropped = Arc::new(AtomicBool::new(false));
+    for peer in [2, 5, 7, 10] {
+        let is_dropped = is_dropped.clone();
+        network.set_filter(peer, move |target, message| match (target, message) {
+            (TARGET, Message::Status(Status { have: Some(have), .. })) => {
+                have.chunks = Arc::new(ChunkSummary::build_full(1));
+                true
+            }
+            (TARGET, Message::Chunk { chunk, .. }) => {
+                Blake3Chunks::get_index(chunk) != 5 || is_dropped.swap(true, Ordering::Relaxed)
+            }
+            _ => true,
+        });
+    }
+    network.assert_on_time(&Block::new(PRODUCER, 1, WITNESS_LEN));
+    assert!(is_dropped.load(Ordering::Relaxed));
 }

@@ -28,7 +28,8 @@ const PADDING_RTT_COUNT: u64 = 2;
 const OVERFLOW_QUEUE_US: u64 = 25 * MILLISECOND_US;
 /// The root sees no downloads, so it assumes that a block is in flight for this long.
 const ROOT_BUSY_US: u64 = 1300 * MILLISECOND_US;
-/// A node whose commitment is not on disk after this time withdraws its routes.
+/// A node withdraws its routes if it has chunks, and their commitment is not on disk after this time.
+/// Where all disks are slow, chunks arrive no earlier than the write ends.
 const PERSIST_TIMEOUT_US: u64 = 80 * MILLISECOND_US;
 /// Changes that arrive within this time are forwarded together.
 const BATCH_US: u64 = 3 * MILLISECOND_US;
@@ -190,8 +191,10 @@ impl<S: ChunkScheme> Node<S> {
         let slots = 0..self.peers.get_slot_count();
         let links: Vec<_> = slots.map(|slot| measure_link(now, self.peers.get(slot)?)).collect();
         let is_stale = std::mem::take(&mut self.router.is_stale) || links != self.router.links;
-        let is_suspended = (self.transfers.iter())
-            .any(|it| it.is_live() && !it.is_accepted && now > it.opened_at + PERSIST_TIMEOUT_US);
+        let is_suspended = self.transfers.iter().any(|it| {
+            let is_blocked = it.is_live() && !it.is_accepted && it.held_count > 0;
+            is_blocked && now > it.opened_at + PERSIST_TIMEOUT_US
+        });
         for table_index in 0..self.router.tables.len() {
             let table = &mut self.router.tables[table_index];
             let is_balance_due = now >= table.next_balance_at;
