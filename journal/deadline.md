@@ -349,6 +349,11 @@ One machine with 32 cores, at a load of 20 to 60 from other work; the 20 nodes o
 
 ### What remains
 
+- `sim-uneven-links.toml` takes 1,344 at its seed, 1,366, 1,402, 1,380 and 1,363 at seeds 1 to 4, and 1,601 at seed 5273056. There, one
+  member detaches with half of the witness and a busy downlink, and gets 300 duplicates because the other members push on. Detaching
+  only below 45% of the link's capacity gave 1,410; a limit of 60% changed nothing.
+- `uneven-links.toml` takes 1,533 to 1,569, from 1,687.
+- Of the first 1,000 scenarios from seed 930000, 3 blocks are late, all with forced CUBIC; at the start there were 4.
 - At 400 Mbit/s the bytes take 1,315 ms, and begin to arrive about 190 ms after the publish call in the farthest region. Most such
   nodes receive no duplicate.
 - A cell with a dozen members at 600 Mbit/s that must feed other cells uses its uplinks fully.
