@@ -186,3 +186,24 @@ has priority. But all responses share the API's thread in equal parts. With a re
 Yielding during the whole live read was not built: a stream lasts as long as the download, and a late header must be served within
 250 ms. The validator's own copies and hashing share its cores too, which no relay can prevent. The hosts run was not repeated, and no
 test asserts this speed. The other delay, by replies to background requests, is in [evicted-bodies.md](evicted-bodies.md#wrong-guesses).
+
+### The changes after 4d3baec
+
+The changes to the core up to 4ff34a1 were read for panics, unbounded growth, false blame and lying peers. The review's own changes had no
+second reader. No panic, growth or false blame was found. For false offers, a fifth of 177 simulated nodes were patched to offer chunks
+at twice the link's rate before they had them. The figures are the median node of the slowest region, in three blocks of one seed.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| One member's offer stopped the distribution of a duty, and a few such offers detached a member | 759, 779, 908 before those rules; 1,131, 1,143, 1,132 with them | Both rules ask for more evidence: 840, 876, 888 |
+| Gaps were requested on a full downlink | Reading | Fixed |
+| If every disk took over 80 ms, all nodes of a mesh would withdraw their routes | Reading | Only a node that has chunks does |
+
+### Open after the third review
+
+All are from reading, and none was run.
+
+- Peers that dial a producer's relay vote on the coverage of its witness, and count among the peers whose loss suggests an attack. Faulty
+  nodes can so make it send again or scatter. Ignoring such peers would also ignore the honest nodes that dial it when a block stalls.
+- A `Decline` resets the probe of a mesh peer, which can then draw one probe in each tick and keep others from being probed.
+- `stripes.rs` and `first_copies.rs` each decide whether a chunk has returned to the root, with different filters.
