@@ -241,11 +241,90 @@ first one does. Sending a failed entry's chunks along the surviving trees would 
   node reported was that of the wrong block, and a first version of the rule for superseded blocks repeated the mistake.
 - **One run says little.** Decaying the arrival rate before a check, not after it, moved one case from 1447 to 1609.
 
+## Fourth round: fewer moves, and faults that were never tried
+
+Figures are **simulated**: the last node of the first block, in ms. "± n" is the standard error of one switch in a factorial
+experiment of 120 to 320 runs, with 200 nodes of degree 6 or 10 unless stated. The simulator was forked after the warm-up, so all
+variants of a seed had the same trees.
+
+### What is possible
+
+In the traced late runs the farthest node was 190 to 340 ms from the root on the surviving graph. With 28 ms to publish and 535 for
+one copy, the bound is 750 to 900 ms. Two costs come on top, and no parent choice removes them:
+
+- The root repeats what it gave to failed entries. With half of them lost it sends until 720 to 790 ms, not 570.
+- A node with one honest peer learns of the others' failure after 400 to 500 ms. Across 218 ms that gives about 1,180, if the
+  connection could carry 1 Gbit/s at once. Its window needs two more round trips. A peer with two such dependents serves each at half rate.
+
+Standby parents were again not built. Waiting for a subscription was 0 to 38 ms of the median node's last chunk and 15 to 106 of the slowest
+2%, against 100 to 320 of queueing.
+
+### Causes found in the traces
+
+| Cause | Evidence | Change | Gain by itself |
+|---|---|---|---|
+| Delay is convex in the cost, so after a failure any difference outweighed the margin | 60 moves per node and block; the last nodes had 150 to 450 duplicates | A move costs both links' delays. This replaces the second margin and the record of a route's lowest delay | −26 ± 8 for the old link, −16 ± 10 for the new one |
+| Then nobody left an overloaded parent | 1,750 to 2,500 chunks from one node | Load beyond 40 stripes counts as delay | as a release from the rule above, −17 ± 5; median −18 in six runs of 1,000 nodes |
+| A parent and a server sent the same chunks first | | Replies start at the end of the stripe | −15 ± 9, −9 ± 8, −12 ± 10, −6 ± 5 |
+| The root repeated chunks that were in the mesh before those that were lost | | Returned chunks go last | −14 ± 8; −55 with the busiest cut off |
+| The root found a corrupting entry only by missing returns | 395 ms, and 170 with a probe | It requests four first copies back | −12 ± 5; corrupting −32; median of one run 1137 to 1064 |
+| Repairs subscribed at corrupting peers that were still unknown | | Every silent peer gets a probe, not only subscribers | with four chunks: −11 ± 5, corrupting −37 |
+| A parent at 100 Mbit/s served 45 chunks a second, and the threshold was 35 | 1623 to 1877 with a fifth of such peers | Threshold 128 a second; honest service every 6 ms | 1708 to 1538 |
+| The root kept a throttled entry that had unsubscribed, or had begun well | replaced after 990 ms, or never | Not an entry; judge the last 32 copies | throttled: 1837 to 1717 for the second; the first not measured alone |
+| The share of a distant downlink ignored requests | 38 chunks in 100 ms from the only good peer | They count; floor 20% | −19 ± 14; −11 ± 5 |
+| A good start protected a parent from the penalty for repairs | | It applies from a fifth | −21 ± 14 |
+| A node without a writable disk kept its routes | found after 500 to 640 ms | It withdraws them | one run 1799 to 1489, with other changes |
+| Two peers could mark all paths as lossy by delaying heartbeats | by reading | Half of the long paths must have holds | with real loss, −26 ± 22 |
+
+### Rules removed one at a time
+
+| Without | Last node | |
+|---|---|---|
+| Shortcuts (400 nodes) | +60 ± 9; corrupting +179 | kept |
+| The hedge of the last chunks (400 nodes) | +21 ± 9 | kept |
+| The root's test of returns | +37 ± 8 before probes, −5 ± 16 after | kept for entries that fail after the probe; no test fails without it |
+| The root's test of routes | +15 ± 10 | kept |
+| The penalty for missing offers | +67 ± 16; full disks +460 | kept |
+| The penalty for repairs | +44 ± 16 | kept |
+| The growing penalty | +17 ± 16; peers at 100 Mbit/s +206 | kept |
+| Loss detection (40 nodes, one run) | 1268 to 1521 | kept |
+| Earlier deadlines beyond 14 stripes | −15 ± 8, but 1390 to 1732 and 1440 to 1628 in two runs of 1,000 nodes | kept |
+| Serving a peer with many requests last | −13 ± 8 | deleted |
+
+### Tried and removed
+
+| Option | Result |
+|---|---|
+| No move in a block unless the parent fails | +168 ± 24 |
+| Keeping a parent that is as far in the stripe as the candidate | +7 ± 9, −12 ± 9, +3 ± 8 |
+| A parent's lag behind the leading peer as delay | peers at 100 Mbit/s −81, paused +25, throttled +9 |
+| Requesting any chunk that the parent has lacked for 200 ms | −7 ± 5, −2 ± 16, +7 ± 14 |
+| Reported backlog as a price; twice the price; a capped slope | +13, +3, +11, each ± 8 |
+| Least-copied chunk first at every node | −22 ± 8, then +6 ± 5 |
+| Shortcuts for early chunks | +10 ± 9, +3 ± 10, for 0.02 more download |
+| Failing an entry that does not offer its own first copies | −4 ± 3 |
+| Lower thresholds for a slow downlink | throttled nodes were found no sooner, and some runs never completed |
+| Clearing a new connection's penalty between blocks; or never during one | the first due block after a restart: 1204 to 1513; to 1307 |
+
+### Wrong guesses
+
+- **200 nodes hid the slow cases again.** The rule for dependent subscribers lost in every small experiment, and was deleted. At
+  1,000 nodes, the last node nearly always has one or two honest peers.
+- **The first probe of the root cost 136 ms.** Its request overtook the chunk, the entry dropped it, and good entries were replaced.
+- **Withdrawing routes after 80 ms of fsync** made all nodes withdraw where all disks take 120: 1439 against 1248. The node must now also hold a chunk.
+
+### Result
+
+At 1,000 nodes of degree 6, 1 of 30 first blocks after a fault is late, against 8 (seeds 11 to 16, partly used for tuning). Degree 4, rings
+and packet loss have not changed. `sim-mesh-restarts.toml` is late with 4 of the seeds 1 to 8, up to 1624, in the first two blocks in
+which its restarted nodes are due. In the one traced run, the two late nodes had a penalty on most peers from slow start, lost it in
+mid-block, and moved to cold connections. Postponing that until the download ends gave 1427 for 1624 in one run, but was worse at 200 nodes.
+
 ## Open
 
-- A third of the first blocks after a fault still miss 1.5 s at 1,000 nodes of degree 6 ([docs/fixed-meshes.md](../docs/fixed-meshes.md)).
-  The late runs that were traced have a producer that loses two or three of its six peers, or a node whose only peer is 227 ms away.
-  The root then sends until 690 to 790 ms.
+- [docs/fixed-meshes.md](../docs/fixed-meshes.md) lists the cases that are late.
+- A throttled node offers little, so it owes little and is not found stalled. Only about half of them notice their slow downlink within 250 ms.
+- A restarted node downloads without a break, so its long connections are still cold when it is due.
 - With 0.1% loss, a long hop takes nearly three times its delay, and a balanced tree from Tokyo has three or four of them.
 - In a ring, the root could send its last chunks in both directions. That was not built.
 - Links of 400 Mbit/s to 10 Gbit/s, 100 nodes, floor 1391: 1.7 to 2.8 s in the second round, and not measured since. Nodes still do not know a
