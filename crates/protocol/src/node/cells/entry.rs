@@ -37,11 +37,6 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    /// Returns true if the relay's cell has recently stopped a witness.
-    pub fn is_cell_suspect(&self, now: Timestamp) -> bool {
-        self.stopped_at.is_some_and(|at| now < at + AVOIDANCE_US)
-    }
-
     /// Takes many losses of scattered chunks for an attack. `sent_times` has one time for each lost chunk.
     pub fn record_losses(&mut self, sent_times: impl Iterator<Item = Timestamp>) {
         let lost_count = sent_times.filter(|sent_at| *sent_at > self.scattered_at).count();
@@ -80,8 +75,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(crate) fn reset_entry(&mut self, now: Timestamp) {
         // A cell whose members then fell silent has only failed, and is not hostile.
         let stopped_at = self.entry.stopped_at.filter(|at| {
-            self.entry.is_cell_suspect(now)
-                && !self.has_quorum(|peer| peer.account.absent_at > Some(*at))
+            now < at + AVOIDANCE_US && !self.has_quorum(|peer| peer.account.absent_at > Some(*at))
         });
         self.entry = Entry { started_at: now, stopped_at, ..Entry::default() };
         self.entry.initial_peer_count = self.count_initial_peers(now);

@@ -17,15 +17,19 @@ use crate::{ChunkScheme, Timestamp};
 const TURN_COUNT: usize = 3;
 /// Half of these connections carry 1 Gbit/s once they are warm.
 const SAMPLE_SIZE: usize = 28;
-/// Whatever has taken the relay's cell may take more of its peers during the next witness.
-const LARGE_SAMPLE_SIZE: usize = 128;
+/// During its own turn the relay has one node in this many. With its other peers that is more than a fifth, so
+/// an attack on its peers leaves some, or else all other nodes. Before that, their padding would delay downloads.
+const ROSTER_DIVISOR: usize = 6;
+const SAMPLE_SIZE_MAX: usize = 192;
+/// The padding of these new nodes occupies the link for about half of `RENEWAL_US`.
+const NEW_NODE_COUNT_MAX: usize = 48;
 /// The interval at which unreliable nodes are replaced, and the time for which a node stays connected without that.
 const RENEWAL_US: u64 = SECOND_US;
 const LIFETIME_US: u64 = 1500 * MILLISECOND_US;
-/// Against an attack on its peers, the relay dials more nodes than can be faulty in a roster of 1,000.
+/// Against an attack on its peers, the relay dials until the sample and the waves have more nodes than can be faulty in a roster of 1,000.
 /// The nearest regions come first, because those connections are soonest at their rate.
 const WAVE_SIZE: usize = 32;
-const WAVE_COUNT: usize = 10;
+const PEER_COUNT_MAX: usize = 256;
 /// A region may fail as a whole, so it gets no more waves than this.
 const REGION_WAVE_COUNT_MAX: usize = 3;
 /// The handshakes of one wave occupy a core for about this time, and chunks wait behind them.
@@ -44,19 +48,22 @@ pub(crate) struct Sample {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    fn is_turn_near(&self) -> bool {
+    /// Returns how many turns precede the next one of this node's producers, if that is near.
+    fn find_own_turn(&self) -> Option<usize> {
         let listed = self.topology.list_own_producers(&self.config.identity);
         let turns = self.ledger.schedule.list_turns_from(self.ledger.tip_height);
-        turns.take(TURN_COUNT).any(|turn| {
+        let position = turns.take(TURN_COUNT).position(|turn| {
             self.config.producers.contains(&turn.producer) || listed.contains(&turn.producer)
-        })
+        });
+        if self.is_origin() { Some(0) } else { position }
     }
 
     /// Keeps the sample connected. It has no nodes of this region, which can be dialed when they are needed.
     pub(crate) fn maintain_sample(&mut self, now: Timestamp) {
-        if now < self.sample.renewal_at || !(self.is_turn_near() || self.is_origin()) {
+        if now < self.sample.renewal_at {
             return;
         }
+        let Some(turn) = self.find_own_turn() else { return };
         let (Some(roster), Some(own)) = (self.topology.active.clone(), &self.topology.membership)
         else {
             return;
@@ -74,9 +81,12 @@ impl<S: ChunkScheme> Node<S> {
         });
         let remote = self.list_unconnected_nodes().filter(|(_, region)| *region != own_region);
         let nodes: Vec<usize> = remote.map(|(node, _)| node).collect();
-        let size = if self.entry.is_cell_suspect(now) { LARGE_SAMPLE_SIZE } else { SAMPLE_SIZE };
+        let size = match turn {
+            0 => (roster.nodes.len() / ROSTER_DIVISOR).clamp(SAMPLE_SIZE, SAMPLE_SIZE_MAX),
+            _ => SAMPLE_SIZE,
+        };
         self.sample.nodes.truncate(size);
-        let count = size - self.sample.nodes.len();
+        let count = (size - self.sample.nodes.len()).min(NEW_NODE_COUNT_MAX);
         self.sample.nodes.extend(nodes.choose_multiple(&mut self.random, count));
         self.add_extra_nodes(now, &self.sample.nodes.clone(), LIFETIME_US);
     }
@@ -84,7 +94,9 @@ impl<S: ChunkScheme> Node<S> {
     /// Dials the next wave, if one is due.
     pub(crate) fn dial_wave(&mut self, now: Timestamp) {
         let Sample { waves, next_wave_at, rtts_us, .. } = &self.sample;
-        if now < *next_wave_at || waves.len() == WAVE_COUNT {
+        if now < *next_wave_at
+            || waves.len() * WAVE_SIZE + self.sample.nodes.len() >= PEER_COUNT_MAX
+        {
             return;
         }
         let mut nodes: Vec<(usize, usize)> = self.list_unconnected_nodes().collect();

@@ -22,6 +22,10 @@ const PIGGYBACK_LEAD_US: u64 = 15 * MILLISECOND_US;
 const IDLE_LONG_PATH_INTERVAL_US: u64 = 140 * MILLISECOND_US;
 const IDLE_INTERVAL_US: u64 = 400 * MILLISECOND_US;
 pub(crate) const LONG_PATH_RTT_US: u64 = 8 * MILLISECOND_US;
+/// A producer's relay has hundreds of random peers, whose heartbeats at one tick would interrupt its chunks.
+/// All but this many wait for later ticks, up to this time.
+const RANDOM_STATUS_COUNT_MAX: usize = 20;
+const POSTPONEMENT_US_MAX: u64 = 40 * MILLISECOND_US;
 /// Caps the load that a peer can claim.
 const LOAD_US_MAX: u64 = 500 * MILLISECOND_US;
 
@@ -65,7 +69,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(crate) fn send_due_statuses(&mut self, now: Timestamp) {
-        let mut backlog_us = None;
+        let (mut backlog_us, mut postponable_count) = (None, 0);
         for slot in 0..self.peers.get_slot_count() {
             let Some(peer) = self.peers.get(slot) else { continue };
             // An offer is urgent if it is the first or last one, or if the peer depends on offers.
@@ -75,7 +79,13 @@ impl<S: ChunkScheme> Node<S> {
                 (is_first || is_awaited || transfer.is_complete())
                     && Self::has_unsent_offer(transfer, slot, peer)
             };
-            if now >= peer.status_due_at || self.transfers.iter().any(is_urgent) {
+            if now < peer.status_due_at && !self.transfers.iter().any(is_urgent) {
+                continue;
+            }
+            let can_wait =
+                peer.role == PeerRole::Random && now < peer.status_due_at + POSTPONEMENT_US_MAX;
+            postponable_count += usize::from(can_wait);
+            if !can_wait || postponable_count <= RANDOM_STATUS_COUNT_MAX {
                 let backlog_us = *backlog_us.get_or_insert_with(|| self.get_backlog_us());
                 self.send_status_with_backlog(now, slot, backlog_us);
             }
