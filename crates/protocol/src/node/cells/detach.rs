@@ -21,6 +21,8 @@ const LEAD_CHUNKS_MIN: u64 = 200;
 const UPLOAD_PERCENT_MAX: u32 = 2 * COPY_PERCENT;
 const QUEUED_CHUNKS_MAX: u32 = 200;
 const IDLE_PERCENT_MAX: u64 = 35;
+/// With a higher load on the downlink, the pushes that go on would duplicate most replies.
+const BUSY_PERCENT_MAX: u64 = 45;
 /// Most links of an overloaded cell lead to cells of the same region, which may be overloaded too.
 const EXTRA_PEER_COUNT: usize = 18;
 /// Over a longer path, a repeated request is not answered before the first.
@@ -35,6 +37,7 @@ impl<S: ChunkScheme> Node<S> {
             || !transfer.is_offering()
             || self.is_link_slow(now)
             || !self.can_afford_duplicates(now)
+            || self.downlink.get_load_percent(self.pacer.get_link_bytes_per_s()) > BUSY_PERCENT_MAX
             || !self.is_behind_other_cells(now, transfer_index)
             || !(self.lacks_uplinks(now) || self.has_slow_pushes(now, transfer_index))
         {
