@@ -65,7 +65,7 @@ The case with 70% throttled stays marginal: 4 of 10 seeds were late when it was 
 
 A peer that trickles can claim a weak uplink too, and is then served like an honest one. That costs about 100 ms with a fifth at 50 Mbit/s.
 
-## Open: a region of last sentries
+## A region of last sentries
 
 In `sim-faulty-sentries` nearly all public nodes of one region are faulty. Each survivor is the last sentry of a private node, and
 spends 55 to 70% of its uplink on duties and pushes. The worst block takes 1,870 to 2,659. One run each, none of them kept:
@@ -78,5 +78,5 @@ spends 55 to 70% of its uplink on duties and pushes. The worst block takes 1,870
 | Larger windows, and a lagging private peer goes before duties | 1,881 |
 | All of these | 1,859 or 4,196, by the lag that counts |
 
-The chunks reach such a cell over a few long links, and then need the same uplinks as the private nodes. A last sentry that
-leaves its cell and downloads alone was not tried.
+The chunks reach such a cell over a few long links, and then need the same uplinks as the private nodes. Such a member now leaves
+its cell and downloads alone; see [sentries](sentries.md#third-round-leaving-an-overloaded-cell).

@@ -145,7 +145,7 @@ With the flag still set by stalled downloads, the full scenario took 1,552: one 
 ### Overloaded cells
 
 When the faults gather in one region, a few honest members owe three or more copies each while adjacent cells are idle. In
-`sim-faulty-sentries.toml` a cell with 4 honest members of 31 took 9.8 s. Members now request their own copies outside (`offload.rs`).
+`sim-faulty-sentries.toml` a cell with 4 honest members of 31 took 9.8 s. Members then requested their own copies outside (`offload.rs`, which the third round replaced).
 
 | Variant | Result |
 |---|---|
@@ -221,3 +221,69 @@ What remains is bodies that a reader or the validator asked for after their evic
 
 Twenty real processes on **one machine** (32 cores shared with other work, loopback), four of them private, delivered 60 MiB from
 private producers in a median of 315 ms and at most 512 ms. `faults/sentry-loss.toml` passed there, in at most 200 ms.
+
+## Third round: leaving an overloaded cell
+
+The baseline is commit `4d3baec`, where `sim-faulty-sentries.toml` took 2,664. Other parts of the protocol changed meanwhile, so each
+row compares variants of one build. Most rows were run with equal clocks on all nodes, for tracing. "Regions" is the mean worst block
+of 21 random networks of 200 nodes, 20 to 30% private, in which up to 90% of one region fails or lies. "Both" adds 16 small networks.
+
+### What the late nodes waited for
+
+Wrong guess: that the private nodes' uplink was the limit. Each traced sentry had one private node, so its bound was about 800. Its
+*download* was slow. At 600 ms it held 190 chunks while four to six peers in healthy regions offered 700, and it asked them for almost nothing:
+
+- Importers take turns, and most turns belonged to trickling members.
+- Offloading began 300 ms plus two round trips after an offer, with 16 requests per peer, so it stayed half a second behind by design.
+- A cell in which all are slow hides its trickling members, because they keep pace. Their reported costs also raised every margin.
+- Half of its uplink went to pushes and replies for faulty members.
+
+### Detaching
+
+A member that is far behind other cells, and whose own cell is overloaded, now behaves like a node without a cell (`detach.rs`).
+
+| Change | Measure | Without | With | Kept |
+|---|---|---|---|---|
+| Detach if each reliable member owes two copies | regions, 23 networks | 1,273 | 1,181 | yes |
+| Also if 200 chunks wait at members | one network whose trickling members stayed active | 2,377 | 1,217 | yes |
+| Only while the downlink is below 35% | 60 nodes with throttled private nodes, three seeds | 1,049 to 1,096 | 867 to 908 | yes |
+| The same limit for both conditions | 34 networks | 1,126 | 1,152 | no |
+| Members that claim a lead of 100 chunks do not count | a fifth offers at twice the link rate | 1,084 to 1,248 | 974 to 1,009 | yes |
+| Instead: no detaching in the first 150 ms | the same | 1,118 to 1,150 | 1,084 to 1,248 | no |
+| A detached node still exports its duties | regions | 1,216 | 1,168 | yes |
+| Waiting chunks do not count in the root cell | regions | 1,168 | 1,162 | yes, for single runs with 70 less |
+| Thresholds of 128 chunks, not 200, before the two rows above | regions | 1,216 | 1,345 | no |
+| Offloading as well | both | 1,225 | 1,222 | no: deleted |
+| Near peers are asked for what distant ones owe | 112 nodes, three runs | 1,264 to 1,396 | 965 to 1,072 | yes |
+| Demoted peers are asked too | 31 networks | 1,218 | 1,209 | yes |
+| That, and 18 dials spread over the regions, not 12 at random | the full file | 1,534 | 1,427 | yes |
+| Requests paced at the link rate | both | 1,199 | 1,194 | no |
+| Every last sentry leaves public peers 5% | regions, 23 networks | 1,181 | 1,241 | no |
+| Requests to a sentry expire after 90 ms | 12 networks | 1,145 | 1,162 | no |
+| An idle sentry repairs bypassed chunks without the extra 100 ms | 20 networks | 1,239 | 1,224 | yes |
+
+The dials gained nothing in 112 nodes, where every cell has links to every region, and were not measured alone at 1,000.
+Pushing to private nodes was not built: in the traces they finished within 25 ms of a sentry that had uplink to spare.
+
+### Result and what is still late
+
+At commit `7459eca`, worst block:
+
+| Scenario | Result |
+|---|---|
+| `sim-faulty-sentries.toml`, its seed and that plus 2,891 | 1,519; 7,747 |
+| The same, seeds 1 to 5 | 8,249; 1,368; 1,529; 1,331; 1,767 |
+| `hard/distant-region-of-last-sentries.toml`, `hard/faulty-sentries-near-the-producer.toml` | 1,324; 1,255 |
+| `sentries.toml`, `hard/producer-behind-sentries.toml`, three blocks | 857; 837 |
+| `wide-area/private-producer.toml`, `wide-area/lossy-sentries.toml`, `final/sim-sentries-and-schedule.toml` | 1,456; 1,113; 1,056 |
+
+One or two nodes are late in each late block.
+
+- **The producer's relay is the last working sentry of a private node.** That is both runs of about 8 s, and the 1,767. The relay had scattered its witness,
+  and sent about 1,700 chunks before the private node's first. Padding for its new peers then shared the kernel's queue with that
+  connection, and the next block went first. Withholding padding while a private peer waits took six such networks of 400 nodes from
+  1,468 to 2,009 down to 1,435 to 1,711. Alternating the origin's repeats with replies to the private node gained nothing more.
+- The other late blocks of that file were not traced. Earlier traces of 1,400 to 1,550 showed a detached sentry without a near peer.
+- Of 14 runs with 200 nodes, a faulty sentry of the producer and 18% further faults, the worst took 1,496.
+- Networks of 80 to 150 nodes with 40% private take up to 1,680. A sentry there has up to four private nodes, in a cell of five.
+- With jitter of 20 ms on a path of 2 ms, the private producer's one connection carries a third of the link: 2,002 to 2,296.
