@@ -118,6 +118,12 @@ impl<S: ChunkScheme> Node<S> {
             .filter(|peer| self.is_sentry_of(peer))
     }
 
+    /// Returns true if a private peer waits for a chunk of a live witness that this node holds.
+    pub(crate) fn has_waiting_private_peer(&self) -> bool {
+        let mut live = self.transfers.iter().filter(|transfer| transfer.is_live());
+        live.any(|transfer| self.list_waiting_private_peers(transfer).next().is_some())
+    }
+
     pub(crate) fn update_shares(&mut self, now: Timestamp) {
         let private_percent =
             self.list_private_peers(now).map(|peer| peer.private_percent.min(COPY_PERCENT)).sum();

@@ -33,7 +33,8 @@ impl<S: ChunkScheme> Node<S> {
                 return;
             }
         }
-        if self.owes_padding {
+        // The kernel serves connections in turns, so padding for many peers would starve a private one.
+        if self.owes_padding && !self.has_waiting_private_peer() {
             self.send_padding(now);
         }
     }
