@@ -189,7 +189,7 @@ test asserts this speed. The other delay, by replies to background requests, is 
 
 ### The changes after 4d3baec
 
-The changes to the core up to 4ff34a1 were read for panics, unbounded growth, false blame and lying peers. The review's own changes had no
+The changes to the core up to 957e3b7 were read for panics, unbounded growth, false blame and lying peers. The review's own changes had no
 second reader. No panic, growth or false blame was found. For false offers, a fifth of 177 simulated nodes were patched to offer chunks
 at twice the link's rate before they had them. The figures are the median node of the slowest region, in three blocks of one seed.
 
