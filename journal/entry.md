@@ -84,9 +84,31 @@ scattering never delivered the second: it dialed only after losing peers, and th
 | 48 lost chunks start the waves too | 1,505, 1,601 | 1,722, 1,773 |
 | And unreliable nodes of the sample are replaced | 1,456, 1,537 | 1,599, 1,868 |
 | And the waves start at each publish. Rejected | 1,464, 1,480 | 1,558, 1,600 |
-| Instead, a sample of 128 for 30 s after a stop. **Chosen** | 1,387, 1,404 | 1,187, 1,360 |
+| Instead, a sample of 128 for 30 s after a stop | 1,387, 1,404 | 1,187, 1,360 |
 
 New connections are too slow however early they start; only warm ones help.
+
+## The size of the sample
+
+Three of the 79 scenarios were still late, all with two or three strikes on the producer's peers within one block.
+
+| Sample, at 500 nodes | The three | Their mean with two others |
+|---|---|---|
+| 28 | 1,781, 1,593, 1,520 | 1,520 |
+| 56 | 1,479, 1,430, 1,071 | 1,278 |
+| 128 | 1,169, 1,178, 948 | 1,118 |
+| A sixth of the roster, 83. **Chosen** | 1,338, 1,252, 1,021 | 1,194 |
+
+With a sixth, the relay has more peers than may be faulty. The rule replaced the larger sample after a stop, and took the
+attack over several blocks to 1,004 to 1,275. Four strikes at 1,000 nodes fell from 1,230 to about 1,010.
+
+It is not free. At 1,000 nodes a block without faults went from 784 to 807, because the announcements and heartbeats of 166
+more peers interrupt the first chunks. Spreading those heartbeats over several ticks gave 798. One strike on all peers went from
+1,159 to 1,341, since the waves then brought the relay to 540 connections and saturated its core; with 256 nodes in sample and
+waves together it takes 1,206. The deadline is a promise and these are targets, so the cost was accepted.
+
+Only the current producer has the large sample, because its padding would delay the downloads of a later one. It grows by 48
+nodes a second, so **the first two blocks of a turn have less protection.**
 
 ## The standby cell, until 4d3baec
 
