@@ -277,11 +277,13 @@ At commit `7459eca`, worst block:
 | `sentries.toml`, `hard/producer-behind-sentries.toml`, three blocks | 857; 837 |
 | `wide-area/private-producer.toml`, `wide-area/lossy-sentries.toml`, `final/sim-sentries-and-schedule.toml` | 1,456; 1,113; 1,056 |
 
-One or two nodes are late in each late block.
+One or two nodes are late in each of those late blocks. At commit `4ff34a1` plus the rule on padding below, the same seven seeds took
+1,864, 2,193, 1,811, 1,660, 1,353, 1,682 and 1,681. In the third and fourth, over 100 nodes missed the block in which the producer's peers begin to trickle.
+In the second and sixth, one node missed the last block, 800 ms after the partition ends. Those four were not traced.
 
 - **The producer's relay is the last working sentry of a private node.** That is both runs of about 8 s, and the 1,767. The relay had scattered its witness,
   and sent about 1,700 chunks before the private node's first. Padding for its new peers then shared the kernel's queue with that
-  connection, and the next block went first. Withholding padding while a private peer waits took six such networks of 400 nodes from
+  connection, and the next block went first. Sending no padding while a private peer waits, which is kept, took six such networks of 400 nodes from
   1,468 to 2,009 down to 1,435 to 1,711. Alternating the origin's repeats with replies to the private node gained nothing more.
 - The other late blocks of that file were not traced. Earlier traces of 1,400 to 1,550 showed a detached sentry without a near peer.
 - Of 14 runs with 200 nodes, a faulty sentry of the producer and 18% further faults, the worst took 1,496.
