@@ -110,6 +110,21 @@ waves together it takes 1,206. The deadline is a promise and these are targets, 
 Only the current producer has the large sample, because its padding would delay the downloads of a later one. It grows by 48
 nodes a second, so **the first two blocks of a turn have less protection.**
 
+## Members that have just returned
+
+The relay first also scattered if most of its cell had returned within 2 s, because their links to other cells are cold. The
+independent check found 1,788 in simulation and 1,986 on hosts: those members then got the witness over the same cold links,
+and through the two that had stayed. With 13 of 16 members returning from a partition, over 28 seeds:
+
+| Variant | Late runs | Worst | Mean of the worst blocks |
+|---|---|---|---|
+| Scatter | 1 | 1,762 | 1,291 |
+| Use the own cell. **Chosen** | 0 | 1,451 | 1,259 |
+| Scatter, and offer the body once it is covered | 1 | 1,583 | 1,285 |
+| Both | 1 | 1,576 | 1,254 |
+
+One late run in 28 is weak evidence, so the variant with one rule less was taken. The case stays close to the deadline.
+
 ## The standby cell, until 4d3baec
 
 ### Problem

@@ -80,8 +80,9 @@ impl<S: ChunkScheme> Node<S> {
         self.entry = Entry { started_at: now, stopped_at, ..Entry::default() };
         self.entry.initial_peer_count = self.count_initial_peers(now);
         self.sample.waves.clear();
-        let is_settled = |peer: &Peer| peer.is_reliable(now) && !peer.is_recovering(now);
-        if self.has_other_cells() && (stopped_at.is_some() || !self.has_quorum(is_settled)) {
+        // Members that have just returned count: a scattered witness would reach them over their cold links.
+        let has_quorum = self.has_quorum(|peer| peer.is_reliable(now));
+        if self.has_other_cells() && (stopped_at.is_some() || !has_quorum) {
             self.entry.is_scattered = true;
             self.dial_wave(now);
         }
