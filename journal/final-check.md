@@ -132,7 +132,7 @@ One `local-` and one `netns-` file ran at a time.
 | `netns-partitions` | 983 | 998 |
 | Load average after a run | 17 to 27 | 17 to 60 |
 
-### 65 hosts, at 0ece296
+### 65 hosts, at 0ece296 unless stated
 
 | Run | Median | Worst | Download ratio |
 |---|---|---|---|
@@ -141,6 +141,8 @@ One `local-` and one `netns-` file ran at a time.
 | `hosts-site-faults`, partitions ended up to 4.6 s late | 894 | 3,298 at nodes that were still cut off; otherwise 1,425 | 1.06 |
 | `hosts-site-faults`, repeated | 919 | 1,142 | 1.06 |
 | `hosts-faults`, partitions ended up to 3.1 s late | 977 | 2,174 and 1,962 at nodes that were not yet due, and **1,986** | 1.14 |
+| `hosts-faults` at 7330d09, with correct timing | 963 | 1,298 | 1.12 |
+| `hosts-producer-peers` at 7330d09 | 1,025 | 1,304 | 1.04 |
 | `hosts-blackout`; 2 `no_due_node` after all hosts lost power | 887 | 1,181 | 1.19 |
 | `hosts/three-regions`, alternating: 4d3baec | 927, 913, 911 | 966, 986, 961 | 1.00 to 1.01 |
 | The same, 0ece296 | 919, 937, 915 | 1,006, 977, 980 | 1.00 to 1.01 |
@@ -159,10 +161,10 @@ One `local-` and one `netns-` file ran at a time.
 - **P1, P2, P4 and P5** held in every run, and no power loss lost anything that was confirmed. At most 7.6 MiB of useless
   bytes were read from one peer.
 - **P3 does not hold everywhere.** It is missed in 4 of 82 simulated runs, by up to 205 ms and at 1 to 8 nodes. It held in all 13
-  files with real processes. This commit did not run on the 65 hosts, and `hosts-faults` has no run with correct timing.
+  files with real processes. It held in the two files that ran on 65 hosts at this commit.
 - On hosts, three findings of earlier commits have no fix that aims at them: the late reads after a partition, the last
   nodes of a paused cell, and the resumed nodes that stalled once.
-- **Targets:** 1.1 s with 20% failed is missed in about three fifths of the simulated runs at 1,000 nodes, which combine faults. The download
+- **Targets:** 1.1 s with 20% failed is missed in 30 of the 46 simulated runs at 1,000 nodes, which combine faults. The download
   ratio on hosts fell to at most 1.19. It is above 1.3 in `local-evictions-and-restarts` (1.34), whose readers request evicted
   witnesses, and in the simulated `local-damaged-disks` (1.31). Resident memory stayed at or below 355 MiB.
 
