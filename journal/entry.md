@@ -125,6 +125,19 @@ and through the two that had stayed. With 13 of 16 members returning from a part
 
 One late run in 28 is weak evidence, so the variant with one rule less was taken. The case stays close to the deadline.
 
+## Tried last, and open
+
+| Problem | Attempt | Result |
+|---|---|---|
+| A producer's relay is a private node's last sentry | Once all is sent, replies to it alternate with the repeats | Four cases: 1,421 to 1,504 without, 1,440 to 1,490 with. Dropped |
+| A member detaches with a busy downlink | Limits of 45%, 60% and none | `sim-faulty-sentries`, one seed: 1,973, 1,551 and 1,898. The cause was padding, and without it 45% and 60% gave 1,357 and 1,384. 45% stays |
+| Honest members of a throttled cell are late | Copies from other cells after 150 ms, not 300 ms and two round trips | One case went from 1,914 to 1,562, another from 1,334 to 1,521. Dropped, and detaching replaced that rule |
+| `sim-mesh-restarts` is late with half of its seeds | A new connection keeps its penalty 1.5 s longer during a download | 2 of 6 seeds late, one at 2,068. Not kept |
+| Seven resumed hosts stalled for 3 to 6 s, once | Six simulations with staggered resumptions; then slow-link mode forced 80 ms after the resumption | No node unsubscribed by itself, and a forced one recovered within that block. So the guess, stale heartbeat delays, is unconfirmed; a stalled fsync is another |
+
+A former producer in `sim-partition-at-rotation` went from 1,069 to 1,535, and was not traced. The rejected variants of this
+entry and of [gaps.md](gaps.md), and the script that drew the scenarios, were not committed.
+
 ## The standby cell, until 4d3baec
 
 ### Problem
