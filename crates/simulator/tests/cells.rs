@@ -90,28 +90,43 @@ fn region_of_four_nodes_gets_its_own_cell() {
     assert!(get_worst_ms(&report) < 850.0, "{}", get_worst_ms(&report));
 }
 
-/// Simulates one block of 60 MiB from Singapore, while `fraction` of that region is paused in mid-block.
-fn simulate_region_failure(producer_region: &str, fraction: f64) -> Report {
+/// Simulates one block of 60 MiB. `node_counts` are those of Frankfurt, Singapore and Tokyo.
+fn simulate_three_regions(
+    node_counts: [usize; 3],
+    producer_region: &str,
+    sections: &str,
+) -> Report {
+    let [frankfurt_count, singapore_count, tokyo_count] = node_counts;
     simulate(&format!(
         r#"
         seed = 1
         chain = {{ block_count = 1, witness_kib = [61440], producer_regions = ["{producer_region}"] }}
         groups = [
-          {{ region = "frankfurt", node_count = 160, uplink_mbit = 1000, downlink_mbit = 1000 }},
-          {{ region = "singapore", node_count = 48, uplink_mbit = 1000, downlink_mbit = 1000 }},
-          {{ region = "tokyo", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "frankfurt", node_count = {frankfurt_count}, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "singapore", node_count = {singapore_count}, uplink_mbit = 1000, downlink_mbit = 1000 }},
+          {{ region = "tokyo", node_count = {tokyo_count}, uplink_mbit = 1000, downlink_mbit = 1000 }},
         ]
         links = [
           {{ between = ["frankfurt", "singapore"], rtt_ms = 160 }},
           {{ between = ["frankfurt", "tokyo"], rtt_ms = 227 }},
           {{ between = ["singapore", "tokyo"], rtt_ms = 70 }},
         ]
+        {sections}
+        "#
+    ))
+}
+
+/// Pauses `fraction` of Singapore in mid-block.
+fn simulate_region_failure(producer_region: &str, fraction: f64) -> Report {
+    let fault = format!(
+        r#"
         [[faults]]
         kind = "pause"
         at_ms = 100
         nodes = {{ fraction = {fraction:.2}, region = "singapore" }}
         "#
-    ))
+    );
+    simulate_three_regions([160, 48, 32], producer_region, &fault)
 }
 
 #[test]
@@ -122,20 +137,10 @@ fn random_peers_replace_the_region_of_the_producer() {
 
 #[test]
 fn witness_is_scattered_past_two_hostile_regions() {
-    let report = simulate(
+    let report = simulate_three_regions(
+        [192, 24, 24],
+        "singapore",
         r#"
-        seed = 1
-        chain = { block_count = 1, witness_kib = [61440], producer_regions = ["singapore"] }
-        groups = [
-          { region = "frankfurt", node_count = 192, uplink_mbit = 1000, downlink_mbit = 1000 },
-          { region = "singapore", node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000 },
-          { region = "tokyo", node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000 },
-        ]
-        links = [
-          { between = ["frankfurt", "singapore"], rtt_ms = 160 },
-          { between = ["frankfurt", "tokyo"], rtt_ms = 227 },
-          { between = ["singapore", "tokyo"], rtt_ms = 70 },
-        ]
         adversaries = [
           { kind = "corrupt_chunks", at_ms = 300, nodes = { fraction = 1.0, region = "singapore" } },
           { kind = "corrupt_chunks", at_ms = 300, nodes = { fraction = 1.0, region = "tokyo" } },
@@ -148,20 +153,10 @@ fn witness_is_scattered_past_two_hostile_regions() {
 /// The corruption begins so late that the tree loses some of the last chunks.
 #[test]
 fn distant_cells_request_their_gaps_ahead_of_offers() {
-    let report = simulate(
+    let report = simulate_three_regions(
+        [64, 32, 64],
+        "frankfurt",
         r#"
-        seed = 1
-        chain = { block_count = 1, witness_kib = [61440], producer_regions = ["frankfurt"] }
-        groups = [
-          { region = "frankfurt", node_count = 64, uplink_mbit = 1000, downlink_mbit = 1000 },
-          { region = "singapore", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 },
-          { region = "tokyo", node_count = 64, uplink_mbit = 1000, downlink_mbit = 1000 },
-        ]
-        links = [
-          { between = ["frankfurt", "singapore"], rtt_ms = 160 },
-          { between = ["frankfurt", "tokyo"], rtt_ms = 227 },
-          { between = ["singapore", "tokyo"], rtt_ms = 70 },
-        ]
         adversaries = [{ kind = "corrupt_chunks", at_ms = 450, nodes = { fraction = 0.2 } }]
         "#,
     );

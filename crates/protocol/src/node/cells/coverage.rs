@@ -73,16 +73,13 @@ impl<S: ChunkScheme> Node<S> {
         let is_covered = uncovered.is_empty();
         uncovered.retain(|index| {
             let attempts = &origin.attempts[*index as usize];
+            let count = attempts.groups.len();
+            let allows_early_attempt =
+                (self.entry.is_scattered || count > 2) && count < EARLY_ATTEMPT_COUNT_MAX;
+            let interval_us =
+                if is_passed_on(*index) { PASSED_ON_INTERVAL_US } else { EARLY_INTERVAL_US };
             is_decisive(votes[*index as usize].overdue)
-                || ((self.entry.is_scattered || attempts.groups.len() > 2)
-                    && attempts.groups.len() < EARLY_ATTEMPT_COUNT_MAX
-                    && now
-                        > attempts.sent_at
-                            + if is_passed_on(*index) {
-                                PASSED_ON_INTERVAL_US
-                            } else {
-                                EARLY_INTERVAL_US
-                            })
+                || (allows_early_attempt && now > attempts.sent_at + interval_us)
         });
         // The last one goes first: of those that most cells lack, the one that was sent earliest.
         uncovered.sort_by_key(|index| {

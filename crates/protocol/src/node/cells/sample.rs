@@ -26,9 +26,9 @@ const NEW_NODE_COUNT_MAX: usize = 48;
 /// The interval at which unreliable nodes are replaced, and the time for which a node stays connected without that.
 const RENEWAL_US: u64 = SECOND_US;
 const LIFETIME_US: u64 = 1500 * MILLISECOND_US;
-/// Against an attack on its peers, the relay dials until the sample and the waves have more nodes than can be faulty in a roster of 1,000.
-/// The nearest regions come first, because those connections are soonest at their rate.
+/// A wave dials this many nodes of the nearest region, whose connections are soonest at their rate.
 const WAVE_SIZE: usize = 32;
+/// The sample and the waves together: more nodes than can be faulty in a roster of 1,000.
 const PEER_COUNT_MAX: usize = 256;
 /// A region may fail as a whole, so it gets no more waves than this.
 const REGION_WAVE_COUNT_MAX: usize = 3;

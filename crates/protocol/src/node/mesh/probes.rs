@@ -34,6 +34,9 @@ impl<S: ChunkScheme> Node<S> {
     pub(crate) fn probe_peer(&mut self, now: Timestamp, transfer_index: TransferIndex) {
         let Some(table) = self.find_stripe_table(transfer_index) else { return };
         let transfer = &self.transfers[transfer_index];
+        if transfer.chunk_count < WITNESS_CHUNKS_MIN {
+            return;
+        }
         let select_chunks = |exchange: &Exchange| {
             if table.is_root {
                 // A server ignores the first request for a chunk that the two have exchanged.
@@ -49,8 +52,7 @@ impl<S: ChunkScheme> Node<S> {
             .filter(|(_, exchange)| exchange.useful_bytes == 0 && exchange.probed_at.is_none())
             .filter(|(slot, _)| self.peers.get(*slot).is_some() && self.router.is_forwarding(*slot))
             .find_map(|(slot, exchange)| Some((slot, select_chunks(exchange)?)));
-        if let Some((slot, indexes)) = probe.filter(|_| transfer.chunk_count >= WITNESS_CHUNKS_MIN)
-        {
+        if let Some((slot, indexes)) = probe {
             self.send_request(slot, transfer.id, &indexes);
             let exchange = &mut self.transfers[transfer_index].exchanges[slot];
             exchange.probed_at = Some(now);
