@@ -1,0 +1,40 @@
+//! Time, units, peer handles and the token bucket that the core's components share.
+
+#![forbid(unsafe_code)]
+
+mod token_bucket;
+
+pub use token_bucket::TokenBucket;
+
+/// Microseconds on the driver's monotonic clock. The origin is arbitrary.
+pub type Timestamp = u64;
+
+pub const MILLISECOND_US: u64 = 1_000;
+pub const SECOND_US: u64 = 1_000_000;
+pub const KIB: u64 = 1 << 10;
+pub const MIB: u64 = 1 << 20;
+
+/// Names one connection to the driver, which never reuses a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+slotmap::new_key_type! {
+    /// Names one admitted connection inside the core. A reconnect gets a new key.
+    pub struct PeerKey;
+}
+
+/// A component's own state for each admitted connection.
+pub type PeerMap<T> = slotmap::SecondaryMap<PeerKey, T>;
+
+/// The value of a received frame that is no offense. It selects the budget that pays for the frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameClass {
+    /// New or requested. The receiver itself bounds the amount.
+    Useful,
+    /// Carries nothing new, but every peer sends some: heartbeats and repeated announcements.
+    Control,
+    /// Possibly honest, and of no use. Beyond its budget, reads pause.
+    Useless,
+    /// Within the receiver's credit, but late or unusable. It only withholds new credit.
+    Wasted,
+}

@@ -1,0 +1,170 @@
+//! The messages and their fields. `R` is the type of a raw chunk.
+
+use witness_commitment::{Announcement, CommitmentId};
+
+use crate::field::impl_field;
+use crate::{ChunkSummary, Equivocation, SyncReply, SyncRequest};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message<R> {
+    /// The first frame on a connection.
+    Hello(Box<Hello>),
+    Heartbeat(LinkReport),
+    Announce(Box<Announce>),
+    Equivocation(Box<Equivocation>),
+    SyncRequest(SyncRequest),
+    SyncReply(Box<SyncReply>),
+    Offer(Offer),
+    Request(Request),
+    Reject(Reject),
+    /// The sender's offers for this commitment are void, and its open requests are to be rejected.
+    Withdraw(CommitmentId),
+    Chunk {
+        progress: Progress,
+        delivery: Delivery,
+        chunk: R,
+    },
+    /// Of [`Extensions::PUSH`]: how the sender uses this connection.
+    LinkUse(LinkUse),
+    /// Of [`Extensions::PADDING`]: asks for this many bytes, which open the congestion window.
+    PaddingRequest(u32),
+    Padding {
+        len: u32,
+    },
+    /// A frame of a later release. `len` counts the bytes after `frame_type`.
+    Unknown {
+        frame_type: u8,
+        len: u32,
+    },
+}
+
+impl<R> Message<R> {
+    /// Returns true if other messages may overtake this one.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Chunk { .. } | Self::Padding { .. })
+    }
+}
+
+/// A set of optional protocol features, one bit each. A connection uses those that both ends list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extensions(pub u64);
+
+impl_field!(Extensions { 0 });
+
+impl Extensions {
+    /// Chunks sent under [`LinkReport::push_limit`], without a request for each.
+    pub const PUSH: Self = Self(1);
+    pub const PADDING: Self = Self(1 << 1);
+    const NAMES: &[(Self, &str)] = &[(Self::PUSH, "push"), (Self::PADDING, "padding")];
+    /// Every extension of this release.
+    pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Iterates over the names of the extensions that this release knows.
+    pub fn list_names(self) -> impl Iterator<Item = &'static str> {
+        Self::NAMES.iter().filter(move |(bit, _)| self.contains(*bit)).map(|(_, name)| *name)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hello {
+    pub extensions: Extensions,
+    /// The sender's release and commit, for display only.
+    pub release: String,
+}
+
+impl_field!(Hello { extensions, release });
+
+/// The state of one connection. It accompanies every offer, request and chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkReport {
+    /// The low 32 bits of the sender's clock. Clocks need not agree.
+    pub sent_at_us: u32,
+    /// Arrival time minus `sent_at_us` of the receiver's latest report, modulo 2^32. It includes
+    /// the clock offset, which cancels in the sum of both directions.
+    pub delay_us: Option<u32>,
+    /// How many chunks the receiver may push on this connection in total, modulo 2^32.
+    pub push_limit: u32,
+}
+
+impl_field!(LinkReport { sent_at_us, delay_us, push_limit });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Announce {
+    pub announcement: Announcement,
+    /// As in [`LinkReport`]. It shows how long the frame waited at a paused or partitioned receiver.
+    pub sent_at_us: u32,
+    /// How long the sender has known the commitment. It only affects priorities.
+    pub age_us: u32,
+}
+
+impl_field!(Announce { announcement, sent_at_us, age_us });
+
+/// The chunks of one witness that the sender offers. They add to its earlier offers, and cancel its
+/// open requests for them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub link: LinkReport,
+    pub id: CommitmentId,
+    pub chunks: ChunkSummary,
+}
+
+impl_field!(Progress { link, id, chunks });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub progress: Progress,
+    /// The sender has no record of the receiver's offers, and asks for them.
+    pub is_query: bool,
+    /// No peer supplies what the sender lacks, so it asks the receiver to fetch the body.
+    pub is_stalled: bool,
+}
+
+impl_field!(Offer { progress, is_query, is_stalled });
+
+/// Asks for chunks. Each index is answered exactly once, by a chunk or a [`Reject`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub progress: Progress,
+    pub indexes: Vec<u32>,
+}
+
+impl_field!(Request { progress, indexes });
+
+/// Ends requests without a chunk. It also acknowledges a cancel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reject {
+    pub id: CommitmentId,
+    pub indexes: Vec<u32>,
+}
+
+impl_field!(Reject { id, indexes });
+
+/// Why a chunk is sent. Every value but `Reply` uses one unit of [`LinkReport::push_limit`]. What it
+/// asks of the receiver is a hint, and ignoring it is no offense.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    Reply = 0,
+    Push = 1,
+    /// The receiver is asked to push the chunk on.
+    Scatter = 2,
+    /// The receiver is the sender's sentry, and is asked to scatter the chunk.
+    Handover = 3,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkUse {
+    /// The sender expects to scatter witnesses soon.
+    pub is_origin: bool,
+    /// The sender dialed only to scatter, so the two ends exchange no other witnesses.
+    pub is_scatter_only: bool,
+}
+
+impl_field!(LinkUse { is_origin, is_scatter_only });
