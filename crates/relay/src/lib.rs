@@ -11,6 +11,7 @@ pub mod files;
 pub mod keys;
 pub mod logging;
 pub mod metrics;
+mod panics;
 mod rate_limited_log;
 mod runtime;
 mod sockets;

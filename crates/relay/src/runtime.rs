@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -66,7 +66,8 @@ pub(crate) struct Relay {
 /// Runs a node on the calling thread until SIGTERM or SIGINT, or until an error that it cannot survive.
 ///
 /// It must not be called from an async runtime. It raises the process's soft limit on open files
-/// and catches SIGXFSZ, so that a file size limit acts like a full disk.
+/// and catches SIGXFSZ, so that a file size limit acts like a full disk. A panic on any thread
+/// ends the process.
 pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
     let file_limit = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: file_limit, maximum: file_limit })
@@ -95,6 +96,7 @@ async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> 
     api::start_servers(&config, relay.clone())?;
     tokio::spawn(warn_until_ready(relay.clone()));
 
+    crate::panics::exit_on_panic();
     let mut workers = start_threads(&config, &relay, driver, record_store)?;
 
     tokio::select! {
@@ -268,8 +270,7 @@ impl Workers {
     ) -> Result<()> {
         let (relay, exit_sender) = (self.relay.clone(), self.exit_sender.clone());
         std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-            let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| work(&relay)));
-            let result = result.unwrap_or_else(|_| Err(anyhow!("the {name} thread panicked")));
+            let result = work(&relay);
             // The receiver is gone if the node has already stopped.
             let _ = exit_sender.blocking_send(result);
         })?;

@@ -1,19 +1,28 @@
 //! The calls about one block that a validator executes: witness, commitment, pin and verdict.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use witness_client::types::{CommitmentBody, PinBody, VerdictBody, WITNESS_ROOT_HEADER};
 use witness_commitment::Commitment;
 use witness_protocol::{BlockId, PinError, ReadResult, WitnessState};
 
 use super::extract::{JsonBody, Path, Query, WaitQuery};
+use super::read_priority::is_newest_block;
+use super::response_slots::{RESPONSES_MAX, ResponseSlot};
 use super::server::ConnectionCloser;
 use super::witness_body::{create_witness_body, is_stored_body_intact};
 use super::{Api, ApiError, ApiState, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
+
+/// A request waits for a response slot until its `timeout_ms` ends, and at least this long.
+const SLOT_WAIT_MIN: Duration = Duration::from_secs(20);
 
 pub(super) async fn get_witness(
     State(api): ApiState,
@@ -24,51 +33,75 @@ pub(super) async fn get_witness(
     let deadline = query.compute_deadline();
     api.read_times.record_start(block, api.relay.engine.clock.get_time());
     api.wait_until_ready(block, deadline).await?;
-    let commitment =
-        wait_for_witness(&api, block, query.stream, deadline).await.map_err(|state| {
-            if query.timeout_ms > 0 && !state.is_terminal() {
-                api.relay.metrics.record_witness_timeout();
-            }
-            ApiError::not_available("witness", state)
-        })?;
-    let slot = api.response_slots.acquire_slot(closer).await;
+    let (commitment, slot) = loop {
+        wait_for_witness(&api, block, &query, deadline).await?;
+        let slot = acquire_response_slot(&api, block, closer.clone(), deadline).await?;
+        // The body may have been evicted while the request waited for its slot.
+        let found = api.relay.engine.query_node(|node| find_witness(node, block, query.stream));
+        // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
+        if let Ok((commitment, is_stored)) = found
+            && (query.stream || !is_stored || is_stored_body_intact(&api, commitment).await)
+        {
+            break (commitment, slot);
+        }
+    };
     let headers = [
         (CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
         (CONTENT_LENGTH.as_str(), commitment.witness_len.to_string()),
         (WITNESS_ROOT_HEADER, commitment.witness_root.to_string()),
     ];
-    Ok((headers, create_witness_body(api, commitment, deadline, slot)).into_response())
+    let body = create_witness_body(api, commitment, query.stream, deadline, slot);
+    Ok((headers, body).into_response())
 }
 
-/// Waits until the first chunk is deliverable, or with `is_streamed` false, all of them.
 async fn wait_for_witness(
     api: &Api,
     block: BlockId,
-    is_streamed: bool,
+    query: &WaitQuery,
     deadline: Instant,
-) -> Result<Commitment, WitnessState> {
-    let interest = if is_streamed { Interest::Chunks } else { Interest::State };
-    let query = |node: &RelayNode| {
-        let state = node.get_state(block);
-        let is_stored = match node.read_chunks(block, 0, 1) {
-            ReadResult::Pending(state) => return Err(state),
-            ReadResult::Chunks(_) if !is_streamed && state != WitnessState::Available => {
-                return Err(state);
-            }
-            result => matches!(result, ReadResult::Stored),
-        };
-        Ok((node.get_commitment(block).ok_or(state)?.commitment, is_stored))
-    };
-    loop {
-        let demand = || api.demand_witness(block);
-        demand();
-        let (commitment, is_stored) =
-            api.wait_for_block(block, interest, deadline, query, demand).await?;
-        // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
-        if is_streamed || !is_stored || is_stored_body_intact(api, commitment).await {
-            return Ok(commitment);
+) -> Result<(), ApiError> {
+    let interest = if query.stream { Interest::Chunks } else { Interest::State };
+    let find = |node: &RelayNode| find_witness(node, block, query.stream).map(drop);
+    let demand = || api.demand_witness(block);
+    demand();
+    api.wait_for_block(block, interest, deadline, find, demand).await.map_err(|state| {
+        if query.timeout_ms > 0 && !state.is_terminal() {
+            api.relay.metrics.record_witness_timeout();
         }
-    }
+        ApiError::not_available("witness", state)
+    })
+}
+
+/// Returns the commitment, and whether its body is only on disk, if the first chunk is deliverable,
+/// or with `is_streamed` false, all of them.
+fn find_witness(
+    node: &RelayNode,
+    block: BlockId,
+    is_streamed: bool,
+) -> Result<(Commitment, bool), WitnessState> {
+    let state = node.get_state(block);
+    let is_stored = match node.read_chunks(block, 0, 1) {
+        ReadResult::Pending(state) => return Err(state),
+        ReadResult::Chunks(_) if !is_streamed && state != WitnessState::Available => {
+            return Err(state);
+        }
+        result => matches!(result, ReadResult::Stored),
+    };
+    Ok((node.get_commitment(block).ok_or(state)?.commitment, is_stored))
+}
+
+async fn acquire_response_slot(
+    api: &Api,
+    block: BlockId,
+    closer: ConnectionCloser,
+    deadline: Instant,
+) -> Result<Arc<ResponseSlot>, ApiError> {
+    let is_newest = api.relay.engine.query_node(|node| is_newest_block(node, block));
+    let slot = api.response_slots.acquire_slot(is_newest, closer);
+    timeout_at(deadline.max(Instant::now() + SLOT_WAIT_MIN), slot).await.map_err(|_| {
+        let message = format!("{RESPONSES_MAX} other witness responses are in progress");
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_reads", message)
+    })
 }
 
 pub(super) async fn get_commitment(

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use witness_protocol::{BlockId, ReadResult};
 
 use super::Api;
+use crate::engine_handle::RelayNode;
 
 /// A response has a backlog if the chunk this far ahead is in memory: 1 MiB.
 const BACKLOG_CHUNKS: u32 = 16;
@@ -20,15 +21,17 @@ const RESERVATION: Duration = Duration::from_millis(4);
 #[derive(Default)]
 pub(super) struct ReadPriority(Mutex<Option<Instant>>);
 
+/// Returns whether no header is higher than `block`.
+pub(super) fn is_newest_block(node: &RelayNode, block: BlockId) -> bool {
+    Some(block.height) >= node.get_status().header_height
+}
+
 impl Api {
     /// Call this before each batch of a response. It sleeps at most once, so no read starves.
     pub(super) async fn apply_read_priority(&self, block: BlockId, next_index: u32) {
         let (is_newest, has_backlog) = self.relay.engine.query_node(|node| {
             let ahead = node.read_chunks(block, next_index + BACKLOG_CHUNKS, 1);
-            (
-                Some(block.height) >= node.get_status().header_height,
-                matches!(ahead, ReadResult::Chunks(_)),
-            )
+            (is_newest_block(node, block), matches!(ahead, ReadResult::Chunks(_)))
         });
         let reserved_at = *self.read_priority.0.lock();
         if !is_newest {

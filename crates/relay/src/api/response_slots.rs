@@ -1,66 +1,97 @@
 //! The limit on witness responses in progress, which bounds the memory that slow clients pin.
 //!
-//! At the limit a new response takes the slot of a stalled one, so clients that never read cannot
-//! lock out the validator.
+//! At the limit, requests wait in order, before their first byte. The first in line closes a response
+//! whose client has stopped reading, so such clients cannot lock out the validator. The time that a
+//! response waits for the relay itself never counts against it.
 
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
 
 use super::server::ConnectionCloser;
 
-/// Each response pins at most one batch of chunks and its connection's buffer, 0.5 MiB.
-const RESPONSES_MAX: usize = 128;
+/// For the newest block, and again for all older ones. Each response pins at most one batch of
+/// chunks and its connection's buffer, 0.5 MiB.
+pub(super) const RESPONSES_MAX: usize = 64;
 
-/// A response that has sent nothing for this long can lose its slot.
-const STALL_DURATION_MIN: Duration = Duration::from_millis(500);
+/// A response that is idle for this long can lose its slot.
+const IDLE_DURATION_MAX: Duration = Duration::from_secs(2);
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Separate limits, so that no number of reads of older blocks delays the newest one.
 #[derive(Default)]
-pub(super) struct ResponseSlots(Mutex<Vec<Weak<ResponseSlot>>>);
+pub(super) struct ResponseSlots {
+    newest_block: SlotPool,
+    older_blocks: SlotPool,
+}
+
+struct SlotPool {
+    permits: Arc<Semaphore>,
+    /// The lock is fair, and only the first waiting request holds it.
+    slots: tokio::sync::Mutex<Vec<Weak<ResponseSlot>>>,
+}
 
 /// The slot is free again when this is dropped.
 pub(super) struct ResponseSlot {
-    progressed_at: Mutex<Instant>,
+    /// `None` while the response waits for the relay.
+    idle_since: Mutex<Option<Instant>>,
     closer: ConnectionCloser,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl ResponseSlot {
-    pub(super) fn record_progress(&self) {
-        *self.progressed_at.lock() = Instant::now();
+    /// Records that the response waits for the relay, which is never a reason to close it.
+    pub(super) fn mark_busy(&self) {
+        *self.idle_since.lock() = None;
+    }
+
+    /// Records that the response waits for its client, or for bytes that it has not promised.
+    pub(super) fn mark_idle(&self) {
+        *self.idle_since.lock() = Some(Instant::now());
     }
 }
 
 impl ResponseSlots {
-    /// Waits until a response ends or stalls. `closer` ends the new response if it loses its slot.
-    pub(super) async fn acquire_slot(&self, closer: ConnectionCloser) -> Arc<ResponseSlot> {
-        let slot = Arc::new(ResponseSlot { progressed_at: Mutex::new(Instant::now()), closer });
-        while !self.try_insert(&slot) {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-        slot.record_progress();
+    /// Waits for a slot, which starts as busy. `closer` ends the response if it loses the slot.
+    pub(super) async fn acquire_slot(
+        &self,
+        is_newest_block: bool,
+        closer: ConnectionCloser,
+    ) -> Arc<ResponseSlot> {
+        let pool = if is_newest_block { &self.newest_block } else { &self.older_blocks };
+        let mut slots = pool.slots.lock().await;
+        let _permit = loop {
+            match timeout(IDLE_CHECK_INTERVAL, pool.permits.clone().acquire_owned()).await {
+                Ok(permit) => break permit.expect("the semaphore is never closed"),
+                Err(_) => close_longest_idle_response(&slots),
+            }
+        };
+        let slot = Arc::new(ResponseSlot { idle_since: Mutex::new(None), closer, _permit });
+        slots.retain(|slot| slot.strong_count() > 0);
+        slots.push(Arc::downgrade(&slot));
         slot
     }
+}
 
-    fn try_insert(&self, new_slot: &Arc<ResponseSlot>) -> bool {
-        let mut slots = self.0.lock();
-        slots.retain(|slot| slot.strong_count() > 0);
-        if slots.len() == RESPONSES_MAX {
-            let live_slots =
-                slots.iter().enumerate().filter_map(|(index, slot)| Some((index, slot.upgrade()?)));
-            let Some((index, stalled)) = live_slots
-                .min_by_key(|(_, slot)| *slot.progressed_at.lock())
-                .filter(|(_, slot)| slot.progressed_at.lock().elapsed() >= STALL_DURATION_MIN)
-            else {
-                return false;
-            };
-            stalled.closer.close_connection();
-            slots.swap_remove(index);
-        }
-        slots.push(Arc::downgrade(new_slot));
-        true
+impl Default for SlotPool {
+    fn default() -> Self {
+        Self { permits: Arc::new(Semaphore::new(RESPONSES_MAX)), slots: Default::default() }
+    }
+}
+
+fn close_longest_idle_response(slots: &[Weak<ResponseSlot>]) {
+    let idle_slots = slots.iter().filter_map(Weak::upgrade).filter_map(|slot| {
+        let idle_since = *slot.idle_since.lock();
+        idle_since.map(|idle_since| (idle_since, slot))
+    });
+    if let Some((idle_since, slot)) = idle_slots.min_by_key(|(idle_since, _)| *idle_since)
+        && idle_since.elapsed() >= IDLE_DURATION_MAX
+    {
+        slot.closer.close_connection();
     }
 }
 
@@ -70,16 +101,31 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn closes_only_the_longest_stalled_response_at_the_limit() {
+    #[tokio::test(start_paused = true)]
+    async fn closes_only_the_longest_idle_response_and_never_a_busy_one() {
         let (slots, mut held) = (ResponseSlots::default(), Vec::new());
+        let acquire_slot = |is_newest_block| {
+            let slot = slots.acquire_slot(is_newest_block, ConnectionCloser::default());
+            timeout(10 * IDLE_DURATION_MAX, slot)
+        };
         for _ in 0..RESPONSES_MAX {
-            held.push(slots.acquire_slot(ConnectionCloser::default()).await);
+            held.push(acquire_slot(false).await.unwrap());
         }
-        *held[7].progressed_at.lock() -= 10 * STALL_DURATION_MIN;
-        let _new_slot = slots.acquire_slot(ConnectionCloser::default()).await;
-        let is_closed =
-            |index: &usize| held[*index].closer.wait_for_close().now_or_never().is_some();
-        assert_eq!((0..RESPONSES_MAX).filter(is_closed).collect::<Vec<_>>(), [7]);
+        let list_closed_indexes = |held: &[Arc<ResponseSlot>]| {
+            let is_closed =
+                |index: &usize| held[*index].closer.wait_for_close().now_or_never().is_some();
+            (0..RESPONSES_MAX).filter(is_closed).collect::<Vec<_>>()
+        };
+        assert!(acquire_slot(false).await.is_err());
+        assert!(list_closed_indexes(&held).is_empty());
+        assert!(acquire_slot(true).await.is_ok());
+
+        held[7].mark_idle();
+        tokio::time::sleep(IDLE_CHECK_INTERVAL).await;
+        held[3].mark_idle();
+        assert!(acquire_slot(false).await.is_err());
+        assert_eq!(list_closed_indexes(&held), [7]);
+        held.remove(7);
+        assert!(acquire_slot(false).await.is_ok());
     }
 }

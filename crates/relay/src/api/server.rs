@@ -32,6 +32,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The kernel ends a connection whose client has taken no byte for this long.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Bounds the kernel's memory for a slow client, and the bytes that it must read to show progress.
+const UNSENT_BYTES_MAX: u32 = 512 << 10;
+
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A drain fills its connection's buffer, and needs no token. Beyond this many, the connection closes.
 static DRAIN_SLOTS: Semaphore = Semaphore::const_new(16);
@@ -57,6 +60,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     // local transfer with timers (`journal/daemon-cpu.md`). The status warns if it is refused.
     let _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
     socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_STALL_TIMEOUT))?;
     socket.bind(address)?;
     socket.listen(CONNECTIONS_MAX as u32)

@@ -34,22 +34,38 @@ struct WitnessReader {
     api: Arc<Api>,
     block: BlockId,
     commitment: Commitment,
+    is_streamed: bool,
     deadline: Instant,
     next_index: u32,
     batch: VecDeque<VerifiedChunk>,
     slot: Arc<ResponseSlot>,
 }
 
+/// Keeps the slot until the connection's buffer is empty.
+struct LastChunk {
+    chunk: VerifiedChunk,
+    _slot: Arc<ResponseSlot>,
+}
+
+impl AsRef<[u8]> for LastChunk {
+    fn as_ref(&self) -> &[u8] {
+        self.chunk.get_bytes()
+    }
+}
+
 /// Returns the bytes of `commitment`. An error in the stream aborts the response.
 pub(super) fn create_witness_body(
     api: Arc<Api>,
     commitment: Commitment,
+    is_streamed: bool,
     deadline: Instant,
     slot: Arc<ResponseSlot>,
 ) -> Body {
     let block = BlockId::from(&commitment);
     let batch = VecDeque::new();
-    let reader = WitnessReader { api, block, commitment, deadline, next_index: 0, batch, slot };
+    let reader =
+        WitnessReader { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot };
+    reader.slot.mark_idle();
     Body::from_stream(futures_util::stream::try_unfold(reader, async |mut reader| {
         reader.read_bytes().await.map(|bytes| bytes.map(|bytes| (bytes, reader)))
     }))
@@ -59,16 +75,18 @@ impl WitnessReader {
     async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
         let chunk_count = self.commitment.get_chunk_count();
         while self.batch.is_empty() && self.next_index < chunk_count {
+            self.slot.mark_busy();
             self.api.apply_read_priority(self.block, self.next_index).await;
             self.batch = self.fetch_batch().await?.into();
-            self.slot.record_progress();
+            self.slot.mark_idle();
         }
         let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
         self.next_index += 1;
-        if self.next_index == chunk_count {
-            self.api.record_read_completion(self.block);
+        if self.next_index < chunk_count {
+            return Ok(Some(chunk.get_bytes().clone()));
         }
-        Ok(Some(chunk.get_bytes().clone()))
+        self.api.record_read_completion(self.block);
+        Ok(Some(Bytes::from_owner(LastChunk { chunk, _slot: self.slot.clone() })))
     }
 
     /// Returns the chunks from `next_index` on, or none if the call must be repeated.
@@ -93,8 +111,14 @@ impl WitnessReader {
                 if state != WitnessState::Downloading {
                     demand();
                 }
+                if self.is_streamed {
+                    self.slot.mark_idle();
+                }
                 let deadline = self.deadline.max(Instant::now() + CHUNK_WAIT_MIN);
-                api.wait_for_block(block, Interest::Chunks, deadline, query, demand).await
+                let chunks = api.wait_for_block(block, Interest::Chunks, deadline, query, demand);
+                let chunks = chunks.await;
+                self.slot.mark_busy();
+                chunks
             }
             chunks => chunks,
         };
