@@ -123,7 +123,7 @@ def draw_host_blocks(axes: Axes, rows: Rows) -> None:
 
 def draw_cases(axes: Axes, rows: Rows) -> None:
     """Draws the cases on the reference network; the others have other node counts or sizes."""
-    draw_bars(axes, [row for row in rows if row["label"] == "reference" or row["label"].startswith("hard/")])
+    draw_bars(axes, [row for row in rows if not row["label"].startswith("hosts/")])
     axes.set_title("Faults and hard cases (simulated, 1,000 nodes)")
 
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::ScenarioError;
+use crate::inheritance::load_table;
 
 /// A scenario as written. [`crate::Plan::resolve`] validates the values.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,10 +42,10 @@ impl Scenario {
             .map_err(|error| ScenarioError::Syntax(error.to_string()))
     }
 
+    /// Reads a file, which may name another file in `extends`.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|source| ScenarioError::Read { path: path.to_owned(), source })?;
-        Self::parse(&text)
+        (load_table(path)?.try_into())
+            .map_err(|error| ScenarioError::Syntax(format!("{}: {error}", path.display())))
     }
 
     /// Returns text that [`Scenario::parse`] turns into an equal scenario.

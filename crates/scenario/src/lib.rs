@@ -12,6 +12,7 @@ mod disruption;
 mod error;
 mod file;
 mod floor;
+mod inheritance;
 mod keys;
 mod network;
 mod plan;

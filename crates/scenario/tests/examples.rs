@@ -2,9 +2,10 @@ use std::path::Path;
 
 use witness_scenario::{Observations, Plan, Scenario};
 
-/// Checks every file under `directory`, and returns their count.
+/// Checks every file under `directory` but the network definitions, and returns their count.
 fn check_directory(directory: &Path) -> usize {
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| !path.ends_with("networks"));
     paths.map(|path| if path.is_dir() { check_directory(&path) } else { check_file(&path) }).sum()
 }
 

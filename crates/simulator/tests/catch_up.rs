@@ -10,7 +10,7 @@ use witness_simulator::run_scenario;
 #[test]
 fn only_the_reader_fetches_an_evicted_body_that_a_neighbor_holds() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let scenario = Scenario::load(&root.join("scenarios/independent/evicting-readers.toml"));
+    let scenario = Scenario::load(&root.join("scenarios/processes/evicting-readers.toml"));
     let history = run_scenario(&Plan::resolve(scenario.unwrap()).unwrap()).unwrap();
     let report = check_history(&history).unwrap();
     assert_eq!(report.violations, []);

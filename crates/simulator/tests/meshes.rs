@@ -1,4 +1,4 @@
-//! The files in `scenarios/mesh`, at full witness size and with fewer nodes.
+//! Variants of `scenarios/mesh/trickle.toml`, at full witness size and with fewer nodes.
 
 use std::path::Path;
 
@@ -6,17 +6,34 @@ use witness_checker::{Report, check_history};
 use witness_scenario::{AdversaryKind, FaultKind, Plan, Scenario, TopologyKind};
 use witness_simulator::run_scenario;
 
-fn load_mesh(name: &str, node_divisor: usize, block_count: usize) -> Scenario {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh");
-    let mut scenario = Scenario::load(&directory.join(name)).unwrap();
+fn load_mesh(variant: &str, node_divisor: usize, block_count: usize) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh/trickle.toml");
+    let mut scenario = Scenario::load(&path).unwrap();
+    let sections = match variant {
+        "pause" => "faults = [{ kind = 'pause', at_ms = 250, nodes.fraction = 0.2 }]",
+        "withhold" => "adversaries = [{ kind = 'withhold', nodes.fraction = 0.2 }]",
+        "trickle" => "adversaries = [{ kind = 'trickle', mbit = 10, nodes.fraction = 0.2 }]",
+        "packet-loss" => {
+            scenario.links.iter_mut().for_each(|link| link.loss_percent = 0.1);
+            ""
+        }
+        _ => panic!("unknown variant {variant}"),
+    };
+    let sections = Scenario::parse(&format!("chain = {{}}\ngroups = []\n{sections}")).unwrap();
+    (scenario.faults, scenario.adversaries) = (sections.faults, sections.adversaries);
     scenario.groups.iter_mut().for_each(|group| group.node_count /= node_divisor);
     scenario.chain.block_count = block_count;
     scenario
 }
 
 /// Loads a mesh whose only producer is in Tokyo, far from most nodes.
-fn load_distant_mesh(name: &str, node_divisor: usize, block_count: usize, seed: u64) -> Scenario {
-    let mut scenario = load_mesh(name, node_divisor, block_count);
+fn load_distant_mesh(
+    variant: &str,
+    node_divisor: usize,
+    block_count: usize,
+    seed: u64,
+) -> Scenario {
+    let mut scenario = load_mesh(variant, node_divisor, block_count);
     scenario.seed = seed;
     scenario.chain.producer_regions = Some(vec!["tokyo".to_owned()]);
     scenario.chain.rotation_block_count = 4;
@@ -33,8 +50,8 @@ fn assert_block_within(report: &Report, block_index: usize, limit_ms: f64) {
 }
 
 /// Simulates two blocks, and asserts that they are due and keep every promise.
-fn check_mesh(name: &str) -> Report {
-    let report = simulate_scenario(load_mesh(name, 5, 2));
+fn check_mesh(variant: &str) -> Report {
+    let report = simulate_scenario(load_mesh(variant, 5, 2));
     assert_eq!(report.violations, []);
     assert!(report.blocks.iter().all(|block| block.due_node_count > 0));
     let download_ratio = report.usage.download_ratio.unwrap();
@@ -49,33 +66,33 @@ fn assert_recovery(report: &Report) {
 
 #[test]
 fn trees_route_around_paused_nodes() {
-    assert_recovery(&check_mesh("pause.toml"));
+    assert_recovery(&check_mesh("pause"));
 }
 
 #[test]
 fn trees_route_around_withholding_nodes() {
-    assert_recovery(&check_mesh("withhold.toml"));
+    assert_recovery(&check_mesh("withhold"));
 }
 
 #[test]
 fn trees_route_around_trickling_nodes() {
-    assert_recovery(&check_mesh("trickle.toml"));
+    assert_recovery(&check_mesh("trickle"));
 }
 
 #[test]
 fn packet_loss_is_not_taken_for_failure() {
-    check_mesh("packet-loss.toml");
+    check_mesh("packet-loss");
 }
 
 #[test]
 fn first_block_with_trickling_nodes_near_the_producer_is_on_time() {
-    let report = simulate_scenario(load_distant_mesh("trickle.toml", 2, 1, 7));
+    let report = simulate_scenario(load_distant_mesh("trickle", 2, 1, 7));
     assert_eq!(report.violations, []);
 }
 
 #[test]
 fn first_block_with_corrupting_nodes_has_a_margin() {
-    let mut scenario = load_distant_mesh("trickle.toml", 2, 1, 1);
+    let mut scenario = load_distant_mesh("trickle", 2, 1, 1);
     (scenario.adversaries[0].kind, scenario.adversaries[0].mbit) =
         (AdversaryKind::CorruptChunks, None);
     assert_block_within(&simulate_scenario(scenario), 0, 1280.0);
@@ -83,14 +100,14 @@ fn first_block_with_corrupting_nodes_has_a_margin() {
 
 #[test]
 fn stall_detection_and_shortcuts_bypass_parents_at_a_tenth_of_the_link_rate() {
-    let mut scenario = load_distant_mesh("trickle.toml", 2, 1, 5);
+    let mut scenario = load_distant_mesh("trickle", 2, 1, 5);
     scenario.adversaries[0].mbit = Some(100.0);
     assert_block_within(&simulate_scenario(scenario), 0, 1270.0);
 }
 
 #[test]
 fn warm_up_lets_one_long_connection_carry_a_whole_copy() {
-    let mut scenario = load_distant_mesh("pause.toml", 1, 1, 1);
+    let mut scenario = load_distant_mesh("pause", 1, 1, 1);
     scenario.faults.clear();
     scenario.groups.iter_mut().for_each(|group| group.node_count = 1);
     scenario.groups.retain(|group| ["frankfurt", "tokyo"].contains(&group.region.as_str()));
@@ -102,7 +119,7 @@ fn warm_up_lets_one_long_connection_carry_a_whole_copy() {
 
 #[test]
 fn restarted_nodes_use_all_peers_once_their_connections_are_warm() {
-    let mut scenario = load_distant_mesh("pause.toml", 4, 4, 3);
+    let mut scenario = load_distant_mesh("pause", 4, 4, 3);
     scenario.topology.degree = Some(10);
     scenario.faults[0].kind = FaultKind::CrashWipe;
     scenario.faults[0].duration_ms = Some(3000);

@@ -149,7 +149,7 @@ fn list_scenario_files(directory: &Path) -> Vec<PathBuf> {
         |path: PathBuf| if path.is_dir() { list_scenario_files(&path) } else { vec![path] };
     let paths =
         std::fs::read_dir(directory).unwrap().flat_map(|entry| list_files(entry.unwrap().path()));
-    paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect()
+    paths.filter(|path| path.parent().is_some_and(|it| !it.ends_with("networks"))).collect()
 }
 
 /// The full sizes are benchmarks. Here a run has at most 8 nodes a group and 4 blocks of 1 MiB.
