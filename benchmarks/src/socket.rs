@@ -1,9 +1,15 @@
 //! TCP tuning.
 
 use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
 
+use anyhow::{Context, Result};
 use socket2::SockRef;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+const DIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, clap::Args)]
 pub struct SocketOptions {
@@ -19,8 +25,30 @@ pub struct SocketOptions {
 }
 
 impl SocketOptions {
+    /// Accepted connections inherit the options, and have their receive buffer in the handshake.
+    pub fn listen(&self, address: SocketAddr) -> Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        self.configure_socket(&SockRef::from(&socket))?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(socket.listen(1024)?)
+    }
+
+    /// Dials until `address` accepts.
+    pub async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        loop {
+            match TcpStream::connect(address).await {
+                Ok(stream) => return self.configure_stream(&stream).map(|()| stream),
+                Err(_) => sleep(DIAL_RETRY_DELAY).await,
+            }
+        }
+    }
+
     pub fn configure_stream(&self, stream: &TcpStream) -> io::Result<()> {
-        let socket = SockRef::from(stream);
+        self.configure_socket(&SockRef::from(stream))
+    }
+
+    fn configure_socket(&self, socket: &SockRef<'_>) -> io::Result<()> {
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_notsent_lowat(u32::from(self.unsent_limit_kib) << 10)?;
         if self.socket_buffer_kib > 0 {

@@ -7,17 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::{Parser, value_parser};
 use libp2p::futures::future::try_join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};
 use witness_benchmarks::{Recorder, RunOptions, SocketOptions};
-
-const DIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Distributes whole witnesses down a tree, with execution at each hop.
 #[derive(Parser)]
@@ -60,8 +58,7 @@ async fn main() -> Result<()> {
         };
         recorder.measure_run(node).await
     } else {
-        let listener =
-            TcpListener::bind(run.get_listen_address()).await.context("cannot listen on --port")?;
+        let listener = options.socket.listen(run.get_listen_address())?;
         let roots = witnesses.map(|witness| blake3::hash(&witness)).collect();
         run.ensure_before_start()?;
         let download = download(&options, listener, roots, &recorder, sender);
@@ -97,7 +94,6 @@ async fn download(
     let mut streams = BTreeMap::new();
     for _ in 0..options.connection_count {
         let (mut stream, _) = listener.accept().await?;
-        options.socket.configure_stream(&stream)?;
         streams.insert(stream.read_u8().await?, stream);
     }
     for (block_index, root) in (0..).zip(roots) {
@@ -152,13 +148,7 @@ async fn connect_child(
     segment_index: u8,
 ) -> Result<mpsc::Sender<Bytes>> {
     let address = options.run.resolve_address(child_index)?;
-    let mut stream = loop {
-        match TcpStream::connect(address).await {
-            Ok(stream) => break stream,
-            Err(_) => sleep(DIAL_RETRY_DELAY).await,
-        }
-    };
-    options.socket.configure_stream(&stream)?;
+    let mut stream = options.socket.connect(address).await?;
     stream.write_u8(segment_index).await?;
     let (queue, mut receiver) = mpsc::channel::<Bytes>(options.run.block_count as usize);
     tokio::spawn(async move {
