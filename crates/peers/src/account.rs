@@ -1,0 +1,142 @@
+//! The budgets, ban and totals of one identity. They survive reconnects.
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::{FrameClass, KIB, SECOND_US, Timestamp, TokenBucket};
+
+use crate::PeerCounters;
+use crate::limits::*;
+
+/// What a handshake costs the peer, which can cause one by dialing or by closing.
+const HANDSHAKE_COST_BYTES: u64 = 8 * KIB;
+/// The share of the wasted budget that may be outstanding. A peer that wastes all of its credit,
+/// as a producer does with one bad block, keeps enough to earn more with its next block.
+const CREDIT_PERCENT: u64 = 80;
+/// A peer floods if it sends useless bytes while this share of their budget is used.
+const FLOODING_PERCENT: u64 = 50;
+/// How long a peer is out of good standing after a flood, and after an offense.
+const FLOODING_US: u64 = 5 * SECOND_US;
+const OFFENDING_US: u64 = 30 * SECOND_US;
+/// An offense other than an invalid chunk costs this many times its length, so that the second
+/// full frame bans.
+const OFFENSE_COST_FACTOR: u64 = 8;
+/// The first ban. Each further one doubles, up to `BAN_LEVEL_MAX` times.
+const BAN_US: u64 = 2 * SECOND_US;
+const BAN_LEVEL_MAX: u32 = 8;
+/// A ban that starts this long after the end of the previous one lasts `BAN_US` again.
+const BAN_RESET_US: u64 = 600 * SECOND_US;
+
+#[derive(Debug, Default)]
+pub(crate) struct Account {
+    control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
+    useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
+    wasted: TokenBucket<WASTED_BURST_BYTES, WASTED_BYTES_PER_S>,
+    invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
+    /// Pays for wasted bytes before `wasted` does.
+    earned_bytes: u64,
+    in_good_standing_from: Timestamp,
+    banned_until: Timestamp,
+    ban_level: u32,
+    counters: PeerCounters,
+}
+
+impl Account {
+    pub fn charge_handshake(&mut self, now: Timestamp) {
+        self.useless.charge(now, HANDSHAKE_COST_BYTES);
+    }
+
+    pub fn charge_frame(&mut self, now: Timestamp, len: u64, class: FrameClass) {
+        match class {
+            FrameClass::Useful => {}
+            FrameClass::Control if self.control.try_charge(now, len) => {}
+            FrameClass::Control | FrameClass::Useless => {
+                self.counters.useless_bytes_received += len;
+                self.useless.charge(now, len);
+                if self.useless.get_used_percent(now) >= FLOODING_PERCENT {
+                    self.suspend_standing(self.useless.get_debt_end().max(now) + FLOODING_US);
+                }
+            }
+            FrameClass::Wasted => {
+                self.counters.wasted_bytes_received += len;
+                self.charge_wasted(now, len);
+            }
+        }
+    }
+
+    fn charge_wasted(&mut self, now: Timestamp, len: u64) {
+        self.wasted.charge(now, len.saturating_sub(self.earned_bytes));
+        self.earned_bytes = self.earned_bytes.saturating_sub(len);
+    }
+
+    fn suspend_standing(&mut self, until: Timestamp) {
+        self.in_good_standing_from = self.in_good_standing_from.max(until);
+    }
+
+    pub fn record_useful_chunk(&mut self, len: u64) {
+        self.counters.useful_bytes_received += len;
+        self.earned_bytes = (self.earned_bytes + len / 2).min(EARNED_BYTES_MAX);
+    }
+
+    pub fn record_sent_chunk(&mut self, len: u64) {
+        self.counters.chunk_bytes_sent += len;
+    }
+
+    /// Charges an offense, and bans the identity if that exhausts its invalid budget.
+    pub fn charge_offense(&mut self, now: Timestamp, len: u64, is_invalid_chunk: bool) {
+        self.counters.penalty_count += 1;
+        self.counters.invalid_bytes_received += len;
+        self.suspend_standing(now + OFFENDING_US);
+        let cost = if is_invalid_chunk {
+            self.charge_wasted(now, len);
+            len
+        } else {
+            self.useless.charge(now, len);
+            len * OFFENSE_COST_FACTOR
+        };
+        self.invalid.charge(now, cost.max(CHUNK_LEN as u64));
+        if self.invalid.get_debt_end() > now {
+            if now > self.banned_until + BAN_RESET_US {
+                self.ban_level = 0;
+            }
+            self.banned_until = now + (BAN_US << self.ban_level);
+            self.ban_level = (self.ban_level + 1).min(BAN_LEVEL_MAX);
+            self.counters.ban_count += 1;
+        }
+    }
+
+    pub fn get_credit_bytes(&self, now: Timestamp) -> u64 {
+        (self.wasted.get_balance(now) + self.earned_bytes) * CREDIT_PERCENT / 100
+    }
+
+    /// Returns the time before which nothing may be read from this identity.
+    pub fn get_debt_end(&self) -> Timestamp {
+        self.useless.get_debt_end()
+    }
+
+    pub fn get_ban_end(&self) -> Timestamp {
+        self.banned_until
+    }
+
+    pub fn is_in_good_standing(&self, now: Timestamp) -> bool {
+        now >= self.in_good_standing_from
+    }
+
+    pub fn get_counters(&self) -> PeerCounters {
+        self.counters
+    }
+}
+
+impl std::ops::Add for PeerCounters {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            penalty_count: self.penalty_count + other.penalty_count,
+            ban_count: self.ban_count + other.ban_count,
+            useful_bytes_received: self.useful_bytes_received + other.useful_bytes_received,
+            wasted_bytes_received: self.wasted_bytes_received + other.wasted_bytes_received,
+            useless_bytes_received: self.useless_bytes_received + other.useless_bytes_received,
+            invalid_bytes_received: self.invalid_bytes_received + other.invalid_bytes_received,
+            chunk_bytes_sent: self.chunk_bytes_sent + other.chunk_bytes_sent,
+        }
+    }
+}

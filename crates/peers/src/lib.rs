@@ -1,0 +1,36 @@
+//! Whom a node admits and dials, and how much each peer may cost it (promises P2 and P5).
+//!
+//! [`Peers`] is the entry point. It does no I/O, and knows neither a topology nor the speed of a
+//! peer. The rules:
+//!
+//! - An identity is admitted if it is configured, or listed in the previous, the active or a
+//!   pending roster. It has at most one connection, so no group of peers can take another's slot.
+//! - Budgets belong to the identity and survive reconnects.
+//! - Useless traffic, which an honest peer can cause, pauses reads. Wasted traffic, which this
+//!   node's own credit allowed, only withholds new credit. Neither disconnects.
+//! - Only [`Peers::record_offense`] penalizes.
+
+#![forbid(unsafe_code)]
+
+mod account;
+mod accounts;
+mod admission;
+mod connection;
+mod connections;
+mod dialer;
+mod interface;
+mod limits;
+mod peers;
+mod roster;
+mod rosters;
+
+pub use interface::{
+    CloseReason, Output, PeerAddress, PeerCounters, PeerRole, PeerSummary, PeersConfig,
+};
+pub use limits::{
+    DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, INBOUND_CONNECTIONS_MAX, PENDING_ROSTERS_MAX,
+    ROSTER_NODES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
+};
+pub use peers::Peers;
+pub use roster::{IndexCache, Roster, RosterError, RosterNode, is_valid_address};
+pub use rosters::{Rosters, StoredRosters};

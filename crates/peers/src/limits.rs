@@ -1,0 +1,50 @@
+//! The bounds on rosters, connections and a peer's traffic, with the behavior at each limit.
+
+use std::ops::RangeInclusive;
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::{KIB, MIB};
+
+/// A larger roster is refused.
+pub const ROSTER_NODES_MAX: usize = 20_000;
+/// Rosters whose `effective_height` has not come. A further one is refused.
+pub const PENDING_ROSTERS_MAX: usize = 8;
+/// The highest witness limit that can be configured.
+pub const WITNESS_MIB_MAX: u64 = 4096;
+pub const DEFAULT_MAX_WITNESS_BYTES: u64 = 128 * MIB;
+/// One terabit per second. A higher value is in another unit, and is refused.
+pub const UPLINK_MBIT_MAX: u32 = 1_000_000;
+pub const DEFAULT_DEADLINE_MS: u32 = 1500;
+pub const DEADLINE_MS_RANGE: RangeInclusive<u32> = 100..=600_000;
+pub const REGION_LEN_MAX: usize = 64;
+
+/// Inbound connections of roster nodes that are no targets. A further one evicts one of them. A
+/// roster of up to this many nodes never reaches it.
+pub const INBOUND_CONNECTIONS_MAX: usize = 1024;
+/// Admissions of observers, whose identities cost nothing. At zero, an observer is refused.
+pub const OBSERVER_BURST_CONNECTIONS: u64 = 256;
+pub const OBSERVER_CONNECTIONS_PER_S: u64 = 1;
+/// Disconnected observers whose budgets are remembered. Beyond it, the oldest is forgotten.
+pub const FORMER_OBSERVERS_MAX: usize = 4096;
+
+/// Control frames: 100 a second of 200 bytes, with their TLS records. The excess is useless.
+pub const CONTROL_BURST_BYTES: u64 = 512 * KIB;
+pub const CONTROL_BYTES_PER_S: u64 = 24 * KIB;
+/// Useless frames, handshakes, and invalid frames outside any credit. At zero, reads pause.
+pub const USELESS_BURST_BYTES: u64 = 1536 * KIB;
+pub const USELESS_BYTES_PER_S: u64 = 16 * KIB;
+/// Late, duplicate and invalid chunks within credit. At zero, the peer gets no new credit.
+pub const WASTED_BURST_BYTES: u64 = 10 * MIB;
+pub const WASTED_BYTES_PER_S: u64 = 24 * KIB;
+/// What useful chunks can add to the wasted budget, at half of their length.
+pub const EARNED_BYTES_MAX: u64 = 8 * MIB;
+/// An offense costs at least one chunk. At zero, the peer is disconnected and banned.
+pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
+pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
+
+// Promise P5: at most 16 MiB in the first minute, and then 64 KiB/s.
+const _: () = {
+    let rate = CONTROL_BYTES_PER_S + USELESS_BYTES_PER_S + WASTED_BYTES_PER_S;
+    assert!(rate <= 64 * KIB);
+    assert!(CONTROL_BURST_BYTES + USELESS_BURST_BYTES + WASTED_BURST_BYTES + 60 * rate < 16 * MIB);
+};

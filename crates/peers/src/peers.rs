@@ -1,0 +1,543 @@
+//! Joins the rosters, the connections, the accounts and the dialer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use witness_commitment::PublicKey;
+use witness_primitives::{ConnectionId, FrameClass, PeerKey, SECOND_US, Timestamp};
+
+use crate::account::Account;
+use crate::accounts::Accounts;
+use crate::admission::Admission;
+use crate::connection::{Connection, Endpoint, Liveness};
+use crate::connections::Connections;
+use crate::dialer::Dialer;
+use crate::*;
+
+/// A longer time between two calls of `handle_timeout` means that this process was paused.
+const PAUSE_US: u64 = SECOND_US / 2;
+/// The dials that a pause of this process caused complete within this time after it.
+const RESUMPTION_US: u64 = 2 * SECOND_US;
+/// While this node is congested, silence counts at this fraction of its length.
+const CONGESTED_SILENCE_DIVISOR: u64 = 8;
+
+/// The peers of one node.
+///
+/// Call [`handle_timeout`](Self::handle_timeout) every 50 ms. After any call that takes `&mut self`,
+/// call [`poll_output`](Self::poll_output) until it returns `None`. `now` must not decrease.
+///
+/// A [`PeerKey`] is valid from [`add_connection`](Self::add_connection) until the `poll_output`
+/// after the one that returns its [`Output::Removed`]. `get_connection`, `get_identity`, `get_role`
+/// and `is_outbound` panic on an invalid key; all other methods ignore it.
+#[derive(Debug)]
+pub struct Peers {
+    identity: PublicKey,
+    rosters: Rosters,
+    admission: Admission,
+    connections: Connections,
+    accounts: Accounts,
+    dialer: Dialer,
+    outputs: VecDeque<Output>,
+    /// The key of the last `Output::Removed`, which the next poll frees.
+    removed_peer: Option<PeerKey>,
+    timeout_at: Timestamp,
+    resumed_at: Option<Timestamp>,
+    is_congested: bool,
+}
+
+/// Timers, outputs and rosters.
+impl Peers {
+    pub fn new(now: Timestamp, config: PeersConfig, stored: StoredRosters) -> Self {
+        let mut peers = Self {
+            identity: config.identity,
+            rosters: Rosters::new(stored, config.max_witness_bytes),
+            admission: Admission::new(&config),
+            connections: Connections::default(),
+            accounts: Accounts::default(),
+            dialer: Dialer::default(),
+            outputs: VecDeque::new(),
+            removed_peer: None,
+            timeout_at: now,
+            resumed_at: None,
+            is_congested: false,
+        };
+        if config.roster.is_some_and(|file| peers.rosters.insert_roster(file) == Ok(true)) {
+            peers.outputs.push_back(Output::Persist(peers.rosters.get_stored().clone()));
+        }
+        for identity in peers.admission.iter_configured() {
+            peers.dialer.add_target(identity, true, false);
+        }
+        peers.dial_targets(now);
+        peers
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        if let Some(peer) = self.removed_peer.take() {
+            self.connections.free_key(peer);
+        }
+        let output = self.outputs.pop_front()?;
+        if let Output::Removed(peer) = output {
+            self.removed_peer = Some(peer);
+        }
+        Some(output)
+    }
+
+    /// Closes idle connections, and dials the targets that are disconnected or silent.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.advance_clock(now);
+        let mut idle_peers = Vec::new();
+        for (peer, connection) in self.connections.iter_open_mut() {
+            if connection.is_idle(now) {
+                idle_peers.push(peer);
+            } else if connection.detect_silence(now) {
+                self.dialer.set_connected(connection.get_endpoint().identity, false);
+            }
+        }
+        for peer in idle_peers {
+            self.close_connection(peer, CloseReason::IdleTimeout);
+        }
+        self.dial_targets(now);
+    }
+
+    /// Excludes from every connection's silence the time that this node itself explains.
+    fn advance_clock(&mut self, now: Timestamp) {
+        let elapsed_us = now.saturating_sub(std::mem::replace(&mut self.timeout_at, now));
+        let excluded_us = if elapsed_us > PAUSE_US {
+            self.resumed_at = Some(now);
+            elapsed_us
+        } else if self.is_congested {
+            elapsed_us - elapsed_us / CONGESTED_SILENCE_DIVISOR
+        } else {
+            return;
+        };
+        for (_, connection) in self.connections.iter_open_mut() {
+            connection.exclude_silence(now, excluded_us);
+        }
+    }
+
+    /// Says whether frames wait in a queue on this node's own downlink, which explains silence.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
+    }
+
+    /// Returns when the latest pause of this process ended.
+    pub fn get_resume_time(&self) -> Option<Timestamp> {
+        self.resumed_at
+    }
+
+    pub fn get_rosters(&self) -> &Rosters {
+        &self.rosters
+    }
+
+    /// Returns true if this node has rosters and none lists it, so that roster nodes refuse it.
+    pub fn is_omitted_from_rosters(&self) -> bool {
+        self.rosters.get_latest().is_some() && self.rosters.find_node(&self.identity).is_none()
+    }
+
+    /// Applies a roster. One that a roster with a higher version supersedes is ignored.
+    pub fn update_roster(&mut self, roster: Arc<Roster>) -> Result<(), RosterError> {
+        roster.validate()?;
+        if self.rosters.insert_roster(roster)? {
+            self.apply_rosters();
+        }
+        Ok(())
+    }
+
+    /// Reports the height of a header, or the finalized height. A lower height is ignored.
+    pub fn set_height(&mut self, now: Timestamp, height: u64) {
+        if self.rosters.set_height(now, height) {
+            self.apply_rosters();
+        }
+    }
+
+    /// Reports the height of a new, live witness of a scheduled producer. A node without headers
+    /// follows roster changes by these heights.
+    pub fn record_witness_height(&mut self, now: Timestamp, height: u64) {
+        if self.rosters.record_witness_height(now, height) {
+            self.apply_rosters();
+        }
+    }
+
+    fn apply_rosters(&mut self) {
+        self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));
+        let targets = self.dialer.iter_targets();
+        for identity in targets.filter(|it| !self.may_dial(it)).collect::<Vec<_>>() {
+            self.dialer.remove_target(&identity);
+        }
+        for peer in self.iter_peers().collect::<Vec<_>>() {
+            match (self.get_role(peer), self.find_role(&self.get_identity(peer))) {
+                (old, new) if old == new => {}
+                (PeerRole::Observer, _) => self.close_connection(peer, CloseReason::Replaced),
+                _ => self.close_connection(peer, CloseReason::NotAdmitted),
+            }
+        }
+        let is_unlisted = |it: &PublicKey| {
+            self.find_role(it) == PeerRole::Observer && self.find_identity(it).is_none()
+        };
+        for identity in self.accounts.iter_identities().filter(is_unlisted).collect::<Vec<_>>() {
+            self.accounts.release_account(identity);
+        }
+        self.outputs.push_back(Output::RosterChanged);
+    }
+
+    fn find_role(&self, identity: &PublicKey) -> PeerRole {
+        self.admission.get_role(&self.rosters, identity)
+    }
+}
+
+/// Dialing.
+impl Peers {
+    /// Keeps this node connected to a roster node, until `remove_target`. Its connection is never
+    /// evicted. Does nothing if either of the two nodes is in no roster.
+    pub fn add_target(&mut self, now: Timestamp, identity: PublicKey) {
+        if self.may_dial(&identity) {
+            let connection =
+                self.find_identity(&identity).and_then(|it| self.connections.get_open(it));
+            let is_connected = connection.is_some_and(|it| it.get_liveness() != Liveness::Silent);
+            self.dialer.add_target(identity, false, is_connected);
+            self.dial_target(now, identity);
+        }
+    }
+
+    /// Stops dialing a roster node. Its connection stays open until `release_connection`.
+    pub fn remove_target(&mut self, identity: &PublicKey) {
+        self.dialer.remove_target(identity);
+    }
+
+    pub fn is_target(&self, identity: &PublicKey) -> bool {
+        self.dialer.is_target(identity)
+    }
+
+    /// Returns true if `identity` is banned, or a recent dial of it failed. A new dial may then be
+    /// delayed, so a strategy should prefer another node.
+    pub fn is_unreachable(&self, now: Timestamp, identity: &PublicKey) -> bool {
+        self.is_banned(now, identity) || self.dialer.has_failed(now, identity)
+    }
+
+    /// Returns true while the first dial of some target is unanswered.
+    pub fn is_first_dial_pending(&self) -> bool {
+        self.dialer.is_first_dial_pending()
+    }
+
+    pub fn handle_dial_failure(&mut self, now: Timestamp, identity: PublicKey) {
+        self.dialer.finish_dial(now, &identity);
+        let connection = self.find_identity(&identity).and_then(|it| self.connections.get_open(it));
+        if connection.is_none_or(|it| it.get_liveness() == Liveness::Silent) {
+            self.report_unreachable(identity);
+        }
+    }
+
+    fn report_unreachable(&mut self, identity: PublicKey) {
+        self.dialer.record_failure(&identity);
+        if self.dialer.is_target(&identity) {
+            self.outputs.push_back(Output::TargetUnreachable(identity));
+        }
+    }
+
+    fn may_dial(&self, identity: &PublicKey) -> bool {
+        *identity != self.identity
+            && self.find_role(identity) == PeerRole::Roster
+            && !self.is_omitted_from_rosters()
+    }
+
+    fn find_address(&self, identity: &PublicKey) -> Option<&str> {
+        let find_in_rosters = || Some(self.rosters.find_node(identity)?.address.as_str());
+        self.admission.find_configured_address(identity).or_else(find_in_rosters)
+    }
+
+    fn dial_targets(&mut self, now: Timestamp) {
+        for identity in self.dialer.list_unconnected() {
+            self.dial_target(now, identity);
+        }
+    }
+
+    fn dial_target(&mut self, now: Timestamp, identity: PublicKey) {
+        if !self.is_banned(now, &identity) && self.dialer.try_start_dial(now, identity) {
+            let address = self.find_address(&identity).expect("every target has an address");
+            self.outputs.push_back(Output::Dial { identity, address: address.to_owned() });
+        }
+    }
+}
+
+/// Connections.
+impl Peers {
+    /// Admits an authenticated connection, or emits its `Close` and returns `None`. An outbound
+    /// connection completes its `Dial`.
+    pub fn add_connection(
+        &mut self,
+        now: Timestamp,
+        id: ConnectionId,
+        identity: PublicKey,
+        is_outbound: bool,
+    ) -> Option<PeerKey> {
+        self.advance_clock(now);
+        let dialed_at = is_outbound.then(|| self.dialer.finish_dial(now, &identity)).flatten();
+        let role = self.find_role(&identity);
+        if let Err(reason) = self.admit_connection(now, &identity, role, is_outbound) {
+            self.outputs.push_back(Output::Close { connection: id, reason });
+            return None;
+        }
+        let old_peer = self.find_identity(&identity);
+        let old = old_peer.and_then(|peer| self.end_connection(peer, Some(CloseReason::Replaced)));
+        let account = self.accounts.open_account(identity);
+        let endpoint = Endpoint { id, identity, role, is_outbound, account };
+        let mut connection = Connection::new(now, endpoint);
+        if let (Some(old), Some(dialed_at)) = (old, dialed_at) {
+            connection.record_replacement(&old, dialed_at);
+        }
+        let peer = self.connections.insert_connection(connection);
+        self.dialer.set_connected(identity, true);
+        self.charge_account(now, peer, |account| account.charge_handshake(now));
+        Some(peer)
+    }
+
+    /// Decides on a new connection, and evicts another if a limit requires it.
+    fn admit_connection(
+        &mut self,
+        now: Timestamp,
+        identity: &PublicKey,
+        role: PeerRole,
+        is_outbound: bool,
+    ) -> Result<(), CloseReason> {
+        if *identity == self.identity {
+            return Err(CloseReason::OwnIdentity);
+        }
+        if role == PeerRole::Observer && (is_outbound || !self.admission.admits_observers()) {
+            return Err(CloseReason::NotAdmitted);
+        }
+        if self.is_banned(now, identity) {
+            return Err(CloseReason::Banned);
+        }
+        if let Some(old) = self.find_identity(identity).and_then(|it| self.connections.get_open(it))
+        {
+            let has_resumed = self.resumed_at.is_some_and(|at| now < at + RESUMPTION_US);
+            return old.check_replacement(now, &self.identity, is_outbound, has_resumed);
+        }
+        let evicted = match role {
+            PeerRole::Observer => {
+                self.admission.reserve_observer_slot(now, &self.connections, &self.accounts)?
+            }
+            PeerRole::Roster if !is_outbound && !self.is_target(identity) => {
+                self.admission.select_roster_eviction(&self.connections, &self.dialer)
+            }
+            PeerRole::Roster | PeerRole::Configured | PeerRole::Private => None,
+        };
+        if let Some(peer) = evicted {
+            self.close_connection(peer, CloseReason::ConnectionLimit);
+        }
+        Ok(())
+    }
+
+    /// Reports that the peer or the driver closed a connection. An unknown `id` is ignored.
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        let connection = self.find_connection(id).and_then(|peer| self.end_connection(peer, None));
+        if let Some(connection) = connection
+            && connection.get_endpoint().is_outbound
+            && connection.get_liveness() == Liveness::Unconfirmed
+        {
+            self.report_unreachable(connection.get_endpoint().identity);
+        }
+    }
+
+    /// Closes the connection of a roster node that is no target. Any other connection stays.
+    pub fn release_connection(&mut self, peer: PeerKey) {
+        let endpoint = self.connections.get_endpoint(peer);
+        if endpoint.is_some_and(|it| it.role == PeerRole::Roster && !self.is_target(&it.identity)) {
+            self.close_connection(peer, CloseReason::Unneeded);
+        }
+    }
+
+    fn close_connection(&mut self, peer: PeerKey, reason: CloseReason) {
+        self.end_connection(peer, Some(reason));
+    }
+
+    fn end_connection(&mut self, peer: PeerKey, reason: Option<CloseReason>) -> Option<Connection> {
+        let connection = self.connections.close_connection(peer)?;
+        let Endpoint { id, identity, role, .. } = *connection.get_endpoint();
+        self.outputs.extend(reason.map(|reason| Output::Close { connection: id, reason }));
+        self.outputs.push_back(Output::Removed(peer));
+        self.dialer.set_connected(identity, false);
+        if role == PeerRole::Observer {
+            self.accounts.release_account(identity);
+        }
+        Some(connection)
+    }
+
+    /// Notes that a frame arrived. Each end must send one at least every second.
+    pub fn record_frame(&mut self, now: Timestamp, peer: PeerKey) {
+        let Some(connection) = self.connections.get_open_mut(peer) else { return };
+        let Some(liveness) = connection.record_frame(now) else { return };
+        let identity = connection.get_endpoint().identity;
+        self.dialer.set_connected(identity, true);
+        self.dialer.record_success(&identity);
+        if liveness == Liveness::Stable {
+            self.dialer.clear_attempts(&identity);
+        }
+    }
+
+    /// Returns the key of an open connection.
+    pub fn find_connection(&self, id: ConnectionId) -> Option<PeerKey> {
+        self.connections.find_id(id)
+    }
+
+    /// Returns the key of the open connection of `identity`.
+    pub fn find_identity(&self, identity: &PublicKey) -> Option<PeerKey> {
+        self.connections.find_identity(identity)
+    }
+
+    /// Iterates over the open connections.
+    pub fn iter_peers(&self) -> impl Iterator<Item = PeerKey> {
+        self.connections.iter_open().map(|(peer, _)| peer)
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.count_open()
+    }
+
+    fn get_endpoint(&self, peer: PeerKey) -> &Endpoint {
+        self.connections.get_endpoint(peer).expect("a PeerKey is not used after its Removed output")
+    }
+
+    pub fn get_connection(&self, peer: PeerKey) -> ConnectionId {
+        self.get_endpoint(peer).id
+    }
+
+    pub fn get_identity(&self, peer: PeerKey) -> PublicKey {
+        self.get_endpoint(peer).identity
+    }
+
+    pub fn get_role(&self, peer: PeerKey) -> PeerRole {
+        self.get_endpoint(peer).role
+    }
+
+    pub fn is_outbound(&self, peer: PeerKey) -> bool {
+        self.get_endpoint(peer).is_outbound
+    }
+}
+
+/// Budgets, offenses and reports.
+impl Peers {
+    /// Charges a frame that is no offense. `len` is its length on the wire, with its TLS record.
+    pub fn charge_frame(&mut self, now: Timestamp, peer: PeerKey, len: u64, class: FrameClass) {
+        if class != FrameClass::Useful {
+            self.charge_account(now, peer, |account| account.charge_frame(now, len, class));
+        }
+    }
+
+    /// Charges bytes that became no frame, such as one that a close cut short, as useless.
+    pub fn charge_discarded(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
+        if let Some(peer) = self.find_identity(identity) {
+            self.charge_frame(now, peer, len, FrameClass::Useless);
+        } else if let Some(account) = self.accounts.find_account_mut(identity) {
+            account.charge_frame(now, len, FrameClass::Useless);
+        }
+    }
+
+    /// Applies `charge` to the peer's account, and pauses reads while that is in debt.
+    fn charge_account(&mut self, now: Timestamp, peer: PeerKey, charge: impl FnOnce(&mut Account)) {
+        let Some(account) = self.get_account_mut(peer) else { return };
+        charge(account);
+        let debt_end = account.get_debt_end();
+        if let Some(connection) = self.connections.get_open_mut(peer)
+            && let Some(until) = connection.extend_pause(now, debt_end)
+        {
+            let connection = connection.get_endpoint().id;
+            self.outputs.push_back(Output::PauseReads { connection, until });
+        }
+    }
+
+    /// Notes a verified chunk of `len` bytes that this node lacked. It raises the peer's credit.
+    pub fn record_useful_chunk(&mut self, now: Timestamp, peer: PeerKey, len: u64) {
+        if let Some(connection) = self.connections.get_open_mut(peer) {
+            connection.record_useful_chunk(now);
+        }
+        self.charge_account(now, peer, |account| account.record_useful_chunk(len));
+    }
+
+    /// Counts a chunk of `len` bytes that was sent to the peer.
+    pub fn record_sent_chunk(&mut self, peer: PeerKey, len: u64) {
+        if let Some(account) = self.get_account_mut(peer) {
+            account.record_sent_chunk(len);
+        }
+    }
+
+    /// Penalizes the sender of a frame of `len` bytes that no honest node sends, and disconnects it
+    /// once its invalid budget is exhausted. No other function penalizes.
+    ///
+    /// Report one invalid chunk per peer and commitment, and the rest of that credit as
+    /// [`FrameClass::Wasted`]. A producer's relay then keeps its connection after a bad block.
+    pub fn record_offense(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        len: u64,
+        is_invalid_chunk: bool,
+    ) {
+        self.charge_account(now, peer, |account| {
+            account.charge_offense(now, len, is_invalid_chunk)
+        });
+        if self.get_account(peer).is_some_and(|account| now < account.get_ban_end()) {
+            self.close_connection(peer, CloseReason::Banned);
+        }
+    }
+
+    /// Returns how many chunk bytes this node may have outstanding as credit at the peer.
+    pub fn get_credit_bytes(&self, now: Timestamp, peer: PeerKey) -> u64 {
+        match self.get_account(peer) {
+            Some(it) if self.get_role(peer) != PeerRole::Observer => it.get_credit_bytes(now),
+            _ => 0,
+        }
+    }
+
+    /// Returns false while the peer floods, and for a while after an offense.
+    pub fn is_in_good_standing(&self, now: Timestamp, peer: PeerKey) -> bool {
+        self.get_account(peer).is_some_and(|account| account.is_in_good_standing(now))
+    }
+
+    fn is_banned(&self, now: Timestamp, identity: &PublicKey) -> bool {
+        self.accounts.find_account(identity).is_some_and(|account| now < account.get_ban_end())
+    }
+
+    fn get_account(&self, peer: PeerKey) -> Option<&Account> {
+        self.accounts.get_account(self.connections.get_endpoint(peer)?.account)
+    }
+
+    fn get_account_mut(&mut self, peer: PeerKey) -> Option<&mut Account> {
+        self.accounts.get_account_mut(self.connections.get_endpoint(peer)?.account)
+    }
+
+    /// Returns the totals of all identities.
+    pub fn sum_counters(&self) -> PeerCounters {
+        self.accounts.sum_counters()
+    }
+
+    /// Counts the other identities in the configuration and the active roster, up to `count_max`.
+    pub fn count_known_peers(&self, count_max: usize) -> usize {
+        let roster = self.rosters.get_active().filter(|_| !self.is_omitted_from_rosters());
+        let nodes = roster.into_iter().flat_map(|it| &it.nodes).take(count_max.saturating_add(1));
+        let mut identities: BTreeSet<_> = nodes.map(|node| node.identity).collect();
+        identities.extend(self.admission.iter_configured().chain(self.admission.iter_private()));
+        identities.remove(&self.identity);
+        identities.len().min(count_max)
+    }
+
+    /// Lists the identities that are connected, targets or private peers, and the admitted ones
+    /// that were connected before.
+    pub fn list_peers(&self) -> Vec<PeerSummary> {
+        let mut identities: BTreeSet<_> = self.accounts.iter_identities().collect();
+        identities.extend(self.dialer.iter_targets().chain(self.admission.iter_private()));
+        let build_summary = |identity| PeerSummary {
+            identity,
+            peer: self.find_identity(&identity),
+            role: self.find_role(&identity),
+            address: self.find_address(&identity).map(str::to_owned),
+            counters: self
+                .accounts
+                .find_account(&identity)
+                .map(Account::get_counters)
+                .unwrap_or_default(),
+        };
+        let summaries = identities.into_iter().map(build_summary);
+        summaries.filter(|it| it.peer.is_some() || it.role != PeerRole::Observer).collect()
+    }
+}

@@ -1,0 +1,161 @@
+//! The list of nodes in a managed topology.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::PublicKey;
+
+use crate::limits::*;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    pub version: u64,
+    /// The height from which this roster and its limits apply.
+    #[serde(default)]
+    pub effective_height: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_witness_mib: Option<u64>,
+    /// The time within which every node is to hold a published witness.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u32>,
+    pub nodes: Vec<RosterNode>,
+    /// Construct it with `Default::default()`.
+    #[serde(skip)]
+    pub index_cache: IndexCache,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RosterNode {
+    pub identity: PublicKey,
+    pub address: String,
+    /// Compared without regard to ASCII letter case.
+    pub region: String,
+    pub uplink_mbit: u32,
+    /// The signers whose witnesses enter the network at this node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub producers: Vec<PublicKey>,
+    /// Informational: a sentry's load is measured, not planned.
+    #[serde(default)]
+    pub private_peer_count: u32,
+}
+
+/// The index of each identity in `nodes`, computed once for all nodes that share the roster. A
+/// clone is empty, because the cloned roster may be edited.
+#[derive(Debug, Default)]
+pub struct IndexCache(OnceLock<BTreeMap<PublicKey, usize>>);
+
+impl Clone for IndexCache {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for IndexCache {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    #[error("the roster has {0} nodes; it must have 1 to {ROSTER_NODES_MAX}")]
+    NodeCount(usize),
+    #[error("identity {0} appears twice in the roster")]
+    DuplicateIdentity(PublicKey),
+    #[error("nodes {first} and {second} have the same address {address:?}")]
+    DuplicateAddress { first: PublicKey, second: PublicKey, address: String },
+    #[error("address {address:?} of node {identity} is not the host:port of a single host")]
+    InvalidAddress { identity: PublicKey, address: String },
+    #[error("region of node {0} must have 1 to {REGION_LEN_MAX} bytes and no control character")]
+    InvalidRegion(PublicKey),
+    #[error("uplink_mbit of node {identity} is {uplink_mbit}; it must be 1 to {UPLINK_MBIT_MAX}")]
+    Uplink { identity: PublicKey, uplink_mbit: u32 },
+    #[error("max_witness_mib is {0}; it must be 1 to {WITNESS_MIB_MAX}")]
+    WitnessLimit(u64),
+    #[error(
+        "deadline_ms is {0}; it must be {min} to {max}",
+        min = DEADLINE_MS_RANGE.start(),
+        max = DEADLINE_MS_RANGE.end()
+    )]
+    Deadline(u32),
+    #[error("roster version {0} is already in use with other content")]
+    Conflict(u64),
+    #[error("{PENDING_ROSTERS_MAX} rosters already wait for their effective_height")]
+    TooManyPending,
+}
+
+/// Returns `address` in a canonical form, if it is `host:port` or `[ipv6]:port` of a single host.
+fn normalize_address(address: &str) -> Option<String> {
+    if let Ok(mut socket_address) = address.parse::<SocketAddr>() {
+        let ip = socket_address.ip().to_canonical();
+        socket_address.set_ip(ip);
+        let is_group = ip.is_multicast() || matches!(ip, IpAddr::V4(ip) if ip.is_broadcast());
+        return (!is_group && !ip.is_unspecified() && socket_address.port() != 0)
+            .then(|| socket_address.to_string());
+    }
+    let (host, port) = address.rsplit_once(':')?;
+    let port = port.parse::<u16>().ok().filter(|port| *port != 0)?;
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+    // Resolvers read a name of digits and dots as an IPv4 address, and `0` as 0.0.0.0.
+    let is_numeric = host.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+    (host.len() <= 253 && !is_numeric && host.bytes().all(is_name_byte))
+        .then(|| format!("{}:{port}", host.trim_end_matches('.').to_ascii_lowercase()))
+}
+
+/// Returns true if `address` is `host:port` or `[ipv6]:port` of a single host, with a nonzero port.
+pub fn is_valid_address(address: &str) -> bool {
+    normalize_address(address).is_some()
+}
+
+impl Roster {
+    pub fn validate(&self) -> Result<(), RosterError> {
+        if !(1..=ROSTER_NODES_MAX).contains(&self.nodes.len()) {
+            return Err(RosterError::NodeCount(self.nodes.len()));
+        }
+        if let Some(mib) = self.max_witness_mib.filter(|mib| !(1..=WITNESS_MIB_MAX).contains(mib)) {
+            return Err(RosterError::WitnessLimit(mib));
+        }
+        if let Some(deadline_ms) = self.deadline_ms.filter(|ms| !DEADLINE_MS_RANGE.contains(ms)) {
+            return Err(RosterError::Deadline(deadline_ms));
+        }
+        let (mut indexes, mut addresses) = (BTreeMap::new(), BTreeMap::new());
+        for (index, node) in self.nodes.iter().enumerate() {
+            let RosterNode { identity, ref address, ref region, uplink_mbit, .. } = *node;
+            if indexes.insert(identity, index).is_some() {
+                return Err(RosterError::DuplicateIdentity(identity));
+            }
+            let Some(normalized) = normalize_address(address) else {
+                return Err(RosterError::InvalidAddress { identity, address: address.clone() });
+            };
+            if let Some(first) = addresses.insert(normalized, identity) {
+                let address = address.clone();
+                return Err(RosterError::DuplicateAddress { first, second: identity, address });
+            }
+            if !(1..=REGION_LEN_MAX).contains(&region.len()) || region.contains(char::is_control) {
+                return Err(RosterError::InvalidRegion(identity));
+            }
+            if !(1..=UPLINK_MBIT_MAX).contains(&uplink_mbit) {
+                return Err(RosterError::Uplink { identity, uplink_mbit });
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_deadline_ms(&self) -> u32 {
+        self.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS)
+    }
+
+    /// Returns the index of `identity` in `nodes`, which must not change after the first call.
+    pub fn find_index(&self, identity: &PublicKey) -> Option<usize> {
+        let build_indexes = || self.nodes.iter().map(|node| node.identity).zip(0..).collect();
+        self.index_cache.0.get_or_init(build_indexes).get(identity).copied()
+    }
+
+    pub fn find_node(&self, identity: &PublicKey) -> Option<&RosterNode> {
+        self.find_index(identity).map(|index| &self.nodes[index])
+    }
+}
