@@ -171,6 +171,8 @@ pub struct GroupSection {
     pub downlink_mbit: Option<f64>,
     /// The value in the roster, where it differs from `uplink_mbit`.
     pub claimed_uplink_mbit: Option<f64>,
+    /// Divides every CPU cost. Omitted: 1, the reference host.
+    pub cpu_speed: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub struct Node {
     pub downlink_mbit: Option<f64>,
     /// The `uplink_mbit` of the node's roster entry.
     pub roster_uplink_mbit: u32,
+    /// Index into [`Scenario::groups`].
+    pub group_index: usize,
     /// The Ed25519 secret key of the node's identity.
     pub identity_secret: [u8; 32],
     /// The Ed25519 secret key with which the node signs in its turns.
@@ -82,7 +84,7 @@ pub(crate) fn build_nodes(
     regions: &[String],
 ) -> Result<Vec<Node>, ScenarioError> {
     let mut nodes = Vec::with_capacity(scenario.get_node_count());
-    for group in &scenario.groups {
+    for (group_index, group) in scenario.groups.iter().enumerate() {
         let region_index = find_region(regions, &group.region);
         let roster_uplink_mbit = group.claimed_uplink_mbit.or(group.uplink_mbit);
         let roster_uplink_mbit = roster_uplink_mbit.unwrap_or(UNCAPPED_ROSTER_UPLINK_MBIT);
@@ -90,6 +92,7 @@ pub(crate) fn build_nodes(
             nodes.push(Node {
                 index,
                 region_index,
+                group_index,
                 uplink_mbit: group.uplink_mbit,
                 downlink_mbit: group.downlink_mbit,
                 roster_uplink_mbit: roster_uplink_mbit.ceil() as u32,

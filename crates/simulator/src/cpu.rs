@@ -3,16 +3,21 @@
 use crate::time::Nanos;
 
 /// The daemon's event loop: one thread that handles all peer traffic in FIFO order.
-#[derive(Default)]
 pub struct Cpu {
+    speed: f64,
     idle_at: Nanos,
     /// The sum of all charged costs.
     pub busy_time: Nanos,
 }
 
 impl Cpu {
+    pub fn new(speed: f64) -> Self {
+        Self { speed, idle_at: 0, busy_time: 0 }
+    }
+
     /// Charges a task that starts at `now` and takes `cost`. Returns when it completes.
     pub fn charge_task(&mut self, now: Nanos, cost: Nanos) -> Nanos {
+        let cost = (cost as f64 / self.speed) as Nanos;
         self.busy_time += cost;
         self.idle_at = self.idle_at.max(now) + cost;
         self.idle_at

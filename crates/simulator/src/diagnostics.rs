@@ -9,7 +9,6 @@ use witness_scenario::{Block, Effect, Fault};
 
 use crate::host::{BlockTimeline, Host};
 use crate::setup::Setup;
-use crate::time::MICROSECOND;
 
 const SLOWEST_NODE_COUNT: usize = 5;
 const SOURCE_COUNT_MAX: usize = 4;
@@ -30,7 +29,8 @@ impl Diagnostics {
     pub fn sample_counters<'a>(&mut self, hosts: impl Iterator<Item = &'a Host>) {
         let mut totals = Totals::new();
         for host in hosts {
-            *totals.entry("cpu_us".to_owned()).or_default() += host.get_cpu_time() / MICROSECOND;
+            *totals.entry("cpu_us".to_owned()).or_default() +=
+                host.get_load().cpu_time.as_micros() as u64;
             for counters in host.list_counters() {
                 let fields =
                     serde_json::to_value(counters).and_then(serde_json::from_value::<Totals>);

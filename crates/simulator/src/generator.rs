@@ -125,6 +125,7 @@ impl Generator {
                     Some(100.0),
                     Some(10_000.0),
                 ]),
+                ..GroupSection::default()
             }
         };
         REGIONS[..region_count].iter().map(draw_group).collect()

@@ -13,7 +13,6 @@ use crate::executor::Executor;
 use crate::host::Host;
 use crate::network::Partition;
 use crate::setup::Setup;
-use crate::time::Nanos;
 
 /// With fewer nodes per thread, synchronization costs more than the thread gains.
 const NODES_PER_THREAD_MIN: usize = 48;
@@ -47,9 +46,15 @@ pub struct Outcome {
     pub loads: Vec<NodeLoad>,
 }
 
+/// The work of one node from the first publish call on.
+#[derive(Clone, Copy, Default)]
 pub struct NodeLoad {
-    /// The modeled CPU time from the first publish call on.
+    /// The modeled CPU time of the relay.
     pub cpu_time: Duration,
+    /// The frames sent, other than chunks and padding.
+    pub control_message_count: u64,
+    /// The bytes of the chunk frames sent to other regions.
+    pub exported_bytes: u64,
     /// At the end of the run.
     pub connection_count: usize,
 }
@@ -96,8 +101,8 @@ struct Run {
     /// The nodes of each disruption that has started.
     selections: Vec<Vec<usize>>,
     time_ms: i64,
-    /// The CPU time of each node before the first publish call.
-    startup_cpu_times: Vec<Nanos>,
+    /// The work of each node before the first publish call.
+    startup_loads: Vec<NodeLoad>,
     diagnostics: Option<Diagnostics>,
 }
 
@@ -119,7 +124,7 @@ impl Run {
             executor,
             selections: Vec::new(),
             time_ms: i64::MIN,
-            startup_cpu_times: Vec::new(),
+            startup_loads: Vec::new(),
             diagnostics,
         }
     }
@@ -240,8 +245,8 @@ impl Run {
 
     fn sample_counters(&mut self) {
         let hosts = self.list_nodes().map(|node| self.executor.get_process(node));
-        if self.startup_cpu_times.is_empty() {
-            self.startup_cpu_times = hosts.clone().map(Host::get_cpu_time).collect();
+        if self.startup_loads.is_empty() {
+            self.startup_loads = hosts.clone().map(Host::get_load).collect();
         }
         if let Some(diagnostics) = &mut self.diagnostics {
             diagnostics.sample_counters(hosts);
@@ -251,10 +256,14 @@ impl Run {
     fn finish(mut self, manifest: Manifest) -> Outcome {
         self.sample_counters();
         let mut loads = Vec::new();
-        for (node, startup_cpu_time) in self.startup_cpu_times.iter().enumerate() {
+        for (node, startup) in self.startup_loads.iter().enumerate() {
             self.executor.update_process(node, |host, context| {
+                let total = host.get_load();
                 loads.push(NodeLoad {
-                    cpu_time: Duration::from_nanos(host.get_cpu_time() - startup_cpu_time),
+                    cpu_time: total.cpu_time - startup.cpu_time,
+                    control_message_count: total.control_message_count
+                        - startup.control_message_count,
+                    exported_bytes: total.exported_bytes - startup.exported_bytes,
                     connection_count: host.list_connected_peers(context).len(),
                 });
                 host.finish_run(context);

@@ -5,7 +5,7 @@ use std::panic::catch_unwind;
 use witness_checker::{Report, Rule, check_history};
 use witness_scenario::{Plan, Scenario};
 
-use crate::{Options, generate_scenario, simulate};
+use crate::{NodeLoad, Options, generate_scenario, simulate};
 
 /// The verdict on one random scenario.
 pub struct Trial {
@@ -21,16 +21,13 @@ pub struct Trial {
 /// Runs `generate_scenario(seed)` on the calling thread.
 pub fn run_trial(seed: u64) -> Trial {
     let scenario = generate_scenario(seed);
-    let result = catch_unwind(|| check_scenario(&scenario).map_err(|error| error.to_string()));
-    let result = result.unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str);
-        Err(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or_default()))
-    });
+    let plan = Plan::resolve(scenario.clone()).map_err(|error| error.to_string());
+    let result = plan.and_then(|plan| simulate_and_check(&plan, 1));
     let mut trial =
         Trial { scenario, failures: Vec::new(), missed_deadlines: Vec::new(), due_block_count: 0 };
     match result {
         Err(error) => trial.failures.push(error),
-        Ok(report) => {
+        Ok((_, report)) => {
             trial.due_block_count = report.blocks.iter().filter(|it| it.due_node_count > 0).count();
             for violation in report.violations {
                 match violation.rule {
@@ -45,8 +42,19 @@ pub fn run_trial(seed: u64) -> Trial {
     trial
 }
 
-fn check_scenario(scenario: &Scenario) -> Result<Report, Box<dyn std::error::Error>> {
-    let options = Options { thread_count: Some(1), ..Options::default() };
-    let outcome = simulate(&Plan::resolve(scenario.clone())?, &options)?;
-    Ok(check_history(&outcome.history)?)
+/// Returns the text of an error or of a panic, so that one scenario cannot end a run of many.
+pub(crate) fn simulate_and_check(
+    plan: &Plan,
+    thread_count: usize,
+) -> Result<(Vec<NodeLoad>, Report), String> {
+    let options = Options { thread_count: Some(thread_count), ..Options::default() };
+    let result = catch_unwind(|| {
+        let outcome = simulate(plan, &options).map_err(|error| error.to_string())?;
+        let report = check_history(&outcome.history).map_err(|error| error.to_string())?;
+        Ok((outcome.loads, report))
+    });
+    result.unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        Err(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or_default()))
+    })
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 
+use crate::corpus::CorpusArguments;
 use crate::real::{ChildArguments, ConfigOverride};
 use crate::sweep::SweepArguments;
 
@@ -24,6 +25,8 @@ pub enum Command {
     Check(CheckArguments),
     /// Simulate and check random scenarios. Exits with 1 if one fails.
     Sweep(SweepArguments),
+    /// Simulate random full-size cases, and print their latency. Exits with 1 if one breaks a promise.
+    Corpus(CorpusArguments),
     /// Run one relay process of a test network.
     #[command(hide = true)]
     Relay(ChildArguments),

@@ -10,6 +10,7 @@ macro_rules! print_progress {
 
 mod allocator;
 mod cli;
+mod corpus;
 mod demo;
 mod output;
 mod real;
@@ -36,6 +37,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => run_scenario(&arguments),
         Command::Check(arguments) => check_directories(&arguments),
         Command::Sweep(arguments) => sweep::run_sweep(&arguments),
+        Command::Corpus(arguments) => corpus::run_corpus(&arguments),
         Command::Relay(arguments) => real::run_child(&arguments).map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {

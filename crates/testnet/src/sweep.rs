@@ -1,15 +1,15 @@
 //! The `sweep` command: simulates many random scenarios, and saves those that fail.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use witness_scenario::CongestionControl;
-use witness_simulator::{Trial, run_trial};
+use witness_scenario::{CongestionControl, Scenario};
+use witness_simulator::run_trial;
 
 #[derive(Args)]
 pub struct SweepArguments {
@@ -47,7 +47,7 @@ pub fn run_sweep(arguments: &SweepArguments) -> Result<ExitCode> {
             trial.failures.extend(trial.missed_deadlines.iter().cloned());
         }
         if let Some(failure) = trial.failures.first() {
-            let path = save_scenario(&trial, arguments)?;
+            let path = save_scenario(&trial.scenario, &trial.failures, &arguments.output)?;
             progress.suspend(|| print_progress!("{}: {failure}", path.display()));
         }
         progress.inc(1);
@@ -78,13 +78,17 @@ fn format_missed_blocks<'a>(verdicts: impl Iterator<Item = &'a Verdict> + Clone)
     format!("{missed_count} of {due_count}")
 }
 
-/// Writes the scenario with its failures as comments.
-fn save_scenario(trial: &Trial, arguments: &SweepArguments) -> Result<PathBuf> {
-    let lines = trial.failures.iter().flat_map(|failure| failure.lines());
-    let comments: String = lines.map(|line| format!("# {line}\n")).collect();
-    let path = arguments.output.join(format!("{}.toml", trial.scenario.name));
-    let text = comments + &trial.scenario.to_toml()?;
-    fs::create_dir_all(&arguments.output)
+/// Writes `scenario` as NAME.toml, after `comments`.
+pub fn save_scenario(
+    scenario: &Scenario,
+    comments: &[String],
+    directory: &Path,
+) -> Result<PathBuf> {
+    let lines = comments.iter().flat_map(|comment| comment.lines());
+    let header: String = lines.map(|line| format!("# {line}\n")).collect();
+    let path = directory.join(format!("{}.toml", scenario.name));
+    let text = header + &scenario.to_toml()?;
+    fs::create_dir_all(directory)
         .and_then(|()| fs::write(&path, text))
         .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)

@@ -11,6 +11,7 @@ mod relay;
 mod validator;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,7 +22,9 @@ use witness_protocol::{ConnectionId, Message};
 
 pub use recorder::{BlockTimeline, Recorder};
 
+use crate::NodeLoad;
 use crate::calibration::STARTUP_SPREAD;
+use crate::cpu::Cpu;
 use crate::executor::Process;
 use crate::network::{NetworkEvent, SocketId, Stack};
 use crate::setup::Setup;
@@ -86,6 +89,7 @@ pub struct Host {
     disk: disk::Disk,
     validator: validator::Validator,
     rng: ChaCha8Rng,
+    load: NodeLoad,
     pub recorder: Recorder,
     /// When more of some witness last became readable.
     pub progressed_at: Nanos,
@@ -94,8 +98,17 @@ pub struct Host {
 impl Host {
     pub fn new(setup: Arc<Setup>, node: usize, is_faulty: bool) -> Self {
         Self {
-            stack: Stack::new(setup.get_tcp_settings(), setup.plan.derive_seed("network", &[node])),
+            stack: Stack::new(
+                Cpu::new(
+                    setup.plan.scenario.groups[setup.plan.nodes[node].group_index]
+                        .cpu_speed
+                        .unwrap_or(1.0),
+                ),
+                setup.get_tcp_settings(),
+                setup.plan.derive_seed("network", &[node]),
+            ),
             relay: None,
+            load: NodeLoad::default(),
             start_count: 0,
             killed_at: None,
             progressed_at: 0,
@@ -124,8 +137,9 @@ impl Host {
             .record_event(context.now, witness_checker::Event::CacheConfigured { capacity_mib });
     }
 
-    pub fn get_cpu_time(&self) -> Nanos {
-        self.stack.cpu.busy_time
+    /// Returns the work since the start of the simulation, without `connection_count`.
+    pub fn get_load(&self) -> NodeLoad {
+        NodeLoad { cpu_time: Duration::from_nanos(self.stack.cpu.busy_time), ..self.load }
     }
 
     fn schedule_relay_event(&self, time: Nanos, event: RelayEvent, context: &mut Context) {

@@ -273,6 +273,15 @@ impl Host {
         context: &mut Context,
     ) {
         let len = get_frame_len::<SymbolicChunks>(&message) as u32;
+        if !message.is_bulk() {
+            self.load.control_message_count += 1;
+        } else if matches!(message, Message::Chunk { .. })
+            && let Some(peer) = self.stack.find_peer(SocketId(connection.0))
+            && context.paths.attachments[peer].region
+                != context.paths.attachments[context.node].region
+        {
+            self.load.exported_bytes += u64::from(len);
+        }
         let message = if self.is_adversary {
             self.interner.intern_message(message)
         } else {

@@ -53,9 +53,9 @@ pub struct Stack<M> {
 }
 
 impl<M> Stack<M> {
-    pub fn new(settings: TcpSettings, seed: [u8; 32]) -> Self {
+    pub fn new(cpu: Cpu, settings: TcpSettings, seed: [u8; 32]) -> Self {
         Self {
-            cpu: Cpu::default(),
+            cpu,
             is_listening: false,
             is_suspended: false,
             connections: ConnectionTable::new(),

@@ -108,7 +108,7 @@ impl Network {
             bbr_restart_interval: crate::calibration::BBR_RESTART_INTERVAL,
         };
         let build_peer = |node: usize| {
-            let mut stack = Stack::new(settings, [node as u8; 32]);
+            let mut stack = Stack::new(crate::cpu::Cpu::new(1.0), settings, [node as u8; 32]);
             stack.is_listening = true;
             Peer {
                 stack,
