@@ -44,7 +44,8 @@ pub struct BlockResult {
 pub struct Overload {
     /// The time that the full witnesses occupy the bottleneck, over the time that they took.
     pub goodput: f64,
-    /// How many of the small witnesses after them precede the return to the deadline.
+    /// How many of the small witnesses after them precede the return to the deadline. A validator
+    /// executes in order, so a block is also late while an earlier one is missing.
     pub recovery_block_count: usize,
 }
 
@@ -139,7 +140,12 @@ impl Overload {
             block.publish_ms + get_latency_ms(block) - delay_ms
         };
         let duration_ms = full_blocks.iter().map(get_end_ms).fold(0.0, f64::max);
-        let last_late_index = small_blocks.iter().rposition(|it| get_latency_ms(it) > DEADLINE_MS);
+        let is_late = |block: &BlockReport| {
+            let deadline_ms = block.publish_ms + DEADLINE_MS;
+            let mut needed_blocks = blocks.iter().filter(|it| it.index <= block.index);
+            needed_blocks.any(|it| it.publish_ms + get_latency_ms(it) > deadline_ms)
+        };
+        let last_late_index = small_blocks.iter().rposition(is_late);
         Self {
             goodput: compute_service_time_ms(&plan.scenario.groups[0], full_len) / duration_ms,
             recovery_block_count: last_late_index.map_or(0, |index| index + 1),
