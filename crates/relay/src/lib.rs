@@ -14,6 +14,7 @@ pub mod metrics;
 mod panics;
 mod rate_limited_log;
 mod runtime;
+mod socket_pool;
 mod sockets;
 mod storage;
 pub mod transport;

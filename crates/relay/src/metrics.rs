@@ -8,6 +8,8 @@ use prometheus::{
 };
 use witness_protocol::{Counters, Evidence, NodeStatus};
 
+use crate::logging::get_dropped_line_count;
+
 /// The `Content-Type` of [`Metrics::encode`]'s output.
 pub const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -189,6 +191,7 @@ impl Snapshot {
     fn list_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
         let counters = &self.counters;
         vec![
+            ("log_lines_dropped_total", "Log lines that standard error did not accept.", get_dropped_line_count()),
             ("chunk_received_bytes_total", "Witness bytes received from peers.", counters.chunk_bytes_received),
             ("chunk_sent_bytes_total", "Witness bytes sent to peers.", counters.chunk_bytes_sent),
             ("duplicate_received_bytes_total", "Received witness bytes that were already held.", counters.duplicate_bytes_received),

@@ -2,12 +2,15 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | the caller's | async runtime: API, handshakes, signals |
+//! | the caller's | async runtime: API, signals |
+//! | `connector` | async runtime: dials and handshakes |
+//! | `lookup`, on demand | one host name's resolution |
+//! | `log` | standard error |
 //! | `driver` | peer sockets and the core's actions |
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
 //! | `buffer-pool`, until the memory cache is full | touches memory for the next witness |
-//! | `blocking`, on demand | hashing uploads, signing, API reads from disk, name resolution |
+//! | `blocking`, on demand | hashing uploads, signing, API reads from disk |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
@@ -29,14 +33,14 @@ use crate::config::{Config, ConfigFiles};
 use crate::data_directory::write_chain_marker;
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
+use crate::logging::flush_log;
 use crate::metrics::Metrics;
-use crate::sockets::listen_on;
 use crate::storage::{BodyCache, BodyQueue, RecordQueue, RecordStore, Signer};
 use crate::transport::{Connector, Endpoint};
 
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
-const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_secs(1);
+const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The time from the start to the first warning that the node is not ready, and between repeats.
 const NOT_READY_DELAY: Duration = Duration::from_secs(5);
@@ -77,22 +81,29 @@ pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .thread_name("blocking")
         .build()?;
-    let result = runtime.block_on(run_node(config, wrapper));
+    let connector_runtime = tokio::runtime::Builder::new_multi_thread()
+        .enable_all()
+        .worker_threads(1)
+        .thread_name("connector")
+        .build()?;
+    let result = runtime.block_on(run_node(config, wrapper, connector_runtime.handle().clone()));
+    connector_runtime.shutdown_background();
     runtime.shutdown_timeout(BLOCKING_POOL_TIMEOUT);
+    flush_log();
     result
 }
 
-async fn run_node(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
+async fn run_node(
+    config: Config,
+    wrapper: Option<EngineWrapper>,
+    connector_runtime: Handle,
+) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let _file_size_exceeded = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
 
-    let (relay, driver, record_store) = open_relay(&config, wrapper)?;
-    if let Some(address) = &config.network.listen_address {
-        let bind = |address| relay.connector.endpoint.bind_listener(address);
-        let listener = listen_on("network.listen_address", address, bind)?;
-        tokio::spawn(relay.connector.clone().accept_peers(listener));
-    }
+    let (relay, driver, record_store) = open_relay(&config, wrapper, connector_runtime)?;
+    relay.connector.start_tasks(config.network.listen_address.as_ref())?;
     api::start_servers(&config, relay.clone())?;
     tokio::spawn(warn_until_ready(relay.clone()));
 
@@ -168,6 +179,7 @@ async fn warn_until_ready(relay: Arc<Relay>) {
 fn open_relay(
     config: &Config,
     wrapper: Option<EngineWrapper>,
+    connector_runtime: Handle,
 ) -> Result<(Arc<Relay>, Driver, RecordStore)> {
     let files = config.read_files()?;
     let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
@@ -203,7 +215,12 @@ fn open_relay(
     let (driver, commands) = DriverHandle::new(engine.clone());
     let metrics = Metrics::default();
     let relay = Arc::new(Relay {
-        connector: Arc::new(Connector::new(endpoint, engine.clone(), driver.clone())),
+        connector: Arc::new(Connector::new(
+            endpoint,
+            engine.clone(),
+            driver.clone(),
+            connector_runtime,
+        )),
         records: RecordQueue::default(),
         body_queue: BodyQueue::new(body_cache, engine.clone(), metrics.clone()),
         waiters: Waiters::default(),

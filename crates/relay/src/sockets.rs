@@ -1,12 +1,12 @@
-//! Resolving names, listening and accepting, for peers and for the API.
+//! Listening and accepting, for peers and for the API.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use crate::config::Address;
 use crate::rate_limited_log::warn_about_peer;
@@ -14,31 +14,34 @@ use crate::rate_limited_log::warn_about_peer;
 /// An accept fails again at once while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// A lookup blocks a thread and cannot be cancelled. The limit leaves threads for hashing and
-/// signing while the name server is down.
-static LOOKUP_SLOTS: Semaphore = Semaphore::const_new(16);
+/// Room for every node of a large roster to dial at once.
+const POOL_CAPACITY_MAX: u64 = 2048;
 
-/// Returns the socket addresses of `host:port`.
-pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(address) = address.parse() {
-        return Ok(vec![address]);
-    }
-    let (address, slot) = (address.to_owned(), LOOKUP_SLOTS.acquire().await);
-    let lookup = move || {
-        let _slot = slot;
-        address.to_socket_addrs().map(Vec::from_iter)
-    };
-    tokio::task::spawn_blocking(lookup).await?
+/// Returns the size of each of the four large pools of unauthenticated sockets. Together they take
+/// at most half of the process's file descriptors.
+pub(crate) fn get_pool_capacity() -> usize {
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    POOL_CAPACITY_MAX.min(file_limit / 8) as usize
 }
 
-/// Resolves `address`, the value of the configuration key `key`, and listens on it with `bind`.
+/// Resolves `address`, the value of the configuration key `key`, and listens with `bind` on the
+/// first result that this host has.
 pub(crate) fn listen_on(
     key: &str,
     address: &Address,
-    bind: impl FnOnce(SocketAddr) -> io::Result<TcpListener>,
+    bind: impl Fn(SocketAddr) -> io::Result<TcpListener>,
 ) -> anyhow::Result<TcpListener> {
-    let listener = address.as_str().to_socket_addrs().and_then(|mut addresses| {
-        bind(addresses.next().ok_or_else(|| io::Error::other("the host name has no address"))?)
+    let listener = address.as_str().to_socket_addrs().and_then(|addresses| {
+        let mut result = Err(io::Error::other("the host name has no address"));
+        for address in addresses {
+            result = bind(address);
+            // Another error, such as a port in use, must not move the listener.
+            let error_number = result.as_ref().err().and_then(io::Error::raw_os_error);
+            if !matches!(error_number, Some(libc::EADDRNOTAVAIL | libc::EAFNOSUPPORT)) {
+                break;
+            }
+        }
+        result
     });
     let listener = listener.with_context(|| format!("cannot listen on {key} {address}"))?;
     tracing::info!(key, address = %listener.local_addr()?, "listening");

@@ -154,6 +154,8 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
     }
     let instance = HeaderValue::from_str(&api.instance).expect("the instance is hexadecimal");
     response.headers_mut().insert(INSTANCE_HEADER, instance);
+    // nginx would otherwise hold events and streamed chunks until its buffer is full.
+    response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     api.relay.metrics.record_api_response(route, response.status().as_u16());
     response

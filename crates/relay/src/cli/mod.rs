@@ -78,7 +78,10 @@ pub fn run_command_line() -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    let _ = writeln!(io::stderr(), "error: {error:#}");
+    // The log's thread holds the lock of standard error for as long as its write blocks.
+    if witness_relay::logging::flush_log() {
+        let _ = writeln!(io::stderr(), "error: {error:#}");
+    }
     if let Some(Error::Connection(_)) = error.downcast_ref() {
         let _ = writeln!(io::stderr(), "Check that the relay runs, with this api.listen_address.");
     }

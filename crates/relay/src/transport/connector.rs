@@ -1,50 +1,97 @@
 //! The tasks that dial and accept peers, and hand each established connection to the driver.
+//!
+//! They have a thread of their own, so that hundreds of handshakes delay no API call.
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
+use tokio::time::timeout;
 use tracing::debug;
 use witness_commitment::PublicKey;
 use witness_protocol::Event;
 
-use super::admission::HandshakeLimiter;
+use super::admission::{Allowance, HandshakeLimiter};
+use super::dial_hint::DialHint;
 use super::dial_results::DialResults;
+use super::endpoint::HANDSHAKE_TIMEOUT;
 use super::{Connection, Endpoint, HandshakeError, Session};
+use crate::config::Address;
 use crate::driver::{Command, DriverHandle};
 use crate::engine_handle::EngineHandle;
 use crate::rate_limited_log::warn_about_peer;
-use crate::sockets::{accept_stream, resolve_address};
+use crate::socket_pool::{SocketPool, Source};
+use crate::sockets::{accept_stream, get_pool_capacity, listen_on};
 
-/// How often the host names of the roster are resolved again, for the handshake limits.
+/// How often the known peers are read from the core, which also learns of them from the network.
+const PEER_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How often every peer's host name is resolved ahead, so that a dial waits for no lookup.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(600);
+/// Between those lookups, so that a roster's names do not overflow the name server's queue.
+const RESOLVE_SPACING: Duration = Duration::from_millis(5);
+
+/// A relay's ClientHello has less than a quarter of this length, and arrives in one segment.
+const CLIENT_HELLO_LEN_MAX: usize = 1536;
+/// Concurrent handshakes that the allowances of sources have paid for.
+const SOURCE_HANDSHAKES_MAX: usize = 128;
 
 pub(crate) struct Connector {
-    pub(crate) endpoint: Endpoint,
     pub(crate) dial_results: DialResults,
+    endpoint: Endpoint,
     engine: Arc<EngineHandle>,
     driver: DriverHandle,
-    runtime: tokio::runtime::Handle,
-    limiter: Mutex<HandshakeLimiter<AbortHandle>>,
+    runtime: Handle,
+    limiter: Mutex<HandshakeLimiter>,
+    /// Sockets that have sent nothing yet.
+    silent_sockets: SocketPool<Source>,
+    peer_handshakes: SocketPool<DialHint>,
+    source_handshakes: SocketPool<Source>,
     roster_changed: Notify,
 }
 
 impl Connector {
-    /// Tasks run on the current async runtime.
-    pub(crate) fn new(endpoint: Endpoint, engine: Arc<EngineHandle>, driver: DriverHandle) -> Self {
+    /// Tasks run on `runtime`.
+    pub(crate) fn new(
+        endpoint: Endpoint,
+        engine: Arc<EngineHandle>,
+        driver: DriverHandle,
+        runtime: Handle,
+    ) -> Self {
         Self {
-            endpoint,
             dial_results: DialResults::default(),
+            endpoint,
             engine,
             driver,
-            runtime: tokio::runtime::Handle::current(),
-            limiter: Mutex::new(HandshakeLimiter::new(Instant::now())),
+            runtime,
+            limiter: Mutex::default(),
+            silent_sockets: SocketPool::new(get_pool_capacity()),
+            peer_handshakes: SocketPool::new(get_pool_capacity()),
+            source_handshakes: SocketPool::new(SOURCE_HANDSHAKES_MAX),
             roster_changed: Notify::new(),
         }
+    }
+
+    /// Accepts peers on `listen_address`, and resolves their names, for as long as the runtime runs.
+    pub(crate) fn start_tasks(
+        self: &Arc<Self>,
+        listen_address: Option<&Address>,
+    ) -> anyhow::Result<()> {
+        let _context = self.runtime.enter();
+        if let Some(address) = listen_address {
+            let bind = |address| self.endpoint.bind_listener(address);
+            tokio::spawn(self.clone().accept_peers(listen_on(
+                "network.listen_address",
+                address,
+                bind,
+            )?));
+        }
+        tokio::spawn(self.clone().refresh_names());
+        Ok(())
     }
 
     /// Starts a dial, which ends in `Event::Connected` or `Event::DialFailed`.
@@ -60,49 +107,82 @@ impl Connector {
         });
     }
 
-    /// Accepts peers for as long as the runtime runs.
-    pub(crate) async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        tokio::spawn(self.clone().track_known_addresses());
-        loop {
-            let (stream, address) = accept_stream(&listener).await;
-            let mut limiter = self.limiter.lock();
-            if !limiter.try_admit(Instant::now(), address.ip()) {
-                continue;
-            }
-            let connector = self.clone();
-            let task = tokio::spawn(async move {
-                let session = connector.endpoint.accept(stream).await;
-                if let Err(error) = connector.send_session_to_driver(session, false).await {
-                    // Without the ephemeral port, the log recognizes a repeat.
-                    log_handshake_error(&address.ip().to_string(), &error);
-                }
-            });
-            let oldest =
-                limiter.insert_task(address.ip(), task.abort_handle(), AbortHandle::is_finished);
-            oldest.inspect(AbortHandle::abort);
-        }
-    }
-
-    /// Reserves handshake slots for the addresses of the core's current roster.
+    /// Gives the nodes of the core's current roster their handshake allowances at once.
     pub(crate) fn reload_roster(&self) {
         self.roster_changed.notify_one();
     }
 
-    async fn track_known_addresses(self: Arc<Self>) {
+    /// Returns the identities that the core admits, with the addresses at which it may dial them.
+    fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
+        self.engine.query_node(|node| {
+            let config = node.get_config();
+            let roster_nodes = node.get_roster().into_iter().flat_map(|roster| &roster.nodes);
+            (roster_nodes.map(|node| (node.identity, Some(node.address.clone()))))
+                .chain(config.peers.iter().map(|peer| (peer.identity, Some(peer.address.clone()))))
+                .chain(config.private_peers.iter().map(|identity| (*identity, None)))
+                .collect()
+        })
+    }
+
+    async fn refresh_names(self: Arc<Self>) {
+        let resolver = &self.endpoint.resolver;
         loop {
-            let addresses: Vec<String> = self.engine.query_node(|node| {
-                let roster_nodes = node.get_roster().into_iter().flat_map(|roster| &roster.nodes);
-                let peers = node.get_config().peers.iter().map(|peer| &peer.address);
-                roster_nodes.map(|node| &node.address).chain(peers).cloned().collect()
-            });
-            let mut known_addresses: Vec<IpAddr> = Vec::new();
-            for address in addresses {
-                // A name that does not resolve shares the limits of unknown addresses.
-                let resolved = resolve_address(&address).await.into_iter().flatten();
-                known_addresses.extend(resolved.map(|address| address.ip()));
+            let peers = self.list_known_peers();
+            let names = peers.values().flatten().map(String::as_str).collect();
+            resolver.retain_names(&names);
+            for name in names {
+                if resolver.refresh_name(name, RESOLVE_INTERVAL) {
+                    tokio::time::sleep(RESOLVE_SPACING).await;
+                }
             }
-            self.limiter.lock().set_known_addresses(&known_addresses);
-            let _ = tokio::time::timeout(RESOLVE_INTERVAL, self.roster_changed.notified()).await;
+            tokio::time::sleep(PEER_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn track_known_peers(self: Arc<Self>) {
+        let mut hints = BTreeMap::new();
+        loop {
+            let peers = self.list_known_peers();
+            hints.retain(|identity, _| peers.contains_key(identity));
+            for identity in peers.into_keys() {
+                let compute_hint = || self.endpoint.hint_key.compute_inbound_hint(&identity);
+                hints.entry(identity).or_insert_with(compute_hint);
+            }
+            self.limiter.lock().set_known_peers(hints.values().flatten().copied());
+            let _ = timeout(PEER_POLL_INTERVAL, self.roster_changed.notified()).await;
+        }
+    }
+
+    async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
+        tokio::spawn(self.clone().track_known_peers());
+        loop {
+            let (stream, address) = accept_stream(&listener).await;
+            tokio::spawn(self.clone().accept_peer(stream, address));
+            // The new task takes its slot first, which closes a socket if the pool is full.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn accept_peer(self: Arc<Self>, stream: TcpStream, address: SocketAddr) {
+        let source = Source::from(address.ip());
+        let peek = timeout(HANDSHAKE_TIMEOUT, peek_hint(&stream));
+        let Some(Ok(Ok(hint))) = self.silent_sockets.run_in_slot(source, peek).await else {
+            return;
+        };
+        let allowance = self.limiter.lock().try_admit(self.engine.clock.get_time(), source, hint);
+        let handshake = Box::pin(self.endpoint.accept(stream));
+        let session = match allowance {
+            Some(Allowance::Peer(hint)) => self.peer_handshakes.run_in_slot(hint, handshake).await,
+            Some(Allowance::Source(source)) => {
+                self.source_handshakes.run_in_slot(source, handshake).await
+            }
+            None => None,
+        };
+        if let Some(session) = session
+            && let Err(error) = self.send_session_to_driver(session, false).await
+        {
+            // Without the ephemeral port, the log recognizes a repeat.
+            log_handshake_error(&address.ip().to_string(), &error);
         }
     }
 
@@ -122,12 +202,21 @@ impl Connector {
     }
 }
 
+/// Waits for the first bytes on `stream`, and leaves them there for the handshake.
+async fn peek_hint(stream: &TcpStream) -> std::io::Result<Option<DialHint>> {
+    let mut bytes = [0; CLIENT_HELLO_LEN_MAX];
+    match stream.peek(&mut bytes).await? {
+        // A health check that only connects uses no allowance.
+        0 => Err(std::io::ErrorKind::UnexpectedEof.into()),
+        len => Ok(DialHint::parse_client_hello(&bytes[..len])),
+    }
+}
+
 /// A peer that is down is routine. A configuration error needs an operator.
 fn log_handshake_error(address: &str, error: &HandshakeError) {
-    match error {
-        HandshakeError::Io(_) | HandshakeError::Timeout(_) => {
-            debug!(address, %error, "no connection");
-        }
-        _ => warn_about_peer(format_args!("no connection with {address}: {error}")),
+    if error.is_configuration_error() {
+        warn_about_peer(format_args!("no connection with {address}: {error}"));
+    } else {
+        debug!(address, %error, "no connection");
     }
 }

@@ -9,22 +9,28 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 
+use super::dial_hint::{DialHint, HintKey};
 use super::limited_stream::{LimitedStream, limit_stream, remove_limit};
+use super::resolver::{RETRY_INTERVAL, Resolver};
 use super::socket::{SocketOptions, get_rtt};
 use super::{Session, tls};
-use crate::sockets::resolve_address;
 
 /// Per resolved address. It equals the kernel's first SYN retransmission; the core dials again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For name resolution, and again for the TLS handshake.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The head start of each address of a name over the next (RFC 8305, section 5).
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 const MISMATCH_PROTOCOL: &[u8] = b"witness-relay-mismatch";
 
@@ -59,6 +65,13 @@ pub enum HandshakeError {
     Mismatch { identity: PublicKey, local: String, remote: String },
 }
 
+impl HandshakeError {
+    /// Returns whether a relay answered, and so an operator must correct an address or a setting.
+    pub(super) fn is_configuration_error(&self) -> bool {
+        !matches!(self, Self::Io(_) | Self::Timeout(_))
+    }
+}
+
 /// One identity's TLS configuration and socket options.
 pub struct Endpoint {
     identity: PublicKey,
@@ -67,6 +80,8 @@ pub struct Endpoint {
     acceptor: TlsAcceptor,
     socket_options: SocketOptions,
     private_peers: Vec<PublicKey>,
+    pub(super) hint_key: HintKey,
+    pub(super) resolver: Resolver,
 }
 
 impl Endpoint {
@@ -88,6 +103,8 @@ impl Endpoint {
             acceptor: Arc::new(server).into(),
             socket_options: SocketOptions::probe(congestion_control)?,
             private_peers: Vec::new(),
+            hint_key: HintKey::new(identity_key),
+            resolver: Resolver::default(),
         })
     }
 
@@ -117,9 +134,46 @@ impl Endpoint {
         address: &str,
         expected: PublicKey,
     ) -> Result<Session, HandshakeError> {
-        let stream = self.connect_tcp(address).await?;
+        let resolved = timeout(HANDSHAKE_TIMEOUT, self.resolver.resolve_name(address)).await;
+        let resolved = resolved.map_err(|_| HandshakeError::Timeout("name resolution"))??;
+        let result = self.dial_any_address(resolved, expected).await;
+        match &result {
+            Ok(session) => self.resolver.prefer_address(address, session.address),
+            Err(_) => _ = self.resolver.refresh_name(address, RETRY_INTERVAL),
+        }
+        result
+    }
+
+    /// Races whole handshakes, because a stale address may accept TCP or belong to another relay.
+    async fn dial_any_address(
+        &self,
+        addresses: Vec<SocketAddr>,
+        expected: PublicKey,
+    ) -> Result<Session, HandshakeError> {
+        let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+        let mut error: HandshakeError = io::Error::other("the host name has no address").into();
+        loop {
+            attempts.extend(addresses.next().map(|address| self.dial_address(address, expected)));
+            match timeout(ATTEMPT_DELAY, attempts.next()).await {
+                Ok(Some(Ok(session))) => return Ok(session),
+                Ok(Some(Err(new_error))) if !error.is_configuration_error() => error = new_error,
+                Ok(None) => return Err(error),
+                Ok(Some(Err(_))) | Err(_) => {}
+            }
+        }
+    }
+
+    async fn dial_address(
+        &self,
+        address: SocketAddr,
+        expected: PublicKey,
+    ) -> Result<Session, HandshakeError> {
+        let connect = self.socket_options.create_socket(address)?.connect(address);
+        let stream = timeout(CONNECT_TIMEOUT, connect).await;
+        let stream = stream.map_err(|_| HandshakeError::Timeout("the TCP connect"))??;
+        let hint = self.hint_key.compute_outbound_hint(&expected);
         // An IP address as the server name omits the SNI extension.
-        let server_name = stream.peer_addr()?.ip().into();
+        let server_name = hint.map_or(address.ip().into(), DialHint::to_server_name);
         let handshake = self.connector.connect(server_name, limit_stream(stream));
         let session = self.complete_handshake(handshake).await?;
         if session.identity != expected {
@@ -131,21 +185,6 @@ impl Endpoint {
     /// Performs the handshake on an accepted stream. The caller decides whether to admit the identity.
     pub async fn accept(&self, stream: TcpStream) -> Result<Session, HandshakeError> {
         self.complete_handshake(self.acceptor.accept(limit_stream(stream))).await
-    }
-
-    async fn connect_tcp(&self, address: &str) -> Result<TcpStream, HandshakeError> {
-        let resolved = timeout(HANDSHAKE_TIMEOUT, resolve_address(address)).await;
-        let mut last_error = io::Error::other("the host name has no address").into();
-        for address in resolved.map_err(|_| HandshakeError::Timeout("name resolution"))?? {
-            let connect =
-                async { self.socket_options.create_socket(address)?.connect(address).await };
-            last_error = match timeout(CONNECT_TIMEOUT, connect).await {
-                Ok(Ok(stream)) => return Ok(stream),
-                Ok(Err(error)) => error.into(),
-                Err(_) => HandshakeError::Timeout("the TCP connect"),
-            };
-        }
-        Err(last_error)
     }
 
     async fn complete_handshake<S: Into<TlsStream<LimitedStream>>>(
@@ -193,5 +232,42 @@ impl Endpoint {
             bbr_restart_interval,
             receive_buffer,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_endpoint(seed_byte: u8) -> Endpoint {
+        let key = SecretKey::from_bytes([seed_byte; 32]);
+        Endpoint::new(&key, 1, &"test".parse().unwrap(), None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn reaches_a_peer_whose_name_also_has_stale_addresses() {
+        let (mut dialer, other, peer) =
+            (create_endpoint(1), create_endpoint(2), create_endpoint(3));
+        // A bound socket that does not listen refuses connections.
+        let closed = tokio::net::TcpSocket::new_v4().unwrap();
+        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listeners = [(); 3].map(|()| peer.bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
+        let [_silent_listener, other_listener, peer_listener] = &listeners;
+        let addresses = std::iter::once(closed.local_addr())
+            .chain(listeners.iter().map(TcpListener::local_addr));
+        let name = addresses.map(|address| format!("{} ", address.unwrap())).collect::<String>();
+        dialer.resolver = Resolver::new(|name| {
+            Ok(name.split_whitespace().map(|address| address.parse().unwrap()).collect())
+        });
+
+        let (session, _, accepted) = tokio::join!(
+            dialer.dial(&name, peer.identity),
+            async { other.accept(other_listener.accept().await.unwrap().0).await },
+            async { peer.accept(peer_listener.accept().await.unwrap().0).await },
+        );
+        let expected = peer_listener.local_addr().unwrap();
+        assert_eq!(session.unwrap().address, expected);
+        assert_eq!(accepted.unwrap().identity, dialer.identity);
+        assert_eq!(dialer.resolver.resolve_name(&name).await.unwrap()[0], expected);
     }
 }

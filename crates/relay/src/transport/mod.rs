@@ -6,10 +6,12 @@
 mod admission;
 mod connection;
 mod connector;
+mod dial_hint;
 mod dial_results;
 mod endpoint;
 mod frame;
 mod limited_stream;
+mod resolver;
 mod send_queue;
 mod session;
 mod socket;
