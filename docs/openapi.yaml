@@ -519,6 +519,7 @@ components:
         chunk_bytes_sent: { $ref: "#/components/schemas/Unsigned" }
         invalid_bytes_received: { $ref: "#/components/schemas/Unsigned" }
         useless_bytes_received: { $ref: "#/components/schemas/Unsigned" }
+        address: { type: [string, "null"], description: The remote end of the connection. }
         dial_error: { type: [string, "null"], description: Why the last dial of a disconnected peer failed. }
 
     Status:
@@ -526,6 +527,7 @@ components:
       required: [version, chain_id, identity, ready, finalized_height, schedule_last_height, roster_version, warnings]
       properties:
         version: { type: string }
+        commit: { type: string, description: "The abbreviated hash of the commit that was built, or unknown." }
         chain_id: { type: string }
         identity: { $ref: "#/components/schemas/Hex32" }
         producers: { type: array, items: { $ref: "#/components/schemas/Hex32" } }

@@ -97,6 +97,9 @@ pub struct VerdictBody {
 pub struct Status {
     /// The relay's software version.
     pub version: String,
+    /// The abbreviated hash of the commit that was built, or "unknown".
+    #[serde(default)]
+    pub commit: String,
     pub chain_id: ChainId,
     pub identity: PublicKey,
     /// The public keys with which this relay can sign.

@@ -120,6 +120,8 @@ pub struct PeerInfo {
     pub useless_bytes_received: u64,
     /// Why the last dial of a disconnected peer failed. Only the driver knows it, and sets it.
     pub dial_error: Option<String>,
+    /// The remote end of the connection. The driver sets it too.
+    pub address: Option<std::net::SocketAddr>,
 }
 
 /// When each step of one block happened at this node, on the driver's clock.

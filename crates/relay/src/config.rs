@@ -11,7 +11,7 @@ use witness_protocol::limits::WITNESS_MIB_MAX;
 
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
-use crate::files::{get_parent_directory, read_toml};
+use crate::files::{get_parent_directory, parse_toml, read_text, read_toml};
 use crate::keys::read_key_file;
 
 /// The content of the configuration file. [`Config::load`] makes every path absolute.
@@ -219,9 +219,15 @@ impl Config {
     }
 }
 
-/// Reads and validates the roster file at `path`.
+/// Reads and validates the roster file at `path`: TOML, or the JSON of `GET /v1/roster`.
 pub fn read_roster_file(path: &Path) -> Result<Roster> {
-    let roster: Roster = read_toml(path)?;
+    let text = read_text(path)?;
+    // No TOML document begins with a brace.
+    let roster: Roster = if text.trim_start().starts_with('{') {
+        serde_json::from_str(&text).with_context(|| path.display().to_string())?
+    } else {
+        parse_toml(path, &text)?
+    };
     roster.validate().with_context(|| path.display().to_string())?;
     Ok(roster)
 }

@@ -8,7 +8,7 @@ use witness_protocol::{Blake3Chunks, Engine, Event, Node, Timestamp};
 
 pub(crate) type RelayNode = Node<Blake3Chunks>;
 
-/// A monotonic clock that starts at the Unix time, so that its timestamps can be shown as they are.
+/// A monotonic clock that starts at the Unix time, and follows no later step of the wall clock.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     started_at: Instant,
@@ -23,6 +23,13 @@ impl Clock {
 
     pub(crate) fn get_time(&self) -> Timestamp {
         self.start_time + self.started_at.elapsed().as_micros() as Timestamp
+    }
+
+    /// Returns how far the wall clock is ahead of this one, after steps and suspends.
+    pub(crate) fn measure_wall_offset_us(&self) -> i64 {
+        let offset_us = Self::start().start_time as i64 - self.get_time() as i64;
+        // Whole milliseconds hide the time between the two readings.
+        offset_us / 1000 * 1000
     }
 
     pub(crate) fn get_uptime_s(&self) -> u64 {

@@ -18,7 +18,12 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Parses the TOML file at `path`. An error names the line, the column and the key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?)
+    parse_toml(path, &read_text(path)?)
+}
+
+/// Like [`read_toml`], for the `text` that was read from `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    toml::from_str(text)
         .map_err(|error| anyhow!("{}: {}", path.display(), error.to_string().trim_end()))
 }
 

@@ -4,7 +4,9 @@ mod address;
 mod api;
 mod buffer_pool;
 pub mod config;
+pub mod config_warnings;
 mod data_directory;
+pub mod delay_cause;
 mod driver;
 mod engine_handle;
 pub mod files;
@@ -13,6 +15,7 @@ pub mod logging;
 pub mod metrics;
 mod panics;
 mod rate_limited_log;
+mod reload;
 mod runtime;
 mod socket_pool;
 mod sockets;
@@ -20,4 +23,12 @@ mod storage;
 pub mod transport;
 
 pub use config::Config;
-pub use runtime::{EngineWrapper, run};
+pub use runtime::{EngineWrapper, run, run_with_loader};
+
+/// The version of this release.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The abbreviated hash of the commit that was built, or "unknown".
+pub const COMMIT: &str = env!("WITNESS_RELAY_COMMIT");
+/// [`VERSION`] and [`COMMIT`], as `--version` and peers show them.
+pub const RELEASE: &str =
+    concat!(env!("CARGO_PKG_VERSION"), " (", env!("WITNESS_RELAY_COMMIT"), ")");

@@ -52,16 +52,12 @@ pub(crate) fn set_log_filter(filter: &str) -> Result<()> {
     Ok(FILTER.get().map_or(Ok(()), |handle| handle.reload(filter))?)
 }
 
-/// Waits briefly for the queued lines, and returns whether standard error has taken them all.
-pub fn flush_log() -> bool {
+/// Waits briefly until standard error has taken the queued lines.
+pub fn flush_log() {
     let deadline = Instant::now() + FLUSH_TIMEOUT;
-    while PENDING_COUNT.load(Ordering::Acquire) > 0 {
-        if Instant::now() >= deadline {
-            return false;
-        }
+    while PENDING_COUNT.load(Ordering::Acquire) > 0 && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(1));
     }
-    true
 }
 
 /// Returns the number of lines that standard error did not take.

@@ -48,7 +48,7 @@ pub struct Snapshot {
     pub counters: Counters,
     pub disk_cache_bytes: u64,
     /// The space left on the file system of the data directory.
-    pub disk_available_bytes: u64,
+    pub disk_available_bytes: Option<u64>,
     /// The length of the status's `warnings`.
     pub warning_count: usize,
 }
@@ -64,8 +64,10 @@ impl Default for Metrics {
         let labeled_counter = |name, help, labels: &[&str]| {
             register(&registry, IntCounterVec::new(Opts::new(name, help), labels))
         };
-        let build_info = Opts::new("build_info", "Always 1; the label is the software version.")
-            .const_label("version", env!("CARGO_PKG_VERSION"));
+        let build_info =
+            Opts::new("build_info", "Always 1; the labels are the version and the commit.")
+                .const_label("version", crate::VERSION)
+                .const_label("commit", crate::COMMIT);
         register(&registry, Gauge::with_opts(build_info)).set(1.0);
         let evidence = labeled_counter("evidence_total", "Evidence items recorded.", &["kind"]);
         for kind in EVIDENCE_KINDS {
@@ -154,7 +156,7 @@ impl Metrics {
     pub fn encode(&self, snapshot: &Snapshot) -> String {
         let scraped = create_registry();
         for (name, help, value) in snapshot.list_gauges() {
-            // An unknown height is an absent series, not 0.
+            // An unknown value is an absent series, not 0.
             if let Some(value) = value {
                 register(&scraped, Gauge::new(name, help)).set(value as f64);
             }
@@ -183,7 +185,7 @@ impl Snapshot {
             ("roster_version", "Highest roster version.", status.roster_version),
             ("memory_cache_bytes", "Witness bytes in memory.", Some(status.memory_cache_bytes)),
             ("disk_cache_bytes", "Witness bytes on disk.", Some(self.disk_cache_bytes)),
-            ("disk_available_bytes", "Space left on the data directory's file system.", Some(self.disk_available_bytes)),
+            ("disk_available_bytes", "Space left on the data directory's file system.", self.disk_available_bytes),
             ("uplink_bytes_per_second", "Rate to which uploads are paced.", Some(status.uplink_estimate_mbit * 125_000)),
         ]
     }

@@ -30,11 +30,14 @@ use witness_protocol::{Blake3Chunks, Engine, Node, NodeConfig, PeerAddress, Wait
 use crate::api::{self, EventLog, Waiters};
 use crate::buffer_pool::grow_pool_ahead;
 use crate::config::{Config, ConfigFiles};
+use crate::config_warnings::list_config_warnings;
 use crate::data_directory::write_chain_marker;
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
+use crate::reload::{ConfigLoader, reload_on_signal};
+use crate::sockets::check_file_limit;
 use crate::storage::{BodyCache, BodyQueue, RecordQueue, RecordStore, Signer};
 use crate::transport::{Connector, Endpoint};
 
@@ -72,7 +75,19 @@ pub(crate) struct Relay {
 /// It must not be called from an async runtime. It raises the process's soft limit on open files
 /// and catches SIGXFSZ, so that a file size limit acts like a full disk. A panic on any thread
 /// ends the process.
+///
+/// SIGHUP makes it read the token and roster files again.
 pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
+    let reloaded = config.clone();
+    run_with_loader(config, move || Ok(reloaded.clone()), wrapper)
+}
+
+/// Like [`run`], but SIGHUP calls `load_config` first.
+pub fn run_with_loader(
+    config: Config,
+    load_config: impl Fn() -> Result<Config> + Send + Sync + 'static,
+    wrapper: Option<EngineWrapper>,
+) -> Result<()> {
     let file_limit = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: file_limit, maximum: file_limit })
         .context("cannot raise the limit on open files")?;
@@ -86,7 +101,12 @@ pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
         .worker_threads(1)
         .thread_name("connector")
         .build()?;
-    let result = runtime.block_on(run_node(config, wrapper, connector_runtime.handle().clone()));
+    let result = runtime.block_on(run_node(
+        config,
+        Arc::new(load_config),
+        wrapper,
+        connector_runtime.handle().clone(),
+    ));
     connector_runtime.shutdown_background();
     runtime.shutdown_timeout(BLOCKING_POOL_TIMEOUT);
     flush_log();
@@ -95,16 +115,22 @@ pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
 
 async fn run_node(
     config: Config,
+    load_config: ConfigLoader,
     wrapper: Option<EngineWrapper>,
     connector_runtime: Handle,
 ) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let _file_size_exceeded = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+    let hangup = signal(SignalKind::hangup())?;
+    // Log rotation also sends the user-defined signals. A handler stays for the life of the process.
+    for ignored in [libc::SIGXFSZ, libc::SIGUSR1, libc::SIGUSR2] {
+        drop(signal(SignalKind::from_raw(ignored))?);
+    }
 
     let (relay, driver, record_store) = open_relay(&config, wrapper, connector_runtime)?;
     relay.connector.start_tasks(config.network.listen_address.as_ref())?;
-    api::start_servers(&config, relay.clone())?;
+    let api = api::start_servers(&config, relay.clone())?;
+    tokio::spawn(reload_on_signal(hangup, config.clone(), load_config, api));
     tokio::spawn(warn_until_ready(relay.clone()));
 
     crate::panics::exit_on_panic();
@@ -200,8 +226,9 @@ fn open_relay(
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())
     }));
+    start_warnings.extend(list_config_warnings(config).into_iter().chain(check_file_limit()));
     let identity = files.identity_key.get_public_key();
-    info!(%identity, chain_id = %config.chain_id, version = env!("CARGO_PKG_VERSION"), "starting");
+    info!(%identity, chain_id = %config.chain_id, version = crate::VERSION, commit = crate::COMMIT, "starting");
     start_warnings.iter().for_each(|warning| warn!("{warning}"));
 
     let clock = Clock::start();

@@ -24,7 +24,8 @@ impl From<IpAddr> for Source {
 }
 
 pub(crate) struct SocketPool<Client> {
-    capacity: usize,
+    /// It is called for each socket, because `prlimit` can change the limit on open files.
+    get_capacity: fn() -> usize,
     slots: Mutex<Slots<Client>>,
 }
 
@@ -38,9 +39,9 @@ struct Slots<Client> {
 struct SlotGuard<'a, Client: Copy + Eq + Hash>(&'a SocketPool<Client>, Client, u64);
 
 impl<Client: Copy + Eq + Hash> SocketPool<Client> {
-    pub(crate) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(get_capacity: fn() -> usize) -> Self {
         let slots = Slots { by_client: HashMap::new(), count: 0, last_id: 0 };
-        Self { capacity, slots: Mutex::new(slots) }
+        Self { get_capacity, slots: Mutex::new(slots) }
     }
 
     /// Holds a slot of `client` while `work` runs. Returns `None` if the slot is evicted.
@@ -64,7 +65,7 @@ impl<Client: Copy + Eq + Hash> SocketPool<Client> {
         slots.count += 1;
         let id = slots.last_id;
         slots.by_client.entry(client).or_default().insert(id, sender);
-        if slots.count > self.capacity {
+        if slots.count > (self.get_capacity)() {
             slots.evict_slot();
         }
         (SlotGuard(self, client, id), eviction)
@@ -104,7 +105,7 @@ mod tests {
 
     #[test]
     fn evicts_the_oldest_slot_of_the_client_with_the_most() {
-        let pool = SocketPool::new(4);
+        let pool = SocketPool::new(|| 4);
         let mut slots = ['a', 'b', 'b', 'b', 'b', 'c', 'd', 'e'].map(|name| pool.insert_slot(name));
         let evictions =
             slots.each_mut().map(|(_, eviction)| eviction.try_recv() == Err(TryRecvError::Closed));

@@ -17,11 +17,22 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Room for every node of a large roster to dial at once.
 const POOL_CAPACITY_MAX: u64 = 2048;
 
-/// Returns the size of each of the four large pools of unauthenticated sockets. Together they take
-/// at most half of the process's file descriptors.
+/// Returns the size of each of the five pools of unauthenticated sockets. Together they take at
+/// most half of the process's file descriptors.
 pub(crate) fn get_pool_capacity() -> usize {
-    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    POOL_CAPACITY_MAX.min(file_limit / 8) as usize
+    POOL_CAPACITY_MAX.min(get_file_limit() / 10) as usize
+}
+
+/// Returns a warning if the other half of the descriptors cannot hold a large roster's connections.
+pub(crate) fn check_file_limit() -> Option<String> {
+    let file_limit = get_file_limit();
+    (file_limit < 2 * POOL_CAPACITY_MAX).then(|| {
+        format!("the limit on open files is {file_limit}: raise its hard limit (nofile) to 65536")
+    })
+}
+
+fn get_file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Resolves `address`, the value of the configuration key `key`, and listens with `bind` on the

@@ -27,10 +27,11 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use witness_client::types::{CommitmentBody, INSTANCE_HEADER};
 use witness_commitment::Announcement;
-use witness_protocol::BlockId;
+use witness_protocol::{BlockId, Roster};
 
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
@@ -56,7 +57,7 @@ const METRICS_BUFFER_BYTES: usize = 8 << 10;
 struct Api {
     relay: Arc<Relay>,
     /// Hashes compare in constant time, whatever the length of the presented token.
-    token_hash: blake3::Hash,
+    token_hash: Mutex<blake3::Hash>,
     /// The value of `Relay-Instance`.
     instance: String,
     upload_budget: UploadBudget,
@@ -65,15 +66,33 @@ struct Api {
     read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
+    disk_available_bytes: Mutex<Option<u64>>,
 }
 
 type ApiState = State<Arc<Api>>;
 
+/// Changes a running API after a reload of the configuration.
+pub(crate) struct ApiHandle(Arc<Api>);
+
+impl ApiHandle {
+    pub(crate) fn set_token(&self, token: &str) {
+        *self.0.token_hash.lock() = blake3::hash(token.as_bytes());
+    }
+
+    /// Acts like `PUT /v1/roster`.
+    pub(crate) async fn apply_roster(&self, roster: Roster) -> anyhow::Result<()> {
+        Ok(chain::put_roster(State(self.0.clone()), extract::JsonBody(roster.into()))
+            .await
+            .map(drop)?)
+    }
+}
+
 /// Binds the API's listener and the optional one for metrics, and serves them on the current runtime.
-pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Result<()> {
+pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Result<ApiHandle> {
+    let token = read_or_create_token_file(&config.api.token_file)?;
     let api = Arc::new(Api {
         relay,
-        token_hash: blake3::hash(read_or_create_token_file(&config.api.token_file)?.as_bytes()),
+        token_hash: Mutex::new(blake3::hash(token.as_bytes())),
         instance: format!("{:016x}", rand::random::<u64>()),
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
@@ -81,7 +100,9 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
+        disk_available_bytes: Mutex::default(),
     });
+    tokio::spawn(monitoring::sample_disk_space(api.clone()));
     tokio::spawn(pauses::detect_pauses(api.clone()));
     let (api_address, metrics_address) =
         (Some(&config.api.listen_address), config.metrics.listen_address.as_ref());
@@ -104,7 +125,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         let listener = listen_on(key, address, server::bind_listener)?;
         tokio::spawn(server::serve_http(listener, router, buffer_bytes));
     }
-    Ok(())
+    Ok(ApiHandle(api))
 }
 
 fn build_health_routes() -> Router<Arc<Api>> {
@@ -140,6 +161,9 @@ fn build_api_routes() -> Router<Arc<Api>> {
 async fn handle_request(State(api): ApiState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let has_token = api.has_valid_token(&request);
+    if let Some(signal) = request.extensions().get::<server::TokenSignal>().filter(|_| has_token) {
+        signal.0.notify_one();
+    }
     let mut response = if has_token || !request.uri().path().starts_with("/v1") {
         next.run(request).await
     } else {
@@ -167,7 +191,7 @@ impl Api {
             request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         credentials.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, token)| {
             scheme.eq_ignore_ascii_case("bearer")
-                && blake3::hash(token.trim().as_bytes()) == self.token_hash
+                && blake3::hash(token.trim().as_bytes()) == *self.token_hash.lock()
         })
     }
 

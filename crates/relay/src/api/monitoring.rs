@@ -1,5 +1,8 @@
 //! The calls through which an operator observes the node.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -7,16 +10,31 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use witness_client::types::{Status, TimelineBody};
-use witness_protocol::{BlockId, Evidence, NodeStatus, PeerInfo, Timestamp};
+use witness_protocol::{Evidence, NodeStatus, PeerInfo};
 
 use super::extract::{Path, Query};
-use super::{Api, ApiError, ApiState};
+use super::{Api, ApiError, ApiState, run_blocking};
+use crate::driver::Command;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
 
 const EVIDENCE_PER_PAGE_MAX: usize = 1000;
 
 /// A minute of blocks.
 const SCHEDULE_LEAD_MIN: u64 = 30;
+
+const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Samples the free space outside the API's thread, because `statvfs` can hang with its file system.
+pub(super) async fn sample_disk_space(api: Arc<Api>) {
+    loop {
+        let relay = api.relay.clone();
+        let sizes = run_blocking(move || relay.body_queue.cache.measure_file_system()).await;
+        // Some file systems report no size.
+        let sizes = sizes.ok().filter(|(_, total_bytes)| *total_bytes > 0);
+        *api.disk_available_bytes.lock() = sizes.map(|(available_bytes, _)| available_bytes);
+        tokio::time::sleep(DISK_SAMPLE_INTERVAL).await;
+    }
+}
 
 pub(super) async fn get_health() -> Json<Value> {
     Json(json!({ "healthy": true }))
@@ -36,7 +54,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
     let snapshot = Snapshot {
         warning_count: list_warnings(&api, &status).len(),
         disk_cache_bytes: cache.get_used_bytes(),
-        disk_available_bytes: cache.measure_file_system().map_or(0, |(available, _)| available),
+        disk_available_bytes: *api.disk_available_bytes.lock(),
         status,
         counters,
     };
@@ -49,7 +67,8 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         (node.get_status(), node.get_counters(), config.chain_id.clone(), config.identity)
     });
     Json(Status {
-        version: env!("CARGO_PKG_VERSION").to_owned(),
+        version: crate::VERSION.to_owned(),
+        commit: crate::COMMIT.to_owned(),
         chain_id,
         identity,
         producers: api.relay.signers.keys().copied().collect(),
@@ -91,8 +110,15 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
 
 pub(super) async fn list_peers(State(api): ApiState) -> Json<Vec<PeerInfo>> {
     let mut peers = api.relay.engine.call_engine(|engine, now| engine.get_node().list_peers(now));
-    for peer in peers.iter_mut().filter(|peer| !peer.connected) {
-        peer.dial_error = api.relay.connector.dial_results.describe_failure(&peer.identity);
+    let (reply, addresses) = tokio::sync::oneshot::channel();
+    api.relay.driver.send_command(Command::ListAddresses(reply)).await;
+    let addresses = addresses.await.unwrap_or_default();
+    for peer in &mut peers {
+        if peer.connected {
+            peer.address = addresses.get(&peer.identity).copied();
+        } else {
+            peer.dial_error = api.relay.connector.dial_results.describe_failure(&peer.identity);
+        }
     }
     Json(peers)
 }
@@ -117,16 +143,26 @@ pub(super) async fn list_timelines(
     State(api): ApiState,
     Path(height): Path<u64>,
 ) -> Json<Vec<TimelineBody>> {
-    let timelines = api.relay.engine.query_node(|node| node.list_timelines(height));
-    let bodies = timelines.into_iter().map(|timeline| {
-        let read_time =
-            api.read_times.find_time(BlockId { height, block_hash: timeline.block_hash });
-        let read_started_at = read_time.map(|time| time.started_at);
-        let read_completed_at = read_time.and_then(|time| time.completed_at);
-        let first_at = timeline.announced_at.min(timeline.header_at.unwrap_or(Timestamp::MAX));
-        let last_at = read_completed_at.or(timeline.completed_at).unwrap_or(Timestamp::MAX);
-        let pauses = api.pauses.list_overlapping(first_at..=last_at);
-        TimelineBody { timeline, read_started_at, read_completed_at, pauses }
-    });
-    Json(bodies.collect())
+    let mut bodies = api.list_timelines(height);
+    let offset_us = api.relay.engine.clock.measure_wall_offset_us();
+    bodies.iter_mut().for_each(|body| shift_timeline(body, offset_us));
+    Json(bodies)
+}
+
+/// Moves every time of `body` by `offset_us`, which keeps the durations.
+fn shift_timeline(body: &mut TimelineBody, offset_us: i64) {
+    let TimelineBody { timeline, read_started_at, read_completed_at, pauses } = body;
+    let optional_times = [
+        &mut timeline.header_at,
+        &mut timeline.persisted_at,
+        &mut timeline.first_chunk_at,
+        &mut timeline.completed_at,
+        read_started_at,
+        read_completed_at,
+    ];
+    (optional_times.into_iter().flatten())
+        .chain([&mut timeline.announced_at])
+        .chain(timeline.stalls.iter_mut().map(|stall| &mut stall.started_at))
+        .chain(pauses.iter_mut().map(|pause| &mut pause.started_at))
+        .for_each(|time| *time = time.saturating_add_signed(offset_us));
 }

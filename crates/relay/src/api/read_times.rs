@@ -1,12 +1,18 @@
-//! When clients read each block, for its timeline and for the metric of read durations.
+//! When clients read each block, for its timeline, the metric of read durations and the log.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tracing::warn;
+use witness_client::types::TimelineBody;
 use witness_protocol::{BlockId, Timestamp};
 
 use super::Api;
+use crate::delay_cause::list_delay_causes;
+
+/// The delivery deadline. A longer read is logged with its cause.
+const SLOW_READ_DURATION: Duration = Duration::from_millis(1500);
 
 /// Blocks whose first read is remembered: more than an hour of them.
 const READ_TIMES_MAX: usize = 2048;
@@ -18,7 +24,7 @@ pub(super) struct ReadTimes(Mutex<VecDeque<ReadTime>>);
 #[derive(Clone, Copy)]
 pub(super) struct ReadTime {
     block: BlockId,
-    pub(super) started_at: Timestamp,
+    started_at: Timestamp,
     pub(super) completed_at: Option<Timestamp>,
 }
 
@@ -50,12 +56,35 @@ impl Api {
     pub(super) fn record_read_completion(&self, block: BlockId) {
         let now = self.relay.engine.clock.get_time();
         let Some(started_at) = self.read_times.record_completion(block, now) else { return };
-        let timelines = self.relay.engine.query_node(|node| node.list_timelines(block.height));
-        let timeline = timelines.iter().find(|timeline| timeline.block_hash == block.block_hash);
+        let bodies = self.list_timelines(block.height);
+        let body = bodies.iter().find(|body| body.timeline.block_hash == block.block_hash);
         // A request that precedes the header waits for the chain, not for the relay.
-        if let Some(header_at) = timeline.and_then(|timeline| timeline.header_at) {
-            let duration_us = now.saturating_sub(started_at.max(header_at));
-            self.relay.metrics.record_read(Duration::from_micros(duration_us));
+        let Some((body, header_at)) = body.and_then(|body| Some((body, body.timeline.header_at?)))
+        else {
+            return;
+        };
+        let duration = Duration::from_micros(now.saturating_sub(started_at.max(header_at)));
+        self.relay.metrics.record_read(duration);
+        if duration > SLOW_READ_DURATION {
+            let (BlockId { height, block_hash }, read_ms) = (block, duration.as_millis());
+            let cause = list_delay_causes(body).join(" ");
+            warn!(height, %block_hash, read_ms, cause, "slow read");
         }
+    }
+
+    /// Returns the core's timelines at `height` with their reads and pauses, on the relay's clock.
+    pub(super) fn list_timelines(&self, height: u64) -> Vec<TimelineBody> {
+        let timelines = self.relay.engine.query_node(|node| node.list_timelines(height));
+        let bodies = timelines.into_iter().map(|timeline| {
+            let read_time =
+                self.read_times.find_time(BlockId { height, block_hash: timeline.block_hash });
+            let read_started_at = read_time.map(|time| time.started_at);
+            let read_completed_at = read_time.and_then(|time| time.completed_at);
+            let first_at = timeline.announced_at.min(timeline.header_at.unwrap_or(Timestamp::MAX));
+            let last_at = read_completed_at.or(timeline.completed_at).unwrap_or(Timestamp::MAX);
+            let pauses = self.pauses.list_overlapping(first_at..=last_at);
+            TimelineBody { timeline, read_started_at, read_completed_at, pauses }
+        });
+        bodies.collect()
     }
 }

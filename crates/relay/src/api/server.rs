@@ -19,7 +19,8 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::sockets::accept_stream;
+use crate::socket_pool::{SocketPool, Source};
+use crate::sockets::{accept_stream, get_pool_capacity};
 
 /// Further clients wait in the listen backlog.
 const CONNECTIONS_MAX: usize = 4096;
@@ -53,6 +54,10 @@ impl ConnectionCloser {
     }
 }
 
+/// Reports that a request had the token, which exempts its connection from eviction.
+#[derive(Clone, Default)]
+pub(super) struct TokenSignal(pub(super) Arc<Notify>);
+
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
@@ -70,14 +75,18 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// direction, which is the most that a stalled client pins.
 pub(super) async fn serve_http(listener: TcpListener, router: Router, buffer_bytes: usize) {
     let connection_slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let tokenless_sockets = Arc::new(SocketPool::new(get_pool_capacity));
     loop {
         let slot = connection_slots.clone().acquire_owned().await;
-        let (stream, _) = accept_stream(&listener).await;
+        let (stream, address) = accept_stream(&listener).await;
+        let (pool, token_signal) = (tokenless_sockets.clone(), TokenSignal::default());
+        let request_signal = token_signal.clone();
         let router = TowerToHyperService::new(router.clone());
         let closer = ConnectionCloser::default();
         let request_closer = closer.clone();
         let service = service_fn(move |mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(request_closer.clone());
+            request.extensions_mut().insert(request_signal.clone());
             router.call(request.map(|body| DrainingBody(Some(body))))
         });
         let connection = http1::Builder::new()
@@ -87,12 +96,16 @@ pub(super) async fn serve_http(listener: TcpListener, router: Router, buffer_byt
             .max_buf_size(buffer_bytes)
             .serve_connection(TokioIo::new(stream), service);
         tokio::spawn(async move {
+            let wait_for_token = token_signal.0.notified();
             tokio::select! {
+                None = pool.run_in_slot(Source::from(address.ip()), wait_for_token) => {}
                 result = connection => tracing::trace!(?result, "API connection ended"),
                 () = closer.wait_for_close() => tracing::debug!("closed a stalled API connection"),
             }
             drop(slot);
         });
+        // The new task takes its slot first, which closes a socket if the pool is full.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -34,11 +34,11 @@ Exit codes:
 
 /// Delivers verified block witnesses to stateless validators
 #[derive(Parser)]
-#[command(name = "witness-relay", version, after_help = EXIT_CODES)]
+#[command(name = "witness-relay", version = witness_relay::RELEASE, after_help = EXIT_CODES)]
 enum Command {
     /// Create keys, an API token and a commented configuration
     Init(init::InitArguments),
-    /// Run a node until SIGTERM or SIGINT
+    /// Run a node until SIGTERM or SIGINT. SIGHUP reloads the roster, the token and the log filter
     Run(node::NodeArguments),
     /// Check or print the configuration
     #[command(subcommand)]
@@ -78,8 +78,11 @@ pub fn run_command_line() -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    // The log's thread holds the lock of standard error for as long as its write blocks.
-    if witness_relay::logging::flush_log() {
+    if tracing::enabled!(tracing::Level::ERROR) {
+        // A direct write would keep a failed node from exiting while nobody reads its log.
+        tracing::error!("{error:#}");
+        witness_relay::logging::flush_log();
+    } else {
         let _ = writeln!(io::stderr(), "error: {error:#}");
     }
     if let Some(Error::Connection(_)) = error.downcast_ref() {

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use witness_relay::Config;
 use witness_relay::config::{Address, LogFormat};
+use witness_relay::config_warnings::{list_config_warnings, list_roster_warnings};
 use witness_relay::keys::read_token_file;
 use witness_relay::logging::initialize_logging;
 
@@ -14,12 +15,18 @@ use super::output::{format_table, print_line};
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
     /// Validate the configuration and the files that it names
-    Check(NodeArguments),
+    Check {
+        #[command(flatten)]
+        arguments: NodeArguments,
+        /// Also fail if there is a warning
+        #[arg(long)]
+        strict: bool,
+    },
     /// Print the configuration that `run` would use, with defaults and overrides
     Show(NodeArguments),
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct NodeArguments {
     /// The configuration file
     #[arg(long, value_name = "FILE", env = "WITNESS_RELAY_CONFIG", default_value = DEFAULT_CONFIG_FILE)]
@@ -48,15 +55,16 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
-    fn load_config(self) -> Result<Config> {
+    fn load_config(&self) -> Result<Config> {
+        let overrides = self.clone();
         Config::load_with_overrides(&self.config, |config| {
-            set_if_some(&mut config.data_directory, self.data_directory);
-            set_if_some(&mut config.network.listen_address, self.listen_address.map(Some));
-            set_if_some(&mut config.api.listen_address, self.api_address);
-            set_if_some(&mut config.api.token_file, self.token_file);
-            set_if_some(&mut config.metrics.listen_address, self.metrics_address.map(Some));
-            set_if_some(&mut config.log.format, self.log_format);
-            set_if_some(&mut config.log.filter, self.log_filter);
+            set_if_some(&mut config.data_directory, overrides.data_directory);
+            set_if_some(&mut config.network.listen_address, overrides.listen_address.map(Some));
+            set_if_some(&mut config.api.listen_address, overrides.api_address);
+            set_if_some(&mut config.api.token_file, overrides.token_file);
+            set_if_some(&mut config.metrics.listen_address, overrides.metrics_address.map(Some));
+            set_if_some(&mut config.log.format, overrides.log_format);
+            set_if_some(&mut config.log.filter, overrides.log_filter);
         })
     }
 }
@@ -70,19 +78,21 @@ fn set_if_some<T>(setting: &mut T, value: Option<T>) {
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let config = arguments.load_config()?;
     initialize_logging(&config.log)?;
-    witness_relay::run(config, None)
+    witness_relay::run_with_loader(config, move || arguments.load_config(), None)
 }
 
 pub fn run_config_command(command: ConfigCommand) -> Result<()> {
     match command {
-        ConfigCommand::Check(arguments) => check_config(&arguments.load_config()?),
+        ConfigCommand::Check { arguments, strict } => {
+            check_config(&arguments.load_config()?, strict)
+        }
         ConfigCommand::Show(arguments) => {
             print_line(toml::to_string(&arguments.load_config()?)?.trim_end())
         }
     }
 }
 
-fn check_config(config: &Config) -> Result<()> {
+fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     let files = config.read_files()?;
     if config.api.token_file.exists() {
         read_token_file(&config.api.token_file).context("api.token_file")?;
@@ -114,6 +124,14 @@ fn check_config(config: &Config) -> Result<()> {
     } else if network.peers.is_empty() && network.private_peers.is_empty() {
         rows.push(("warning", "no peer is known: set network.roster_file or network.peers".into()));
     }
+    let roster_warnings = files.roster.iter().flat_map(list_roster_warnings);
+    let warnings = list_config_warnings(config).into_iter().chain(roster_warnings);
+    rows.extend(warnings.map(|warning| ("warning", warning)));
+    let has_warnings = rows.iter().any(|(name, _)| *name == "warning");
     print_line(format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value])))?;
-    print_line("The configuration is valid.")
+    if !has_warnings {
+        return print_line("The configuration is valid.");
+    }
+    ensure!(!is_strict, "the configuration has warnings, and --strict is set");
+    print_line("The relay can start, but the configuration has warnings.")
 }

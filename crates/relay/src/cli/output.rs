@@ -35,10 +35,6 @@ pub fn format_bytes(byte_count: u64) -> String {
     indicatif::HumanBytes(byte_count).to_string()
 }
 
-pub fn format_microseconds(duration_us: u64) -> String {
-    format!("{:.1} ms", duration_us as f64 / 1000.0)
-}
-
 /// Returns the name that a unit variant has in JSON.
 pub fn format_variant(variant: impl serde::Serialize) -> String {
     std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()

@@ -1,10 +1,12 @@
 //! `roster show` and `roster apply`.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use witness_client::types::Roster;
 use witness_relay::config::read_roster_file;
+use witness_relay::config_warnings::list_roster_warnings;
 
 use super::connection::ConnectionArguments;
 use super::output::format_table;
@@ -15,7 +17,7 @@ pub enum RosterCommand {
     Show(ConnectionArguments),
     /// Send a roster file to the relay, which stores and uses it without a restart
     Apply {
-        /// A roster in TOML, with a higher version than the relay's
+        /// A roster in TOML or JSON, with a higher version than the relay's
         file: PathBuf,
         #[command(flatten)]
         connection: ConnectionArguments,
@@ -36,6 +38,9 @@ pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
                 "roster version {} is ignored: the relay has version {current_version}",
                 roster.version
             );
+            for warning in list_roster_warnings(&roster) {
+                writeln!(io::stderr(), "warning: {warning}")?;
+            }
             connection.print_result(&roster, format_summary)
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use witness_client::types::{PeerInfo, Status};
+use witness_relay::delay_cause::format_microseconds;
 
 use super::connection::ConnectionArguments;
 use super::output::*;
@@ -18,7 +19,7 @@ pub async fn show_peers(arguments: ConnectionArguments) -> Result<()> {
 }
 
 fn format_peers(peers: &[PeerInfo]) -> String {
-    let header = ["IDENTITY", "ROLE", "STATE", "RTT", "RECEIVED", "SENT", "PENALTIES"];
+    let header = ["IDENTITY", "ADDRESS", "ROLE", "STATE", "RTT", "RECEIVED", "SENT", "PENALTIES"];
     let table = format_table(&header, peers.iter().map(format_peer));
     let errors: Vec<_> = (peers.iter())
         .filter_map(|peer| Some([format!("{:.16}", peer.identity), peer.dial_error.clone()?]))
@@ -36,6 +37,7 @@ fn format_status(status: &Status) -> String {
     };
     let mut rows = vec![
         ("version", status.version.clone()),
+        ("commit", status.commit.clone()),
         ("chain_id", status.chain_id.to_string()),
         ("identity", status.identity.to_string()),
     ];
@@ -54,7 +56,7 @@ fn format_status(status: &Status) -> String {
     format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }
 
-fn format_peer(peer: &PeerInfo) -> [String; 7] {
+fn format_peer(peer: &PeerInfo) -> [String; 8] {
     let state = match (peer.connected, peer.demoted) {
         (false, _) => "disconnected",
         (true, true) => "slow",
@@ -62,6 +64,7 @@ fn format_peer(peer: &PeerInfo) -> [String; 7] {
     };
     [
         format!("{:.16}", peer.identity),
+        format_optional(peer.address),
         format_variant(peer.role),
         state.to_owned(),
         format_optional(peer.rtt_us.map(format_microseconds)),

@@ -45,6 +45,8 @@ pub(crate) enum Command {
         identity: PublicKey,
         is_outbound: bool,
     },
+    /// Answered with the remote address of each peer's connection.
+    ListAddresses(tokio::sync::oneshot::Sender<BTreeMap<PublicKey, std::net::SocketAddr>>),
     /// Answered when every record that the core has emitted so far is on disk.
     SyncRecords(SyncRequest),
     Stop,
@@ -126,6 +128,12 @@ impl Driver {
                 match command {
                     Command::AddConnection { connection, identity, is_outbound } => {
                         self.add_connection(connection, identity, is_outbound);
+                    }
+                    Command::ListAddresses(reply) => {
+                        let addresses = (self.peers.values()).filter_map(|peer| {
+                            Some((peer.identity, peer.connection.get_peer_address().ok()?))
+                        });
+                        _ = reply.send(addresses.collect());
                     }
                     Command::SyncRecords(request) => sync_requests.push(request),
                     Command::Stop => return Ok(()),

@@ -84,6 +84,10 @@ impl Connection {
         self.is_writable |= event.is_writable();
     }
 
+    pub(crate) fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
+        self.socket.peer_addr()
+    }
+
     pub(crate) fn is_readable(&self) -> bool {
         self.is_readable
     }

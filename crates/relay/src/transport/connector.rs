@@ -69,9 +69,9 @@ impl Connector {
             driver,
             runtime,
             limiter: Mutex::default(),
-            silent_sockets: SocketPool::new(get_pool_capacity()),
-            peer_handshakes: SocketPool::new(get_pool_capacity()),
-            source_handshakes: SocketPool::new(SOURCE_HANDSHAKES_MAX),
+            silent_sockets: SocketPool::new(get_pool_capacity),
+            peer_handshakes: SocketPool::new(get_pool_capacity),
+            source_handshakes: SocketPool::new(|| SOURCE_HANDSHAKES_MAX.min(get_pool_capacity())),
             roster_changed: Notify::new(),
         }
     }

@@ -125,3 +125,29 @@ fn config_check_names_the_cause_of_each_error() {
         expect_failure(&mut build_command(&directory, "config check"), 1, expected_message);
     }
 }
+
+#[test]
+fn config_check_names_each_likely_mistake_and_fails_only_if_strict() {
+    let (peer, other) = ("11".repeat(32), "22".repeat(32));
+    let with_peer = format!("[network]\npeers = ['{peer}@a:1']\n");
+    let directory = create_node(&format!("{REQUIRED_KEYS}{with_peer}"));
+    expect_success(&mut build_command(&directory, "config check --strict"));
+    for (added_text, expected_message) in [
+        (with_peer.replace("a:1", "0.0.0.0:7400"), "has the address 0.0.0.0:7400"),
+        (with_peer.replace("a:1'", &format!("a:1', '{other}@A:1'")), "the same address A:1"),
+        (format!("{with_peer}uplink_mbit = 1000000000"), "this node is 1000000000"),
+        (format!("{with_peer}roster_file = 'roster.toml'"), "has the address [::]:7400"),
+        (format!("{with_peer}roster_file = 'roster.toml'"), "is 1000000: expected Mbit/s"),
+        (format!("producer_key_files = ['open.key']\n{with_peer}"), "open.key is world-readable"),
+    ] {
+        let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
+        let roster = format_roster(&peer).replace("2001:db8::1", "::").replace("1000", "1000000");
+        fs::write(directory.path().join("roster.toml"), roster).unwrap();
+        expect_success(&mut build_command(&directory, "key generate open.key"));
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+        fs::set_permissions(directory.path().join("open.key"), permissions).unwrap();
+        let output = expect_success(&mut build_command(&directory, "config check"));
+        assert!(output.contains(expected_message), "{output}");
+        expect_failure(&mut build_command(&directory, "config check --strict"), 1, "has warnings");
+    }
+}

@@ -33,7 +33,12 @@ fn expect_failure(command: &mut Command, exit_code: i32, expected_message: &str)
 #[test]
 fn prints_version_and_completions() {
     let version = expect_success(&mut build_command(".", "--version"));
-    assert_eq!(version, format!("witness-relay {}\n", env!("CARGO_PKG_VERSION")));
+    assert_eq!(version, format!("witness-relay {}\n", witness_relay::RELEASE));
+    assert!(version.contains(&format!(
+        "{} ({})",
+        env!("CARGO_PKG_VERSION"),
+        witness_relay::COMMIT
+    )));
     for shell in ["bash", "zsh", "fish"] {
         let script = expect_success(&mut build_command(".", &format!("completions {shell}")));
         assert!(script.contains("timeline") && script.contains("token-file"), "{shell}");

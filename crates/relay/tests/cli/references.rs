@@ -66,7 +66,7 @@ fn metrics_reference_is_current() {
         },
         counters: Counters::default(),
         disk_cache_bytes: 1,
-        disk_available_bytes: 1,
+        disk_available_bytes: Some(1),
         warning_count: 1,
     });
     let list_comments =

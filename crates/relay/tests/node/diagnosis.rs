@@ -10,7 +10,7 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use crate::support::*;
 
 /// Runs a command against `node`, and returns its exit code and its output on both streams.
-fn run_command(node: &TestNode, arguments: &str) -> (i32, String) {
+pub fn run_command(node: &TestNode, arguments: &str) -> (i32, String) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
     command.env_clear().current_dir(&node.directory).args(arguments.split_whitespace());
     let output = command.args(["--config", "relay.toml"]).output().unwrap();

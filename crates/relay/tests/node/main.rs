@@ -4,6 +4,7 @@ mod api;
 mod connections;
 mod diagnosis;
 mod floods;
+mod hosts;
 mod panics;
 mod promises;
 mod readers;

@@ -78,6 +78,7 @@ impl<S: ChunkScheme> Node<S> {
                 invalid_bytes_received: account.invalid_bytes_received,
                 useless_bytes_received: account.useless_bytes_received,
                 dial_error: None,
+                address: None,
             }
         };
         identities.into_iter().map(describe).collect()

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -111,6 +111,8 @@ pub struct TestNode {
     pub identity: PublicKey,
     pub client: Client,
     pub directory: PathBuf,
+    /// Replaces the log file as the standard error of the next process.
+    pub stderr: Option<Stdio>,
     process: Option<Child>,
     _root: Arc<TempDir>,
 }
@@ -135,7 +137,7 @@ impl TestNode {
             File::options().create(true).append(true).open(self.directory.join("log")).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
         command.arg("run").arg("--config").arg(config_path);
-        command.stdout(log.try_clone().unwrap()).stderr(log);
+        command.stdout(log.try_clone().unwrap()).stderr(self.stderr.take().unwrap_or(log.into()));
         assert!(self.process.replace(command.spawn().unwrap()).is_none(), "the node is running");
     }
 
@@ -297,7 +299,15 @@ impl Network {
             }
             let client = Client::new(config.api.listen_address.as_str(), TOKEN).unwrap();
             let identity = identity_key.get_public_key();
-            TestNode { config, identity, client, directory, process: None, _root: root.clone() }
+            TestNode {
+                config,
+                identity,
+                client,
+                directory,
+                stderr: None,
+                process: None,
+                _root: root.clone(),
+            }
         };
         Self { nodes: (0..node_count).map(create_node).collect() }
     }

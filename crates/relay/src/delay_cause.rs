@@ -1,0 +1,69 @@
+//! Why a block was late, for `timeline` and for the warning about a slow read.
+
+use witness_client::types::{Timeline, TimelineBody, Timestamp};
+
+/// A wait of this length is explained even if the block was on time: a third of the deadline.
+const NOTABLE_WAIT_US: u64 = 500_000;
+
+/// Returns sentences that name what the delivery of a block waited for.
+pub fn list_delay_causes(body: &TimelineBody) -> Vec<String> {
+    let timeline = &body.timeline;
+    let mut summary = vec![describe_last_step(timeline)];
+    summary.extend(describe_longer_wait(body));
+    summary.extend(body.pauses.iter().map(|pause| {
+        let duration = format_microseconds(pause.duration_us);
+        let start = format_offset(timeline, pause.started_at);
+        format!("This relay did not run for {duration}, from {start}.")
+    }));
+    summary
+}
+
+/// Names the wait before the announcement or the one for the read, if it took longer than the
+/// steps between them and is long enough to matter.
+fn describe_longer_wait(body: &TimelineBody) -> Option<String> {
+    let timeline = &body.timeline;
+    let header_at = timeline.header_at?;
+    let readable_at = header_at.max(timeline.completed_at?).max(timeline.persisted_at?);
+    let announcement_wait_us = timeline.announced_at.saturating_sub(header_at);
+    let read_wait_us = body.read_completed_at.map_or(0, |time| time.saturating_sub(readable_at));
+    let wait_us = announcement_wait_us.max(read_wait_us);
+    let wait = format_microseconds(wait_us);
+    if wait_us < readable_at.saturating_sub(timeline.announced_at).max(NOTABLE_WAIT_US) {
+        None
+    } else if wait_us == announcement_wait_us {
+        Some(format!("The longest wait was for the announcement: {wait} after the header."))
+    } else {
+        Some(format!("The longest wait was for the validator's read: it completed {wait} later."))
+    }
+}
+
+/// Names the step that delivery waited for longest, or those for which it still waits.
+fn describe_last_step(timeline: &Timeline) -> String {
+    let steps = [
+        ("the commitment's fsync", timeline.persisted_at),
+        ("the download", timeline.completed_at),
+        ("the validator's header", timeline.header_at),
+    ];
+    let missing_steps: Vec<_> =
+        steps.iter().filter(|(_, time)| time.is_none()).map(|(step, _)| *step).collect();
+    match steps.iter().max_by_key(|(_, time)| *time) {
+        Some((step, Some(time))) if missing_steps.is_empty() => {
+            let delay = format_microseconds(time.saturating_sub(timeline.announced_at));
+            format!("Readable {delay} after the announcement. The last step was {step}.")
+        }
+        // A producer's validator has no reason to read its own witness.
+        _ if timeline.announced_by.is_none() && timeline.persisted_at.is_some() => {
+            "Published. The receivers' timelines show the transfer.".to_owned()
+        }
+        _ => format!("Not readable: waiting for {}.", missing_steps.join(" and ")),
+    }
+}
+
+/// Formats `time` relative to the announcement.
+pub fn format_offset(timeline: &Timeline, time: Timestamp) -> String {
+    format!("{:+.1} ms", time.wrapping_sub(timeline.announced_at) as i64 as f64 / 1000.0)
+}
+
+pub fn format_microseconds(duration_us: u64) -> String {
+    format!("{:.1} ms", duration_us as f64 / 1000.0)
+}
