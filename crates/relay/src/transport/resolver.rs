@@ -132,8 +132,8 @@ mod tests {
     #[tokio::test]
     async fn resolves_a_name_while_the_lookups_of_a_fifth_of_a_roster_block() {
         let resolver = Resolver::new(|name| {
-            while name != "healthy:1" {
-                std::thread::park();
+            if name != "healthy:1" {
+                std::thread::sleep(Duration::MAX);
             }
             Ok(vec![make_address(1)])
         });
