@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use witness_commitment::verify_chunk;
 use witness_fuzz::{Edit, FIXTURE, apply_edits};
+use witness_relay::files;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Option<u64>, u32, Vec<Edit>)| {
     let (selector, witness_len, extra_index, edits) = input;

@@ -22,9 +22,11 @@ pub struct Config {
     pub chain_id: ChainId,
     pub data_directory: PathBuf,
     pub identity_key_file: PathBuf,
-    /// Only on a producer. The signing record of each key is stored beside its file.
+    /// Only on a producer.
     #[serde(default)]
     pub producer_key_files: Vec<PathBuf>,
+    /// `None`: the signing record of each producer key is beside its file.
+    pub signing_record_directory: Option<PathBuf>,
     #[serde(default)]
     pub network: NetworkConfig,
     #[serde(default)]
@@ -76,11 +78,13 @@ pub struct StorageConfig {
     pub memory_cache_mib: u32,
     /// At 0, only a producer's own witnesses are stored.
     pub disk_cache_mib: u32,
+    /// The space for own witnesses that are not final. At 0, all that the disk has.
+    pub unfinalized_limit_mib: u32,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { memory_cache_mib: 256, disk_cache_mib: 16384 }
+        Self { memory_cache_mib: 256, disk_cache_mib: 16384, unfinalized_limit_mib: 0 }
     }
 }
 
@@ -128,6 +132,7 @@ impl Config {
             data_directory: "data".into(),
             identity_key_file: "identity.key".into(),
             producer_key_files: Vec::new(),
+            signing_record_directory: None,
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             storage: StorageConfig::default(),
@@ -156,6 +161,12 @@ impl Config {
         ];
         for (key, value) in (named_paths.into_iter())
             .chain(config.producer_key_files.iter_mut().map(|path| ("producer_key_files", path)))
+            .chain(
+                config
+                    .signing_record_directory
+                    .as_mut()
+                    .map(|path| ("signing_record_directory", path)),
+            )
             .chain(config.network.roster_file.as_mut().map(|path| ("network.roster_file", path)))
         {
             ensure!(!value.as_os_str().is_empty(), "{}: {key} is an empty path", path.display());

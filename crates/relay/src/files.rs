@@ -1,11 +1,13 @@
-//! File system operations: reading and creating small text files, and syncing a directory.
+//! File system operations: reading and creating small text files, directories and locks.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustix::fs::{Access, access, syncfs};
 use serde::de::DeserializeOwned;
 
 /// Reads `path` as UTF-8, or in the encoding that its byte order mark names.
@@ -32,8 +34,10 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
 /// The file appears under its name only when it is complete, so a crash cannot leave an empty key.
 pub fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let create = || {
-        let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(path))?;
-        file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        // A file system without modes refuses `chmod`, but ignores the mode of `open`.
+        let mut file = tempfile::Builder::new()
+            .permissions(fs::Permissions::from_mode(mode))
+            .tempfile_in(get_parent_directory(path))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path).map_err(|error| error.error)?;
@@ -49,5 +53,57 @@ pub fn get_parent_directory(path: &Path) -> &Path {
 
 /// Makes the creation or renaming of `path` durable.
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(get_parent_directory(path))?.sync_all()
+    match File::open(get_parent_directory(path)).and_then(|directory| directory.sync_all()) {
+        // A directory that is writable but not readable cannot be opened.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(syncfs(File::open(path)?)?),
+        // Some network and FUSE file systems have no fsync for directories.
+        Err(error) if is_unsupported(&error) => Ok(()),
+        result => result,
+    }
+}
+
+/// Returns whether `error` says that the file system lacks the operation.
+pub fn is_unsupported(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EOPNOTSUPP | libc::ENOSYS))
+}
+
+/// Durably creates the directory `path` and its missing ancestors. If `path` exists, its parent is
+/// not accessed, and so may be unreadable or immutable.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let missing: Vec<_> = path
+        .ancestors()
+        .take_while(|path| !path.as_os_str().is_empty() && !path.exists())
+        .collect();
+    fs::create_dir_all(path)?;
+    missing.into_iter().try_for_each(sync_parent_directory)
+}
+
+/// Fails unless this process could create the directory `path`, and files in it. Changes nothing.
+pub fn check_writable_directory(path: &Path) -> Result<()> {
+    let existing = path.ancestors().find(|path| path.symlink_metadata().is_ok());
+    let existing = existing.unwrap_or(Path::new("."));
+    ensure!(existing.is_dir(), "{} is not a directory", existing.display());
+    access(existing, Access::WRITE_OK | Access::EXEC_OK)
+        .with_context(|| format!("the directory {} is not writable", existing.display()))
+}
+
+/// Takes a read lock on `len` bytes of `file` from `offset`, until the file is closed.
+pub fn lock_bytes_shared(file: &File, offset: i64, len: i64) -> io::Result<()> {
+    control_lock(file, libc::F_OFD_SETLK, libc::F_RDLCK, offset, len).map(drop)
+}
+
+/// Returns whether another open file has a lock on these bytes. A `len` of 0 means all from `offset`.
+pub fn has_other_lock(file: &File, offset: i64, len: i64) -> io::Result<bool> {
+    Ok(control_lock(file, libc::F_OFD_GETLK, libc::F_WRLCK, offset, len)? != libc::F_UNLCK)
+}
+
+/// Calls `fcntl`, and returns the lock type that the kernel wrote back.
+fn control_lock(file: &File, command: i32, kind: i32, offset: i64, len: i64) -> io::Result<i32> {
+    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+    let mut lock = libc::flock { l_type, l_whence, l_start: offset, l_len: len, l_pid: 0 };
+    // SAFETY: `file` is open, and both commands take a pointer to a `flock` that outlives the call.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(lock.l_type.into()),
+    }
 }

@@ -22,23 +22,25 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
+use witness_client::types::RelayEvent;
 use witness_commitment::PublicKey;
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 use witness_protocol::wire::PROTOCOL_VERSION;
-use witness_protocol::{Blake3Chunks, Engine, Node, NodeConfig, PeerAddress, WaitingFor};
+use witness_protocol::{
+    Blake3Chunks, Engine, Event, Node, NodeConfig, PeerAddress, Record, WaitingFor,
+};
 
 use crate::api::{self, EventLog, Waiters};
 use crate::buffer_pool::grow_pool_ahead;
 use crate::config::{Config, ConfigFiles};
 use crate::config_warnings::list_config_warnings;
-use crate::data_directory::write_chain_marker;
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
 use crate::reload::{ConfigLoader, reload_on_signal};
 use crate::sockets::check_file_limit;
-use crate::storage::{BodyCache, BodyQueue, RecordQueue, RecordStore, Signer};
+use crate::storage::{BodyQueue, RecordQueue, RecordStore, SigningRecord, Storage};
 use crate::transport::{Connector, Endpoint};
 
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
@@ -62,7 +64,7 @@ pub(crate) struct Relay {
     pub(crate) connector: Arc<Connector>,
     pub(crate) records: RecordQueue,
     pub(crate) body_queue: BodyQueue,
-    pub(crate) signers: BTreeMap<PublicKey, Arc<Signer>>,
+    pub(crate) signers: BTreeMap<PublicKey, Arc<SigningRecord>>,
     pub(crate) waiters: Waiters,
     pub(crate) events: EventLog,
     pub(crate) metrics: Metrics,
@@ -157,7 +159,7 @@ fn start_threads(
     let mut workers = Workers::new(relay.clone());
     workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
     workers.spawn_thread("records", |relay| {
-        record_store.run(&relay.records, &relay.engine, &relay.metrics)
+        record_store.run(&relay.records, &relay.metrics, |record| report_durable(relay, record))
     })?;
     workers.spawn_thread("body-writer", |relay| {
         relay.body_queue.run_writer();
@@ -168,6 +170,17 @@ fn start_threads(
         Ok(())
     })?;
     Ok(workers)
+}
+
+/// Acts on a record that has reached the disk.
+fn report_durable(relay: &Relay, record: Record) {
+    match record {
+        Record::Commitment(announcement) => relay
+            .engine
+            .submit_event(Event::CommitmentPersisted(announcement.commitment.compute_id())),
+        Record::Evidence(item) => relay.events.push_event(RelayEvent::Evidence(item.into())),
+        _ => {}
+    }
 }
 
 /// Stops the driver, and then gives the queued writes `FLUSH_TIMEOUT`.
@@ -208,18 +221,8 @@ fn open_relay(
     connector_runtime: Handle,
 ) -> Result<(Arc<Relay>, Driver, RecordStore)> {
     let files = config.read_files()?;
-    let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
-    write_chain_marker(&config.data_directory, &config.chain_id)?;
-    let body_directory = config.data_directory.join("bodies");
-    let body_cache =
-        BodyCache::open(&body_directory, u64::from(config.storage.disk_cache_mib) << 20)
-            .with_context(|| format!("cannot open {}", body_directory.display()))?;
-    stored.bodies = body_cache.list_ids();
-    let mut signers = BTreeMap::new();
-    for (key_file, key) in config.producer_key_files.iter().zip(&files.producer_keys) {
-        let signer = Signer::open(key_file, key.clone(), &config.chain_id)?;
-        signers.insert(key.get_public_key(), Arc::new(signer));
-    }
+    let Storage { record_store, records, body_cache, signing_records: signers, stored } =
+        Storage::open(config, &files)?;
 
     let endpoint = create_endpoint(config, &files)?;
     let mut start_warnings = endpoint.list_warnings().to_vec();
@@ -248,7 +251,7 @@ fn open_relay(
             driver.clone(),
             connector_runtime,
         )),
-        records: RecordQueue::default(),
+        records,
         body_queue: BodyQueue::new(body_cache, engine.clone(), metrics.clone()),
         waiters: Waiters::default(),
         events: EventLog::default(),

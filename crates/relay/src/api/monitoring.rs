@@ -28,10 +28,9 @@ const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) async fn sample_disk_space(api: Arc<Api>) {
     loop {
         let relay = api.relay.clone();
-        let sizes = run_blocking(move || relay.body_queue.cache.measure_file_system()).await;
-        // Some file systems report no size.
-        let sizes = sizes.ok().filter(|(_, total_bytes)| *total_bytes > 0);
-        *api.disk_available_bytes.lock() = sizes.map(|(available_bytes, _)| available_bytes);
+        let available_bytes =
+            run_blocking(move || relay.body_queue.cache.measure_available_bytes()).await;
+        *api.disk_available_bytes.lock() = available_bytes;
         tokio::time::sleep(DISK_SAMPLE_INTERVAL).await;
     }
 }
@@ -94,6 +93,7 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
             format!("{error}: free disk space or repair the disk; no restart is needed")
         }),
     );
+    warnings.extend(api.relay.body_queue.get_space_warning());
     if status.connected_peer_count == 0 {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
@@ -136,7 +136,12 @@ pub(super) async fn list_evidence(
     Query(query): Query<EvidenceQuery>,
 ) -> Json<Vec<Evidence>> {
     let count_max = query.limit.unwrap_or(usize::MAX).min(EVIDENCE_PER_PAGE_MAX);
-    Json(api.relay.engine.query_node(|node| node.list_evidence(query.after, count_max)))
+    let mut items = api.relay.engine.query_node(|node| node.list_evidence(query.after, count_max));
+    let is_durable = |item: &Evidence| item.id <= api.relay.records.get_durable_evidence_id();
+    if !items.last().is_none_or(is_durable) && api.sync_records().await.is_err() {
+        items.retain(is_durable);
+    }
+    Json(items)
 }
 
 pub(super) async fn list_timelines(

@@ -14,7 +14,7 @@ use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
 use super::extract::{Path, Query, WaitQuery};
 use super::upload::{Upload, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
-use crate::storage::{SignError, Signer};
+use crate::storage::{SignError, SigningRecord};
 
 pub(super) async fn put_witness(
     State(api): ApiState,
@@ -68,6 +68,8 @@ async fn publish_upload(
         return Err(describe_conflict(existing.commitment.witness_root));
     }
 
+    check_space(&api, commitment).await?;
+
     let (relay, chunks) = (api.relay.clone(), upload.chunks.clone());
     let announcement = run_blocking(move || {
         let finalized_height = relay.engine.query_node(|node| node.get_status().finalized_height);
@@ -85,7 +87,7 @@ async fn publish_upload(
     let record_result = api.sync_records().await;
     let relay = api.relay.clone();
     let body_result = run_blocking(move || {
-        let result = relay.body_queue.store_body(&commitment, &upload.chunks, true);
+        let result = relay.body_queue.store_body(&commitment, &upload.chunks, Some(&announcement));
         // This releases the upload's part of the memory budget.
         drop(upload);
         result
@@ -106,7 +108,18 @@ async fn publish_upload(
     Ok(announcement)
 }
 
-fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Arc<Signer>), ApiError> {
+/// Refuses a witness that could not be kept until it is final. Nothing is signed yet.
+async fn check_space(api: &Api, commitment: Commitment) -> Result<(), ApiError> {
+    let relay = api.relay.clone();
+    let space = run_blocking(move || relay.body_queue.measure_unfinalized_space()).await;
+    let is_repeat = api.relay.body_queue.cache.is_pinned(commitment.compute_id());
+    match is_repeat || space.has_room(commitment.witness_len) {
+        true => Ok(()),
+        false => Err(ApiError::storage_failed(format!("no space for the witness: {space}"))),
+    }
+}
+
+fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Arc<SigningRecord>), ApiError> {
     let target = api.relay.engine.query_node(|node| node.check_publish(block));
     let target = target.map_err(|error| match error {
         PublishError::NotReady => ApiError::not_ready(WaitingFor::Peers),

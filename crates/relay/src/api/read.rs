@@ -158,6 +158,7 @@ pub(super) async fn post_verdict(
     result.map_err(|error| {
         ApiError::conflict("witness_not_available", error).with_state(error.state)
     })?;
+    api.sync_records().await?;
     Ok(Json(verdict))
 }
 

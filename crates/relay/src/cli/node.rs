@@ -94,6 +94,7 @@ pub fn run_config_command(command: ConfigCommand) -> Result<()> {
 
 fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     let files = config.read_files()?;
+    config.check_storage(&files)?;
     if config.api.token_file.exists() {
         read_token_file(&config.api.token_file).context("api.token_file")?;
     }

@@ -83,7 +83,6 @@ impl Driver {
                     (evidence.id, evidence.offense.get_kind(), evidence.offender);
                 warn_about_peer(format_args!("evidence {id}: {kind} by {offender}"));
                 relay.metrics.record_evidence(&evidence);
-                relay.events.push_event(RelayEvent::Evidence(evidence.into()));
             }
         }
     }

@@ -1,40 +1,75 @@
 //! The byte-capped directory of witness bodies, evicted in the order in which they were stored.
+//!
+//! A producer's witness cannot be regenerated, so nothing removes an own body before it is final.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use parking_lot::Mutex;
 use tracing::warn;
-use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
+use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 
-use super::body_file::{BodyReader, get_file_len, write_body};
-use super::body_index::{Entry, Index};
-use crate::files::sync_parent_directory;
+use super::body_file::{BodyReader, append_announcement, write_body};
+use super::body_index::{Entry, Index, get_disk_len};
+use crate::config::StorageConfig;
+use crate::files::{create_directory, sync_parent_directory};
 
-/// A producer's witnesses cannot be regenerated, so the cap does not evict those that are not final.
-/// This bounds them, so that stalled finality does not fill the disk: 68 blocks of 60 MiB.
-const OWN_BYTES_MAX: u64 = 4 << 30;
+/// Without a disk cache, this much of the own bodies that are final stays for slower validators.
+const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 
-/// Free space that cached bodies leave for commitments, or a tenth of a smaller file system.
+/// Free space that bodies leave for commitments, or a tenth of a smaller file system.
 const RESERVED_BYTES: u64 = 256 << 20;
 
 /// For this long the write of a cached body pauses for commits. No client waits for it.
 const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
 
+/// What the own bodies above the finalized height occupy, and what they may occupy.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "published witnesses that are not final occupy {} MiB of the {} MiB that the disk and \
+     storage.unfinalized_limit_mib allow: send PUT /v1/finalized, or add space",
+    used_bytes >> 20,
+    limit_bytes >> 20
+)]
+pub(crate) struct UnfinalizedSpace {
+    used_bytes: u64,
+    limit_bytes: u64,
+}
+
+impl UnfinalizedSpace {
+    pub(crate) fn has_room(&self, witness_len: u64) -> bool {
+        self.used_bytes + get_disk_len(witness_len) <= self.limit_bytes
+    }
+}
+
 pub(crate) struct BodyCache {
     directory: PathBuf,
     capacity_bytes: u64,
+    unfinalized_limit_bytes: u64,
     index: Mutex<Index>,
+    /// What all bodies together may occupy of the file system, as last measured.
+    disk_limit_bytes: AtomicU64,
 }
 
 impl BodyCache {
     /// Indexes `directory`, and removes what an interrupted write left there.
-    pub(crate) fn open(directory: &Path, capacity_bytes: u64) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
-        sync_parent_directory(directory)?;
-        let cache = Self { directory: directory.into(), capacity_bytes, index: Mutex::default() };
+    pub(crate) fn open(directory: &Path, config: &StorageConfig) -> io::Result<Self> {
+        create_directory(directory)?;
+        let to_bytes = |mib| u64::from(mib) << 20;
+        let cache = Self {
+            directory: directory.into(),
+            capacity_bytes: to_bytes(config.disk_cache_mib),
+            unfinalized_limit_bytes: match config.unfinalized_limit_mib {
+                0 => u64::MAX,
+                limit_mib => to_bytes(limit_mib),
+            },
+            index: Mutex::default(),
+            disk_limit_bytes: u64::MAX.into(),
+        };
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
             let path = file?.path();
@@ -45,67 +80,110 @@ impl BodyCache {
                 .extend(path.file_name().and_then(|name| Entry::parse_file_name(name.to_str()?)));
         }
         entries.sort_by_key(|entry| entry.sequence);
-        let mut index = cache.index.lock();
         for entry in entries {
-            let is_duplicate = entry.sequence < index.next_sequence;
-            let surplus = if is_duplicate { Some(entry) } else { index.insert_entry(entry) };
-            surplus.inspect(|entry| cache.remove_file(entry));
-            index.next_sequence = entry.sequence + 1;
+            cache.insert_entry(entry);
         }
-        drop(index);
         Ok(cache)
     }
 
     pub(crate) fn list_ids(&self) -> BTreeSet<CommitmentId> {
-        self.index.lock().sequences.keys().copied().collect()
+        self.index.lock().list_ids()
+    }
+
+    /// Returns the own bodies above the finalized height.
+    pub(super) fn list_pinned_ids(&self) -> Vec<CommitmentId> {
+        self.index.lock().list_pinned_ids()
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {
-        self.index.lock().total_bytes
+        self.index.lock().get_total_bytes()
     }
 
-    /// Returns the available bytes and the size of the file system.
-    pub(crate) fn measure_file_system(&self) -> io::Result<(u64, u64)> {
-        let stats = rustix::fs::statvfs(&self.directory)?;
-        Ok((stats.f_bavail * stats.f_frsize, stats.f_blocks * stats.f_frsize))
+    /// Lets the own bodies up to `finalized_height` be evicted.
+    pub(crate) fn advance_finality(&self, finalized_height: Option<u64>) {
+        self.index.lock().advance_finality(finalized_height);
     }
 
-    /// Returns whether a body from peers is worth writing: it is not stored, and it fits the cap.
+    /// Returns `None` if the file system reports no size.
+    pub(crate) fn measure_available_bytes(&self) -> Option<u64> {
+        self.measure_file_system().map(|(available_bytes, _)| available_bytes)
+    }
+
+    /// Returns the available bytes, and how many of them are reserved.
+    fn measure_file_system(&self) -> Option<(u64, u64)> {
+        let stats = rustix::fs::statvfs(&self.directory).ok().filter(|stats| stats.f_blocks > 0);
+        let file_system = stats.map(|stats| {
+            let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
+            (to_bytes(stats.f_bavail), RESERVED_BYTES.min(to_bytes(stats.f_blocks) / 10))
+        });
+        let limit_bytes = file_system.map_or(u64::MAX, |(available, reserved)| {
+            available.saturating_add(self.get_used_bytes()).saturating_sub(reserved)
+        });
+        self.disk_limit_bytes.store(limit_bytes, Ordering::Relaxed);
+        file_system
+    }
+
+    pub(super) fn measure_unfinalized_space(&self) -> UnfinalizedSpace {
+        self.measure_file_system();
+        self.get_unfinalized_space()
+    }
+
+    /// Does no I/O. Every body that is not pinned can be evicted for one that is.
+    fn get_unfinalized_space(&self) -> UnfinalizedSpace {
+        let limit_bytes =
+            self.disk_limit_bytes.load(Ordering::Relaxed).min(self.unfinalized_limit_bytes);
+        UnfinalizedSpace { used_bytes: self.index.lock().get_pinned_bytes(), limit_bytes }
+    }
+
+    /// Returns the space of the pinned bodies if they fill half of it, or the whole disk cache.
+    pub(super) fn check_unfinalized_space(&self) -> Option<UnfinalizedSpace> {
+        let space = self.get_unfinalized_space();
+        (space.used_bytes > self.get_eviction_threshold().min(space.limit_bytes / 2))
+            .then_some(space)
+    }
+
+    fn get_eviction_threshold(&self) -> u64 {
+        if self.capacity_bytes == 0 { FINAL_OWN_BYTES_MAX } else { self.capacity_bytes }
+    }
+
+    /// Returns whether a body from peers is worth writing: it is not stored, and it fits the cap or
+    /// repairs an own body.
     pub(super) fn needs_body(&self, commitment: &Commitment) -> bool {
-        get_file_len(commitment.witness_len) <= self.capacity_bytes
-            && !self.has_body(commitment.compute_id())
+        let id = commitment.compute_id();
+        !self.has_body(id)
+            && (get_disk_len(commitment.witness_len) <= self.capacity_bytes || self.is_pinned(id))
     }
 
     pub(super) fn has_body(&self, id: CommitmentId) -> bool {
-        self.index.lock().sequences.contains_key(&id)
+        let index = self.index.lock();
+        index.get_entry(id).is_some() && !index.is_suspect(id)
+    }
+
+    pub(crate) fn is_pinned(&self, id: CommitmentId) -> bool {
+        self.index.lock().is_pinned(id)
     }
 
     pub(crate) fn open_body(&self, id: CommitmentId) -> io::Result<BodyReader> {
-        let entry = {
-            let index = self.index.lock();
-            index.entries[index.sequences.get(&id).ok_or(io::ErrorKind::NotFound)?]
-        };
+        let entry = self.index.lock().get_entry(id).ok_or(ErrorKind::NotFound)?;
         BodyReader::open(&self.get_path(&entry), entry.witness_len)
     }
 
-    /// Stores a whole body. An own body is durable on return; any other may be lost in a crash.
-    /// `handle_eviction` gets each body that is evicted for it.
+    /// Stores a whole body. An own body, which comes with its `announcement`, is durable on return;
+    /// any other may be lost in a crash. `handle_eviction` gets each body that is evicted for it.
     pub(super) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
-        is_own: bool,
-        finalized_height: Option<u64>,
+        announcement: Option<&Announcement>,
         mut handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
-        let sequence = {
-            let mut index = self.index.lock();
-            index.next_sequence += 1;
-            index.next_sequence - 1
-        };
+        // The directory may have been removed since the start.
+        create_directory(&self.directory)?;
         let (id, witness_len) = (commitment.compute_id(), commitment.witness_len);
+        let is_own = announcement.is_some();
+        let sequence = self.index.lock().allocate_sequence();
         let entry = Entry { sequence, id, witness_len, is_own };
-        while let Some(evicted) = self.evict_for(&entry, finalized_height)? {
+        while let Some(evicted) = self.evict_for(&entry)? {
             handle_eviction(evicted.id);
             self.remove_file(&evicted);
         }
@@ -113,7 +191,8 @@ impl BodyCache {
         let partial_path = path.with_extension("partial");
         let yield_until = Instant::now() + if is_own { Duration::ZERO } else { YIELD_DURATION_MAX };
         let result = write_body(&partial_path, chunks, yield_until).and_then(|file| {
-            if is_own {
+            if let Some(announcement) = announcement {
+                append_announcement(&file, announcement)?;
                 file.sync_data()?;
             }
             fs::rename(&partial_path, &path)?;
@@ -124,52 +203,51 @@ impl BodyCache {
             let _ = fs::remove_file(&partial_path).or_else(|_| fs::remove_file(&path));
             return result;
         }
-        let mut index = self.index.lock();
-        // An own copy that was published during this write must not give way to a cached one.
-        let is_superseded = !is_own && index.sequences.contains_key(&id);
-        let surplus = if is_superseded { Some(entry) } else { index.insert_entry(entry) };
-        drop(index);
-        surplus.inspect(|entry| self.remove_file(entry));
+        self.insert_entry(entry);
         Ok(())
     }
 
+    fn insert_entry(&self, entry: Entry) {
+        let surplus = self.index.lock().insert_entry(entry);
+        surplus.inspect(|entry| self.remove_file(entry));
+    }
+
     /// Takes the next body out of the index that must go before `new_entry` is written.
-    fn evict_for(
-        &self,
-        new_entry: &Entry,
-        finalized_height: Option<u64>,
-    ) -> io::Result<Option<Entry>> {
-        let (available_bytes, file_system_bytes) = self.measure_file_system()?;
+    fn evict_for(&self, new_entry: &Entry) -> io::Result<Option<Entry>> {
         let new_bytes = new_entry.get_disk_len();
-        let is_disk_low = available_bytes < new_bytes + RESERVED_BYTES.min(file_system_bytes / 10);
-        // Without a disk cache, own bodies still stay for slower validators.
-        let capacity_bytes =
-            if self.capacity_bytes == 0 { OWN_BYTES_MAX } else { self.capacity_bytes };
+        let is_disk_low = (self.measure_file_system())
+            .is_some_and(|(available, reserved)| available < new_bytes + reserved);
         let mut index = self.index.lock();
-        if !is_disk_low && index.total_bytes + new_bytes <= capacity_bytes {
+        if !is_disk_low && index.get_total_bytes() + new_bytes <= self.get_eviction_threshold() {
             return Ok(None);
         }
-        let has_too_many_own = new_entry.is_own && index.own_bytes + new_bytes > OWN_BYTES_MAX;
-        let oldest = index.entries.values().find(|entry| {
-            let is_pinned = entry.is_own && Some(entry.id.height) > finalized_height;
-            entry.id != new_entry.id && (!is_pinned || has_too_many_own)
-        });
-        match oldest.map(|entry| entry.id) {
-            Some(id) => Ok(index.remove_entry(id)),
+        match index.evict_oldest(new_entry.id) {
             None if new_entry.is_own => Ok(None),
-            None if is_disk_low => Err(io::ErrorKind::StorageFull.into()),
+            None if is_disk_low => Err(ErrorKind::StorageFull.into()),
             None => Err(io::Error::other("own witnesses that are not final fill disk_cache_mib")),
+            evicted => Ok(evicted),
         }
     }
 
-    /// Takes a body out of the index. Its file stays until [`Self::remove_file`], which can be slow.
-    pub(super) fn remove_from_index(&self, id: CommitmentId) -> Option<Entry> {
-        self.index.lock().remove_entry(id)
+    /// Stops serving a body. Returns its entry for [`Self::remove_file`], which can be slow, unless
+    /// the body is pinned.
+    pub(super) fn discard_body(&self, id: CommitmentId) -> Option<Entry> {
+        self.index.lock().discard_entry(id)
+    }
+
+    /// Verifies a pinned body after [`Self::discard_body`]. If it is intact, it is served again.
+    pub(super) fn reinstate_body(&self, commitment: &Commitment) -> io::Result<()> {
+        let id = commitment.compute_id();
+        self.open_body(id)?.verify_body(commitment)?;
+        self.index.lock().clear_suspect(id);
+        Ok(())
     }
 
     pub(super) fn remove_file(&self, entry: &Entry) {
         let path = self.get_path(entry);
-        if let Err(error) = fs::remove_file(&path) {
+        if let Err(error) = fs::remove_file(&path)
+            && error.kind() != ErrorKind::NotFound
+        {
             warn!(path = %path.display(), %error, "cannot remove a stored witness");
         }
     }
@@ -181,21 +259,30 @@ impl BodyCache {
 
 #[cfg(test)]
 mod tests {
-    use witness_commitment::{Hash, PublicKey, split_witness};
+    use witness_commitment::{Hash, PublicKey, Signature, split_witness};
 
     use super::*;
     use crate::storage::body_index::BLOCK_BYTES;
 
-    /// Stores a body of one disk block, and returns the heights that this evicted.
-    fn store_body(cache: &BodyCache, height: u64, is_own: bool, finalized_height: u64) -> Vec<u64> {
+    fn open_cache(directory: &Path) -> BodyCache {
+        let cache = BodyCache::open(directory, &StorageConfig::default()).unwrap();
+        BodyCache { capacity_bytes: 2 * BLOCK_BYTES, ..cache }
+    }
+
+    fn build_body(height: u64) -> (Commitment, Vec<VerifiedChunk>) {
         let (witness_root, chunks) = split_witness(vec![1; 100].into());
         let (block_hash, producer) = (Hash([0; 32]), PublicKey([0; 32]));
-        let commitment =
-            Commitment { height, block_hash, witness_len: 100, witness_root, producer };
+        (Commitment { height, block_hash, witness_len: 100, witness_root, producer }, chunks)
+    }
+
+    /// Stores a body of one disk block, and returns the heights that this evicted.
+    fn store_body(cache: &BodyCache, height: u64, is_own: bool) -> Vec<u64> {
+        let (commitment, chunks) = build_body(height);
+        let announcement = Announcement { commitment, signature: Signature([0; 64]) };
         let mut evicted = Vec::new();
         let record_eviction = |id: CommitmentId| evicted.push(id.height);
         cache
-            .store_body(&commitment, &chunks, is_own, Some(finalized_height), record_eviction)
+            .store_body(&commitment, &chunks, is_own.then_some(&announcement), record_eviction)
             .unwrap();
         evicted
     }
@@ -203,23 +290,70 @@ mod tests {
     #[test]
     fn evicts_in_order_of_storing_also_after_reopening() {
         let directory = tempfile::tempdir().unwrap();
-        let cache = BodyCache::open(directory.path(), 2 * BLOCK_BYTES).unwrap();
-        assert!(store_body(&cache, 9, false, 0).is_empty());
-        assert!(store_body(&cache, 1, false, 0).is_empty());
+        let cache = open_cache(directory.path());
+        assert!(store_body(&cache, 9, false).is_empty());
+        assert!(store_body(&cache, 1, false).is_empty());
         fs::write(directory.path().join("interrupted.partial"), "x").unwrap();
-        let cache = BodyCache::open(directory.path(), 2 * BLOCK_BYTES).unwrap();
-        assert_eq!(store_body(&cache, 2, false, 0), [9]);
+        let cache = open_cache(directory.path());
+        assert_eq!(store_body(&cache, 2, false), [9]);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
     }
 
     #[test]
     fn keeps_own_bodies_beyond_the_cap_until_they_are_final() {
         let directory = tempfile::tempdir().unwrap();
-        let cache = BodyCache::open(directory.path(), 2 * BLOCK_BYTES).unwrap();
+        let cache = open_cache(directory.path());
         for height in [1, 2, 3, 3] {
-            assert!(store_body(&cache, height, true, 0).is_empty());
+            assert!(store_body(&cache, height, true).is_empty());
         }
-        assert_eq!(store_body(&cache, 4, false, 2), [1, 2]);
+        cache.advance_finality(Some(2));
+        assert_eq!(store_body(&cache, 4, false), [1, 2]);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn never_evicts_an_own_body_however_many_are_not_final() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = open_cache(directory.path());
+        for height in 1..=40_000 {
+            let id = build_body(height).0.compute_id();
+            cache.insert_entry(Entry { sequence: height, id, witness_len: 60 << 20, is_own: true });
+        }
+        assert!(store_body(&cache, 40_001, true).is_empty());
+        assert_eq!(cache.list_pinned_ids().len(), 40_001);
+        assert!(cache.check_unfinalized_space().is_some());
+    }
+
+    #[test]
+    fn prefers_an_own_copy_to_a_newer_cached_one_after_a_crash() {
+        let directory = tempfile::tempdir().unwrap();
+        let (cache, id) = (open_cache(directory.path()), build_body(1).0.compute_id());
+        store_body(&cache, 1, true);
+        let own = cache.index.lock().get_entry(id).unwrap();
+        fs::write(cache.get_path(&Entry { sequence: 7, is_own: false, ..own }), "").unwrap();
+        assert!(open_cache(directory.path()).is_pinned(id));
+        assert!(cache.get_path(&own).exists());
+    }
+
+    #[test]
+    fn keeps_a_discarded_own_body_and_serves_it_again_if_it_is_intact() {
+        let directory = tempfile::tempdir().unwrap();
+        let (cache, commitment) = (open_cache(directory.path()), build_body(1).0);
+        store_body(&cache, 1, true);
+        assert_eq!(cache.discard_body(commitment.compute_id()), None);
+        assert!(cache.needs_body(&commitment));
+        cache.reinstate_body(&commitment).unwrap();
+        assert!(cache.has_body(commitment.compute_id()));
+    }
+
+    #[test]
+    fn assumes_room_on_a_file_system_that_reports_no_size() {
+        let directory = tempfile::tempdir().unwrap();
+        // Like some FUSE and network file systems, procfs reports 0 blocks.
+        let cache = BodyCache { directory: "/proc".into(), ..open_cache(directory.path()) };
+        let id = build_body(1).0.compute_id();
+        let entry = Entry { sequence: 0, id, witness_len: 100, is_own: false };
+        assert_eq!(cache.evict_for(&entry).unwrap(), None);
+        assert!(cache.measure_unfinalized_space().has_room(60 << 20));
     }
 }

@@ -1,4 +1,5 @@
 //! One witness on disk: its bytes, then a fixed-size entry with the Merkle path of each chunk.
+//! An own witness ends with its announcement, so that it is usable without any other file.
 //!
 //! The file has no checksum of its own. Every chunk that is read back is verified against the
 //! commitment, like a chunk from a peer.
@@ -10,11 +11,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use witness_commitment::{CHUNK_LEN, RawChunk, VerifiedChunk};
+use witness_commitment::{
+    Announcement, CHUNK_LEN, Commitment, RawChunk, VerifiedChunk, verify_chunk,
+};
 use witness_protocol::limits::WITNESS_MIB_MAX;
 
 use super::commit_priority::yield_to_commits;
 use crate::buffer_pool::Buffer;
+use crate::files::is_unsupported;
 
 const HASH_LEN: usize = 32;
 const PATH_HASHES_MAX: usize = 16;
@@ -43,9 +47,7 @@ pub(super) fn write_body(
     // without it, or with a stricter alignment than the buffer pool's, answers EINVAL.
     let direct_file = File::options().write(true).custom_flags(libc::O_DIRECT).open(path);
     match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks, yield_until)) {
-        Err(error) if error.kind() == ErrorKind::InvalidInput => {
-            write_chunks(&file, full_chunks, yield_until)?
-        }
+        Err(error) if is_unsupported(&error) => write_chunks(&file, full_chunks, yield_until)?,
         result => result?,
     }
     let mut tail = short_chunks.first().map_or(Vec::new(), |chunk| chunk.get_bytes().to_vec());
@@ -57,6 +59,11 @@ pub(super) fn write_body(
     }
     file.write_all_at(&tail, (full_count * CHUNK_LEN) as u64)?;
     Ok(file)
+}
+
+/// Appends `announcement` to the `file` that [`write_body`] returned.
+pub(super) fn append_announcement(file: &File, announcement: &Announcement) -> io::Result<()> {
+    file.write_all_at(&announcement.encode(), get_file_len(announcement.commitment.witness_len))
 }
 
 fn write_chunks(mut file: &File, chunks: &[VerifiedChunk], yield_until: Instant) -> io::Result<()> {
@@ -92,6 +99,21 @@ pub(crate) struct BodyReader {
 impl BodyReader {
     pub(super) fn open(path: &Path, witness_len: u64) -> io::Result<Self> {
         Ok(Self { file: File::open(path)?, witness_len })
+    }
+
+    /// Returns whatever follows the paths. The caller verifies it.
+    pub(super) fn read_announcement(&self) -> io::Result<Announcement> {
+        let mut encoded = [0; Announcement::ENCODED_LEN];
+        self.file.read_exact_at(&mut encoded, get_file_len(self.witness_len))?;
+        Ok(Announcement::decode(&encoded))
+    }
+
+    /// Reads every chunk, and fails unless it matches `commitment`.
+    pub(super) fn verify_body(&self, commitment: &Commitment) -> io::Result<()> {
+        (0..commitment.get_chunk_count()).try_for_each(|index| {
+            let chunk = verify_chunk(commitment, self.read_chunk(index)?);
+            chunk.map(drop).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+        })
     }
 
     /// Returns whatever the file has at the position of chunk `index`. The caller verifies it.

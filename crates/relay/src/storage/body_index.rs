@@ -3,9 +3,9 @@
 //! File names carry all metadata, so the index is rebuilt from a directory listing. Each stored
 //! copy has a name of its own, so a delayed removal never hits a newer copy of the same body.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use witness_commitment::CommitmentId;
+use witness_commitment::{Announcement, CommitmentId};
 
 use super::body_file::get_file_len;
 
@@ -44,34 +44,123 @@ impl Entry {
     }
 
     pub fn get_disk_len(&self) -> u64 {
-        get_file_len(self.witness_len).next_multiple_of(BLOCK_BYTES)
+        get_disk_len(self.witness_len)
     }
 }
 
+/// Returns the most that the file of a witness occupies.
+pub(super) fn get_disk_len(witness_len: u64) -> u64 {
+    (get_file_len(witness_len) + Announcement::ENCODED_LEN as u64).next_multiple_of(BLOCK_BYTES)
+}
+
+/// An own body above the finalized height is *pinned*: only a new own copy replaces it.
 #[derive(Default)]
 pub(super) struct Index {
-    pub entries: BTreeMap<u64, Entry>,
-    pub sequences: BTreeMap<CommitmentId, u64>,
-    pub next_sequence: u64,
-    pub total_bytes: u64,
-    pub own_bytes: u64,
+    entries: BTreeMap<CommitmentId, Entry>,
+    /// The entries that are not pinned, in the order of storing.
+    evictable: BTreeSet<(u64, CommitmentId)>,
+    pinned: BTreeSet<CommitmentId>,
+    /// The pinned entries that a read has failed on, and that are not served.
+    suspects: BTreeSet<CommitmentId>,
+    finalized_height: Option<u64>,
+    next_sequence: u64,
+    total_bytes: u64,
+    pinned_bytes: u64,
 }
 
 impl Index {
-    /// Returns the older copy that `entry` replaces.
+    pub fn allocate_sequence(&mut self) -> u64 {
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub fn get_pinned_bytes(&self) -> u64 {
+        self.pinned_bytes
+    }
+
+    pub fn list_ids(&self) -> BTreeSet<CommitmentId> {
+        self.entries.keys().copied().collect()
+    }
+
+    pub fn list_pinned_ids(&self) -> Vec<CommitmentId> {
+        self.pinned.iter().copied().collect()
+    }
+
+    pub fn get_entry(&self, id: CommitmentId) -> Option<Entry> {
+        self.entries.get(&id).copied()
+    }
+
+    pub fn is_pinned(&self, id: CommitmentId) -> bool {
+        self.pinned.contains(&id)
+    }
+
+    pub fn is_suspect(&self, id: CommitmentId) -> bool {
+        self.suspects.contains(&id)
+    }
+
+    /// Unpins the own bodies up to `finalized_height`.
+    pub fn advance_finality(&mut self, finalized_height: Option<u64>) {
+        self.finalized_height = self.finalized_height.max(finalized_height);
+        while let Some(&id) = self.pinned.first()
+            && Some(id.height) <= self.finalized_height
+        {
+            let entry = self.entries[&id];
+            self.pinned.remove(&id);
+            self.pinned_bytes -= entry.get_disk_len();
+            self.evictable.insert((entry.sequence, id));
+        }
+    }
+
+    /// Returns the copy that is now surplus: the older one, unless that one is pinned and `entry` is
+    /// not own.
     pub fn insert_entry(&mut self, entry: Entry) -> Option<Entry> {
+        self.next_sequence = self.next_sequence.max(entry.sequence + 1);
+        if !entry.is_own && self.is_pinned(entry.id) {
+            return Some(entry);
+        }
         let replaced = self.remove_entry(entry.id);
-        self.entries.insert(entry.sequence, entry);
-        self.sequences.insert(entry.id, entry.sequence);
+        self.entries.insert(entry.id, entry);
         self.total_bytes += entry.get_disk_len();
-        self.own_bytes += u64::from(entry.is_own) * entry.get_disk_len();
+        if entry.is_own && Some(entry.id.height) > self.finalized_height {
+            self.pinned.insert(entry.id);
+            self.pinned_bytes += entry.get_disk_len();
+        } else {
+            self.evictable.insert((entry.sequence, entry.id));
+        }
         replaced
     }
 
-    pub fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
-        let entry = self.entries.remove(&self.sequences.remove(&id)?)?;
+    /// Removes the oldest entry that is not pinned, other than `kept_id`.
+    pub fn evict_oldest(&mut self, kept_id: CommitmentId) -> Option<Entry> {
+        let &(_, id) = self.evictable.iter().find(|(_, id)| *id != kept_id)?;
+        self.remove_entry(id)
+    }
+
+    /// Removes the entry for `id`. A pinned one only becomes a suspect.
+    pub fn discard_entry(&mut self, id: CommitmentId) -> Option<Entry> {
+        if self.is_pinned(id) {
+            self.suspects.insert(id);
+            return None;
+        }
+        self.remove_entry(id)
+    }
+
+    pub fn clear_suspect(&mut self, id: CommitmentId) {
+        self.suspects.remove(&id);
+    }
+
+    fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
         self.total_bytes -= entry.get_disk_len();
-        self.own_bytes -= u64::from(entry.is_own) * entry.get_disk_len();
+        self.evictable.remove(&(entry.sequence, id));
+        self.suspects.remove(&id);
+        if self.pinned.remove(&id) {
+            self.pinned_bytes -= entry.get_disk_len();
+        }
         Some(entry)
     }
 }

@@ -1,15 +1,17 @@
 //! The disk cache's work queues, and the reports of their results to the core.
 
-use std::collections::VecDeque;
-use std::io;
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tracing::{debug, warn};
-use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
-use witness_protocol::Event;
+use tracing::{debug, error, warn};
+use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
+use witness_protocol::{BlockId, Event};
 
+use super::body_cache::UnfinalizedSpace;
 use super::body_index::Entry;
 use super::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
@@ -23,6 +25,9 @@ const WRITE_DELAY: Duration = Duration::from_millis(400);
 /// so a slow disk pins little more than the body that it is writing.
 const QUEUED_BYTES_MAX: u64 = 128 << 20;
 
+/// The time between two verifications of own bodies that a read has failed on.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 struct Write {
     commitment: Commitment,
     chunks: Vec<VerifiedChunk>,
@@ -34,6 +39,8 @@ struct Jobs {
     writes: VecDeque<Write>,
     write_bytes: u64,
     removals: Vec<Entry>,
+    /// Pinned bodies to verify, because a read error may have been temporary.
+    rechecks: BTreeSet<CommitmentId>,
     /// The core bounds the chunks that it is loading.
     reads: VecDeque<(CommitmentId, u32)>,
     is_closed: bool,
@@ -53,6 +60,7 @@ pub(crate) struct BodyQueue {
     writer_has_work: Condvar,
     reader_has_work: Condvar,
     last_error: Mutex<Option<String>>,
+    has_logged_space_warning: AtomicBool,
 }
 
 impl BodyQueue {
@@ -65,6 +73,7 @@ impl BodyQueue {
             writer_has_work: Condvar::new(),
             reader_has_work: Condvar::new(),
             last_error: Mutex::new(None),
+            has_logged_space_warning: AtomicBool::new(false),
         }
     }
 
@@ -83,16 +92,20 @@ impl BodyQueue {
         self.writer_has_work.notify_one();
     }
 
+    /// An own body above the finalized height is kept, and verified again.
     pub(crate) fn queue_removal(&self, id: CommitmentId) {
-        let entry = self.cache.remove_from_index(id);
-        self.jobs.lock().removals.extend(entry);
+        self.update_finality();
+        match self.cache.discard_body(id) {
+            Some(entry) => self.jobs.lock().removals.push(entry),
+            None => self.jobs.lock().rechecks.extend(self.cache.is_pinned(id).then_some(id)),
+        }
         self.writer_has_work.notify_one();
     }
 
     /// Removes a body that a read found damaged, and tells the core.
     pub(crate) fn discard_body(&self, id: CommitmentId) {
-        self.queue_removal(id);
         self.engine.submit_event(Event::BodyLost(id));
+        self.queue_removal(id);
     }
 
     pub(crate) fn queue_read(&self, id: CommitmentId, index: u32) {
@@ -112,17 +125,38 @@ impl BodyQueue {
         self.last_error.lock().clone()
     }
 
+    pub(crate) fn measure_unfinalized_space(&self) -> UnfinalizedSpace {
+        self.update_finality();
+        self.cache.measure_unfinalized_space()
+    }
+
+    /// Returns a warning long before own bodies that are not final fill their space.
+    pub(crate) fn get_space_warning(&self) -> Option<String> {
+        self.update_finality();
+        let space = self.cache.check_unfinalized_space();
+        space.map(|space| format!("{space}; publishing is refused at the limit"))
+    }
+
+    fn update_finality(&self) {
+        self.cache
+            .advance_finality(self.engine.query_node(|node| node.get_status().finalized_height));
+    }
+
     /// Stores a body on the calling thread, and reports the result and the evictions to the core.
+    /// An own body comes with its `announcement`.
     pub(crate) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
-        is_own: bool,
+        announcement: Option<&Announcement>,
     ) -> io::Result<()> {
-        let finalized_height = self.engine.query_node(|node| node.get_status().finalized_height);
+        self.update_finality();
         let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
-        let result =
-            self.cache.store_body(commitment, chunks, is_own, finalized_height, report_loss);
+        let result = self.cache.store_body(commitment, chunks, announcement, report_loss);
+        let warning = self.get_space_warning();
+        if !self.has_logged_space_warning.swap(warning.is_some(), Ordering::Relaxed) {
+            warning.inspect(|warning| warn!("{warning}"));
+        }
         let id = commitment.compute_id();
         if let Err(error) = &result {
             warn!(height = commitment.height, %error, "cannot store a witness");
@@ -138,24 +172,65 @@ impl BodyQueue {
         result
     }
 
+    /// Returns the announcement that the core has accepted for the pinned body `id`.
+    fn find_own_announcement(&self, id: CommitmentId, block: BlockId) -> Option<Announcement> {
+        let accepted = self.engine.query_node(|node| node.get_commitment(block))?;
+        (self.cache.is_pinned(id) && accepted.commitment.compute_id() == id).then_some(*accepted)
+    }
+
+    /// Offers a discarded own body to the core again if it is intact.
+    fn recheck_body(&self, id: CommitmentId) {
+        let recheck = || {
+            let block = BlockId::from(&self.cache.open_body(id)?.read_announcement()?.commitment);
+            if let Some(announcement) = self.find_own_announcement(id, block) {
+                self.cache.reinstate_body(&announcement.commitment)?;
+                self.engine.submit_event(Event::BodyStored(id));
+            }
+            io::Result::Ok(())
+        };
+        let Err(error) = recheck() else { return };
+        match error.kind() {
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
+                error!(height = id.height, %error, "a published witness is damaged on disk");
+            }
+            _ => _ = self.jobs.lock().rechecks.insert(id),
+        }
+    }
+
+    fn write_body(&self, Write { commitment, chunks, .. }: Write) {
+        // A copy from peers that replaces a damaged own one is own too.
+        let announcement =
+            self.find_own_announcement(commitment.compute_id(), (&commitment).into());
+        // The failure is already reported, and peers still have the body.
+        let _ = self.store_body(&commitment, &chunks, announcement.as_ref());
+    }
+
     pub(crate) fn run_writer(&self) {
+        let mut recheck_at = Instant::now();
         loop {
-            let mut jobs = self.jobs.lock();
-            let due_at = jobs.writes.front().map(|write| write.due_at);
+            let (mut jobs, now) = (self.jobs.lock(), Instant::now());
+            let write_at = jobs.writes.front().map(|write| write.due_at);
             if let Some(entry) = jobs.removals.pop() {
                 drop(jobs);
                 self.cache.remove_file(&entry);
-            } else if let Some(due_at) = due_at.filter(|at| !jobs.is_closed && *at > Instant::now())
+            } else if write_at.is_some_and(|at| jobs.is_closed || at <= now)
+                && let Some(write) = jobs.pop_write()
             {
-                self.writer_has_work.wait_until(&mut jobs, due_at);
-            } else if let Some(write) = jobs.pop_write() {
                 drop(jobs);
-                // The failure is already reported, and peers still have the body.
-                let _ = self.store_body(&write.commitment, &write.chunks, false);
+                self.write_body(write);
             } else if jobs.is_closed {
                 return;
+            } else if recheck_at <= now && !jobs.rechecks.is_empty() {
+                let ids = std::mem::take(&mut jobs.rechecks);
+                drop(jobs);
+                ids.into_iter().for_each(|id| self.recheck_body(id));
+                recheck_at = Instant::now() + RECHECK_INTERVAL;
             } else {
-                self.writer_has_work.wait(&mut jobs);
+                let recheck_at = (!jobs.rechecks.is_empty()).then_some(recheck_at);
+                match write_at.into_iter().chain(recheck_at).min() {
+                    Some(wake_at) => _ = self.writer_has_work.wait_until(&mut jobs, wake_at),
+                    None => self.writer_has_work.wait(&mut jobs),
+                }
             }
         }
     }

@@ -4,24 +4,31 @@
 //! an interrupted one and silently uses the commit before. So each commit's sequence number is also
 //! written, after the fsync, to a lock file beside the database. That copy can lag but never lead,
 //! so a database with a lower number has lost a confirmed commit.
+//!
+//! After a failed fsync Linux keeps the unwritten pages in its cache and marks them clean, also for
+//! the next process. A commit that builds on them would be lost. So no file is ever reopened for
+//! writing: at the start and after any error, the rows are copied into a new one.
 
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
 use super::commit_priority::run_commit;
-use crate::files::sync_parent_directory;
+use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_parent_directory};
 
 /// Covers the tables, the encoding of records and the body files.
 const FORMAT_VERSION: u64 = 1;
 
 /// redb's default cache of 1 GiB would count against the relay's memory.
 const CACHE_BYTES: usize = 4 << 20;
+
+const COPY_BUFFER_BYTES: usize = 256 << 10;
 
 const RECORDS: TableDefinition<&str, &str> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
@@ -57,111 +64,217 @@ impl From<redb::Error> for DatabaseError {
     }
 }
 
+impl From<TryLockError> for DatabaseError {
+    fn from(error: TryLockError) -> Self {
+        match error {
+            TryLockError::WouldBlock => Self::Locked,
+            TryLockError::Error(error) => {
+                io::Error::new(error.kind(), format!("cannot lock a file: {error}")).into()
+            }
+        }
+    }
+}
+
 pub(crate) struct Database {
     path: PathBuf,
     /// Locked for as long as it is open. It holds the sequence number and its complement.
     lock_file: File,
-    /// `None` until the first use and after an error, when redb requires the file to be reopened.
+    /// The file with every confirmed commit. It stays readable if it is removed.
+    source_file: Option<File>,
+    /// Writes to `source_file`. `None` until the rows are loaded, and after an error.
     handle: Option<redb::Database>,
+    /// Reverts the commit that failed, which `source_file` may contain.
+    undo_changes: Changes,
     sequence: u64,
 }
 
 impl Database {
-    /// Takes the exclusive lock for the database at `path`, which need not exist.
+    /// Takes the exclusive lock for the database at `path`. Creates the directory if it is missing.
     pub(crate) fn lock(path: PathBuf) -> Result<Self, DatabaseError> {
-        let lock_file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(path.with_added_extension("lock"))?;
-        lock_file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => DatabaseError::Locked,
-            TryLockError::Error(error) => error.into(),
-        })?;
-        Ok(Self { path, lock_file, handle: None, sequence: 0 })
+        let lock_file = create_lock_file(&path)?;
+        let undo_changes = Changes::new();
+        Ok(Self { path, lock_file, source_file: None, handle: None, undo_changes, sequence: 0 })
     }
 
     pub(crate) fn get_path(&self) -> &Path {
         &self.path
     }
 
-    /// Verifies the file, or creates it, and returns every row.
+    /// Verifies the file, or creates it, and returns every row. All of them are durable.
     pub(crate) fn load_rows(&mut self) -> Result<Rows, DatabaseError> {
-        let handle = self.take_handle()?;
-        let rows = if self.sequence == 0 { Rows::new() } else { read_rows(&handle)? };
-        self.handle = Some(handle);
-        if self.sequence == 0 {
-            self.commit_changes(&Changes::new())?;
-            sync_parent_directory(&self.path)?;
-        }
+        let rows;
+        (self.sequence, rows) = match open_if_exists(&self.path)? {
+            // redb's own lock reveals a process whose lock file was removed.
+            Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
+                return Err(DatabaseError::Locked);
+            }
+            Some(file) => read_file(&file, read_confirmed_sequence(&self.lock_file))?,
+            None => {
+                // The sequence number of a removed database must not outlive it.
+                self.lock_file.set_len(0)?;
+                self.lock_file.sync_data()?;
+                (0, Rows::new())
+            }
+        };
+        self.write_new_file(&rows)?;
         Ok(rows)
     }
 
-    /// Applies all of `changes` durably. After an error, either all or none may be applied, and the
-    /// call may be repeated.
+    /// Applies all of `changes` durably. After an error none is applied, unless the process ends
+    /// before the next successful commit.
     pub(crate) fn commit_changes(&mut self, changes: &Changes) -> Result<(), DatabaseError> {
-        let handle = self.take_handle()?;
-        run_commit(|| write_changes(&handle, self.sequence + 1, changes))?;
-        self.handle = Some(handle);
-        self.sequence += 1;
-        let copy = [self.sequence.to_be_bytes(), (!self.sequence).to_be_bytes()];
-        Ok(self.lock_file.write_all_at(copy.as_flattened(), 0)?)
+        if self.handle.is_none() {
+            self.replace_file()?;
+        }
+        let handle = self.handle.take().expect("replace_file sets the handle");
+        let changes = changes.iter().map(|(key, value)| (key, value.as_ref()));
+        run_commit(|| write_changes(&handle, self.sequence + 1, changes, &mut self.undo_changes))?;
+        let undo_changes = std::mem::take(&mut self.undo_changes);
+        let is_linked = self.source_file.as_ref().is_some_and(|file| is_file_at(file, &self.path));
+        let result = match is_linked {
+            true => self.confirm_commit(handle),
+            false => self.replace_file(),
+        };
+        result.inspect_err(|_| self.undo_changes = undo_changes)
     }
 
     /// Renames a damaged file, so that the next use creates an empty one. Returns the new path.
     pub(crate) fn quarantine_file(&mut self) -> io::Result<PathBuf> {
-        self.handle = None;
         let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
         let new_path = self.path.with_added_extension(format!("damaged-{unix_ms}"));
-        std::fs::rename(&self.path, &new_path)?;
+        fs::rename(&self.path, &new_path)?;
         Ok(new_path)
     }
 
-    fn take_handle(&mut self) -> Result<redb::Database, DatabaseError> {
-        if let Some(handle) = self.handle.take() {
-            return Ok(handle);
+    /// Copies the confirmed rows into a new file, also if the old one or its directory was removed.
+    fn replace_file(&mut self) -> Result<(), DatabaseError> {
+        let Some(source_file) = &self.source_file else { return self.load_rows().map(drop) };
+        if !is_file_at(&self.lock_file, &get_lock_path(&self.path)) {
+            self.lock_file = create_lock_file(&self.path)?;
         }
-        if !self.path.try_exists()? {
-            self.create_file()?;
+        // While the disk is full, this fails before the whole file is read.
+        fs::write(self.path.with_added_extension("partial"), [0])?;
+        let (_, mut rows) = read_file(source_file, self.sequence)?;
+        for (key, value) in &self.undo_changes {
+            match value {
+                Some(value) => rows.insert(key.clone(), value.clone()),
+                None => rows.remove(key),
+            };
         }
-        let handle = redb::Builder::new()
-            .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .create(&self.path)
-            .map_err(redb::Error::from)?;
-        let (format_version, sequence) = read_metadata(&handle)?;
-        if format_version != FORMAT_VERSION {
-            return Err(DatabaseError::UnsupportedVersion(format_version));
-        }
-        let confirmed = self.read_confirmed_sequence();
-        if sequence < confirmed {
-            let detail = format!("its last commit is {sequence}, but {confirmed} was confirmed");
-            return Err(DatabaseError::Damaged(detail));
-        }
-        self.sequence = sequence;
-        Ok(handle)
+        self.write_new_file(&rows)
     }
 
-    /// Creates an empty database under another name first. redb writes its magic number last, so
-    /// an interrupted creation at `path` would look like damage at every later start.
-    fn create_file(&self) -> Result<(), DatabaseError> {
-        // The sequence number of a removed database must not outlive it.
-        self.lock_file.set_len(0)?;
-        self.lock_file.sync_data()?;
+    /// The file has another name until it is complete, so a crash leaves the old one or the new one.
+    fn write_new_file(&mut self, rows: &Rows) -> Result<(), DatabaseError> {
         let partial_path = self.path.with_added_extension("partial");
-        File::create(&partial_path)?;
-        redb::Database::create(&partial_path).map_err(redb::Error::from)?;
-        Ok(std::fs::rename(&partial_path, &self.path)?)
+        let mut write = || {
+            File::create(&partial_path)?;
+            let handle = redb::Builder::new().set_cache_size(CACHE_BYTES).create(&partial_path);
+            let handle = handle.map_err(redb::Error::from)?;
+            let changes = rows.iter().map(|(key, value)| (key, Some(value)));
+            write_changes(&handle, self.sequence + 1, changes, &mut Changes::new())?;
+            let source_file = File::open(&partial_path)?;
+            fs::rename(&partial_path, &self.path)?;
+            self.source_file = Some(source_file);
+            self.undo_changes.clear();
+            sync_parent_directory(&self.path)?;
+            self.confirm_commit(handle)
+        };
+        // The space of an incomplete copy is freed. It is already gone if the rename succeeded.
+        write().inspect_err(|_| drop(fs::remove_file(&partial_path)))
     }
 
-    /// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
-    fn read_confirmed_sequence(&self) -> u64 {
-        let mut copy = [[0; 8]; 2];
-        let is_read = self.lock_file.read_exact_at(copy.as_flattened_mut(), 0).is_ok();
-        let [sequence, complement] = copy.map(u64::from_be_bytes);
-        if is_read && sequence == !complement { sequence } else { 0 }
+    fn confirm_commit(&mut self, handle: redb::Database) -> Result<(), DatabaseError> {
+        let sequence = self.sequence + 1;
+        let copy = [sequence.to_be_bytes(), (!sequence).to_be_bytes()];
+        self.lock_file.write_all_at(copy.as_flattened(), 0)?;
+        (self.sequence, self.handle) = (sequence, Some(handle));
+        Ok(())
     }
+}
+
+/// Verifies the database at `path` and returns its rows, or none if it is missing. It takes no lock
+/// and writes nothing.
+pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
+    let read_sequence = || {
+        let lock_file = open_if_exists(&get_lock_path(path));
+        lock_file.map(|file| file.as_ref().map_or(0, read_confirmed_sequence))
+    };
+    loop {
+        let sequence = read_sequence()?;
+        let Some(file) = open_if_exists(path)? else { return Ok(Rows::new()) };
+        match read_file(&file, sequence) {
+            // Another process committed while the file was read.
+            Err(DatabaseError::Damaged(_)) if read_sequence()? != sequence => {}
+            result => return result.map(|(_, rows)| rows),
+        }
+    }
+}
+
+fn get_lock_path(path: &Path) -> PathBuf {
+    path.with_added_extension("lock")
+}
+
+fn create_lock_file(path: &Path) -> Result<File, DatabaseError> {
+    create_directory(get_parent_directory(path))?;
+    let mut options = File::options();
+    let file =
+        options.read(true).write(true).create(true).truncate(false).open(get_lock_path(path))?;
+    file.try_lock()?;
+    Ok(file)
+}
+
+fn open_if_exists(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns whether `path` still names the open `file`.
+fn is_file_at(file: &File, path: &Path) -> bool {
+    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    let inodes = (file.metadata().map(get_inode), fs::metadata(path).map(get_inode));
+    matches!(inodes, (Ok(open), Ok(named)) if open == named)
+}
+
+/// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
+fn read_confirmed_sequence(lock_file: &File) -> u64 {
+    let mut copy = [[0; 8]; 2];
+    let is_read = lock_file.read_exact_at(copy.as_flattened_mut(), 0).is_ok();
+    let [sequence, complement] = copy.map(u64::from_be_bytes);
+    if is_read && sequence == !complement { sequence } else { 0 }
+}
+
+/// Verifies `file`, which must have reached `confirmed_sequence`, and returns its sequence number
+/// and its rows. redb writes to a file that it opens, so it gets a copy in memory.
+fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), DatabaseError> {
+    let (backend, file_len) = (InMemoryBackend::new(), file.metadata()?.len());
+    if file_len == 0 {
+        return Err(DatabaseError::Damaged("it is empty".to_owned()));
+    }
+    backend.set_len(file_len).map_err(io::Error::other)?;
+    let mut buffer = vec![0; COPY_BUFFER_BYTES];
+    for offset in (0..file_len).step_by(COPY_BUFFER_BYTES) {
+        let buffer = &mut buffer[..COPY_BUFFER_BYTES.min((file_len - offset) as usize)];
+        file.read_exact_at(buffer, offset)?;
+        backend.write(offset, buffer).map_err(io::Error::other)?;
+    }
+    let handle = redb::Builder::new()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(backend)
+        .map_err(redb::Error::from)?;
+    let (format_version, sequence) = read_metadata(&handle)?;
+    if format_version != FORMAT_VERSION {
+        return Err(DatabaseError::UnsupportedVersion(format_version));
+    }
+    if sequence < confirmed_sequence {
+        let detail =
+            format!("its last commit is {sequence}, but {confirmed_sequence} was confirmed");
+        return Err(DatabaseError::Damaged(detail));
+    }
+    Ok((sequence, if sequence == 0 { Rows::new() } else { read_rows(&handle)? }))
 }
 
 /// Returns the format version and the sequence number, which is 0 before the first commit.
@@ -183,10 +296,12 @@ fn read_rows(handle: &redb::Database) -> Result<Rows, redb::Error> {
     rows.collect()
 }
 
-fn write_changes(
+/// Commits `changes`, and adds the previous value of each key to `undo_changes`.
+fn write_changes<'a>(
     handle: &redb::Database,
     sequence: u64,
-    changes: &Changes,
+    changes: impl Iterator<Item = (&'a String, Option<&'a String>)>,
+    undo_changes: &mut Changes,
 ) -> Result<(), redb::Error> {
     let transaction = handle.begin_write()?;
     {
@@ -195,10 +310,11 @@ fn write_changes(
         metadata.insert("sequence", sequence)?;
         let mut records = transaction.open_table(RECORDS)?;
         for (key, value) in changes {
-            match value {
+            let previous = match value {
                 Some(value) => records.insert(key.as_str(), value.as_str())?,
                 None => records.remove(key.as_str())?,
             };
+            undo_changes.insert(key.clone(), previous.map(|value| value.value().to_owned()));
         }
     }
     Ok(transaction.commit()?)
@@ -206,8 +322,6 @@ fn write_changes(
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -264,6 +378,34 @@ mod tests {
             }
         }
         assert!(damaged_count > 20, "only {damaged_count} flips hit live data");
+    }
+
+    #[test]
+    fn continues_in_a_new_file_without_the_failed_commit() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.redb");
+        let mut database = Database::lock(path.clone()).unwrap();
+        commit_rows(&mut database, &build_rows(0..3));
+        let old_file = File::open(&path).unwrap();
+        // A read-only lock file fails the commit after its pages have reached the file.
+        let read_only_file = File::open(get_lock_path(&path)).unwrap();
+        let lock_file = std::mem::replace(&mut database.lock_file, read_only_file);
+        let changes = [("0".to_owned(), None), ("9".to_owned(), Some("failed".to_owned()))];
+        database.commit_changes(&changes.into()).unwrap_err();
+        database.lock_file = lock_file;
+        commit_rows(&mut database, &build_rows(3..4));
+        assert!(!is_file_at(&old_file, &path));
+        assert_eq!(inspect_rows(&path).unwrap(), build_rows(0..4));
+    }
+
+    #[test]
+    fn excludes_a_second_user_after_the_lock_file_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.redb");
+        let mut database = Database::lock(path.clone()).unwrap();
+        database.load_rows().unwrap();
+        fs::remove_file(get_lock_path(&path)).unwrap();
+        assert!(matches!(load_rows(&path), Err(DatabaseError::Locked)));
     }
 
     #[test]

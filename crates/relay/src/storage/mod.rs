@@ -11,11 +11,16 @@ mod commit_priority;
 mod database;
 mod record_queue;
 mod record_store;
+mod recovery;
 mod signing_record;
+mod signing_record_paths;
+mod startup;
 
 pub(crate) use body_cache::BodyCache;
 pub(crate) use body_file::{READ_RETRY_DELAY, is_transient_error};
 pub(crate) use body_queue::BodyQueue;
 pub(crate) use record_queue::{RecordQueue, SyncRequest};
 pub(crate) use record_store::RecordStore;
-pub(crate) use signing_record::{SignError, Signer};
+pub(crate) use signing_record::{SignError, SigningRecord};
+pub(crate) use signing_record_paths::RecordPaths;
+pub(crate) use startup::Storage;

@@ -1,6 +1,7 @@
 //! The records on their way from the driver to the store's thread, and their keys in the database.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -18,6 +19,7 @@ pub(crate) struct RecordQueue {
     state: Mutex<Batch>,
     changed: Condvar,
     last_error: Mutex<Option<String>>,
+    durable_evidence_id: AtomicU64,
 }
 
 #[derive(Default)]
@@ -28,6 +30,22 @@ pub(super) struct Batch {
 }
 
 impl RecordQueue {
+    /// `durable_evidence_id` is the greatest evidence ID in the store, or 0.
+    pub(crate) fn new(durable_evidence_id: u64) -> Self {
+        Self { durable_evidence_id: durable_evidence_id.into(), ..Self::default() }
+    }
+
+    /// Returns the greatest evidence ID that has been on disk. A crash could reassign a greater one.
+    pub(crate) fn get_durable_evidence_id(&self) -> u64 {
+        self.durable_evidence_id.load(Ordering::Acquire)
+    }
+
+    pub(super) fn mark_durable(&self, record: &Record) {
+        if let Record::Evidence(evidence) = record {
+            self.durable_evidence_id.fetch_max(evidence.id, Ordering::AcqRel);
+        }
+    }
+
     pub(crate) fn queue_record(&self, record: Record) {
         let format_key = |kind: &str, CommitmentKey { height, block_hash, producer }| {
             format!("{kind}/{height:020}/{block_hash}/{producer}")

@@ -8,13 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tracing::{error, info};
-use witness_commitment::CommitmentId;
-use witness_protocol::{Event, Record, StoredState};
+use witness_protocol::{Record, StoredState};
 
-use super::database::{Changes, Database, DatabaseError};
+use super::database::{Changes, Database, DatabaseError, inspect_rows};
 use super::record_queue::{RecordQueue, Records, merge_records};
-use crate::engine_handle::EngineHandle;
-use crate::files::sync_parent_directory;
+use crate::files::check_writable_directory;
 use crate::metrics::Metrics;
 
 const FILE_NAME: &str = "state.redb";
@@ -31,9 +29,6 @@ impl RecordStore {
     pub(crate) fn open(data_directory: &Path) -> anyhow::Result<(Self, StoredState)> {
         let describe_directory =
             || format!("cannot use data_directory {}", data_directory.display());
-        std::fs::create_dir_all(data_directory)
-            .and_then(|()| sync_parent_directory(data_directory))
-            .with_context(describe_directory)?;
         let mut database =
             Database::lock(data_directory.join(FILE_NAME)).with_context(describe_directory)?;
         let mut damaged_path = None;
@@ -49,22 +44,34 @@ impl RecordStore {
         Ok((Self { database, damaged_path }, stored))
     }
 
+    /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
+    pub(crate) fn check(data_directory: &Path) -> anyhow::Result<()> {
+        check_writable_directory(data_directory)?;
+        let path = data_directory.join(FILE_NAME);
+        match inspect_rows(&path) {
+            Ok(_) | Err(DatabaseError::Damaged(_)) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot open {}", path.display())),
+        }
+    }
+
     /// Commits batches until `queue` is closed. Fails only if the store is damaged while in use.
+    /// `handle_durable` gets each record when it is on disk.
     pub(crate) fn run(
         mut self,
         queue: &RecordQueue,
-        engine: &EngineHandle,
         metrics: &Metrics,
+        handle_durable: impl Fn(Record),
     ) -> anyhow::Result<()> {
         let mut records = Records::new();
         loop {
             let batch = queue.take_batch(!records.is_empty());
             merge_records(&mut records, batch.records);
             let result = match self.commit_records(&records, metrics) {
-                Ok(ids) => {
-                    records.clear();
-                    ids.into_iter()
-                        .for_each(|id| engine.submit_event(Event::CommitmentPersisted(id)));
+                Ok(()) => {
+                    for record in std::mem::take(&mut records).into_values().flatten() {
+                        queue.mark_durable(&record);
+                        handle_durable(record);
+                    }
                     Ok(())
                 }
                 Err(DatabaseError::Io(error)) => {
@@ -91,12 +98,11 @@ impl RecordStore {
         }
     }
 
-    /// Returns the IDs of the commitments among `records`.
     fn commit_records(
         &mut self,
         records: &Records,
         metrics: &Metrics,
-    ) -> Result<Vec<CommitmentId>, DatabaseError> {
+    ) -> Result<(), DatabaseError> {
         if !records.is_empty() {
             let encode = |record: &Record| serde_json::to_string(record).expect("a record is JSON");
             let changes: Changes = records
@@ -107,11 +113,7 @@ impl RecordStore {
             self.database.commit_changes(&changes)?;
             metrics.record_fsync(started_at.elapsed());
         }
-        let ids = records.values().filter_map(|record| match record {
-            Some(Record::Commitment(announcement)) => Some(announcement.commitment.compute_id()),
-            _ => None,
-        });
-        Ok(ids.collect())
+        Ok(())
     }
 }
 

@@ -1,18 +1,22 @@
 //! A producer key, and the durable record that keeps it from signing two witnesses for one block.
 //!
-//! The record is beside the key file, so it survives an emptied or restored data directory. Entries
-//! at or below finality are replaced by one height, at or below which nothing is signed.
+//! The record is outside the data directory, so it survives an emptied or restored one. Entries at
+//! or below finality are replaced by one height, at or below which nothing is signed.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use witness_commitment::{ChainId, Commitment, Hash, SecretKey, VerifiedAnnouncement};
+use witness_commitment::{
+    Announcement, ChainId, Commitment, Hash, SecretKey, VerifiedAnnouncement,
+};
 use witness_protocol::BlockId;
 
-use super::database::{Changes, Database, DatabaseError};
-use crate::data_directory::format_chain_digest;
+use super::RecordPaths;
+use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
+use crate::files::{check_writable_directory, get_parent_directory};
 
 const FINALIZED_KEY: &str = "finalized";
 
@@ -26,13 +30,14 @@ pub(crate) enum SignError {
     Storage(#[from] DatabaseError),
 }
 
-pub(crate) struct Signer {
+pub(crate) struct SigningRecord {
     secret_key: SecretKey,
     chain_id: ChainId,
     /// Held from the check to the end of the commit.
     database: Mutex<Database>,
     /// Locked only briefly, so that a lookup does not wait for an fsync.
     state: Mutex<SignedState>,
+    _locked_key_file: File,
 }
 
 #[derive(Default)]
@@ -41,26 +46,52 @@ struct SignedState {
     finalized_height: Option<u64>,
 }
 
-impl Signer {
-    /// Opens or creates the record for the key in `key_file`. Each chain has its own.
+impl SignedState {
+    /// Adds the entries of a record. Returns the changes that store the new ones.
+    fn merge_rows(&mut self, rows: Rows) -> anyhow::Result<Changes> {
+        let mut changes = Changes::new();
+        for (key, value) in rows {
+            let is_new = if key == FINALIZED_KEY {
+                let previous_height = self.finalized_height;
+                self.finalized_height = previous_height.max(Some(value.parse()?));
+                self.finalized_height != previous_height
+            } else {
+                let commitment = serde_json::from_str(&value)?;
+                let entry_count = self.commitments.len();
+                self.commitments.entry(BlockId::from(&commitment)).or_insert(commitment);
+                self.commitments.len() != entry_count
+            };
+            changes.extend(is_new.then_some((key, Some(value))));
+        }
+        Ok(changes)
+    }
+
+    fn merge_file(&mut self, path: &Path) -> anyhow::Result<Changes> {
+        let rows = inspect_rows(path).map_err(anyhow::Error::from);
+        rows.and_then(|rows| self.merge_rows(rows)).with_context(|| describe_file(path))
+    }
+}
+
+impl SigningRecord {
+    /// Opens or creates the record of `secret_key`. Each chain has its own.
     ///
     /// A damaged record is an error: an empty one could allow a second signature.
     pub(crate) fn open(
-        key_file: &Path,
+        paths: &RecordPaths,
         secret_key: SecretKey,
         chain_id: &ChainId,
     ) -> anyhow::Result<Self> {
-        let path =
-            key_file.with_added_extension(format!("signed-{}.redb", format_chain_digest(chain_id)));
-        let describe_file = || format!("cannot open the signing record {}", path.display());
-        let mut database = Database::lock(path.clone()).with_context(describe_file)?;
+        let describe_record = || describe_file(&paths.record);
+        check_record_directory(paths)?;
+        let locked_key_file = paths.lock_key_file().with_context(describe_record)?;
+        let mut database = Database::lock(paths.record.clone()).with_context(describe_record)?;
         let mut state = SignedState::default();
-        for (key, value) in database.load_rows().with_context(describe_file)? {
-            if key == FINALIZED_KEY {
-                state.finalized_height = Some(value.parse().with_context(describe_file)?);
-            } else {
-                let commitment = serde_json::from_str(&value).with_context(describe_file)?;
-                state.commitments.insert(BlockId::from(&commitment), commitment);
+        let rows = database.load_rows().with_context(describe_record)?;
+        state.merge_rows(rows).with_context(describe_record)?;
+        for path in &paths.other_records {
+            let changes = state.merge_file(path)?;
+            if !changes.is_empty() {
+                database.commit_changes(&changes).with_context(describe_record)?;
             }
         }
         Ok(Self {
@@ -68,6 +99,24 @@ impl Signer {
             chain_id: chain_id.clone(),
             database: Mutex::new(database),
             state: Mutex::new(state),
+            _locked_key_file: locked_key_file,
+        })
+    }
+
+    /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
+    pub(crate) fn check(paths: &RecordPaths) -> anyhow::Result<()> {
+        check_record_directory(paths)?;
+        let mut records = std::iter::once(&paths.record).chain(&paths.other_records);
+        records.try_for_each(|path| SignedState::default().merge_file(path).map(drop))
+    }
+
+    /// Returns the recorded commitments. The iterator signs each one again.
+    pub(crate) fn list_announcements(&self) -> impl Iterator<Item = Announcement> {
+        let commitments = self.state.lock().commitments.clone();
+        commitments.into_values().filter_map(|commitment| {
+            // The key file may have held another key before.
+            let is_own = commitment.producer == self.secret_key.get_public_key();
+            is_own.then(|| *commitment.sign(&self.chain_id, &self.secret_key))
         })
     }
 
@@ -104,10 +153,21 @@ impl Signer {
 
         let mut state = self.state.lock();
         state.finalized_height = finalized_height;
-        state.commitments.retain(|block, _| !is_final(block));
+        while state.commitments.first_key_value().is_some_and(|(block, _)| is_final(block)) {
+            state.commitments.pop_first();
+        }
         state.commitments.insert(block, commitment);
         Ok(commitment.sign(&self.chain_id, &self.secret_key))
     }
+}
+
+fn check_record_directory(paths: &RecordPaths) -> anyhow::Result<()> {
+    check_writable_directory(get_parent_directory(&paths.record))
+        .context("set signing_record_directory to a writable directory for the signing record")
+}
+
+fn describe_file(path: &Path) -> String {
+    format!("cannot open the signing record {}", path.display())
 }
 
 fn format_key(block: &BlockId) -> String {
@@ -118,10 +178,12 @@ fn format_key(block: &BlockId) -> String {
 mod tests {
     use super::*;
 
-    fn open_signer(directory: &Path, chain_id: &str) -> Signer {
-        let secret_key = SecretKey::from_bytes([1; 32]);
-        Signer::open(&directory.join("producer.key"), secret_key, &chain_id.parse().unwrap())
-            .unwrap()
+    fn open_signer(directory: &Path, chain_id: &str) -> SigningRecord {
+        let (secret_key, chain_id) = (SecretKey::from_bytes([1; 32]), chain_id.parse().unwrap());
+        let key_file = directory.join("producer.key");
+        File::create(&key_file).unwrap();
+        let paths = RecordPaths::resolve(&key_file, secret_key.get_public_key(), None, &chain_id);
+        SigningRecord::open(&paths.unwrap(), secret_key, &chain_id).unwrap()
     }
 
     fn build_commitment(height: u64, root_byte: u8) -> Commitment {
@@ -144,6 +206,7 @@ mod tests {
         let first = sign("a", 1).unwrap();
         assert!(matches!(sign("a", 2), Err(SignError::Conflict(Hash([1, ..])))));
         assert_eq!(sign("a", 1).unwrap(), first);
+        let _other_chain = open_signer(directory.path(), "a");
         assert!(sign("b", 2).is_ok());
     }
 

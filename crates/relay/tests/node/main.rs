@@ -3,6 +3,7 @@
 mod api;
 mod connections;
 mod diagnosis;
+mod durability;
 mod floods;
 mod hosts;
 mod panics;

@@ -159,9 +159,8 @@ async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    let bodies = node.get_data_directory().join("bodies");
     tokio::select! {
-        () = wait_until("the damaged body is removed", async || list_files(&bodies).is_empty()) => {}
+        () = node.wait_for_log("a published witness is damaged on disk") => {}
         () = request_chunks => {}
     }
     for chunk in received {

@@ -1,0 +1,80 @@
+//! Opening everything that a relay has on disk, and checking beforehand that this will succeed.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use witness_commitment::{PublicKey, SecretKey};
+use witness_protocol::StoredState;
+
+use super::recovery::restore_own_commitments;
+use super::{BodyCache, RecordPaths, RecordQueue, RecordStore, SigningRecord};
+use crate::config::{Config, ConfigFiles};
+use crate::data_directory::write_chain_marker;
+use crate::files::{check_writable_directory, get_parent_directory};
+
+pub(crate) struct Storage {
+    pub(crate) record_store: RecordStore,
+    pub(crate) records: RecordQueue,
+    pub(crate) body_cache: BodyCache,
+    pub(crate) signing_records: BTreeMap<PublicKey, Arc<SigningRecord>>,
+    pub(crate) stored: StoredState,
+}
+
+impl Storage {
+    pub(crate) fn open(config: &Config, files: &ConfigFiles) -> Result<Self> {
+        let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
+        write_chain_marker(&config.data_directory, &config.chain_id)?;
+        let body_directory = config.get_body_directory();
+        let body_cache = BodyCache::open(&body_directory, &config.storage)
+            .with_context(|| format!("cannot open {}", body_directory.display()))?;
+        stored.bodies = body_cache.list_ids();
+        let mut signing_records = BTreeMap::new();
+        for (paths, key) in config.resolve_record_paths(files)? {
+            let record = SigningRecord::open(&paths, key.clone(), &config.chain_id)?;
+            signing_records.insert(key.get_public_key(), Arc::new(record));
+        }
+        let records = RecordQueue::new(stored.evidence.keys().next_back().copied().unwrap_or(0));
+        let signed = signing_records.values().flat_map(|record| record.list_announcements());
+        // A crash before these are written is harmless: the next start restores the same ones.
+        for record in restore_own_commitments(&mut stored, &body_cache, &config.chain_id, signed) {
+            records.queue_record(record);
+        }
+        Ok(Self { record_store, records, body_cache, signing_records, stored })
+    }
+}
+
+impl Config {
+    /// Fails if a relay could not open its stores or create its token file. Changes nothing on
+    /// disk, and passes while the relay runs.
+    pub fn check_storage(&self, files: &ConfigFiles) -> Result<()> {
+        RecordStore::check(&self.data_directory)
+            .and_then(|()| check_writable_directory(&self.get_body_directory()))
+            .context("data_directory")?;
+        if !self.api.token_file.exists() {
+            let directory = get_parent_directory(&self.api.token_file);
+            std::fs::metadata(directory)
+                .with_context(|| format!("cannot create a file in {}", directory.display()))
+                .and_then(|_| check_writable_directory(directory))
+                .context("api.token_file")?;
+        }
+        let paths = self.resolve_record_paths(files)?;
+        paths.iter().try_for_each(|(paths, _)| SigningRecord::check(paths))
+    }
+
+    fn get_body_directory(&self) -> PathBuf {
+        self.data_directory.join("bodies")
+    }
+
+    fn resolve_record_paths<'a>(
+        &self,
+        files: &'a ConfigFiles,
+    ) -> Result<Vec<(RecordPaths, &'a SecretKey)>> {
+        let directory = self.signing_record_directory.as_deref();
+        let paths = self.producer_key_files.iter().zip(&files.producer_keys).map(|(file, key)| {
+            Ok((RecordPaths::resolve(file, key.get_public_key(), directory, &self.chain_id)?, key))
+        });
+        paths.collect()
+    }
+}
