@@ -7,7 +7,7 @@
 //! The first touch of a page is slow, above all in a virtual machine: up to 4 ms a MiB
 //! (`journal/daemon-cpu.md`). So the pool also grows ahead of need, while no chunk is arriving.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,9 +19,10 @@ use witness_protocol::wire::FRAME_LEN_MAX;
 /// The pool grows by one huge page at a time.
 const SLAB_BYTES: usize = 2 << 20;
 
-/// A buffer ends where its slot ends. A chunk is the last field of its frame, so it starts on a
-/// sector boundary and goes to disk without a copy.
-const SLOT_BYTES: usize = FRAME_LEN_MAX.next_multiple_of(512);
+/// A buffer ends on a sector boundary. A chunk is the last field of its frame, so it also starts on
+/// one, and goes to disk without a copy.
+const SECTOR_BYTES: usize = 512;
+const SLOT_BYTES: usize = FRAME_LEN_MAX.next_multiple_of(SECTOR_BYTES);
 
 const PAGE_BYTES: usize = 4096;
 
@@ -96,7 +97,7 @@ pub(crate) enum Buffer {
 /// Memory that returns to the pool on drop.
 pub(crate) struct Slot {
     memory: &'static mut [u8],
-    start: usize,
+    range: Range<usize>,
 }
 
 impl Buffer {
@@ -105,7 +106,8 @@ impl Buffer {
     pub(crate) fn allocate(len: usize) -> Self {
         match len {
             CHUNK_LEN..=SLOT_BYTES => {
-                Self::Pooled(Slot { memory: take_slot_memory(), start: SLOT_BYTES - len })
+                let end = len.next_multiple_of(SECTOR_BYTES);
+                Self::Pooled(Slot { memory: take_slot_memory(), range: end - len..end })
             }
             _ => Self::Heap(vec![0; len]),
         }
@@ -141,7 +143,7 @@ impl Drop for Slot {
 
 impl AsRef<[u8]> for Slot {
     fn as_ref(&self) -> &[u8] {
-        &self.memory[self.start..]
+        &self.memory[self.range.clone()]
     }
 }
 
@@ -159,7 +161,7 @@ impl Deref for Buffer {
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match self {
-            Self::Pooled(slot) => &mut slot.memory[slot.start..],
+            Self::Pooled(slot) => &mut slot.memory[slot.range.clone()],
             Self::Heap(bytes) => bytes,
         }
     }
@@ -180,8 +182,21 @@ impl PartialBuffer {
     pub(crate) fn fill_from(&mut self, input: &mut &[u8]) -> bool {
         let (piece, rest) = input.split_at(input.len().min(self.get_missing_len()));
         self.buffer[self.filled_len..][..piece.len()].copy_from_slice(piece);
-        self.filled_len += piece.len();
         *input = rest;
+        self.advance_filled(piece.len())
+    }
+
+    /// Returns the missing bytes, followed by whatever is unused of a pooled buffer's slot.
+    pub(crate) fn get_unfilled(&mut self) -> &mut [u8] {
+        match &mut self.buffer {
+            Buffer::Pooled(slot) => &mut slot.memory[slot.range.start + self.filled_len..],
+            Buffer::Heap(bytes) => &mut bytes[self.filled_len..],
+        }
+    }
+
+    /// Marks `len` more bytes as filled. Returns whether the buffer is full.
+    pub(crate) fn advance_filled(&mut self, len: usize) -> bool {
+        self.filled_len += len;
         self.get_missing_len() == 0
     }
 

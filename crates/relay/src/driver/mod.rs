@@ -29,7 +29,7 @@ pub(crate) const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
 /// Senders wait when the queue is full.
 const COMMANDS_MAX: usize = 256;
 
-/// The most that one connection reads in a round. It fits the L2 cache with its plaintext.
+/// The most that one connection reads in a round. It fits the L2 cache.
 const READ_BYTES_MAX: usize = 256 << 10;
 
 /// The first read after a pause. It doubles with each read, so a capped peer overshoots by little.
@@ -90,7 +90,6 @@ pub(crate) struct Driver {
     /// The connections that may have bytes to read or to write. Most rounds concern only one.
     active_ids: BTreeSet<ConnectionId>,
     connection_count: u64,
-    scratch: Box<[u8]>,
     /// The core may have actions that this round did not execute.
     has_pending_actions: bool,
     /// When the node caught up.
@@ -111,7 +110,6 @@ impl Driver {
             peers: BTreeMap::new(),
             active_ids: BTreeSet::new(),
             connection_count: 0,
-            scratch: vec![0; READ_BYTES_MAX].into(),
             has_pending_actions: true,
             ready_at: None,
             last_completed_at: 0,
@@ -216,11 +214,10 @@ impl Driver {
                 |peer: &&mut Peer| peer.connection.is_readable() && peer.paused_until <= now;
             let Some(peer) = self.peers.get_mut(&id).filter(is_due) else { continue };
             let engine = &self.relay.engine;
-            let result =
-                peer.connection.read_frames(&mut self.scratch[..peer.read_len_max], |frame| {
-                    let event = decode_frame(id, frame);
-                    engine.call_engine(|engine, now| engine.handle_event(now, event));
-                });
+            let result = peer.connection.read_frames(peer.read_len_max, |frame| {
+                let event = decode_frame(id, frame);
+                engine.call_engine(|engine, now| engine.handle_event(now, event));
+            });
             if let len @ 1.. = peer.connection.take_surplus_len() {
                 let event = Event::BytesDiscarded { identity: peer.identity, len };
                 engine.call_engine(|engine, now| engine.handle_event(now, event));

@@ -1,21 +1,23 @@
 //! An established connection on a non-blocking socket, for an edge-triggered event loop.
 
-use std::io::{self, BufRead, ErrorKind, Read};
+use std::cell::RefCell;
+use std::io::{self, ErrorKind, Read, Write};
 
+use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
-use tokio_rustls::TlsStream;
 use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_protocol::Message;
 use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, RECORD_OVERHEAD_LEN};
 
 use super::Session;
 use super::frame::{Frame, FrameReader};
-use super::limited_stream::unwrap_socket;
+use super::record::{RECORD_LEN_MAX, RecordLayer, get_plaintext_len, get_record_len};
 use super::send_queue::SendQueue;
 use super::socket::{BbrRestarter, ReceiveBuffer};
+use super::takeover::take_over_stream;
 
 /// Chunks per write while the socket takes everything.
-const BATCH_CHUNKS_MAX: usize = 3;
+const BATCH_CHUNKS_MAX: usize = 2;
 /// What a frame may take on the wire beyond its length: its prefix and one TLS record, which the core
 /// charges with it, and a share for further records.
 const FRAME_OVERHEAD_BYTES: usize = FRAME_PREFIX_LEN + RECORD_OVERHEAD_LEN;
@@ -23,9 +25,22 @@ const FRAME_OVERHEAD_DIVISOR: usize = 128;
 /// An unfinished frame and an unfinished TLS record are shorter than this.
 const UNFRAMED_LEN_MAX: usize = 2 * FRAME_LEN_MAX;
 
+thread_local! {
+    /// All connections share these buffers, which therefore stay in the processor's cache.
+    static RECEIVED_CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static RECEIVED_PLAINTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; RECORD_LEN_MAX]);
+    static SENT_CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
 pub(crate) struct Connection {
     socket: TcpStream,
-    tls: rustls::Connection,
+    records: RecordLayer,
+    /// What the handshake has decrypted already.
+    early_plaintext: Vec<u8>,
+    /// The start of the next record.
+    partial_record: Vec<u8>,
+    /// What the socket did not take of the last batch.
+    unsent_ciphertext: Bytes,
     frame_reader: FrameReader,
     /// Bytes read from the socket that no complete frame accounts for.
     unframed_len: usize,
@@ -41,24 +56,16 @@ pub(crate) struct Connection {
 impl Connection {
     /// Takes the socket out of the async runtime that performed the handshake.
     pub(crate) fn from_session(session: Session) -> io::Result<Self> {
-        let (socket, mut tls): (_, rustls::Connection) = match session.stream {
-            TlsStream::Client(stream) => {
-                let (socket, tls) = stream.into_inner();
-                (socket, tls.into())
-            }
-            TlsStream::Server(stream) => {
-                let (socket, tls) = stream.into_inner();
-                (socket, tls.into())
-            }
-        };
-        // `write_queued_frames` bounds what is encrypted at a time.
-        tls.set_buffer_limit(None);
-        let socket = unwrap_socket(socket)?;
+        let takeover = take_over_stream(session.stream)?;
+        let socket = takeover.socket;
         Ok(Self {
             bbr_restarter: BbrRestarter::new((&socket).into(), session.bbr_restart_interval),
             receive_buffer: session.receive_buffer,
             socket: TcpStream::from_std(socket.into_std()?),
-            tls,
+            records: takeover.records,
+            early_plaintext: takeover.plaintext,
+            partial_record: takeover.partial_record,
+            unsent_ciphertext: Bytes::new(),
             frame_reader: FrameReader::default(),
             unframed_len: session.surplus_len,
             send_queue: SendQueue::default(),
@@ -97,37 +104,44 @@ impl Connection {
         self.receive_buffer.set_reduced((&self.socket).into(), true);
     }
 
-    /// Reads the socket once, through `scratch`, and passes on each frame that is now complete.
+    /// Reads up to `read_len_max` bytes in one call, and passes on each frame that is now complete.
     /// An error, which includes the end of the stream and a bad length prefix, ends the connection.
     pub(crate) fn read_frames(
         &mut self,
-        scratch: &mut [u8],
+        read_len_max: usize,
         mut handle_frame: impl FnMut(Frame),
     ) -> io::Result<()> {
-        self.deliver_plaintext(&mut handle_frame)?;
-        let read_len = match self.socket.read(scratch) {
+        let early_plaintext = std::mem::take(&mut self.early_plaintext);
+        self.deliver_plaintext(&early_plaintext, &mut handle_frame)?;
+        RECEIVED_CIPHERTEXT.with_borrow_mut(|buffer| {
+            let start = self.partial_record.len();
+            buffer.resize(buffer.len().max(start + read_len_max), 0);
+            buffer[..start].copy_from_slice(&self.partial_record);
+            let read_len = self.read_socket(&mut buffer[start..][..read_len_max])?;
+            let mut input = &buffer[..start + read_len];
+            while let Some(record_len) = get_record_len(input) {
+                let plaintext_len = get_plaintext_len(record_len)?;
+                let Some(record) = input.split_off(..record_len) else { break };
+                self.deliver_record(record, plaintext_len, &mut handle_frame)?;
+            }
+            input.clone_into(&mut self.partial_record);
+            Ok(())
+        })
+    }
+
+    fn read_socket(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read_len = match self.socket.read(buffer) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,
         };
         self.unframed_len += read_len;
         // A short read has emptied the socket (epoll(7)), which saves the read that would block.
-        self.is_readable = read_len == scratch.len() || self.is_read_closed;
+        self.is_readable = read_len == buffer.len() || self.is_read_closed;
         if !self.is_readable {
             self.receive_buffer.set_reduced((&self.socket).into(), false);
         }
-        // rustls takes 4 KiB at a time, so letting it read the socket would cost 16 calls a chunk.
-        let mut ciphertext = &scratch[..read_len];
-        while !ciphertext.is_empty() {
-            if self.tls.read_tls(&mut ciphertext)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let state = self.tls.process_new_packets().map_err(io::Error::other)?;
-            if state.plaintext_bytes_to_read() > 0 {
-                self.deliver_plaintext(&mut handle_frame)?;
-            }
-        }
-        Ok(())
+        Ok(read_len)
     }
 
     /// Returns the bytes that were read outside complete frames, for a connection that ends.
@@ -142,25 +156,46 @@ impl Connection {
         surplus_len
     }
 
-    fn deliver_plaintext(&mut self, handle_frame: &mut impl FnMut(Frame)) -> io::Result<()> {
-        let mut reader = self.tls.reader();
-        loop {
-            let mut plaintext = match reader.fill_buf() {
-                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                result => result?,
-            };
-            let plaintext_len = plaintext.len();
-            while let Some(frame) = self.frame_reader.read_frame(&mut plaintext) {
-                let error = frame.as_ref().err().cloned();
-                let len = frame.as_ref().map_or(0, |frame| frame.len());
-                let wire_len = len + len / FRAME_OVERHEAD_DIVISOR + FRAME_OVERHEAD_BYTES;
-                self.unframed_len = self.unframed_len.saturating_sub(wire_len);
-                handle_frame(frame);
-                error.map_or(Ok(()), |error| Err(io::Error::other(error)))?;
-            }
-            reader.consume(plaintext_len);
+    /// A record that lies within one frame is decrypted into that frame, without a copy.
+    fn deliver_record(
+        &mut self,
+        record: &[u8],
+        plaintext_len: usize,
+        handle_frame: &mut impl FnMut(Frame),
+    ) -> io::Result<()> {
+        if let Some(output) = self.frame_reader.get_unfilled(plaintext_len) {
+            let content_len = self.records.open_record(record, output)?;
+            let frame = self.frame_reader.advance_frame(content_len);
+            return frame.map_or(Ok(()), |frame| self.deliver_frame(Ok(frame), handle_frame));
         }
+        RECEIVED_PLAINTEXT.with_borrow_mut(|buffer| {
+            let content_len = self.records.open_record(record, &mut buffer[..plaintext_len])?;
+            self.deliver_plaintext(&buffer[..content_len], handle_frame)
+        })
+    }
+
+    fn deliver_plaintext(
+        &mut self,
+        mut plaintext: &[u8],
+        handle_frame: &mut impl FnMut(Frame),
+    ) -> io::Result<()> {
+        while let Some(frame) = self.frame_reader.read_frame(&mut plaintext) {
+            self.deliver_frame(frame, handle_frame)?;
+        }
+        Ok(())
+    }
+
+    fn deliver_frame(
+        &mut self,
+        frame: Frame,
+        handle_frame: &mut impl FnMut(Frame),
+    ) -> io::Result<()> {
+        let error = frame.as_ref().err().cloned();
+        let len = frame.as_ref().map_or(0, |frame| frame.len());
+        let wire_len = len + len / FRAME_OVERHEAD_DIVISOR + FRAME_OVERHEAD_BYTES;
+        self.unframed_len = self.unframed_len.saturating_sub(wire_len);
+        handle_frame(frame);
+        error.map_or(Ok(()), |error| Err(io::Error::other(error)))
     }
 
     /// Queues `message`, and writes at once if a full batch is queued.
@@ -186,19 +221,38 @@ impl Connection {
     /// Writes until nothing is queued or the socket is full.
     pub(crate) fn write_queued_frames(&mut self) -> io::Result<()> {
         // Control frames cannot overtake encrypted ones, so after congestion batches are one chunk.
-        let bulk_count_max = if self.tls.wants_write() { 1 } else { BATCH_CHUNKS_MAX };
-        while self.is_writable {
-            if !self.tls.wants_write() {
-                if self.get_queued_len() == 0 {
-                    break;
-                }
-                self.send_queue.write_frames(&mut self.tls.writer(), bulk_count_max)?;
+        let mut bulk_count_max = BATCH_CHUNKS_MAX;
+        if !self.unsent_ciphertext.is_empty() {
+            let mut unsent = std::mem::take(&mut self.unsent_ciphertext);
+            unsent.advance(self.write_socket(&unsent)?);
+            if !unsent.is_empty() {
+                self.unsent_ciphertext = unsent;
             }
-            match self.tls.write_tls(&mut self.socket) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
-                result => _ = result?,
-            }
+            bulk_count_max = 1;
+        }
+        while self.is_writable && self.get_queued_len() > 0 {
+            SENT_CIPHERTEXT.with_borrow_mut(|ciphertext| {
+                ciphertext.clear();
+                self.send_queue.drain_frames(bulk_count_max, |content| {
+                    self.records.seal_records(content, ciphertext);
+                });
+                let written_len = self.write_socket(ciphertext)?;
+                self.unsent_ciphertext = Bytes::copy_from_slice(&ciphertext[written_len..]);
+                io::Result::Ok(())
+            })?;
         }
         Ok(())
+    }
+
+    /// Returns the bytes written: all of `bytes`, unless the socket is full.
+    fn write_socket(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut written_len = 0;
+        while self.is_writable && written_len < bytes.len() {
+            match self.socket.write(&bytes[written_len..]) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
+                result => written_len += result?,
+            }
+        }
+        Ok(written_len)
     }
 }

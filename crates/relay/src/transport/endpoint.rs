@@ -6,7 +6,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -14,13 +13,14 @@ use futures_util::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::TlsStream;
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 
 use super::dial_hint::{DialHint, HintKey};
 use super::limited_stream::{LimitedStream, limit_stream, remove_limit};
 use super::resolver::{RETRY_INTERVAL, Resolver};
 use super::socket::{SocketOptions, get_rtt};
+use super::takeover::{TlsAcceptor, TlsConnector};
 use super::{Session, tls};
 
 /// Per resolved address. It equals the kernel's first SYN retransmission; the core dials again.
@@ -99,8 +99,8 @@ impl Endpoint {
         Ok(Self {
             identity: identity_key.get_public_key(),
             hello,
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            connector: TlsConnector(client),
+            acceptor: TlsAcceptor(server),
             socket_options: SocketOptions::probe(congestion_control)?,
             private_peers: Vec::new(),
             hint_key: HintKey::new(identity_key),

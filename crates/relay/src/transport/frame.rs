@@ -34,6 +34,18 @@ impl FrameReader {
         }
         self.frame.take_if(|frame| frame.fill_from(input)).map(|frame| Ok(frame.freeze()))
     }
+
+    /// Returns the next `len` bytes of the frame in progress, of which only the last may lie beyond
+    /// its end. That is room for a TLS record's content and its type.
+    pub(super) fn get_unfilled(&mut self, len: usize) -> Option<&mut [u8]> {
+        let frame = self.frame.as_mut().filter(|frame| len <= frame.get_missing_len() + 1)?;
+        frame.get_unfilled().get_mut(..len)
+    }
+
+    /// Adds `len` bytes of [`Self::get_unfilled`] to the frame, and returns it if it is complete.
+    pub(super) fn advance_frame(&mut self, len: usize) -> Option<Bytes> {
+        self.frame.take_if(|frame| frame.advance_filled(len)).map(PartialBuffer::freeze)
+    }
 }
 
 #[cfg(test)]

@@ -5,6 +5,8 @@
 
 mod admission;
 mod connection;
+#[cfg(test)]
+mod connection_tests;
 mod connector;
 mod dial_hint;
 mod dial_results;
@@ -12,14 +14,16 @@ mod endpoint;
 mod frame;
 mod limited_stream;
 mod resolver;
+mod record;
 mod send_queue;
 mod session;
 mod socket;
+mod takeover;
 mod tls;
 
 pub(crate) use connection::Connection;
 pub(crate) use connector::Connector;
 pub use endpoint::{Endpoint, HandshakeError};
 pub(crate) use frame::Frame;
-pub use limited_stream::LimitedStream;
+pub use limited_stream::{LimitedReader, LimitedStream};
 pub use session::Session;

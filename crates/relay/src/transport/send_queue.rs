@@ -1,12 +1,14 @@
 //! The frames of one connection that are not yet encrypted, in two priority classes.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
 
 use bytes::{Bytes, BytesMut};
 use witness_commitment::RawChunk;
 use witness_protocol::Message;
 use witness_protocol::wire::encode_message;
+
+/// A larger buffer, as after a catch-up reply, is freed once it is empty.
+const IDLE_CAPACITY_MAX: usize = 16 << 10;
 
 /// Control frames overtake bulk frames. Each class keeps its order.
 #[derive(Default)]
@@ -20,7 +22,7 @@ pub(super) struct SendQueue {
 impl SendQueue {
     pub(super) fn push_message(&mut self, message: &Message<RawChunk>) {
         if message.is_bulk() {
-            let mut head = BytesMut::with_capacity(512);
+            let mut head = BytesMut::with_capacity(1000);
             let payload = encode_message(message, &mut head);
             self.bulk_len += head.len() + payload.len();
             self.bulk.push_back([head.freeze(), payload]);
@@ -34,25 +36,25 @@ impl SendQueue {
         self.control.len() + self.bulk_len
     }
 
-    /// Moves all control frames and up to `bulk_count_max` bulk frames to `output`, in one write.
-    /// `output` must accept all of them, as a TLS session without a buffer limit does.
-    pub(super) fn write_frames(
+    /// Passes all control frames and up to `bulk_count_max` bulk frames to `write_bytes`. Each
+    /// payload is a piece of its own, and is not copied.
+    pub(super) fn drain_frames(
         &mut self,
-        output: &mut impl Write,
         bulk_count_max: usize,
-    ) -> io::Result<()> {
-        let bulk_count = self.bulk.len().min(bulk_count_max);
-        let bulk_parts = self.bulk.iter().take(bulk_count).flatten().map(|part| &part[..]);
-        let slices: Vec<_> =
-            [&self.control[..]].into_iter().chain(bulk_parts).map(IoSlice::new).collect();
-        let expected_len: usize = slices.iter().map(|slice| slice.len()).sum();
-        if output.write_vectored(&slices)? != expected_len {
-            return Err(io::ErrorKind::WriteZero.into());
+        mut write_bytes: impl FnMut(&[u8]),
+    ) {
+        for [head, payload] in self.bulk.drain(..self.bulk.len().min(bulk_count_max)) {
+            self.bulk_len -= head.len() + payload.len();
+            self.control.extend_from_slice(&head);
+            write_bytes(&self.control);
+            self.control.clear();
+            write_bytes(&payload);
         }
-        self.bulk_len -= expected_len - self.control.len();
-        self.bulk.drain(..bulk_count);
+        write_bytes(&self.control);
         self.control.clear();
-        Ok(())
+        if self.control.capacity() > IDLE_CAPACITY_MAX {
+            self.control = BytesMut::new();
+        }
     }
 }
 
@@ -70,9 +72,9 @@ mod tests {
         for message in [&first, &Message::Subscribe, &second] {
             queue.push_message(message);
         }
-        queue.write_frames(&mut stream, 1).unwrap();
+        queue.drain_frames(1, |bytes| stream.extend_from_slice(bytes));
         queue.push_message(&Message::Unsubscribe);
-        queue.write_frames(&mut stream, 1).unwrap();
+        queue.drain_frames(1, |bytes| stream.extend_from_slice(bytes));
         assert_eq!(queue.get_len(), 0);
 
         let (mut reader, mut input) = (FrameReader::default(), &stream[..]);
