@@ -20,6 +20,8 @@ pub struct Usage {
     pub max_rss_mib: Option<f64>,
     /// The mean over nodes, from the first publish call on.
     pub cpu_ms_per_block: Option<f64>,
+    /// The same for the validator stand-ins.
+    pub validator_cpu_ms_per_block: Option<f64>,
     /// The most invalid or useless bytes that one relay process read from one peer.
     pub max_flood_read_bytes: u64,
     /// The run in equal periods, to show whether resource use is flat.
@@ -55,6 +57,7 @@ struct NodeCounters {
     sent: Counter,
     padding: Counter,
     cpu_ms: Counter,
+    validator_cpu_ms: Counter,
     /// The part of `sent` that went to the checker's probing peer.
     probed_bytes: u64,
 }
@@ -84,7 +87,7 @@ impl Samples {
     }
 
     fn add_record(&mut self, record: &Record) {
-        let NodeCounters { received, sent, padding, cpu_ms, probed_bytes } =
+        let NodeCounters { received, sent, padding, cpu_ms, validator_cpu_ms, probed_bytes } =
             &mut self.counters[record.node];
         match record.event {
             Event::ProcessStarted => {
@@ -99,8 +102,9 @@ impl Samples {
             }
             Event::ResourcesSampled(sample) => {
                 cpu_ms.add_sample(sample.cpu_ms);
+                validator_cpu_ms.add_sample(sample.validator_cpu_ms);
                 if record.time_us <= 0 {
-                    cpu_ms.total = 0;
+                    (cpu_ms.total, validator_cpu_ms.total) = (0, 0);
                 }
                 self.resources.push((record.time_us, sample));
             }
@@ -140,6 +144,8 @@ impl Usage {
             max_rss_mib: peak_rss_kib.map(convert_to_mib),
             cpu_ms_per_block: divide(sum(|node| node.cpu_ms), node_block_count)
                 .filter(|_| !resources.is_empty()),
+            validator_cpu_ms_per_block: divide(sum(|node| node.validator_cpu_ms), node_block_count)
+                .filter(|cpu_ms| *cpu_ms > 0.0),
             max_flood_read_bytes,
             resource_trend: compute_trend(&resources),
         }

@@ -39,6 +39,7 @@ fn generate_events() -> Vec<(i64, Event)> {
             }),
             Event::ResourcesSampled(Resources {
                 cpu_ms: noise(5),
+                validator_cpu_ms: 0,
                 rss_kib: noise(6),
                 peak_rss_kib: noise(7),
                 disk_kib: noise(8),

@@ -142,6 +142,9 @@ pub struct Traffic {
 pub struct Resources {
     /// User and system time since the process started.
     pub cpu_ms: u64,
+    /// The same for the runner, which is the validator stand-in, divided by the nodes of its host.
+    #[serde(default)]
+    pub validator_cpu_ms: u64,
     pub rss_kib: u64,
     /// The highest resident memory since the process started (`VmHWM`).
     pub peak_rss_kib: u64,

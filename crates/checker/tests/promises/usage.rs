@@ -34,12 +34,18 @@ fn measures_resources_of_honest_nodes_from_the_first_publish() {
     let mut fixture = Fixture::new(&build_adversary("withhold", &[9], 0));
     for node in 0..10 {
         for (time_ms, cpu_ms, rss_mib) in [(-1, 1000, 10), (9000, 1400, 100 + node as u64)] {
-            let resources = Resources { cpu_ms, rss_kib: rss_mib << 10, ..Resources::default() };
+            let resources = Resources {
+                cpu_ms,
+                validator_cpu_ms: cpu_ms / 4,
+                rss_kib: rss_mib << 10,
+                ..Resources::default()
+            };
             fixture.add_record(time_ms, node, Event::ResourcesSampled(resources));
         }
     }
     let usage = fixture.build_report().usage;
     assert_eq!((usage.cpu_ms_per_block, usage.max_rss_mib), (Some(100.0), Some(108.0)));
+    assert_eq!(usage.validator_cpu_ms_per_block, Some(25.0));
     let trend: Vec<f64> = usage.resource_trend.iter().map(|period| period.max_rss_mib).collect();
     assert_eq!(trend, [10.0, 108.0]);
 }

@@ -172,14 +172,20 @@ impl Relay {
     }
 
     /// Returns `None` if the process is not running.
-    pub async fn measure_resources(&self) -> Option<Resources> {
+    pub async fn measure_resources(&self, host_node_count: usize) -> Option<Resources> {
         let process = self.with_pid(|pid| procfs::process::Process::new(pid.as_raw_pid())).await?;
         let data_directory = self.launch_options.data_directory.clone();
         let measure = move || {
             let process = process.ok()?;
-            let (times, status) = (process.stat().ok()?, process.status().ok()?);
+            let status = process.status().ok()?;
+            let read_cpu_ms = |process: &procfs::process::Process| {
+                let times = process.stat().ok()?;
+                Some((times.utime + times.stime) * 1000 / procfs::ticks_per_second())
+            };
+            let runner_cpu_ms = read_cpu_ms(&procfs::process::Process::myself().ok()?)?;
             Some(Resources {
-                cpu_ms: (times.utime + times.stime) * 1000 / procfs::ticks_per_second(),
+                cpu_ms: read_cpu_ms(&process)?,
+                validator_cpu_ms: runner_cpu_ms / host_node_count as u64,
                 rss_kib: status.vmrss?,
                 peak_rss_kib: status.vmhwm?,
                 disk_kib: measure_directory_kib(&data_directory).ok()?,

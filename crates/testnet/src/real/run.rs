@@ -116,7 +116,9 @@ pub async fn run_testnet(
 ) -> Result<Manifest> {
     let plan = &testnet.plan;
     let witness_len_max = plan.blocks.iter().map(|block| block.witness_len).max().unwrap_or(0);
-    let buffers = BufferPool::new(testnet.relays.len() + 1, witness_len_max as usize);
+    let has_producer = (testnet.relays.iter())
+        .any(|relay| plan.blocks.iter().any(|block| block.producer == relay.index));
+    let buffers = BufferPool::new(2 * usize::from(has_producer), witness_len_max as usize);
     testnet.start_relays().await?;
     let origin_unix_ms = match arguments.hosts.start_time {
         Some(start_time) => i64::from(start_time) * 1000,

@@ -68,7 +68,7 @@ impl Sampler {
         if let Some(status) = relay.poll_exit().await {
             print_progress!("warning: node {} exited: {status}", relay.index);
         }
-        if let Some(resources) = relay.measure_resources().await {
+        if let Some(resources) = relay.measure_resources(run.testnet.relays.len()).await {
             relay.record_event(Event::ResourcesSampled(resources));
         }
         if run.is_responsive(relay) {

@@ -1,4 +1,4 @@
-//! Witness-sized buffers whose pages are already mapped, so that no read pays for page faults.
+//! Witness-sized buffers whose pages are already mapped, so that no publish pays for page faults.
 
 use std::sync::{Arc, Mutex};
 

@@ -14,15 +14,14 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
-use witness_checker::{Client, Event};
+use witness_checker::{Client, Content, Event};
 use witness_client::types::{Hash, Verdict};
 use witness_scenario::{Block, REREAD_BLOCK_COUNT, ScheduleUpdate};
 
 pub use self::buffer_pool::BufferPool;
-use self::buffer_pool::PooledBuffer;
 use self::chain_state::ChainState;
+use self::witness::WitnessChecker;
 pub use self::witness::is_published_chunk;
 use super::clock::to_duration;
 use super::relay::Relay;
@@ -35,9 +34,6 @@ const FAULTY_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
 /// A read that starts this long after its header is catching up, and shares a few slots.
 const LIVE_READ_AGE_MAX: Duration = Duration::from_secs(3);
 const CATCH_UP_READ_COUNT: usize = 4;
-/// The bytes are hashed after this share of the execution time. By then the other nodes of the
-/// host have their witness, and the hashing takes no CPU from them.
-const HASH_DELAY_FRACTION: f64 = 0.8;
 
 struct Validator<'a> {
     run: &'a Run,
@@ -99,16 +95,20 @@ impl Validator<'_> {
         if !state.lock_unfinished_blocks().contains(&block.sequence) {
             return Ok(());
         }
-        if let Some(buffer) = self.read_with_retries(block, header_time).await {
-            self.execute_block(block, buffer).await?;
+        if let Some((content, is_valid)) = self.read_with_retries(block, header_time).await {
+            self.execute_block(block, content, is_valid).await;
         }
         state.lock_unfinished_blocks().remove(&block.sequence);
         self.chain.submit_with_retries().await;
         Ok(())
     }
 
-    /// Returns the witness, or `None` if the block is abandoned.
-    async fn read_with_retries(&self, block: &Block, header_time: Instant) -> Option<PooledBuffer> {
+    /// Returns what was read and whether it is valid, or `None` if the block is abandoned.
+    async fn read_with_retries(
+        &self,
+        block: &Block,
+        header_time: Instant,
+    ) -> Option<(Content, bool)> {
         let timeout = if block.is_deliverable() { READ_TIMEOUT } else { FAULTY_BLOCK_TIMEOUT };
         let mut last_reason = String::new();
         loop {
@@ -118,7 +118,7 @@ impl Validator<'_> {
                 false => None,
             };
             let error = match self.read_witness(block, timeout).await {
-                Ok(buffer) => return Some(buffer),
+                Ok(result) => return Some(result),
                 Err(error) => error,
             };
             let reason = describe_failure(&error);
@@ -139,23 +139,21 @@ impl Validator<'_> {
         &self,
         block: &Block,
         timeout: Duration,
-    ) -> witness_client::Result<PooledBuffer> {
+    ) -> witness_client::Result<(Content, bool)> {
         let client = &self.relay.client;
         let mut stream =
             client.stream_witness(block.height, Hash(block.block_hash), timeout).await?;
-        let mut buffer = self.run.buffers.take_buffer();
-        stream.read_into(&mut buffer.bytes).await?;
-        Ok(buffer)
+        let mut checker = Box::new(WitnessChecker::new(block, stream.witness_len));
+        while let Some(bytes) = stream.read_bytes().await? {
+            checker.append_bytes(&bytes);
+        }
+        Ok(checker.finish_witness())
     }
 
     /// Call this right after the last byte: its start is the time of the read.
-    async fn execute_block(&self, block: &Block, buffer: PooledBuffer) -> Result<()> {
+    async fn execute_block(&self, block: &Block, content: Content, is_valid: bool) {
         let read_time = Instant::now();
         let execution_time = to_duration(self.run.testnet.plan.scenario.chain.execution_ms);
-        sleep(execution_time.mul_f64(HASH_DELAY_FRACTION)).await;
-        let owned_block = block.clone();
-        let (content, is_valid) =
-            spawn_blocking(move || witness::execute_witness(&owned_block, &buffer.bytes)).await?;
         let event =
             Event::WitnessRead { block: block.sequence, client: Client::Validator, content };
         self.run.testnet.recorder.record_at(read_time, self.relay.index, event);
@@ -168,7 +166,6 @@ impl Validator<'_> {
             self.relay.record_event(Event::VerdictSubmitted { block: block.sequence, is_valid });
         }
         self.read_commitment(block).await;
-        Ok(())
     }
 
     async fn read_commitment(&self, block: &Block) {

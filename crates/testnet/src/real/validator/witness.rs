@@ -10,6 +10,8 @@ use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_scenario::{Block, ProducerFault};
 
 const CHECKSUM_LEN: usize = blake3::OUT_LEN;
+/// BLAKE3 uses all SIMD lanes only for aligned input of this length.
+const HASH_BATCH_LEN: usize = 16 << 10;
 
 /// Fills `bytes` with the block's witness. That of an `invalid_witness` block has a wrong checksum.
 pub fn generate_witness(block: &Block, bytes: &mut [u8]) -> Content {
@@ -23,24 +25,75 @@ pub fn generate_witness(block: &Block, bytes: &mut [u8]) -> Content {
     Content { root: hasher.update(checksum).finalize().into(), len: bytes.len() as u64 }
 }
 
-/// Returns the length and BLAKE3 hash of `bytes`, and whether they are valid. Both sides of an
-/// equivocation are: its only offense is the second signature.
-pub fn execute_witness(block: &Block, bytes: &[u8]) -> (Content, bool) {
-    let (content, is_valid) = hash_and_verify_checksum(block, bytes);
-    if is_valid || block.fault != Some(ProducerFault::Equivocate) {
-        return (content, is_valid);
-    }
-    let mut other_side = bytes.to_vec();
-    alter_witness(&mut other_side);
-    (content, hash_and_verify_checksum(block, &other_side).1)
+/// Hashes a witness as it arrives, so a read needs no witness-sized buffer and takes no page fault.
+pub struct WitnessChecker<'a> {
+    block: &'a Block,
+    payload_len: u64,
+    hasher: blake3::Hasher,
+    /// Hashes the other side of an equivocation. Both are valid: the offense is the second signature.
+    other_side_hasher: Option<blake3::Hasher>,
+    /// Payload that does not fill a batch yet.
+    partial_batch: Vec<u8>,
+    checksum: Vec<u8>,
 }
 
-/// Reads `bytes` once for both results.
-fn hash_and_verify_checksum(block: &Block, bytes: &[u8]) -> (Content, bool) {
-    let (payload, checksum) = bytes.split_at(bytes.len().saturating_sub(CHECKSUM_LEN));
-    let mut hasher = blake3::Hasher::new();
-    let is_valid = compute_checksum(block, hasher.update(payload)) == checksum;
-    (Content { root: hasher.update(checksum).finalize().into(), len: bytes.len() as u64 }, is_valid)
+impl<'a> WitnessChecker<'a> {
+    /// `witness_len` is the length that the relay states.
+    pub fn new(block: &'a Block, witness_len: u64) -> Self {
+        let is_equivocated = block.fault == Some(ProducerFault::Equivocate);
+        Self {
+            block,
+            payload_len: witness_len.saturating_sub(CHECKSUM_LEN as u64),
+            hasher: blake3::Hasher::new(),
+            other_side_hasher: is_equivocated.then(blake3::Hasher::new),
+            partial_batch: Vec::new(),
+            checksum: Vec::new(),
+        }
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        let missing_len = self.payload_len - self.hasher.count() - self.partial_batch.len() as u64;
+        let (payload, checksum) = bytes.split_at(missing_len.min(bytes.len() as u64) as usize);
+        self.checksum.extend_from_slice(checksum);
+        let gap_len = (HASH_BATCH_LEN - self.partial_batch.len()) % HASH_BATCH_LEN;
+        let (gap, payload) = payload.split_at(gap_len.min(payload.len()));
+        self.partial_batch.extend_from_slice(gap);
+        if self.partial_batch.len() == HASH_BATCH_LEN {
+            self.hash_partial_batch();
+        }
+        let (batches, rest) = payload.split_at(payload.len() - payload.len() % HASH_BATCH_LEN);
+        self.hash_payload(batches);
+        self.partial_batch.extend_from_slice(rest);
+    }
+
+    /// Returns the length and BLAKE3 hash of all bytes, and whether they are valid.
+    pub fn finish_witness(&mut self) -> (Content, bool) {
+        self.hash_partial_batch();
+        let mut hashers = std::iter::once(&self.hasher).chain(&self.other_side_hasher);
+        let is_valid = hashers.any(|hasher| compute_checksum(self.block, hasher) == *self.checksum);
+        let root = self.hasher.update(&self.checksum).finalize().into();
+        (Content { root, len: self.hasher.count() }, is_valid)
+    }
+
+    fn hash_partial_batch(&mut self) {
+        let mut batch = std::mem::take(&mut self.partial_batch);
+        self.hash_payload(&batch);
+        batch.clear();
+        self.partial_batch = batch;
+    }
+
+    fn hash_payload(&mut self, payload: &[u8]) {
+        match &mut self.other_side_hasher {
+            Some(hasher) if hasher.count() == 0 => {
+                let mut other_side = payload.to_vec();
+                alter_witness(&mut other_side);
+                hasher.update(&other_side);
+            }
+            Some(hasher) => _ = hasher.update(payload),
+            None => {}
+        }
+        self.hasher.update(payload);
+    }
 }
 
 /// Whether the chunk's bytes are those of [`generate_witness`]. The checksum is not compared, nor is
@@ -67,6 +120,17 @@ mod tests {
 
     use super::*;
 
+    /// Expects the same result from pieces of any length.
+    fn execute_witness(block: &Block, bytes: &[u8]) -> (Content, bool) {
+        let results = [1, 31, 10_000, HASH_BATCH_LEN, 40_000, usize::MAX].map(|piece_len| {
+            let mut checker = WitnessChecker::new(block, bytes.len() as u64);
+            bytes.chunks(piece_len).for_each(|piece| checker.append_bytes(piece));
+            checker.finish_witness()
+        });
+        assert_eq!(results, [results[0]; 6]);
+        results[0]
+    }
+
     #[test]
     fn recognizes_the_chunks_of_a_generated_witness() {
         let scenario = "chain.witness_kib = [100]\n[[groups]]\nregion = 'eu'\nnode_count = 2";
@@ -87,7 +151,7 @@ mod tests {
              [[producer_faults]]\nkind = 'equivocate'\nblock_index = 3",
         )
         .unwrap();
-        let mut bytes = vec![0; 5000];
+        let mut bytes = vec![0; 100_000];
         let content = generate_witness(&plan.blocks[0], &mut bytes);
         assert_eq!(content.root, *blake3::hash(&bytes).as_bytes());
         assert_eq!(execute_witness(&plan.blocks[0], &bytes), (content, true));
