@@ -5,14 +5,14 @@
 //! use, which the memory cache, the upload budget and the disk queue bound.
 //!
 //! The first touch of a page is slow, above all in a virtual machine: up to 4 ms a MiB
-//! (`journal/daemon-cpu.md`). So the pool also grows ahead of need, while no chunk is arriving.
+//! (`journal/cpu-roofline.md`). So the pool grows to its final size right after the start.
 
 use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 use witness_commitment::CHUNK_LEN;
 use witness_protocol::wire::FRAME_LEN_MAX;
 
@@ -26,28 +26,22 @@ const SLOT_BYTES: usize = FRAME_LEN_MAX.next_multiple_of(SECTOR_BYTES);
 
 const PAGE_BYTES: usize = 4096;
 
-/// Free memory kept ready for the next witness, or a quarter of a smaller memory cache.
-const RESERVE_BYTES_MAX: usize = 64 << 20;
+/// What a producer needs beyond its memory cache for an upload, or a quarter of a smaller cache.
+const UPLOAD_BYTES_MAX: usize = 64 << 20;
 
 /// The pool grows ahead of need only after this long without an allocation.
 const QUIET_INTERVAL: Duration = Duration::from_millis(150);
 
 static POOL: Mutex<Pool> =
-    Mutex::new(Pool { free_slots: Vec::new(), slot_count: 0, reserve_bytes: 0, take_count: 0 });
-static RESERVE_LOW: Condvar = Condvar::new();
+    Mutex::new(Pool { free_slots: Vec::new(), slot_count: 0, take_count: 0 });
 
 struct Pool {
     free_slots: Vec<&'static mut [u8]>,
     slot_count: usize,
-    reserve_bytes: usize,
     take_count: u64,
 }
 
 impl Pool {
-    fn lacks_reserve(&self) -> bool {
-        self.free_slots.len() * SLOT_BYTES + SLAB_BYTES <= self.reserve_bytes
-    }
-
     fn add_slab(&mut self, slab: &'static mut [u8]) {
         self.slot_count += slab.len() / SLOT_BYTES;
         self.free_slots.extend(slab.chunks_exact_mut(SLOT_BYTES).rev());
@@ -64,28 +58,22 @@ fn map_slab() -> &'static mut [u8] {
     &mut mapping[offset..][..SLAB_BYTES]
 }
 
-/// Keeps touched memory free for the next witness, and returns when the pool holds a full memory
-/// cache. A download evicts before it allocates, but an upload does not, so `is_producer` adds the
-/// reserve to that.
+/// Touches new memory, while no chunk is arriving, until the pool holds a full memory cache. A
+/// download evicts before it allocates, but an upload does not, so `is_producer` adds room for one.
 pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize, is_producer: bool) {
-    let mut pool = POOL.lock();
-    pool.reserve_bytes = RESERVE_BYTES_MAX.min(memory_cache_bytes / 4);
-    let mut seen_take_count = pool.take_count;
-    let final_bytes = memory_cache_bytes + if is_producer { pool.reserve_bytes } else { 0 };
-    while pool.slot_count * CHUNK_LEN < final_bytes {
-        if !pool.lacks_reserve() {
-            RESERVE_LOW.wait(&mut pool);
-        } else if std::mem::replace(&mut seen_take_count, pool.take_count) != pool.take_count {
-            MutexGuard::unlocked(&mut pool, || std::thread::sleep(QUIET_INTERVAL));
+    let upload_bytes = if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 };
+    let mut seen_take_count = 0;
+    while POOL.lock().slot_count * CHUNK_LEN < memory_cache_bytes + upload_bytes {
+        let take_count = POOL.lock().take_count;
+        if std::mem::replace(&mut seen_take_count, take_count) != take_count {
+            std::thread::sleep(QUIET_INTERVAL);
         } else {
-            let slab = MutexGuard::unlocked(&mut pool, || {
-                let slab = map_slab();
-                slab.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
-                slab
-            });
-            pool.add_slab(slab);
+            let slab = map_slab();
+            slab.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+            POOL.lock().add_slab(slab);
         }
     }
+    tracing::info!("the memory cache is allocated");
 }
 
 /// A writable buffer whose initial content is unspecified. Overwrite all of it before freezing it.
@@ -128,11 +116,7 @@ fn take_slot_memory() -> &'static mut [u8] {
         pool.add_slab(map_slab());
     }
     pool.take_count += 1;
-    let memory = pool.free_slots.pop().expect("a slab was just added");
-    if pool.lacks_reserve() {
-        RESERVE_LOW.notify_one();
-    }
-    memory
+    pool.free_slots.pop().expect("a slab was just added")
 }
 
 impl Drop for Slot {

@@ -9,7 +9,7 @@
 //! | `driver` | peer sockets and the core's actions |
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
-//! | `buffer-pool`, until the memory cache is full | touches memory for the next witness |
+//! | `buffer-pool`, after the start | touches the pages of the memory cache |
 //! | `blocking`, on demand | hashing uploads, signing, API reads from disk |
 
 use std::collections::BTreeMap;

@@ -45,6 +45,7 @@ async fn holds_no_replies_beyond_the_sync_budget() {
     network[0].config.storage.memory_cache_mib = 16;
     let peer = TestPeer::admitted_by(&mut network[0]);
     network.start_all().await;
+    network[0].wait_for_log("the memory cache is allocated").await;
     let mut connection = peer.join_node(&network[0]).await;
     for height in 1..=100 {
         let (announcement, _) = Block::generate(height, 1).sign(&get_producer_key());
@@ -67,6 +68,7 @@ async fn assert_little_buffered(request: &[u8]) {
     let mut network = Network::create(1);
     network[0].config.storage.memory_cache_mib = 16;
     network.start_all().await;
+    network[0].wait_for_log("the memory cache is allocated").await;
     let (initial_kib, mut streams) = (read_peak_rss_kib(&network[0]), Vec::new());
     for _ in 0..400 {
         let address = network[0].config.api.listen_address.as_str();
