@@ -9,6 +9,8 @@ use witness_primitives::{KIB, MIB};
 pub const ROSTER_NODES_MAX: usize = 20_000;
 /// Rosters whose `effective_height` has not come. A further one is refused.
 pub const PENDING_ROSTERS_MAX: usize = 8;
+/// Keeps the offers of all rosters within one frame. A roster with more is refused.
+pub const ROSTER_SIGNATURES_MAX: usize = 32;
 /// The highest witness limit that can be configured.
 pub const WITNESS_MIB_MAX: u64 = 4096;
 pub const DEFAULT_MAX_WITNESS_BYTES: u64 = 128 * MIB;

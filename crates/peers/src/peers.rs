@@ -1,6 +1,6 @@
 //! Joins the rosters, the connections, the accounts and the dialer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use witness_commitment::PublicKey;
@@ -37,6 +37,8 @@ pub struct Peers {
     connections: Connections,
     accounts: Accounts,
     dialer: Dialer,
+    /// The addresses that roster nodes have announced in place of their entries' addresses.
+    announced_addresses: BTreeMap<PublicKey, String>,
     outputs: VecDeque<Output>,
     /// The key of the last `Output::Removed`, which the next poll frees.
     removed_peer: Option<PeerKey>,
@@ -55,6 +57,7 @@ impl Peers {
             connections: Connections::default(),
             accounts: Accounts::default(),
             dialer: Dialer::default(),
+            announced_addresses: BTreeMap::new(),
             outputs: VecDeque::new(),
             removed_peer: None,
             timeout_at: now,
@@ -188,7 +191,7 @@ impl Peers {
 /// Dialing.
 impl Peers {
     /// Keeps this node connected to a roster node, until `remove_target`. Its connection is never
-    /// evicted. Does nothing if either of the two nodes is in no roster.
+    /// evicted. A private node, which has configured peers and is in no roster, has no such targets.
     pub fn add_target(&mut self, now: Timestamp, identity: PublicKey) {
         if self.may_dial(&identity) {
             let connection =
@@ -237,12 +240,29 @@ impl Peers {
     fn may_dial(&self, identity: &PublicKey) -> bool {
         *identity != self.identity
             && self.find_role(identity) == PeerRole::Roster
-            && !self.is_omitted_from_rosters()
+            && !(self.is_omitted_from_rosters() && self.has_configured_peers())
     }
 
-    fn find_address(&self, identity: &PublicKey) -> Option<&str> {
-        let find_in_rosters = || Some(self.rosters.find_node(identity)?.address.as_str());
-        self.admission.find_configured_address(identity).or_else(find_in_rosters)
+    pub fn has_configured_peers(&self) -> bool {
+        self.admission.iter_configured().next().is_some()
+    }
+
+    /// Dials a roster node at `address` from now on, or with `None` at its entry's address.
+    pub fn set_announced_address(&mut self, identity: PublicKey, address: Option<&str>) {
+        let previous = match address {
+            Some(address) => self.announced_addresses.insert(identity, address.to_owned()),
+            None => self.announced_addresses.remove(&identity),
+        };
+        if previous.as_deref() != address {
+            self.dialer.clear_attempts(&identity);
+        }
+    }
+
+    /// Returns the address at which this node would dial `identity`.
+    pub fn find_address(&self, identity: &PublicKey) -> Option<&str> {
+        (self.admission.find_configured_address(identity))
+            .or_else(|| self.announced_addresses.get(identity).map(String::as_str))
+            .or_else(|| Some(&self.rosters.find_node(identity)?.address))
     }
 
     fn dial_targets(&mut self, now: Timestamp) {

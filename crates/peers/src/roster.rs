@@ -1,11 +1,11 @@
 //! The list of nodes in a managed topology.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use witness_commitment::PublicKey;
+use witness_commitment::{DocumentSignature, Hash, PublicKey};
 
 use crate::limits::*;
 
@@ -22,6 +22,9 @@ pub struct Roster {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u32>,
     pub nodes: Vec<RosterNode>,
+    /// By the chain's authorities, over all other fields. Only a signed roster spreads to peers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signatures: Vec<DocumentSignature>,
     /// Construct it with `Default::default()`.
     #[serde(skip)]
     pub index_cache: IndexCache,
@@ -43,10 +46,13 @@ pub struct RosterNode {
     pub private_peer_count: u32,
 }
 
-/// The index of each identity in `nodes`, computed once for all nodes that share the roster. A
-/// clone is empty, because the cloned roster may be edited.
+/// What is derived from a roster, computed once for all nodes that share it. A clone is empty,
+/// because the cloned roster may be edited.
 #[derive(Debug, Default)]
-pub struct IndexCache(OnceLock<BTreeMap<PublicKey, usize>>);
+pub struct IndexCache {
+    indexes: OnceLock<BTreeMap<PublicKey, usize>>,
+    content: OnceLock<(Vec<u8>, Hash)>,
+}
 
 impl Clone for IndexCache {
     fn clone(&self) -> Self {
@@ -82,6 +88,13 @@ pub enum RosterError {
         max = DEADLINE_MS_RANGE.end()
     )]
     Deadline(u32),
+    #[error("the roster has {0} signatures; it may have {ROSTER_SIGNATURES_MAX}")]
+    SignatureCount(usize),
+    #[error(
+        "the roster has valid signatures of {valid_count} keys in network.roster_authorities, and \
+         needs {threshold}: it was edited after signing, or signed for another chain_id"
+    )]
+    Unauthorized { valid_count: usize, threshold: usize },
     #[error("roster version {0} is already in use with other content")]
     Conflict(u64),
     #[error("{PENDING_ROSTERS_MAX} rosters already wait for their effective_height")]
@@ -122,10 +135,13 @@ impl Roster {
         if let Some(deadline_ms) = self.deadline_ms.filter(|ms| !DEADLINE_MS_RANGE.contains(ms)) {
             return Err(RosterError::Deadline(deadline_ms));
         }
-        let (mut indexes, mut addresses) = (BTreeMap::new(), BTreeMap::new());
-        for (index, node) in self.nodes.iter().enumerate() {
+        if self.signatures.len() > ROSTER_SIGNATURES_MAX {
+            return Err(RosterError::SignatureCount(self.signatures.len()));
+        }
+        let (mut identities, mut addresses) = (BTreeSet::new(), BTreeMap::new());
+        for node in &self.nodes {
             let RosterNode { identity, ref address, ref region, uplink_mbit, .. } = *node;
-            if indexes.insert(identity, index).is_some() {
+            if !identities.insert(identity) {
                 return Err(RosterError::DuplicateIdentity(identity));
             }
             let Some(normalized) = normalize_address(address) else {
@@ -149,10 +165,26 @@ impl Roster {
         self.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS)
     }
 
+    /// Returns the roster without its signatures as compact JSON, and the BLAKE3 hash of that. No
+    /// other field may change after the first call.
+    pub fn get_content(&self) -> (&[u8], Hash) {
+        let (content, hash) = self.index_cache.content.get_or_init(|| {
+            let unsigned = Self { signatures: Vec::new(), ..self.clone() };
+            let content = serde_json::to_vec(&unsigned).expect("a roster has only string keys");
+            let hash = Hash(blake3::hash(&content).into());
+            (content, hash)
+        });
+        (content, *hash)
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.get_content().1
+    }
+
     /// Returns the index of `identity` in `nodes`, which must not change after the first call.
     pub fn find_index(&self, identity: &PublicKey) -> Option<usize> {
         let build_indexes = || self.nodes.iter().map(|node| node.identity).zip(0..).collect();
-        self.index_cache.0.get_or_init(build_indexes).get(identity).copied()
+        self.index_cache.indexes.get_or_init(build_indexes).get(identity).copied()
     }
 
     pub fn find_node(&self, identity: &PublicKey) -> Option<&RosterNode> {

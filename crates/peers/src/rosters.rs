@@ -46,17 +46,26 @@ impl StoredRosters {
         self.rosters.get(self.find_effective(height).unwrap_or(0))
     }
 
-    /// Returns true if the rosters changed. One that is older than the active one is ignored.
+    /// Returns true if the rosters changed. One that a higher version supersedes is ignored, and a
+    /// known one is replaced if it has new signatures.
     fn insert_roster(&mut self, roster: Arc<Roster>) -> Result<bool, RosterError> {
         let index = match self.rosters.binary_search_by_key(&roster.version, |it| it.version) {
-            Ok(index) if Arc::ptr_eq(&self.rosters[index], &roster) => return Ok(false),
-            Ok(index) if self.rosters[index] == roster => return Ok(false),
+            Ok(index) if self.rosters[index].get_hash() == roster.get_hash() => {
+                let known = &mut self.rosters[index];
+                let is_changed = !roster.signatures.iter().all(|it| known.signatures.contains(it));
+                if is_changed {
+                    *known = roster;
+                }
+                return Ok(is_changed);
+            }
             Ok(_) => return Err(RosterError::Conflict(roster.version)),
             Err(index) => index,
         };
         let (older, newer) = self.rosters.split_at(index);
         let applies_from = roster.effective_height.max(self.next_height);
-        if newer.iter().any(|it| it.effective_height <= applies_from) {
+        // A roster that arrives after its successor still replaces an older previous one.
+        let is_previous = index > 0 && applies_from == self.next_height;
+        if !is_previous && newer.iter().any(|it| it.effective_height <= applies_from) {
             return Ok(false);
         }
         // A pending roster that the new one overtakes would never take effect.
@@ -154,6 +163,15 @@ impl Rosters {
     /// Iterates over the admitted rosters by ascending version.
     pub fn iter_rosters(&self) -> impl DoubleEndedIterator<Item = &Arc<Roster>> {
         self.stored.rosters.iter()
+    }
+
+    /// Returns true if `version` is unknown, and is not older than all rosters that took effect.
+    pub fn lacks_version(&self, version: u64) -> bool {
+        let StoredRosters { rosters, next_height } = &self.stored;
+        match rosters.binary_search_by_key(&version, |roster| roster.version) {
+            Err(0) => self.stored.find_effective(*next_height).is_none(),
+            result => result.is_err(),
+        }
     }
 
     /// Returns the limit on `witness_len` for a block at `height`.

@@ -56,6 +56,7 @@ define_frames! {
     10 => Withdraw,
     64 => LinkUse,
     65 => PaddingRequest,
+    72 => Roster,
 }
 
 /// Returns the length of the encoded frame, prefix included.

@@ -10,6 +10,7 @@ mod chunk_set;
 mod field;
 mod frame;
 mod message;
+mod roster;
 mod scheme;
 mod sync;
 
@@ -19,6 +20,7 @@ pub use chunk_set::{ChunkSet, ChunkSummary, iterate_word};
 pub use field::DecodeError;
 pub use frame::{decode_frame_len, decode_message, encode_message, get_frame_len};
 pub use message::*;
+pub use roster::*;
 pub use scheme::{Blake3Chunks, ChunkScheme};
 pub use sync::*;
 

@@ -31,6 +31,8 @@ pub enum Message<R> {
     Padding {
         len: u32,
     },
+    /// Of [`Extensions::ROSTER`].
+    Roster(Box<crate::RosterMessage>),
     /// A frame of a later release. `len` counts the bytes after `frame_type`.
     Unknown {
         frame_type: u8,
@@ -55,7 +57,10 @@ impl Extensions {
     /// Chunks sent under [`LinkReport::push_limit`], without a request for each.
     pub const PUSH: Self = Self(1);
     pub const PADDING: Self = Self(1 << 1);
-    const NAMES: &[(Self, &str)] = &[(Self::PUSH, "push"), (Self::PADDING, "padding")];
+    /// Signed rosters and signed addresses.
+    pub const ROSTER: Self = Self(1 << 2);
+    const NAMES: &[(Self, &str)] =
+        &[(Self::PUSH, "push"), (Self::PADDING, "padding"), (Self::ROSTER, "roster")];
     /// Every extension of this release.
     pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);
 

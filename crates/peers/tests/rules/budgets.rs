@@ -1,0 +1,121 @@
+use crate::harness::*;
+
+fn start_connected() -> (Host, PeerKey) {
+    let mut host = Host::start(build_config(2));
+    let peer = host.accept_node(1).unwrap();
+    host.take_outputs();
+    (host, peer)
+}
+
+/// Wastes the peer's whole credit, and returns its size.
+fn waste_credit(host: &mut Host, peer: PeerKey) -> u64 {
+    let len = host.peers.get_credit_bytes(host.now, peer) / CHUNK_LEN * CHUNK_LEN;
+    host.peers.charge_frame(host.now, peer, len, FrameClass::Wasted);
+    len
+}
+
+#[test]
+fn late_chunks_within_credit_never_pause_a_peer() {
+    let (mut host, peer) = start_connected();
+    assert!(waste_credit(&mut host, peer) >= 8 * MIB - CHUNK_LEN);
+    host.peers.charge_frame(host.now, peer, 60 * MIB, FrameClass::Wasted);
+    assert_eq!(host.take_outputs(), []);
+    assert!(host.peers.is_in_good_standing(host.now, peer));
+    assert_eq!(host.peers.get_credit_bytes(host.now, peer), 0);
+
+    host.peers.record_useful_chunk(host.now, peer, 10 * MIB);
+    assert_eq!(host.peers.get_credit_bytes(host.now, peer), 4 * MIB);
+}
+
+#[test]
+fn honest_control_traffic_is_free() {
+    let (mut host, peer) = start_connected();
+    for _ in 0..3600 {
+        (0..100).for_each(|_| host.peers.charge_frame(host.now, peer, 222, FrameClass::Control));
+        host.run_for(SECOND_US);
+    }
+    assert_eq!((host.take_outputs(), host.peers.sum_counters()), (vec![], PeerCounters::default()));
+}
+
+#[test]
+fn flooder_that_uses_every_budget_and_reconnects_stays_within_p5() {
+    let (mut host, mut peer) = start_connected();
+    let (mut paused_until, mut bytes_per_minute) = (0, [0; 5]);
+    for tick_index in 0..5 * 1200 {
+        let byte_count = &mut bytes_per_minute[tick_index / 1200];
+        if tick_index % 100 == 99 {
+            host.disconnect_peer(peer);
+            peer = host.accept_node(1).unwrap();
+            paused_until = host.take_pause_end().unwrap_or(0);
+        }
+        while host.now >= paused_until {
+            *byte_count += waste_credit(&mut host, peer) + KIB;
+            host.peers.charge_frame(host.now, peer, KIB, FrameClass::Control);
+            paused_until = host.take_pause_end().unwrap_or(0);
+        }
+        host.run_for(TICK_US);
+    }
+    assert!(bytes_per_minute[0] <= 16 * MIB, "{bytes_per_minute:?}");
+    assert!(
+        bytes_per_minute[1..].iter().all(|it| (MIB..=60 * 64 * KIB).contains(it)),
+        "{bytes_per_minute:?}"
+    );
+    assert!(!host.peers.is_in_good_standing(host.now, peer));
+    assert_eq!(host.peers.sum_counters().penalty_count, 0);
+
+    host.run_for(10 * SECOND_US);
+    assert!(host.peers.is_in_good_standing(host.now, peer));
+}
+
+#[test]
+fn bytes_cut_short_by_a_close_are_charged_to_the_next_connection() {
+    let (mut host, peer) = start_connected();
+    host.disconnect_peer(peer);
+    host.peers.charge_discarded(host.now, &get_identity(1), 2 * MIB);
+    host.accept_node(1).unwrap();
+    assert!(host.take_pause_end().unwrap() > host.now + 30 * SECOND_US);
+}
+
+#[test]
+fn producer_keeps_connection_and_credit_after_one_bad_block() {
+    let (mut host, peer) = start_connected();
+    let credit_bytes = host.peers.get_credit_bytes(host.now, peer);
+    host.peers.record_offense(host.now, peer, CHUNK_LEN, true);
+    host.peers.charge_frame(host.now, peer, credit_bytes - CHUNK_LEN, FrameClass::Wasted);
+    assert_eq!(host.take_outputs(), []);
+    assert!(host.peers.get_credit_bytes(host.now, peer) >= 16 * CHUNK_LEN);
+    assert!(!host.peers.is_in_good_standing(host.now, peer));
+    assert_eq!(host.peers.list_peers()[0].counters.penalty_count, 1);
+}
+
+#[test]
+fn bans_double_and_are_forgiven() {
+    let mut host = Host::start(build_config(2));
+    let measure_ban_s = |host: &mut Host| {
+        let peer = host.peers.find_identity(&get_identity(1)).unwrap();
+        while host.peers.count_connections() == 1 {
+            host.peers.record_offense(host.now, peer, 100, false);
+        }
+        assert_eq!(host.take_closes()[0].1, CloseReason::Banned);
+        let banned_at = host.now;
+        while let Err(reason) = host.accept_node(1) {
+            assert_eq!(reason, CloseReason::Banned);
+            host.run_for(SECOND_US);
+        }
+        (host.now - banned_at) / SECOND_US
+    };
+    host.accept_node(1).unwrap();
+    assert_eq!([(); 4].map(|()| measure_ban_s(&mut host)), [2, 4, 8, 16]);
+    host.run_for(700 * SECOND_US);
+    assert_eq!(measure_ban_s(&mut host), 2);
+    assert_eq!(host.peers.sum_counters().ban_count, 5);
+}
+
+#[test]
+fn banned_target_is_dialed_only_after_its_ban() {
+    let (mut host, peer) = start_connected();
+    host.peers.add_target(host.now, get_identity(1));
+    (0..3).for_each(|_| host.peers.record_offense(host.now, peer, CHUNK_LEN, false));
+    assert_eq!(host.answer_dials(2 * SECOND_US, |_| true), 0);
+    assert_eq!(host.answer_dials(SECOND_US, |_| true), 1);
+}

@@ -1,0 +1,158 @@
+use crate::harness::*;
+
+fn start_with_targets(target_count: usize) -> Host {
+    let mut host = Host::start(build_config(800));
+    (1..=target_count).for_each(|index| host.peers.add_target(host.now, get_identity(index)));
+    host
+}
+
+fn start_connected() -> (Host, PeerKey) {
+    let mut host = start_with_targets(1);
+    assert_eq!(host.answer_dials(5 * SECOND_US, |_| true), 1);
+    let peer = host.peers.find_identity(&get_identity(1)).unwrap();
+    (host, peer)
+}
+
+/// Returns the silence after which a target is dialed again.
+fn measure_redial_silence_us(host: &mut Host) -> u64 {
+    let started_at = host.now;
+    while host.take_dials().is_empty() {
+        host.run_silently(TICK_US);
+    }
+    host.now - started_at
+}
+
+#[test]
+fn node_that_reaches_nobody_dials_slowly_and_reconnects_quickly() {
+    let mut host = start_with_targets(55);
+    host.answer_dials(10 * SECOND_US, |_| false);
+    let dial_count = host.answer_dials(100 * SECOND_US, |_| false);
+    assert!(dial_count <= 10 * 100, "{dial_count}");
+    host.answer_dials(SECOND_US * 3 / 4, |_| true);
+    assert_eq!(host.peers.count_connections(), 55);
+}
+
+#[test]
+fn strategy_that_replaces_each_unreachable_target_causes_no_storm() {
+    let mut host = start_with_targets(55);
+    let (mut indexes, mut dial_times) = ((56..800).chain(1..56).cycle(), Vec::new());
+    while host.now < 400 * SECOND_US {
+        for output in host.take_outputs() {
+            if let Output::Dial { identity, .. } = output {
+                dial_times.push(host.now);
+                host.peers.handle_dial_failure(host.now, identity);
+            } else if let Output::TargetUnreachable(identity) = output {
+                host.peers.remove_target(&identity);
+                host.peers.add_target(host.now, get_identity(indexes.next().unwrap()));
+            }
+        }
+        host.run_for(TICK_US);
+    }
+    let late_count = dial_times.iter().filter(|at| **at >= 100 * SECOND_US).count();
+    assert!((300..20 * 300).contains(&late_count), "{late_count}");
+}
+
+#[test]
+fn unreachable_targets_delay_no_first_dial() {
+    let mut host = start_with_targets(160);
+    host.answer_dials(30 * SECOND_US, |_| false);
+    assert!(host.peers.is_unreachable(host.now, &get_identity(160)));
+    host.take_outputs();
+    (161..561).for_each(|index| host.peers.add_target(host.now, get_identity(index)));
+    assert_eq!(host.take_dials().len(), 400);
+}
+
+#[test]
+fn configured_peer_that_returns_is_dialed_at_once_beside_unreachable_ones() {
+    let build_peer = |index| PeerAddress { identity: get_identity(index), address: "a:1".into() };
+    let peers = (1..=40).map(build_peer).collect();
+    let mut host = Host::start(PeersConfig { peers, roster: None, ..build_config(1) });
+    host.answer_dials(60 * SECOND_US, |_| false);
+    host.answer_dials(SECOND_US / 2, |identity| identity == get_identity(17));
+    assert_eq!(host.peers.count_connections(), 1);
+}
+
+#[test]
+fn target_that_closes_each_connection_is_unreachable() {
+    let mut host = start_with_targets(1);
+    let (mut dial_count, mut report_count) = (0, 0);
+    while host.now < 11 * SECOND_US {
+        for output in host.take_outputs() {
+            if let Output::Dial { identity, .. } = output {
+                dial_count += 1;
+                let peer = host.add_connection(identity, true).unwrap();
+                host.disconnect_peer(peer);
+            }
+            report_count += usize::from(output == Output::TargetUnreachable(get_identity(1)));
+        }
+        host.run_for(TICK_US);
+    }
+    assert!(
+        (10..=30).contains(&dial_count) && report_count + 1 >= dial_count,
+        "{dial_count}, {report_count}"
+    );
+}
+
+#[test]
+fn silent_target_is_dialed_while_its_connection_stays_open() {
+    let (mut host, old) = start_connected();
+    assert_eq!(measure_redial_silence_us(&mut host), 2 * SECOND_US);
+    assert_eq!(host.peers.find_identity(&get_identity(1)), Some(old));
+    assert_ne!(host.add_connection(get_identity(1), true).unwrap(), old);
+}
+
+#[test]
+fn connection_that_resumes_during_the_dial_is_kept() {
+    let (mut host, old) = start_connected();
+    measure_redial_silence_us(&mut host);
+    host.peers.record_frame(host.now, old);
+    assert_eq!(host.add_connection(get_identity(1), true), Err(CloseReason::Unneeded));
+    assert_eq!(host.answer_dials(5 * SECOND_US, |_| true), 0);
+}
+
+#[test]
+fn replacements_slow_down_only_on_a_path_that_works() {
+    for (dial_duration_us, expected_s) in [(0, [2, 4, 8]), (SECOND_US, [2, 2, 2])] {
+        let (mut host, _) = start_connected();
+        let silences_s = [(); 3].map(|()| {
+            let silence_us = measure_redial_silence_us(&mut host);
+            host.run_silently(dial_duration_us);
+            host.add_connection(get_identity(1), true).unwrap();
+            silence_us / SECOND_US
+        });
+        assert_eq!(silences_s, expected_s);
+    }
+}
+
+#[test]
+fn own_pause_is_no_silence() {
+    let (mut host, _) = start_connected();
+    host.now += 60 * SECOND_US;
+    host.peers.handle_timeout(host.now);
+    assert_eq!((host.take_outputs(), host.peers.get_resume_time()), (vec![], Some(host.now)));
+    assert_eq!(host.accept_node(1), Err(CloseReason::Unneeded));
+}
+
+#[test]
+fn own_congestion_and_paused_reads_delay_the_redial() {
+    let (mut host, _) = start_connected();
+    host.peers.set_congested(true);
+    assert_eq!(measure_redial_silence_us(&mut host), 16 * SECOND_US);
+
+    let (mut host, peer) = start_connected();
+    host.peers.charge_frame(host.now, peer, 3 * MIB, FrameClass::Useless);
+    let pause_us = host.take_pause_end().unwrap() - host.now;
+    assert!(measure_redial_silence_us(&mut host) >= pause_us + 2 * SECOND_US);
+}
+
+#[test]
+fn removed_node_is_no_target_and_a_private_node_has_none() {
+    let mut host = start_with_targets(1);
+    (2..4).for_each(|version| host.apply_roster(build_roster(version, 0, [0, 2])).unwrap());
+    assert!(!host.peers.is_target(&get_identity(1)));
+
+    let peers = vec![PeerAddress { identity: get_identity(1), address: "a:1".into() }];
+    let mut host = Host::start(PeersConfig { identity: get_identity(9), peers, ..build_config(3) });
+    host.peers.add_target(host.now, get_identity(2));
+    assert_eq!(host.take_dials(), [get_identity(1)]);
+}

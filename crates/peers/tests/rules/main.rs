@@ -1,0 +1,7 @@
+//! The rules of `Peers`, in virtual time.
+
+mod budgets;
+mod connections;
+mod dialing;
+mod harness;
+mod rosters;

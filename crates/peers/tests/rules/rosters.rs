@@ -1,0 +1,184 @@
+use std::sync::Arc;
+
+use crate::harness::*;
+
+fn limit_witnesses(roster: Roster, max_witness_mib: u64) -> Roster {
+    Roster { max_witness_mib: Some(max_witness_mib), ..roster }
+}
+
+#[test]
+fn removed_node_stays_out_after_a_restart_with_an_old_roster_file() {
+    let mut host = Host::start(build_config(5));
+    let peer = host.accept_node(4).unwrap();
+    let connection = host.peers.get_connection(peer);
+    host.apply_roster(build_roster(2, 0, 0..4)).unwrap();
+    assert_eq!(host.take_closes(), [], "the previous roster is still admitted");
+    host.apply_roster(build_roster(3, 0, 0..4)).unwrap();
+    assert_eq!(host.take_closes(), [(connection, CloseReason::NotAdmitted)]);
+    host.restart();
+    assert_eq!(host.accept_node(4), Err(CloseReason::NotAdmitted));
+}
+
+#[test]
+fn roster_that_arrives_after_its_successor_becomes_the_previous_one() {
+    let mut host = Host::start(build_config(5));
+    host.apply_roster(build_roster(3, 0, 0..4)).unwrap();
+    host.apply_roster(build_roster(2, 0, 0..4)).unwrap();
+    assert_eq!((host.get_active_version(), host.is_admitted(4)), (3, false));
+}
+
+#[test]
+fn restart_changes_neither_the_active_roster_nor_the_limit_at_any_height() {
+    let mut host = Host::start(build_config(4));
+    host.apply_roster(limit_witnesses(build_roster(2, 100, 0..5), 200)).unwrap();
+    host.apply_roster(limit_witnesses(build_roster(3, 500, 0..4), 10)).unwrap();
+    host.apply_roster(Roster { deadline_ms: Some(900), ..build_roster(4, 900, 0..4) }).unwrap();
+    let describe = |host: &mut Host| {
+        let rosters = host.peers.get_rosters();
+        let limits = [100, 499, 500, 900].map(|height| rosters.get_max_witness_len(height) / MIB);
+        let deadline_ms = rosters.get_deadline_ms();
+        (host.get_active_version(), host.is_admitted(4), deadline_ms, limits)
+    };
+    for (height, expected) in [
+        (98, (1, true, 1500, [200, 200, 10, 128])),
+        (99, (2, true, 1500, [200, 200, 10, 128])),
+        (499, (3, true, 1500, [200, 200, 10, 128])),
+        (899, (4, false, 900, [10, 10, 10, 128])),
+    ] {
+        host.peers.set_height(host.now, height);
+        assert_eq!(describe(&mut host), expected, "height {height}");
+        host.restart();
+        assert_eq!(describe(&mut host), expected, "height {height}, after a restart");
+    }
+}
+
+#[test]
+fn stored_roster_of_format_1_opens() {
+    let identity = get_identity(0);
+    // The release accepted this address and this rate.
+    let node = format!(
+        r#"{{"identity":"{identity}","address":"0.0.0.0:1","region":"","uplink_mbit":1000000000,"private_peer_count":0}}"#
+    );
+    let open_stored = |effective_height: u64| {
+        let json =
+            format!(r#"{{"version":3,"effective_height":{effective_height},"nodes":[{node}]}}"#);
+        let roster: Arc<Roster> = serde_json::from_str(&json).unwrap();
+        Host::start_with_state(build_config(5), roster.into())
+    };
+    let mut host = open_stored(0);
+    assert_eq!((host.get_active_version(), host.is_admitted(4)), (3, false));
+
+    // Until a pending roster starts, the newest one that is known applies.
+    let mut host = open_stored(500);
+    assert_eq!(host.get_active_version(), 1);
+    host.apply_roster(build_roster(2, 0, 0..6)).unwrap();
+    assert_eq!((host.get_active_version(), host.is_admitted(5)), (2, true));
+}
+
+#[test]
+fn edited_roster_file_with_the_same_version_is_a_conflict() {
+    let mut host = Host::start(build_config(4));
+    let edited = Arc::new(build_roster(1, 0, 0..5));
+    assert_eq!(host.read_stored().check_roster(&edited), Err(RosterError::Conflict(1)));
+    assert_eq!(host.peers.update_roster(edited.clone()), Err(RosterError::Conflict(1)));
+    host.config.roster = Some(edited);
+    host.restart();
+    assert!(!host.is_admitted(4));
+}
+
+#[test]
+fn newer_roster_cancels_a_pending_one_that_would_start_later() {
+    let mut host = Host::start(build_config(4));
+    host.apply_roster(build_roster(2, 1000, 0..5)).unwrap();
+    host.apply_roster(build_roster(3, 0, 0..3)).unwrap();
+    host.peers.set_height(host.now, 2000);
+    assert_eq!(
+        (host.get_active_version(), host.is_admitted(3), host.is_admitted(4)),
+        (3, true, false)
+    );
+}
+
+#[test]
+fn pending_rosters_are_refused_at_their_limit() {
+    let mut host = Host::start(build_config(4));
+    let last_version = PENDING_ROSTERS_MAX as u64 + 2;
+    for version in 2..last_version {
+        host.apply_roster(build_roster(version, version * 100, 0..4)).unwrap();
+    }
+    let last = build_roster(last_version, 10_000, 0..4);
+    assert_eq!(host.apply_roster(last.clone()), Err(RosterError::TooManyPending));
+    host.peers.set_height(host.now, 200);
+    assert_eq!(host.apply_roster(last), Ok(()));
+}
+
+#[test]
+fn node_without_headers_follows_the_current_producer_only() {
+    let mut host = Host::start(build_config(4));
+    host.apply_roster(build_roster(2, 100, 0..4)).unwrap();
+    let mut publish_heights = |heights: std::ops::Range<u64>| {
+        for height in heights {
+            host.run_for(2 * SECOND_US);
+            host.peers.record_witness_height(host.now, 10_000 + height);
+            host.peers.record_witness_height(host.now, height);
+        }
+        host.get_active_version()
+    };
+    assert_eq!(publish_heights(1..99), 1);
+    assert_eq!(publish_heights(99..112), 2);
+}
+
+#[test]
+fn witness_heights_do_not_move_a_node_with_headers() {
+    let mut host = Host::start(build_config(4));
+    host.apply_roster(build_roster(2, 100, 0..4)).unwrap();
+    host.peers.set_height(host.now, 5);
+    for height in 10_000..10_030 {
+        host.run_for(2 * SECOND_US);
+        host.peers.record_witness_height(host.now, height);
+    }
+    assert_eq!(host.get_active_version(), 1);
+}
+
+#[test]
+fn node_knows_that_its_rosters_omit_it() {
+    let mut host = Host::start(PeersConfig { identity: get_identity(9), ..build_config(4) });
+    assert!(host.peers.is_omitted_from_rosters());
+    host.apply_roster(build_roster(2, 50, 0..10)).unwrap();
+    assert!(!host.peers.is_omitted_from_rosters());
+}
+
+#[test]
+fn validation_names_each_bad_value() {
+    let get_error = |edit: &dyn Fn(&mut Roster)| {
+        let mut roster = build_roster(1, 0, 0..3);
+        edit(&mut roster);
+        roster.validate().unwrap_err().to_string()
+    };
+    for address in [
+        "0.0.0.0:1",
+        "[::]:1",
+        "0:1",
+        "224.0.0.1:1",
+        "255.255.255.255:1",
+        "a:0",
+        "a",
+        ":1",
+        "a b:1",
+    ] {
+        let error = get_error(&|it| it.nodes[1].address = address.to_owned());
+        assert!(error.contains(&format!("address {address:?}")), "{error}");
+    }
+    for (first, second) in [("a.test:1", "A.Test.:01"), ("10.0.0.1:1", "[::ffff:10.0.0.1]:1")] {
+        let error = get_error(&|it| {
+            (it.nodes[0].address, it.nodes[2].address) = (first.into(), second.into())
+        });
+        assert!(error.contains("have the same address"), "{error}");
+    }
+    assert!(get_error(&|it| it.nodes[1].identity = get_identity(0)).contains("appears twice"));
+    assert!(get_error(&|it| it.nodes[1].uplink_mbit = 0).contains("uplink_mbit"));
+    assert!(get_error(&|it| it.nodes[1].uplink_mbit = 1_000_000_000).contains("uplink_mbit"));
+    assert!(get_error(&|it| it.nodes[1].region = "a\nb".into()).contains("region"));
+    assert!(get_error(&|it| it.deadline_ms = Some(2)).contains("deadline_ms is 2"));
+    assert!(get_error(&|it| it.max_witness_mib = Some(0)).contains("max_witness_mib is 0"));
+    assert!(get_error(&|it| it.nodes.clear()).contains("has 0 nodes"));
+}

@@ -1,0 +1,352 @@
+//! The state of the exchange with each peer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use witness_commitment::{ChainId, PublicKey, SecretKey};
+use witness_peers::{PENDING_ROSTERS_MAX, PeerRole, Peers, ROSTER_SIGNATURES_MAX, RosterError};
+use witness_primitives::{FrameClass, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
+use witness_wire::{AddressAnnouncement, RosterMessage, RosterOffer, RosterPage, RosterStatus};
+
+use crate::Authorities;
+use crate::addresses::AddressBook;
+use crate::authorities::build_offer;
+use crate::download::Download;
+use crate::upload::Uploads;
+
+/// The previous, the active and the pending rosters. A peer's older offers are ignored.
+const OFFERS_MAX: usize = PENDING_ROSTERS_MAX + 2;
+/// Address announcements that are sent to one peer. At zero, they wait.
+const ADDRESS_BURST_ITEMS: u64 = 64;
+const ADDRESS_ITEMS_PER_S: u64 = 4;
+/// A peer that failed to supply a roster is asked again after this time.
+const RETRY_DELAY_US: u64 = 30 * SECOND_US;
+/// A node that no roster lists dials another roster node after this time.
+const BOOTSTRAP_INTERVAL_US: u64 = 2 * SECOND_US;
+
+#[derive(Clone, Debug, Default)]
+pub struct ExchangeConfig {
+    pub authorities: Authorities,
+    /// Signs this node's address. Without it, the node announces none.
+    pub identity_key: Option<SecretKey>,
+    /// Where peers are to dial this node. `None`: at the address in its roster entry.
+    pub advertised_address: Option<String>,
+}
+
+/// A frame that no honest node sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterOffense {
+    #[error("a roster page has the wrong length {0}")]
+    PageLength(usize),
+    #[error("the content of roster version {0} does not match its signed hash")]
+    ContentMismatch(u64),
+    #[error("the address announcement of {0} has an invalid signature")]
+    AddressSignature(PublicKey),
+}
+
+/// How the latest rosters that peers report compare with this node's. Observers are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RosterAgreement {
+    /// Peers that have reported a roster.
+    pub peer_count: usize,
+    pub newer_count: usize,
+    /// Peers with this node's version and another hash.
+    pub conflicting_count: usize,
+}
+
+#[derive(Debug, Default)]
+struct Neighbor {
+    offers: Vec<RosterOffer>,
+    /// When a download from this peer may start again.
+    retry_at: Timestamp,
+    /// The last revision of the address book that the peer has. `None` until its first status.
+    address_revision: Option<u64>,
+    sent_addresses: TokenBucket<ADDRESS_BURST_ITEMS, ADDRESS_ITEMS_PER_S>,
+    /// Bounds signature checks, with room for frames that the network delayed. At zero,
+    /// announcements are ignored.
+    received_addresses: TokenBucket<{ 4 * ADDRESS_BURST_ITEMS }, { 2 * ADDRESS_ITEMS_PER_S }>,
+}
+
+/// Call [`handle_timeout`](Self::handle_timeout) every 50 ms. After any call, drain
+/// [`poll_message`](Self::poll_message) and the outputs of [`Peers`].
+#[derive(Debug)]
+pub struct RosterExchange {
+    chain_id: ChainId,
+    config: ExchangeConfig,
+    neighbors: PeerMap<Neighbor>,
+    addresses: AddressBook,
+    download: Option<Download>,
+    uploads: Uploads,
+    /// The authentic rosters that were downloaded. One that did not apply is not fetched again.
+    downloaded_versions: BTreeSet<u64>,
+    /// The node that this node dials to learn a roster that lists it, and since when.
+    bootstrap_target: Option<(PublicKey, Timestamp)>,
+    messages: VecDeque<(PeerKey, RosterMessage)>,
+    random: ChaCha8Rng,
+}
+
+impl RosterExchange {
+    pub fn new(
+        chain_id: ChainId,
+        config: ExchangeConfig,
+        seed: [u8; 32],
+        peers: &mut Peers,
+    ) -> Self {
+        let mut exchange = Self {
+            chain_id,
+            config,
+            neighbors: PeerMap::new(),
+            addresses: AddressBook::default(),
+            download: None,
+            uploads: Uploads::default(),
+            downloaded_versions: BTreeSet::new(),
+            bootstrap_target: None,
+            messages: VecDeque::new(),
+            random: ChaCha8Rng::from_seed(seed),
+        };
+        exchange.announce_own_address(peers);
+        exchange
+    }
+
+    pub fn poll_message(&mut self) -> Option<(PeerKey, RosterMessage)> {
+        self.messages.pop_front()
+    }
+
+    /// Starts the exchange with a peer whose `Hello` lists the extension.
+    pub fn add_peer(&mut self, peers: &Peers, peer: PeerKey) {
+        if !self.neighbors.contains_key(peer) {
+            self.neighbors.insert(peer, Neighbor::default());
+            self.messages.push_back((peer, self.build_status(peers)));
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.neighbors.remove(peer);
+        self.uploads.remove_peer(peer);
+        self.download.take_if(|download| download.get_peer() == peer);
+        self.messages.retain(|(receiver, _)| *receiver != peer);
+    }
+
+    /// Handles `Output::RosterChanged`.
+    pub fn handle_roster_change(&mut self, peers: &mut Peers) {
+        self.addresses.apply_rosters(peers);
+        self.announce_own_address(peers);
+        self.uploads.reset_page_counts();
+        let status = self.build_status(peers);
+        self.messages.extend(self.neighbors.keys().map(|peer| (peer, status.clone())));
+    }
+
+    fn build_status(&self, peers: &Peers) -> RosterMessage {
+        let offers = peers.get_rosters().iter_rosters().map(|it| build_offer(it)).collect();
+        RosterMessage::Status(RosterStatus {
+            offers,
+            address_digest: self.addresses.compute_digest(),
+        })
+    }
+
+    fn announce_own_address(&mut self, peers: &mut Peers) {
+        if let Some(key) = &self.config.identity_key {
+            let address = self.config.advertised_address.as_deref();
+            self.addresses.announce_own_address(peers, &self.chain_id, key, address);
+        }
+    }
+
+    /// Returns the budget that pays for the frame.
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        peers: &mut Peers,
+        peer: PeerKey,
+        message: RosterMessage,
+    ) -> Result<FrameClass, RosterOffense> {
+        let Some(neighbor) = self.neighbors.get_mut(peer) else { return Ok(FrameClass::Useless) };
+        match message {
+            RosterMessage::Status(RosterStatus { offers, address_digest }) => {
+                let offers = offers.iter().rev().take(OFFERS_MAX).rev();
+                let offers = offers.filter(|it| it.signatures.len() <= ROSTER_SIGNATURES_MAX);
+                neighbor.offers = offers.cloned().collect();
+                let is_equal = address_digest == self.addresses.compute_digest();
+                neighbor.address_revision =
+                    Some(if is_equal { self.addresses.get_last_revision() } else { 0 });
+            }
+            RosterMessage::Request(request) => {
+                self.uploads.queue_request(peer, request);
+                self.send_pages(now, peers);
+            }
+            RosterMessage::Page(page) => return self.handle_page(now, peers, peer, &page),
+            RosterMessage::Addresses(items) => {
+                return self.handle_addresses(now, peers, peer, items);
+            }
+        }
+        Ok(FrameClass::Control)
+    }
+
+    fn handle_page(
+        &mut self,
+        now: Timestamp,
+        peers: &mut Peers,
+        peer: PeerKey,
+        page: &RosterPage,
+    ) -> Result<FrameClass, RosterOffense> {
+        let is_requested =
+            |it: &mut Download| it.get_peer() == peer && it.get_request() == page.request;
+        let Some(mut download) = self.download.take_if(is_requested) else {
+            return Ok(FrameClass::Useless);
+        };
+        if download.append_page(now, page)? {
+            let roster = download.decode_roster()?;
+            // If the roster does not apply, `compare_rosters` keeps reporting the peers as newer.
+            let result = roster.map(|roster| peers.update_roster(Arc::new(roster)));
+            if result != Some(Err(RosterError::TooManyPending)) {
+                self.downloaded_versions.insert(page.request.version);
+                self.neighbors[peer].retry_at = now;
+            }
+        } else {
+            self.request_page(download);
+        }
+        Ok(FrameClass::Useful)
+    }
+
+    fn handle_addresses(
+        &mut self,
+        now: Timestamp,
+        peers: &mut Peers,
+        peer: PeerKey,
+        announcements: Vec<AddressAnnouncement>,
+    ) -> Result<FrameClass, RosterOffense> {
+        if peers.get_role(peer) == PeerRole::Observer {
+            return Ok(FrameClass::Control);
+        }
+        for announcement in announcements {
+            if !self.neighbors[peer].received_addresses.try_charge(now, 1) {
+                return Ok(FrameClass::Useless);
+            }
+            self.addresses.handle_announcement(peers, &self.chain_id, announcement)?;
+            self.announce_own_address(peers);
+        }
+        Ok(FrameClass::Control)
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, peers: &mut Peers) {
+        if let Some(download) = self.download.take_if(|download| download.is_expired(now)) {
+            let (peer, len) = (download.get_peer(), download.get_received_len());
+            peers.charge_frame(now, peer, len, FrameClass::Wasted);
+        }
+        if !self.config.authorities.is_empty() {
+            self.start_download(now, peers);
+            self.rotate_bootstrap_target(now, peers);
+        }
+        self.send_pages(now, peers);
+        self.send_addresses(now);
+    }
+
+    /// Verifies one offer of a random peer, and requests its first page. The oldest missing roster
+    /// comes first, so that a node that was offline ends up with the same rosters as its peers.
+    fn start_download(&mut self, now: Timestamp, peers: &Peers) {
+        if self.download.is_some() {
+            return;
+        }
+        let rosters = peers.get_rosters();
+        let is_missing = |offer: &&RosterOffer| {
+            let version = offer.digest.version;
+            !offer.signatures.is_empty()
+                && rosters.lacks_version(version)
+                && !self.downloaded_versions.contains(&version)
+        };
+        let candidates = (self.neighbors.iter())
+            .filter(|(peer, it)| now >= it.retry_at && peers.get_role(*peer) != PeerRole::Observer)
+            .filter_map(|(peer, it)| Some((peer, it.offers.iter().find(is_missing)?)));
+        let Some((peer, offer)) = candidates.choose(&mut self.random) else { return };
+        let (digest, result) =
+            (offer.digest, self.config.authorities.verify_offer(&self.chain_id, offer));
+        match result {
+            Ok(signatures) => {
+                self.neighbors[peer].retry_at = now + RETRY_DELAY_US;
+                self.request_page(Download::new(now, peer, digest, signatures));
+            }
+            // The peer may have other authorities, so this is no offense.
+            Err(_) => {
+                let offers = self.neighbors[peer].offers.iter_mut();
+                offers.filter(|it| it.digest == digest).for_each(|it| it.signatures.clear());
+            }
+        }
+    }
+
+    fn request_page(&mut self, download: Download) {
+        let message = RosterMessage::Request(download.get_request());
+        self.messages.push_back((download.get_peer(), message));
+        self.download = Some(download);
+    }
+
+    /// A joining node may have only a roster that omits it. It dials that roster's nodes in turn,
+    /// until one that has the newer roster admits it.
+    fn rotate_bootstrap_target(&mut self, now: Timestamp, peers: &mut Peers) {
+        let is_needed = peers.is_omitted_from_rosters() && !peers.has_configured_peers();
+        let is_over = |(_, since): &mut (PublicKey, Timestamp)| {
+            !is_needed || now >= *since + BOOTSTRAP_INTERVAL_US
+        };
+        if let Some((identity, _)) = self.bootstrap_target.take_if(is_over)
+            // Once this node is listed, its strategy may have chosen the same target.
+            && (is_needed || peers.find_identity(&identity).is_none())
+        {
+            peers.remove_target(&identity);
+        }
+        if is_needed
+            && self.bootstrap_target.is_none()
+            && self.download.is_none()
+            && let Some(roster) = peers.get_rosters().get_latest()
+            && let Some(identity) = roster.nodes.choose(&mut self.random).map(|node| node.identity)
+        {
+            peers.add_target(now, identity);
+            self.bootstrap_target = Some((identity, now));
+        }
+    }
+
+    fn send_pages(&mut self, now: Timestamp, peers: &Peers) {
+        while let Some((peer, page)) = self.uploads.poll_page(now, peers) {
+            self.messages.push_back((peer, RosterMessage::Page(page)));
+        }
+    }
+
+    fn send_addresses(&mut self, now: Timestamp) {
+        if self.addresses.get_last_revision() == 0 {
+            return;
+        }
+        for (peer, neighbor) in &mut self.neighbors {
+            let Some(sent_revision) = &mut neighbor.address_revision else { continue };
+            let mut announcements = Vec::new();
+            for (revision, announcement) in self.addresses.iter_after(*sent_revision) {
+                if !neighbor.sent_addresses.try_charge(now, 1) {
+                    break;
+                }
+                *sent_revision = *revision;
+                announcements.push(announcement.clone());
+            }
+            if !announcements.is_empty() {
+                self.messages.push_back((peer, RosterMessage::Addresses(announcements)));
+            }
+        }
+    }
+
+    /// Returns the latest roster that `peer` reports. Nothing in it is verified.
+    pub fn find_latest_offer(&self, peer: PeerKey) -> Option<&RosterOffer> {
+        self.neighbors.get(peer)?.offers.last()
+    }
+
+    pub fn compare_rosters(&self, peers: &Peers) -> RosterAgreement {
+        let own = peers.get_rosters().get_latest();
+        let mut agreement = RosterAgreement::default();
+        let others = peers.iter_peers().filter(|peer| peers.get_role(*peer) != PeerRole::Observer);
+        for digest in others.filter_map(|peer| Some(self.find_latest_offer(peer)?.digest)) {
+            agreement.peer_count += 1;
+            agreement.newer_count += usize::from(own.is_some_and(|it| it.version < digest.version));
+            agreement.conflicting_count += usize::from(own.is_some_and(|it| {
+                it.version == digest.version && it.get_hash() != digest.content_hash
+            }));
+        }
+        agreement
+    }
+}
