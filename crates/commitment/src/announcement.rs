@@ -6,7 +6,7 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 use crate::commitment::read_array;
-use crate::{ChainId, Commitment, PublicKey, SecretKey, Signature};
+use crate::{ChainId, Commitment, PublicKey, SecretKey, Signature, secp256k1};
 
 /// The first bytes of every signed message, so that it is valid in no other protocol.
 const DOMAIN_TAG: &[u8] = b"witness-relay commitment";
@@ -85,10 +85,16 @@ impl Announcement {
         Self { commitment: Commitment::decode(input), signature: Signature(read_array(input)) }
     }
 
-    /// Verifies the signature strictly: an unreduced scalar or a point of small order is invalid.
+    /// Verifies the signature strictly: an unreduced scalar or a point of small order is invalid,
+    /// and for a secp256k1 producer a high `s`.
     pub fn verify(&self, chain_id: &ChainId) -> Result<VerifiedAnnouncement, SignatureError> {
         let producer = self.commitment.producer;
         let message = self.commitment.encode_signed_message(chain_id);
+        if producer.get_address().is_some() {
+            return (secp256k1::recover_address(&message, &self.signature) == Some(producer))
+                .then_some(VerifiedAnnouncement(*self))
+                .ok_or(SignatureError::InvalidSignature(producer));
+        }
         VerifyingKey::from_bytes(&producer.0)
             .map_err(|_| SignatureError::InvalidPublicKey(producer))?
             .verify_strict(&message, &ed25519_dalek::Signature::from_bytes(&self.signature.0))

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::secp256k1::PADDING_LEN;
+
 /// Why a string is not a hash, key or signature. It never repeats the input, which may be secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HexError {
@@ -38,8 +40,23 @@ pub(crate) fn decode_hex<const N: usize>(text: &str) -> Result<[u8; N], HexError
     Ok(bytes)
 }
 
+/// Decodes a 32-byte key, or a 20-byte address after zeros.
+fn decode_key(text: &str) -> Result<[u8; 32], HexError> {
+    let Ok(address) = decode_hex::<{ 32 - PADDING_LEN }>(text) else { return decode_hex(text) };
+    let mut padded = [0; 32];
+    padded[PADDING_LEN..].copy_from_slice(&address);
+    Ok(padded)
+}
+
+fn get_key_text_bytes(key: &PublicKey) -> &[u8] {
+    key.get_address().unwrap_or(&key.0)
+}
+
 macro_rules! define_hex_type {
     ($(#[$attribute:meta])* $name:ident, $len:literal) => {
+        define_hex_type!($(#[$attribute])* $name, $len, decode_hex, |value: &$name| value.0);
+    };
+    ($(#[$attribute:meta])* $name:ident, $len:literal, $decode:path, $get_text_bytes:expr) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub [u8; $len]);
@@ -47,7 +64,7 @@ macro_rules! define_hex_type {
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                 // `pad` honors width and precision, so `{:.8}` prints a prefix.
-                formatter.pad(&hex::encode(self.0))
+                formatter.pad(&hex::encode($get_text_bytes(self)))
             }
         }
 
@@ -61,7 +78,7 @@ macro_rules! define_hex_type {
             type Err = HexError;
 
             fn from_str(text: &str) -> Result<Self, HexError> {
-                decode_hex(text).map(Self)
+                $decode(text).map(Self)
             }
         }
 
@@ -85,11 +102,12 @@ define_hex_type! {
 }
 
 define_hex_type! {
-    /// An Ed25519 public key. Whether it is a valid curve point is checked at verification.
-    PublicKey, 32
+    /// An Ed25519 public key, or a secp256k1 address after 12 zero bytes, which its text omits.
+    /// Whether it is a valid curve point is checked at verification.
+    PublicKey, 32, decode_key, get_key_text_bytes
 }
 
 define_hex_type! {
-    /// An Ed25519 signature.
+    /// An Ed25519 signature, or a compact secp256k1 signature.
     Signature, 64
 }

@@ -36,6 +36,7 @@ mod chunk;
 mod commitment;
 mod document;
 mod hex_types;
+mod secp256k1;
 mod secret_key;
 mod split;
 mod tree;
@@ -46,5 +47,5 @@ pub use chunk::{CHUNK_LEN, ChunkError, PATH_LEN_MAX, RawChunk, VerifiedChunk, ve
 pub use commitment::{Commitment, CommitmentId};
 pub use document::{DocumentKind, DocumentSignature};
 pub use hex_types::{Hash, HexError, PublicKey, Signature};
-pub use secret_key::SecretKey;
+pub use secret_key::{SecretKey, SecretKeyError};
 pub use split::{HashedChunk, SplitError, assemble_witness, hash_chunk, split_witness};

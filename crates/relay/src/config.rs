@@ -12,7 +12,7 @@ use witness_protocol::limits::WITNESS_MIB_MAX;
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
 use crate::files::{get_parent_directory, parse_toml, read_text, read_toml};
-use crate::keys::read_key_file;
+use crate::keys::{read_identity_key_file, read_producer_key_files};
 
 /// The content of the configuration file. [`Config::load`] makes every path absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,7 @@ pub struct Config {
     pub producer_key_files: Vec<PathBuf>,
     /// `None`: the signing record of each producer key is beside its file.
     pub signing_record_directory: Option<PathBuf>,
+    pub signer: Option<RemoteSignerConfig>,
     #[serde(default)]
     pub network: NetworkConfig,
     #[serde(default)]
@@ -37,6 +38,15 @@ pub struct Config {
     pub metrics: MetricsConfig,
     #[serde(default)]
     pub log: LogConfig,
+}
+
+/// A `witness-relay signer run` process that holds producer keys for this relay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoteSignerConfig {
+    pub address: PeerAddress,
+    /// Known before the signer replies, so that the relay starts without it.
+    pub producers: Vec<PublicKey>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -133,6 +143,7 @@ impl Config {
             identity_key_file: "identity.key".into(),
             producer_key_files: Vec::new(),
             signing_record_directory: None,
+            signer: None,
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             storage: StorageConfig::default(),
@@ -153,13 +164,12 @@ impl Config {
         apply_overrides: impl FnOnce(&mut Self),
     ) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
-        let directory = std::path::absolute(get_parent_directory(path))?;
         let named_paths = [
             ("data_directory", &mut config.data_directory),
             ("identity_key_file", &mut config.identity_key_file),
             ("api.token_file", &mut config.api.token_file),
         ];
-        for (key, value) in (named_paths.into_iter())
+        let named_paths = (named_paths.into_iter())
             .chain(config.producer_key_files.iter_mut().map(|path| ("producer_key_files", path)))
             .chain(
                 config
@@ -167,11 +177,8 @@ impl Config {
                     .as_mut()
                     .map(|path| ("signing_record_directory", path)),
             )
-            .chain(config.network.roster_file.as_mut().map(|path| ("network.roster_file", path)))
-        {
-            ensure!(!value.as_os_str().is_empty(), "{}: {key} is an empty path", path.display());
-            *value = directory.join(&*value);
-        }
+            .chain(config.network.roster_file.as_mut().map(|path| ("network.roster_file", path)));
+        resolve_paths(path, named_paths)?;
         apply_overrides(&mut config);
         config.validate().with_context(|| path.display().to_string())?;
         Ok(config)
@@ -180,13 +187,13 @@ impl Config {
     /// Reads and validates the keys, the roster and the data directory's chain. Changes nothing on disk.
     pub fn read_files(&self) -> Result<ConfigFiles> {
         check_chain_marker(&self.data_directory, &self.chain_id)?;
-        let identity_key = read_key_file(&self.identity_key_file).context("identity_key_file")?;
-        let producer_keys = self.producer_key_files.iter().map(|path| read_key_file(path));
-        let producer_keys =
-            producer_keys.collect::<Result<Vec<_>>>().context("producer_key_files")?;
-        // Two files with one key would have two signing records, and so could sign twice.
-        if let Some(key) = find_duplicate(producer_keys.iter().map(SecretKey::get_public_key)) {
-            bail!("producer_key_files names the key {key} twice");
+        let identity_key = read_identity_key_file(&self.identity_key_file)?;
+        let producer_keys = read_producer_key_files(&self.producer_key_files)?;
+        let local_producers = producer_keys.iter().map(SecretKey::get_public_key);
+        let remote_producers = self.signer.iter().flat_map(|signer| signer.producers.clone());
+        // A local copy of the signer's key would have a signing record of its own.
+        if let Some(key) = find_duplicate(local_producers.chain(remote_producers)) {
+            bail!("producer {key} appears twice in producer_key_files and signer.producers");
         }
         let roster = self.network.roster_file.as_deref().map(read_roster_file);
         let roster = roster.transpose().context("network.roster_file")?;
@@ -207,6 +214,10 @@ impl Config {
                 "network.max_witness_mib is {limit_mib}: expected 1 to {WITNESS_MIB_MAX}"
             );
         }
+        ensure!(
+            self.signer.as_ref().is_none_or(|signer| !signer.producers.is_empty()),
+            "signer.producers is empty"
+        );
         let identities = network.peers.iter().map(|peer| &peer.identity);
         if let Some(identity) = find_duplicate(identities.chain(&network.private_peers)) {
             bail!("identity {identity} appears twice in network.peers and network.private_peers");
@@ -241,6 +252,19 @@ pub fn read_roster_file(path: &Path) -> Result<Roster> {
     };
     roster.validate().with_context(|| path.display().to_string())?;
     Ok(roster)
+}
+
+/// Makes each path absolute, starting at the directory of `config_file`. The names are for errors.
+pub(crate) fn resolve_paths<'a>(
+    config_file: &Path,
+    named_paths: impl Iterator<Item = (&'static str, &'a mut PathBuf)>,
+) -> Result<()> {
+    let directory = std::path::absolute(get_parent_directory(config_file))?;
+    for (key, path) in named_paths {
+        ensure!(!path.as_os_str().is_empty(), "{}: {key} is an empty path", config_file.display());
+        *path = directory.join(&*path);
+    }
+    Ok(())
 }
 
 fn find_duplicate<T: Ord + Copy>(mut items: impl Iterator<Item = T>) -> Option<T> {

@@ -1,8 +1,10 @@
 //! Key files and the API token file.
 //!
-//! A key file holds an Ed25519 seed as 64 hex digits. A token file holds one line of printable ASCII.
+//! A key file holds an Ed25519 seed as 64 hex digits, or a secp256k1 scalar after `secp256k1:`.
+//! A token file holds one line of printable ASCII.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use witness_commitment::SecretKey;
@@ -11,21 +13,53 @@ use crate::files::{create_file, read_text};
 
 const SECRET_FILE_MODE: u32 = 0o600;
 
-/// Writes a new random key to `path`, with mode 0600. Never overwrites a file.
+/// Writes a new random Ed25519 key to `path`, with mode 0600. Never overwrites a file.
 pub fn generate_key_file(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::from_bytes(generate_secret());
     write_key_file(path, &key)?;
     Ok(key)
 }
 
+/// Like [`generate_key_file`], for a producer that is named by a secp256k1 address.
+pub fn generate_secp256k1_key_file(path: &Path) -> Result<SecretKey> {
+    // One secret in 2^128 is out of range.
+    let key = SecretKey::from_secp256k1_bytes(generate_secret())?;
+    write_key_file(path, &key)?;
+    Ok(key)
+}
+
 /// Writes `key` to `path`, with mode 0600. Never overwrites a file.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
-    create_secret_file(path, key.to_bytes())
+    create_secret_file(path, &key.format_secret())
 }
 
 /// Reads the key at `path`. An error never quotes the file's content.
 pub fn read_key_file(path: &Path) -> Result<SecretKey> {
     read_text(path)?.trim().parse().with_context(|| format!("{} is not a key file", path.display()))
+}
+
+/// Reads the value of `identity_key_file`, which TLS needs to be an Ed25519 key.
+pub(crate) fn read_identity_key_file(path: &Path) -> Result<SecretKey> {
+    let key = read_key_file(path).context("identity_key_file")?;
+    ensure!(
+        key.get_public_key().get_address().is_none(),
+        "identity_key_file: {} is a secp256k1 key: expected an Ed25519 key",
+        path.display()
+    );
+    Ok(key)
+}
+
+/// Reads the values of `producer_key_files`.
+pub(crate) fn read_producer_key_files(paths: &[PathBuf]) -> Result<Vec<SecretKey>> {
+    let mut producers = BTreeSet::new();
+    let keys = paths.iter().map(|path| {
+        let key = read_key_file(path).context("producer_key_files")?;
+        let producer = key.get_public_key();
+        // Two files with one key would have two signing records, and so could sign twice.
+        ensure!(producers.insert(producer), "producer_key_files names the key {producer} twice");
+        Ok(key)
+    });
+    keys.collect()
 }
 
 /// Reads the API token at `path`, without surrounding whitespace.
@@ -42,7 +76,7 @@ pub fn read_token_file(path: &Path) -> Result<String> {
 /// Reads the API token at `path`. If the file is missing, creates it first with mode 0600.
 pub fn read_or_create_token_file(path: &Path) -> Result<String> {
     if !path.exists() {
-        create_secret_file(path, generate_secret())?;
+        create_secret_file(path, &hex::encode(generate_secret()))?;
     }
     read_token_file(path)
 }
@@ -52,8 +86,8 @@ fn generate_secret() -> [u8; 32] {
     rand::random()
 }
 
-fn create_secret_file(path: &Path, secret: [u8; 32]) -> Result<()> {
-    create_file(path, &format!("{}\n", hex::encode(secret)), SECRET_FILE_MODE)
+fn create_secret_file(path: &Path, secret: &str) -> Result<()> {
+    create_file(path, &format!("{secret}\n"), SECRET_FILE_MODE)
 }
 
 #[cfg(test)]

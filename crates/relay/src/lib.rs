@@ -17,6 +17,7 @@ mod panics;
 mod rate_limited_log;
 mod reload;
 mod runtime;
+pub mod signer;
 mod socket_pool;
 mod sockets;
 mod storage;

@@ -12,7 +12,6 @@
 //! | `buffer-pool`, after the start | touches the pages of the memory cache |
 //! | `blocking`, on demand | hashing uploads, signing, API reads from disk |
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,8 +38,9 @@ use crate::engine_handle::{Clock, EngineHandle};
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
 use crate::reload::{ConfigLoader, reload_on_signal};
+use crate::signer::Signers;
 use crate::sockets::check_file_limit;
-use crate::storage::{BodyQueue, RecordQueue, RecordStore, SigningRecord, Storage};
+use crate::storage::{BodyQueue, RecordQueue, RecordStore, Storage};
 use crate::transport::{Connector, Endpoint};
 
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
@@ -64,7 +64,7 @@ pub(crate) struct Relay {
     pub(crate) connector: Arc<Connector>,
     pub(crate) records: RecordQueue,
     pub(crate) body_queue: BodyQueue,
-    pub(crate) signers: BTreeMap<PublicKey, Arc<SigningRecord>>,
+    pub(crate) signers: Signers,
     pub(crate) waiters: Waiters,
     pub(crate) events: EventLog,
     pub(crate) metrics: Metrics,
@@ -154,7 +154,7 @@ fn start_threads(
 ) -> Result<Workers> {
     let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
     let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
-    let is_producer = !relay.signers.is_empty();
+    let is_producer = !relay.signers.list_producers().is_empty();
     pool_thread.spawn(move || grow_pool_ahead(memory_cache_bytes, is_producer))?;
     let mut workers = Workers::new(relay.clone());
     workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
@@ -221,8 +221,9 @@ fn open_relay(
     connector_runtime: Handle,
 ) -> Result<(Arc<Relay>, Driver, RecordStore)> {
     let files = config.read_files()?;
-    let Storage { record_store, records, body_cache, signing_records: signers, stored } =
+    let Storage { record_store, records, body_cache, signing_records, stored } =
         Storage::open(config, &files)?;
+    let signers = Signers::start(config, &files.identity_key, signing_records)?;
 
     let endpoint = create_endpoint(config, &files)?;
     let mut start_warnings = endpoint.list_warnings().to_vec();
@@ -235,7 +236,11 @@ fn open_relay(
     start_warnings.iter().for_each(|warning| warn!("{warning}"));
 
     let clock = Clock::start();
-    let node = Node::new(clock.get_time(), build_node_config(config, files), stored);
+    let node = Node::new(
+        clock.get_time(),
+        build_node_config(config, files, signers.list_producers()),
+        stored,
+    );
     let engine = match wrapper {
         Some(wrap_node) => wrap_node(node),
         None => Box::new(node),
@@ -275,13 +280,13 @@ fn create_endpoint(config: &Config, files: &ConfigFiles) -> Result<Endpoint> {
     Ok(endpoint)
 }
 
-fn build_node_config(config: &Config, files: ConfigFiles) -> NodeConfig {
+fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicKey>) -> NodeConfig {
     let network = &config.network;
     let peers = network.peers.iter();
     NodeConfig {
         chain_id: config.chain_id.clone(),
         identity: files.identity_key.get_public_key(),
-        producers: files.producer_keys.iter().map(|key| key.get_public_key()).collect(),
+        producers,
         roster: files.roster.map(Arc::new),
         peers: peers
             .map(|peer| PeerAddress { identity: peer.identity, address: peer.address.to_string() })

@@ -70,7 +70,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         commit: crate::COMMIT.to_owned(),
         chain_id,
         identity,
-        producers: api.relay.signers.keys().copied().collect(),
+        producers: api.relay.signers.list_producers(),
         ready: status.waiting_for.is_none(),
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
@@ -94,6 +94,7 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
         }),
     );
     warnings.extend(api.relay.body_queue.get_space_warning());
+    warnings.extend(api.relay.signers.get_warning());
     if status.connected_peer_count == 0 {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }

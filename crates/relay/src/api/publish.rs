@@ -14,7 +14,8 @@ use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
 use super::extract::{Path, Query, WaitQuery};
 use super::upload::{Upload, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
-use crate::storage::{SignError, SigningRecord};
+use crate::signer::Signer;
+use crate::storage::SignError;
 
 pub(super) async fn put_witness(
     State(api): ApiState,
@@ -70,18 +71,17 @@ async fn publish_upload(
 
     check_space(&api, commitment).await?;
 
-    let (relay, chunks) = (api.relay.clone(), upload.chunks.clone());
-    let announcement = run_blocking(move || {
-        let finalized_height = relay.engine.query_node(|node| node.get_status().finalized_height);
-        let announcement = signer.sign_commitment(commitment, finalized_height)?;
-        relay.engine.submit_event(Event::Publish { announcement, chunks });
-        Ok(announcement)
-    });
+    let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
+    let announcement = signer.sign_commitment(commitment, finalized_height);
     let announcement = announcement.await.map_err(|error| match error {
         SignError::Conflict(signed_root) => describe_conflict(signed_root),
         SignError::Finalized(_) => ApiError::conflict("finalized", error),
         SignError::Storage(_) => ApiError::storage_failed(error),
+        SignError::Unavailable(_) => {
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", error)
+        }
     })?;
+    api.relay.engine.submit_event(Event::Publish { announcement, chunks: upload.chunks.clone() });
 
     // Serving waits for the commitment's fsync, so that goes to the disk before the body.
     let record_result = api.sync_records().await;
@@ -119,7 +119,7 @@ async fn check_space(api: &Api, commitment: Commitment) -> Result<(), ApiError> 
     }
 }
 
-fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Arc<SigningRecord>), ApiError> {
+fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), ApiError> {
     let target = api.relay.engine.query_node(|node| node.check_publish(block));
     let target = target.map_err(|error| match error {
         PublishError::NotReady => ApiError::not_ready(WaitingFor::Peers),
@@ -130,22 +130,23 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Arc<SigningR
         PublishError::Equivocated => ApiError::conflict("equivocated", error),
         PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
     })?;
-    let signer = api.relay.signers.get(&target.producer).ok_or_else(|| {
+    let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(
-            "the producer of height {} is {}, whose key is not in producer_key_files",
+            "the producer of height {} is {}, whose key is not in producer_key_files or \
+             signer.producers",
             block.height, target.producer
         );
         ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message)
     })?;
-    Ok((target, signer.clone()))
+    Ok((target, signer))
 }
 
 /// Returns whether one of this relay's keys has signed a witness for `block`, here or elsewhere.
 fn is_signed(api: &Api, block: BlockId) -> bool {
     let signers = &api.relay.signers;
     let known = api.relay.engine.query_node(|node| node.get_commitment(block));
-    known.is_some_and(|known| signers.contains_key(&known.commitment.producer))
-        || signers.values().any(|signer| signer.has_signed(block))
+    known.is_some_and(|known| signers.get_signer(known.commitment.producer).is_some())
+        || signers.has_signed(block)
 }
 
 fn describe_conflict(signed_root: Hash) -> ApiError {

@@ -8,6 +8,7 @@ mod node;
 mod output;
 mod roster;
 mod schedule;
+mod signer;
 mod status;
 mod timeline;
 mod transfer;
@@ -46,6 +47,9 @@ enum Command {
     /// Create or show a key
     #[command(subcommand)]
     Key(key::KeyCommand),
+    /// Hold producer keys in a separate process
+    #[command(subcommand)]
+    Signer(signer::SignerCommand),
     /// Sign and publish a block's witness
     Publish(transfer::PublishArguments),
     /// Read a block's verified witness
@@ -103,6 +107,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Run(arguments) => node::run_node(arguments),
         Command::Config(command) => node::run_config_command(command),
         Command::Key(command) => key::run_key_command(command),
+        Command::Signer(command) => signer::run_signer_command(command),
         Command::Publish(arguments) => block_on(transfer::publish_witness(arguments)),
         Command::Get(arguments) => block_on(transfer::get_witness(arguments)),
         Command::Status(arguments) => block_on(status::show_status(arguments)),

@@ -105,6 +105,10 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     rows.extend(
         files.producer_keys.iter().map(|key| ("producer", key.get_public_key().to_string())),
     );
+    if let Some(signer) = &config.signer {
+        rows.push(("signer", signer.address.clone().into()));
+        rows.extend(signer.producers.iter().map(|key| ("producer", key.to_string())));
+    }
     rows.extend(network.peers.iter().map(|peer| ("peer", peer.clone().into())));
     rows.extend(network.private_peers.iter().map(|peer| ("private peer", peer.to_string())));
     if let Some(roster) = &files.roster {

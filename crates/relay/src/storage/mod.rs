@@ -21,6 +21,6 @@ pub(crate) use body_file::{READ_RETRY_DELAY, is_transient_error};
 pub(crate) use body_queue::BodyQueue;
 pub(crate) use record_queue::{RecordQueue, SyncRequest};
 pub(crate) use record_store::RecordStore;
-pub(crate) use signing_record::{SignError, SigningRecord};
+pub(crate) use signing_record::{SignError, SigningRecord, SigningRecords, open_signing_records};
 pub(crate) use signing_record_paths::RecordPaths;
 pub(crate) use startup::Storage;

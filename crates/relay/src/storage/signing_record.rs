@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use witness_commitment::{
-    Announcement, ChainId, Commitment, Hash, SecretKey, VerifiedAnnouncement,
+    Announcement, ChainId, Commitment, Hash, PublicKey, SecretKey, VerifiedAnnouncement,
 };
 use witness_protocol::BlockId;
 
@@ -28,7 +29,12 @@ pub(crate) enum SignError {
     Finalized(u64),
     #[error("cannot write the signing record: {0}")]
     Storage(#[from] DatabaseError),
+    /// Only a separate signer process causes this.
+    #[error("{0}")]
+    Unavailable(String),
 }
+
+pub(crate) type SigningRecords = BTreeMap<PublicKey, Arc<SigningRecord>>;
 
 pub(crate) struct SigningRecord {
     secret_key: SecretKey,
@@ -76,7 +82,7 @@ impl SigningRecord {
     /// Opens or creates the record of `secret_key`. Each chain has its own.
     ///
     /// A damaged record is an error: an empty one could allow a second signature.
-    pub(crate) fn open(
+    fn open(
         paths: &RecordPaths,
         secret_key: SecretKey,
         chain_id: &ChainId,
@@ -159,6 +165,20 @@ impl SigningRecord {
         state.commitments.insert(block, commitment);
         Ok(commitment.sign(&self.chain_id, &self.secret_key))
     }
+}
+
+/// Opens the record of each key. `record_directory` is the value of `signing_record_directory`.
+pub(crate) fn open_signing_records<'a>(
+    keys: impl Iterator<Item = (&'a PathBuf, &'a SecretKey)>,
+    record_directory: Option<&Path>,
+    chain_id: &ChainId,
+) -> anyhow::Result<SigningRecords> {
+    let records = keys.map(|(key_file, key)| {
+        let producer = key.get_public_key();
+        let paths = RecordPaths::resolve(key_file, producer, record_directory, chain_id)?;
+        Ok((producer, Arc::new(SigningRecord::open(&paths, key.clone(), chain_id)?)))
+    });
+    records.collect()
 }
 
 fn check_record_directory(paths: &RecordPaths) -> anyhow::Result<()> {

@@ -1,15 +1,15 @@
 //! Opening everything that a relay has on disk, and checking beforehand that this will succeed.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use witness_commitment::{PublicKey, SecretKey};
 use witness_protocol::StoredState;
 
 use super::recovery::restore_own_commitments;
-use super::{BodyCache, RecordPaths, RecordQueue, RecordStore, SigningRecord};
+use super::{
+    BodyCache, RecordPaths, RecordQueue, RecordStore, SigningRecord, SigningRecords,
+    open_signing_records,
+};
 use crate::config::{Config, ConfigFiles};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory};
@@ -18,7 +18,7 @@ pub(crate) struct Storage {
     pub(crate) record_store: RecordStore,
     pub(crate) records: RecordQueue,
     pub(crate) body_cache: BodyCache,
-    pub(crate) signing_records: BTreeMap<PublicKey, Arc<SigningRecord>>,
+    pub(crate) signing_records: SigningRecords,
     pub(crate) stored: StoredState,
 }
 
@@ -30,11 +30,11 @@ impl Storage {
         let body_cache = BodyCache::open(&body_directory, &config.storage)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         stored.bodies = body_cache.list_ids();
-        let mut signing_records = BTreeMap::new();
-        for (paths, key) in config.resolve_record_paths(files)? {
-            let record = SigningRecord::open(&paths, key.clone(), &config.chain_id)?;
-            signing_records.insert(key.get_public_key(), Arc::new(record));
-        }
+        let signing_records = open_signing_records(
+            config.producer_key_files.iter().zip(&files.producer_keys),
+            config.signing_record_directory.as_deref(),
+            &config.chain_id,
+        )?;
         let records = RecordQueue::new(stored.evidence.keys().next_back().copied().unwrap_or(0));
         let signed = signing_records.values().flat_map(|record| record.list_announcements());
         // A crash before these are written is harmless: the next start restores the same ones.
@@ -59,22 +59,14 @@ impl Config {
                 .and_then(|_| check_writable_directory(directory))
                 .context("api.token_file")?;
         }
-        let paths = self.resolve_record_paths(files)?;
-        paths.iter().try_for_each(|(paths, _)| SigningRecord::check(paths))
+        let directory = self.signing_record_directory.as_deref();
+        self.producer_key_files.iter().zip(&files.producer_keys).try_for_each(|(file, key)| {
+            let paths = RecordPaths::resolve(file, key.get_public_key(), directory, &self.chain_id);
+            SigningRecord::check(&paths?)
+        })
     }
 
     fn get_body_directory(&self) -> PathBuf {
         self.data_directory.join("bodies")
-    }
-
-    fn resolve_record_paths<'a>(
-        &self,
-        files: &'a ConfigFiles,
-    ) -> Result<Vec<(RecordPaths, &'a SecretKey)>> {
-        let directory = self.signing_record_directory.as_deref();
-        let paths = self.producer_key_files.iter().zip(&files.producer_keys).map(|(file, key)| {
-            Ok((RecordPaths::resolve(file, key.get_public_key(), directory, &self.chain_id)?, key))
-        });
-        paths.collect()
     }
 }

@@ -19,7 +19,7 @@ mod send_queue;
 mod session;
 mod socket;
 mod takeover;
-mod tls;
+pub(crate) mod tls;
 
 pub(crate) use connection::Connection;
 pub(crate) use connector::Connector;

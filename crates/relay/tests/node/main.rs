@@ -10,5 +10,6 @@ mod panics;
 mod promises;
 mod readers;
 mod session;
+mod signer;
 mod storage;
 mod support;

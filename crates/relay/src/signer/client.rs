@@ -1,0 +1,188 @@
+//! A relay's connections to its signer. They are opened ahead, so a signature takes one round trip.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::select_ok;
+use parking_lot::Mutex;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tracing::{info, warn};
+use witness_commitment::{Announcement, ChainId, Commitment, SecretKey, VerifiedAnnouncement};
+use witness_protocol::BlockId;
+
+use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
+use crate::config::RemoteSignerConfig;
+use crate::storage::SignError;
+use crate::transport::tls::get_peer_identity;
+
+/// One is free for a signature while the other is being probed.
+const IDLE_CONNECTION_COUNT: usize = 2;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// After this, an open connection counts as broken, and the call is repeated on a new one.
+const REUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// For the dial, and again for the call on the new connection.
+const NEW_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+type Connection = TlsStream<TcpStream>;
+
+pub(crate) struct SignerClient {
+    config: RemoteSignerConfig,
+    chain_id: ChainId,
+    connector: TlsConnector,
+    /// The one that has been idle longest comes first.
+    idle_connections: Mutex<VecDeque<Connection>>,
+    /// The blocks above finality for which the signer has, or may have, made a signature.
+    signed_blocks: Mutex<BTreeSet<BlockId>>,
+    last_error: Mutex<Option<String>>,
+}
+
+impl SignerClient {
+    pub(super) fn new(
+        config: &RemoteSignerConfig,
+        identity_key: &SecretKey,
+        chain_id: &ChainId,
+    ) -> Result<Self> {
+        Ok(Self {
+            config: config.clone(),
+            chain_id: chain_id.clone(),
+            connector: build_tls(identity_key)?.0,
+            idle_connections: Mutex::default(),
+            signed_blocks: Mutex::default(),
+            last_error: Mutex::new(Some("the signer has not replied yet".to_owned())),
+        })
+    }
+
+    /// Returns why the latest probe failed, if it did.
+    pub(super) fn get_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
+    }
+
+    pub(super) fn may_have_signed(&self, block: BlockId) -> bool {
+        self.signed_blocks.lock().contains(&block)
+    }
+
+    pub(super) async fn sign_commitment(
+        &self,
+        commitment: Commitment,
+        finalized_height: Option<u64>,
+    ) -> Result<VerifiedAnnouncement, SignError> {
+        let mut is_unanswered = false;
+        let connection = self.idle_connections.lock().pop_back();
+        let call = Call::Sign { commitment, finalized_height };
+        let reply = self.call_signer(connection, call, &mut is_unanswered).await;
+        let mut blocks = self.signed_blocks.lock();
+        while blocks.first().is_some_and(|block| Some(block.height) <= finalized_height) {
+            blocks.pop_first();
+        }
+        if is_unanswered || matches!(reply, Ok(Reply::Signed(_) | Reply::Conflict(_))) {
+            blocks.insert(BlockId::from(&commitment));
+        }
+        drop(blocks);
+        let result = match reply {
+            Ok(Reply::Signed(signature)) => {
+                Announcement { commitment, signature }.verify(&self.chain_id).map_err(Into::into)
+            }
+            Ok(Reply::Conflict(signed_root)) => return Err(SignError::Conflict(signed_root)),
+            Ok(Reply::Finalized(height)) => return Err(SignError::Finalized(height)),
+            reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
+        };
+        result.map_err(|error| SignError::Unavailable(self.describe_error(&error)))
+    }
+
+    /// Opens the idle connections and probes them in turn, for as long as the runtime runs.
+    pub(super) async fn maintain_connections(self: Arc<Self>) {
+        loop {
+            let error = self.probe_signer().await.err().map(|error| self.describe_error(&error));
+            if std::mem::replace(&mut *self.last_error.lock(), error.clone()) != error {
+                match error {
+                    Some(error) => warn!("{error}"),
+                    None => info!(address = %self.config.address.address, "the signer is ready"),
+                }
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    async fn probe_signer(&self) -> Result<()> {
+        let connection = {
+            let mut connections = self.idle_connections.lock();
+            (connections.len() >= IDLE_CONNECTION_COUNT).then(|| connections.pop_front()).flatten()
+        };
+        let reply = self.call_signer(connection, Call::ListProducers, &mut false).await?;
+        let Reply::Producers(producers) = reply else { bail!("unexpected reply {reply:?}") };
+        match self.config.producers.iter().find(|producer| !producers.contains(producer)) {
+            Some(producer) => bail!("it has no key for producer {producer}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes `call` on `connection`, and if that fails or is `None`, on a new one. Sets
+    /// `is_unanswered` if a request may have reached the signer and got no reply.
+    async fn call_signer(
+        &self,
+        connection: Option<Connection>,
+        call: Call,
+        is_unanswered: &mut bool,
+    ) -> Result<Reply> {
+        let mut exchange = async |mut connection: Connection, reply_timeout| {
+            let request = Request { chain_id: self.chain_id.clone(), call };
+            let steps = async {
+                write_message(&mut connection, &request).await?;
+                read_message::<Reply>(&mut connection).await
+            };
+            let reply = timeout(reply_timeout, steps).await.context("the reply timed out");
+            let reply =
+                reply.and_then(|reply| Ok(reply?)).inspect_err(|_| *is_unanswered = true)?;
+            anyhow::Ok((connection, reply))
+        };
+        let mut exchanged = None;
+        if let Some(connection) = connection {
+            exchanged = exchange(connection, REUSED_CONNECTION_TIMEOUT).await.ok();
+            if exchanged.is_none() {
+                // The others are as old, and would delay the next call.
+                self.idle_connections.lock().clear();
+            }
+        }
+        let (connection, reply) = match exchanged {
+            Some(exchanged) => exchanged,
+            None => {
+                let dial = timeout(NEW_CONNECTION_TIMEOUT, self.dial_signer());
+                exchange(dial.await.context("the dial timed out")??, NEW_CONNECTION_TIMEOUT).await?
+            }
+        };
+        if let Reply::Refused(reason) = reply {
+            bail!("it refuses: {}", reason.replace(char::is_control, " "));
+        }
+        let mut connections = self.idle_connections.lock();
+        connections.push_back(connection);
+        if connections.len() > IDLE_CONNECTION_COUNT {
+            connections.pop_front();
+        }
+        Ok(reply)
+    }
+
+    async fn dial_signer(&self) -> Result<Connection> {
+        let addresses = lookup_host(self.config.address.address.as_str()).await?;
+        // All addresses are tried at once, so a stale one costs no time.
+        let connects =
+            Vec::from_iter(addresses.map(|address| Box::pin(TcpStream::connect(address))));
+        ensure!(!connects.is_empty(), "the host name has no address");
+        let (stream, _) = select_ok(connects).await?;
+        stream.set_nodelay(true)?;
+        let connection = self.connector.connect(stream.peer_addr()?.ip().into(), stream).await?;
+        let (actual, expected) =
+            (get_peer_identity(connection.get_ref().1)?, self.config.address.identity);
+        ensure!(actual == expected, "it has the identity {actual}: expected {expected}");
+        Ok(connection)
+    }
+
+    fn describe_error(&self, error: &anyhow::Error) -> String {
+        format!("cannot use the signer at {}: {error:#}", self.config.address.address)
+    }
+}

@@ -1,0 +1,67 @@
+//! What a relay and a signer exchange over TLS: one JSON request, one JSON reply, and so on.
+//!
+//! Each message follows its length in two big-endian bytes.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use witness_commitment::{ChainId, Commitment, Hash, PublicKey, SecretKey, Signature};
+
+use crate::transport::tls;
+
+const ALPN_PROTOCOL: &[u8] = b"witness-signer/1";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Request {
+    pub chain_id: ChainId,
+    pub call: Call,
+}
+
+/// Every call can be repeated.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Call {
+    ListProducers,
+    Sign { commitment: Commitment, finalized_height: Option<u64> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Reply {
+    Producers(Vec<PublicKey>),
+    Signed(Signature),
+    /// The block is signed with this `witness_root`.
+    Conflict(Hash),
+    /// The height is at or below this finalized height.
+    Finalized(u64),
+    /// Nothing was signed, for this reason.
+    Refused(String),
+}
+
+/// Both sides prove their identity key, as peers do.
+pub(super) fn build_tls(identity_key: &SecretKey) -> anyhow::Result<(TlsConnector, TlsAcceptor)> {
+    let (client, server) = tls::build_configs(identity_key, vec![ALPN_PROTOCOL.to_vec()])?;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}
+
+pub(super) async fn write_message(
+    stream: &mut (impl AsyncWrite + Unpin),
+    message: &impl Serialize,
+) -> io::Result<()> {
+    let json = serde_json::to_vec(message)?;
+    let len = u16::try_from(json.len()).map_err(io::Error::other)?;
+    stream.write_all(&[&len.to_be_bytes()[..], &json].concat()).await?;
+    stream.flush().await
+}
+
+pub(super) async fn read_message<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<T> {
+    let mut json = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut json).await?;
+    Ok(serde_json::from_slice(&json)?)
+}

@@ -1,0 +1,156 @@
+//! The signer process. It owns producer keys and their signing records, for several relays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tracing::{debug, info, warn};
+use witness_commitment::{Commitment, PublicKey};
+
+use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
+use super::{Signer, SignerConfig};
+use crate::keys::{read_identity_key_file, read_producer_key_files};
+use crate::logging::flush_log;
+use crate::rate_limited_log::warn_about_peer;
+use crate::socket_pool::{SocketPool, Source};
+use crate::sockets::{accept_stream, get_pool_capacity, listen_on};
+use crate::storage::{SignError, SigningRecords, open_signing_records};
+use crate::transport::tls::get_peer_identity;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A running relay uses each of its connections far more often.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// For a commit that is in progress at a stop. Its signature is not sent either way.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Server {
+    config: SignerConfig,
+    records: SigningRecords,
+    acceptor: TlsAcceptor,
+    handshakes: SocketPool<Source>,
+}
+
+/// Runs a signer on the calling thread until SIGTERM or SIGINT.
+pub fn run_signer(config: SignerConfig) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(serve_relays(config));
+    runtime.shutdown_timeout(STOP_TIMEOUT);
+    flush_log();
+    result
+}
+
+async fn serve_relays(config: SignerConfig) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    for ignored in [libc::SIGHUP, libc::SIGXFSZ] {
+        drop(signal(SignalKind::from_raw(ignored))?);
+    }
+    let identity_key = read_identity_key_file(&config.identity_key_file)?;
+    let keys = read_producer_key_files(&config.producer_key_files)?;
+    let records = open_signing_records(
+        config.producer_key_files.iter().zip(&keys),
+        config.signing_record_directory.as_deref(),
+        &config.chain_id,
+    )?;
+    crate::panics::exit_on_panic();
+    let identity = identity_key.get_public_key();
+    info!(%identity, chain_id = %config.chain_id, release = crate::RELEASE, "starting the signer");
+    let listener = listen_on("listen_address", &config.listen_address, |address| {
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        TcpListener::from_std(listener)
+    })?;
+    let (acceptor, handshakes) = (build_tls(&identity_key)?.1, SocketPool::new(get_pool_capacity));
+    let server = Arc::new(Server { config, records, acceptor, handshakes });
+    loop {
+        let (stream, address) = tokio::select! {
+            accepted = accept_stream(&listener) => accepted,
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
+        };
+        let server = server.clone();
+        tokio::spawn(async move {
+            let handshake = timeout(HANDSHAKE_TIMEOUT, server.admit_relay(stream));
+            match server.handshakes.run_in_slot(address.ip().into(), handshake).await {
+                Some(Ok(Ok((stream, relay)))) => {
+                    let result = server.serve_requests(stream, relay).await;
+                    debug!(%relay, ?result, "connection ended");
+                }
+                Some(Ok(Err(error))) => {
+                    warn_about_peer(format_args!("refused {address}: {error:#}"));
+                }
+                Some(Err(_)) | None => debug!(%address, "the handshake did not finish"),
+            }
+        });
+    }
+}
+
+impl Server {
+    async fn admit_relay(&self, stream: TcpStream) -> Result<(TlsStream<TcpStream>, PublicKey)> {
+        stream.set_nodelay(true)?;
+        let mut stream = self.acceptor.accept(stream).await?;
+        let relay = get_peer_identity(stream.get_ref().1)?;
+        if !self.config.relays.contains(&relay) {
+            let reason = format!("the identity {relay} is not in the signer's relays");
+            // A close with unread bytes would reset the connection, and could discard the reply.
+            read_message::<serde::de::IgnoredAny>(&mut stream).await.context(reason.clone())?;
+            write_message(&mut stream, &Reply::Refused(reason.clone())).await?;
+            bail!(reason);
+        }
+        Ok((stream, relay))
+    }
+
+    async fn serve_requests(
+        &self,
+        mut stream: TlsStream<TcpStream>,
+        relay: PublicKey,
+    ) -> Result<()> {
+        loop {
+            let Request { chain_id, call } =
+                timeout(IDLE_TIMEOUT, read_message(&mut stream)).await??;
+            let reply = match call {
+                _ if chain_id != self.config.chain_id => Reply::Refused(format!(
+                    "the signer's chain_id is {:?}, and the relay's is {:?}",
+                    self.config.chain_id.as_str(),
+                    chain_id.as_str()
+                )),
+                Call::ListProducers => Reply::Producers(self.records.keys().copied().collect()),
+                Call::Sign { commitment, finalized_height } => {
+                    self.sign_commitment(relay, commitment, finalized_height).await
+                }
+            };
+            timeout(IDLE_TIMEOUT, write_message(&mut stream, &reply)).await??;
+        }
+    }
+
+    async fn sign_commitment(
+        &self,
+        relay: PublicKey,
+        commitment: Commitment,
+        finalized_height: Option<u64>,
+    ) -> Reply {
+        let Commitment { height, block_hash, witness_root, producer, .. } = commitment;
+        let Some(record) = self.records.get(&producer) else {
+            return Reply::Refused(format!("the signer has no key for producer {producer}"));
+        };
+        let result =
+            Signer::Local(record.clone()).sign_commitment(commitment, finalized_height).await;
+        match &result {
+            Ok(_) => info!(%relay, height, %block_hash, %witness_root, "signed"),
+            Err(error) => warn!(%relay, height, %block_hash, %error, "refused to sign"),
+        }
+        match result {
+            Ok(announcement) => Reply::Signed(announcement.signature),
+            Err(SignError::Conflict(signed_root)) => Reply::Conflict(signed_root),
+            Err(SignError::Finalized(finalized_height)) => Reply::Finalized(finalized_height),
+            Err(error) => Reply::Refused(error.to_string()),
+        }
+    }
+}

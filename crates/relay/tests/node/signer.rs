@@ -1,0 +1,246 @@
+//! Producer keys in a separate signer process, and secp256k1 producers.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use rustix::process::{Pid, Signal, kill_process};
+use witness_client::types::Header;
+use witness_commitment::{PublicKey, SecretKey};
+use witness_relay::config::{PeerAddress, RemoteSignerConfig};
+use witness_relay::keys::write_key_file;
+use witness_relay::signer::SignerConfig;
+
+use crate::support::*;
+
+struct TestSigner {
+    config: SignerConfig,
+    directory: PathBuf,
+    process: Option<Child>,
+}
+
+impl TestSigner {
+    /// Takes node 0's producer key, and makes the first `relay_count` nodes use it from here.
+    fn create(network: &mut Network, relay_count: usize) -> Self {
+        let directory = network[0].directory.with_file_name("signer");
+        fs::create_dir(&directory).unwrap();
+        fs::rename(network[0].directory.join("producer.key"), directory.join("producer.key"))
+            .unwrap();
+        let identity_key = SecretKey::from_bytes(rand::random());
+        write_key_file(&directory.join("identity.key"), &identity_key).unwrap();
+        let (host, _) = network[0].config.api.listen_address.as_str().split_once(':').unwrap();
+        let address = PeerAddress {
+            identity: identity_key.get_public_key(),
+            address: format!("{host}:1600").parse().unwrap(),
+        };
+        let relays = &mut network.nodes[..relay_count];
+        for node in relays.iter_mut() {
+            node.config.producer_key_files.clear();
+            let producers = vec![get_producer_key().get_public_key()];
+            node.config.signer = Some(RemoteSignerConfig { address: address.clone(), producers });
+        }
+        let config = SignerConfig {
+            chain_id: get_chain_id(),
+            listen_address: address.address,
+            identity_key_file: "identity.key".into(),
+            producer_key_files: vec!["producer.key".into()],
+            signing_record_directory: None,
+            relays: relays.iter().map(|node| node.identity).collect(),
+            log: Default::default(),
+        };
+        Self { config, directory, process: None }
+    }
+
+    /// Kills the process if it runs, starts a new one, and waits until it listens.
+    async fn restart(&mut self) {
+        self.kill_process();
+        let (config_path, log_path) =
+            (self.directory.join("signer.toml"), self.directory.join("log"));
+        fs::write(&config_path, toml::to_string(&self.config).unwrap()).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+        command.args(["signer", "run", "--config"]).arg(config_path);
+        let process =
+            self.process.insert(command.stderr(File::create(&log_path).unwrap()).spawn().unwrap());
+        wait_until("the signer listens", async || {
+            let log = fs::read_to_string(&log_path).unwrap();
+            assert_eq!(process.try_wait().unwrap(), None, "the signer exited: {log}");
+            log.contains("listening")
+        })
+        .await;
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
+    }
+
+    fn kill_process(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+    }
+}
+
+impl Drop for TestSigner {
+    fn drop(&mut self) {
+        self.kill_process();
+    }
+}
+
+/// Returns the status of a publish call, and the `code` and `signed` fields of its error.
+async fn try_publish(node: &TestNode, block: &Block) -> (u16, String, Option<bool>) {
+    let request_line = format!("PUT {}", block.get_witness_path());
+    let response = node.send_request(&request_line, &block.witness).await;
+    let code = response.json["code"].as_str().unwrap_or_default().to_owned();
+    (response.status, code, response.json["signed"].as_bool())
+}
+
+/// Waits until a warning about the signer contains `expected`, or with `None`, until there is none.
+async fn wait_for_signer_warning(node: &TestNode, expected: Option<&str>) {
+    wait_until(&format!("the signer's warning is {expected:?}"), async || {
+        let warnings = node.client.get_status().await.unwrap().warnings;
+        let warning = warnings.iter().find(|warning| warning.contains("the signer"));
+        match expected {
+            Some(expected) => warning.is_some_and(|warning| warning.contains(expected)),
+            None => warning.is_none(),
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn primary_and_standby_never_sign_two_witnesses() {
+    // The two relays are not linked, so only the signer knows what the other has signed.
+    let mut network = Network::create(3);
+    network.link_nodes(1, 2);
+    let mut signer = TestSigner::create(&mut network, 2);
+    signer.restart().await;
+    network.start_all().await;
+    let conflict = (409, "witness_conflict".to_owned(), Some(true));
+    for height in 1..=20 {
+        let block = Block::generate(height, 1000);
+        let other = block.with_other_witness();
+        let results =
+            tokio::join!(try_publish(&network[0], &block), try_publish(&network[1], &other));
+        let mut results = <[_; 2]>::from(results);
+        results.sort();
+        assert_eq!(results, [(200, String::new(), None), conflict.clone()], "height {height}");
+    }
+
+    let block = Block::generate(21, 1000);
+    let announcement = network[0].publish_witness(&block).await.unwrap().announcement;
+    network[0].kill().await;
+    signer.restart().await;
+    assert_eq!(try_publish(&network[1], &block.with_other_witness()).await, conflict);
+    assert_eq!(network[1].publish_witness(&block).await.unwrap().announcement, announcement);
+    network[2].assert_delivers(&block).await;
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn standby_cannot_sign_below_the_finality_of_the_primary() {
+    let mut network = Network::create(2);
+    let mut signer = TestSigner::create(&mut network, 2);
+    signer.restart().await;
+    network.start_all().await;
+    let blocks = [1, 2].map(|height| Block::generate(height, 1000));
+    for block in &blocks {
+        network[0].publish_witness(block).await.unwrap();
+        network[0].client.put_finalized(1).await.unwrap();
+    }
+    let (status, code, _) = try_publish(&network[1], &blocks[0].with_other_witness()).await;
+    assert_eq!((status, code.as_str()), (409, "finalized"));
+}
+
+#[tokio::test]
+async fn reports_an_absent_or_silent_signer_and_recovers() {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    network.start_all().await;
+    let (node, block) = (&network[0], Block::generate(1, 1000));
+    let build_expected = |signed| (503, "signer_unavailable".to_owned(), Some(signed));
+    wait_for_signer_warning(node, Some("Connection refused")).await;
+    assert_eq!(try_publish(node, &block).await, build_expected(false));
+
+    signer.restart().await;
+    wait_for_signer_warning(node, None).await;
+    signer.send_signal(Signal::STOP);
+    // The request is in the signer's socket, and is signed when the process continues.
+    assert_eq!(try_publish(node, &block).await, build_expected(true));
+    signer.send_signal(Signal::CONT);
+    node.publish_witness(&block).await.unwrap();
+    node.assert_delivers(&block).await;
+    signer.send_signal(Signal::TERM);
+    assert!(signer.process.take().unwrap().wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn signs_nothing_unless_both_identities_and_the_chain_match() {
+    let mut network = Network::create(4);
+    let mut signer = TestSigner::create(&mut network, 4);
+    signer.config.relays.remove(1);
+    network[2].config.signer.as_mut().unwrap().address.identity = PublicKey([7; 32]);
+    network[3].config.chain_id = "other".parse().unwrap();
+    signer.restart().await;
+    network.start_all().await;
+    let block = Block::generate(1, 1000);
+    for (index, expected) in
+        [(1, "is not in the signer's relays"), (2, "it has the identity"), (3, "chain_id is")]
+    {
+        wait_for_signer_warning(&network[index], Some(expected)).await;
+        assert_eq!(
+            try_publish(&network[index], &block.with_other_witness()).await,
+            (503, "signer_unavailable".to_owned(), Some(false))
+        );
+    }
+    network[0].publish_witness(&block).await.unwrap();
+}
+
+/// Creates a secp256k1 key with the command line, and returns the address that it prints.
+fn generate_secp256k1_key(path: &Path) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+    let output = command.args(["key", "generate", "--secp256k1"]).arg(path).output().unwrap();
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+#[tokio::test]
+async fn delivers_for_a_secp256k1_producer_after_an_ed25519_one() {
+    let mut network = Network::create_line(2);
+    let address = generate_secp256k1_key(&network[0].directory.join("secp256k1.key"));
+    assert_eq!(address.len(), 40);
+    network[0].config.producer_key_files.push("secp256k1.key".into());
+    network.start_all().await;
+    let (first, second) = (Block::generate(1, 200_000), Block::generate(2, 200_000));
+    let turn = serde_json::json!({
+        "first_height": 2,
+        "last_height": 9,
+        "producer": format!("0x{}", address.to_uppercase()),
+    });
+    for node in &network.nodes {
+        let schedule = serde_json::json!({ "version": 2, "turns": [turn] }).to_string();
+        assert_eq!(node.send_request("PUT /v1/schedule", schedule).await.status, 200);
+    }
+    network[0].publish_witness(&first).await.unwrap();
+    let request_line = format!("PUT {}", second.get_witness_path());
+    let response = network[0].send_request(&request_line, &second.witness).await;
+    assert_eq!(response.json["producer"], address);
+    let header = Header { producer: address.parse().unwrap(), ..second.get_header() };
+    for _ in 0..2 {
+        network[1].assert_delivers(&first).await;
+        network[1].client.post_headers(&[header]).await.unwrap();
+        assert!(network[1].read_witness(&second, TIMEOUT).await.unwrap() == second.witness);
+        network[1].stop().await;
+        network[1].start_ready().await;
+    }
+    assert_eq!(try_publish(&network[0], &second.with_other_witness()).await.0, 409);
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn refuses_a_secp256k1_identity_key() {
+    let mut network = Network::create(1);
+    generate_secp256k1_key(&network[0].directory.join("secp256k1.key"));
+    network[0].config.identity_key_file = "secp256k1.key".into();
+    network[0].spawn_process();
+    assert!(!network[0].wait_for_exit().await.success());
+    assert!(network[0].read_log().contains("expected an Ed25519 key"));
+}
