@@ -1,0 +1,48 @@
+# Three relays on one host. relay1 is the producer. See "Containers" in docs/operation.md.
+name: witness-relay
+
+x-relay: &relay
+  build: &build
+    context: ../..
+    args: [WITNESS_RELAY_COMMIT]
+  depends_on:
+    setup: { condition: service_completed_successfully }
+  restart: unless-stopped
+  read_only: true
+  cap_drop: [ALL]
+  security_opt: ["no-new-privileges:true"]
+  mem_limit: 1g
+  ulimits:
+    nofile: 65536
+  sysctls:
+    net.ipv4.tcp_slow_start_after_idle: 0
+
+services:
+  setup:
+    build: *build
+    user: "0:0"
+    network_mode: none
+    entrypoint: [sh, /create-network]
+    command: [relay1, relay2, relay3]
+    volumes:
+      - ./create-network:/create-network:ro
+      - relay1-config:/volumes/relay1
+      - relay2-config:/volumes/relay2
+      - relay3-config:/volumes/relay3
+  relay1:
+    <<: *relay
+    volumes: ["relay1-config:/etc/witness-relay:ro", "relay1-data:/var/lib/witness-relay"]
+  relay2:
+    <<: *relay
+    volumes: ["relay2-config:/etc/witness-relay:ro", "relay2-data:/var/lib/witness-relay"]
+  relay3:
+    <<: *relay
+    volumes: ["relay3-config:/etc/witness-relay:ro", "relay3-data:/var/lib/witness-relay"]
+
+volumes:
+  relay1-config:
+  relay1-data:
+  relay2-config:
+  relay2-data:
+  relay3-config:
+  relay3-data:
