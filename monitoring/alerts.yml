@@ -76,6 +76,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ humanize1024 $value }}B of disk space left."
 
+      - alert: WitnessRelayLogDropped
+        expr: increase(witness_relay_log_lines_dropped_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines, because nothing reads its standard error."
+
       - alert: WitnessRelayStorageErrors
         expr: increase(witness_relay_storage_errors_total[5m]) > 0
         labels: { severity: critical }

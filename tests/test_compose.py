@@ -13,13 +13,15 @@ from pathlib import Path
 
 import pytest
 import yaml
-from relay import RELEASE_DIRECTORY, REPOSITORY, run_command, wait_until
+from relay import RELEASE_DIRECTORY, REPOSITORY, TIMEOUT_S, build_header, run_command, wait_until
 
 COMPOSE_DIRECTORY = REPOSITORY / "packaging/compose"
 SERVICES = yaml.safe_load((COMPOSE_DIRECTORY / "compose.yaml").read_text())["services"]
 RELAYS = SERVICES["setup"]["command"]
 # The last line of each instruction.
-IMAGE = dict(line.partition(" ")[::2] for line in (REPOSITORY / "Dockerfile").read_text().split("\n"))
+IMAGE = dict(
+    line.partition(" ")[::2] for line in (REPOSITORY / "Dockerfile").read_text().split("\n")
+)
 NAMESPACE_PREFIX = f"compose{os.getpid()}-"
 
 
@@ -71,9 +73,13 @@ def running_services(tmp_path: Path) -> Iterator[None]:
             run_command("ip", *command.split())
         # Every `up` runs the setup again.
         for _ in range(2):
-            run_command(*build_command(tmp_path, "setup", *SERVICES["setup"]["entrypoint"], *RELAYS))
+            run_command(
+                *build_command(tmp_path, "setup", *SERVICES["setup"]["entrypoint"], *RELAYS)
+            )
         arguments = json.loads(IMAGE["ENTRYPOINT"]) + json.loads(IMAGE["CMD"])
-        processes += [subprocess.Popen(build_command(tmp_path, name, *arguments)) for name in RELAYS]
+        processes += [
+            subprocess.Popen(build_command(tmp_path, name, *arguments)) for name in RELAYS
+        ]
         yield
     finally:
         for process in processes:
@@ -100,5 +106,9 @@ def test_compose_network_relays_a_witness_with_read_only_keys(tmp_path: Path) ->
     block_hash, witness = f"{1:064x}", random.randbytes(1 << 19).hex()
     run_cli(RELAYS[0], "publish", 1, block_hash, "-", stdin=witness)
     producer = run_cli(RELAYS[0], "key", "show", "/etc/witness-relay/producer.key")
+    header = json.dumps(build_header(1, producer))
     for service in RELAYS[1:]:
-        assert run_cli(service, "get", 1, block_hash, "--producer", producer) == witness
+        token = (tmp_path / f"{service}-data/api.token").read_text().strip()
+        curl = ["curl", "-sS", "--fail", "-H", f"Authorization: Bearer {token}", "-d", header]
+        run_command(*build_command(tmp_path, service, *curl, "127.0.0.1:7401/v1/headers"))
+        assert run_cli(service, "get", 1, block_hash, "--timeout-ms", TIMEOUT_S * 1000) == witness
