@@ -1,8 +1,8 @@
 //! The frames by which peers reconcile commitments.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use witness_commitment::Announcement;
+use witness_commitment::{Announcement, Hash};
 
 use crate::DecodeError;
 use crate::field::{Field, Output, impl_field};
@@ -27,22 +27,90 @@ impl Field for Equivocation {
     }
 }
 
-/// Asks for the commitments in an inclusive range of heights.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// A block by height and hash. Blocks are ordered by height first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    pub height: u64,
+    pub block_hash: Hash,
+}
+
+impl_field!(BlockId { height, block_hash });
+
+impl BlockId {
+    /// Returns the lowest block at `height`.
+    pub fn build_first(height: u64) -> Self {
+        Self { height, block_hash: Hash([0; 32]) }
+    }
+
+    /// Returns the highest block at `height`.
+    pub fn build_last(height: u64) -> Self {
+        Self { height, block_hash: Hash([u8::MAX; 32]) }
+    }
+}
+
+impl From<&witness_commitment::Commitment> for BlockId {
+    fn from(commitment: &witness_commitment::Commitment) -> Self {
+        Self { height: commitment.height, block_hash: commitment.block_hash }
+    }
+}
+
+/// The number of consecutive heights that one [`BucketDigest`] covers.
+pub const BUCKET_HEIGHT_COUNT: u64 = 64;
+
+/// A hash of the sender's commitments that are in one bucket and in the requested range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BucketDigest {
+    /// The heights divided by [`BUCKET_HEIGHT_COUNT`].
+    pub index: u64,
+    pub digest: [u8; 24],
+}
+
+impl_field!(BucketDigest { index, digest });
+
+/// Asks for the commitments from `last_block` down to `first_height`, inclusive. The sender waits
+/// for the reply before its next request.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncRequest {
     pub first_height: u64,
-    pub last_height: u64,
+    pub last_block: BlockId,
+    /// By descending `index`. The reply omits each bucket whose digest is the same at the receiver.
+    pub digests: Vec<BucketDigest>,
 }
 
-impl_field!(SyncRequest { first_height, last_height });
+impl_field!(SyncRequest { first_height, last_block, digests });
 
-/// One page of the answer to a [`SyncRequest`], from the highest height down.
+/// How far the sender of a [`SyncReply`] has caught up since its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SyncStage {
+    #[default]
+    CatchingUp = 0,
+    /// It is not ready, and has the commitments of a majority of its peers.
+    HeardMajority = 1,
+    Ready = 2,
+}
+
+impl Field for SyncStage {
+    fn encode_field(&self, output: &mut impl Output) {
+        (*self as u8).encode_field(output);
+    }
+
+    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
+        Ok(match input.try_get_u8()? {
+            1 => Self::HeardMajority,
+            2 => Self::Ready,
+            _ => Self::CatchingUp,
+        })
+    }
+}
+
+/// One page of the answer to a [`SyncRequest`], from the highest block down.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SyncReply {
+    pub stage: SyncStage,
     pub equivocations: Vec<Equivocation>,
     pub announcements: Vec<Announcement>,
-    /// The `last_height` with which to request the next page.
-    pub next_last_height: Option<u64>,
+    /// The `last_block` with which to request the next page.
+    pub next_block: Option<BlockId>,
 }
 
-impl_field!(SyncReply { equivocations, announcements, next_last_height });
+impl_field!(SyncReply { stage, equivocations, announcements, next_block });

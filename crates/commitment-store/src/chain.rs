@@ -1,0 +1,150 @@
+//! What the validator has said about the chain: the schedule, headers and finality.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use witness_commitment::PublicKey;
+use witness_primitives::{SECOND_US, Timestamp};
+
+use crate::heights::Heights;
+use crate::limits::NEAR_HEIGHT_COUNT;
+use crate::{BlockId, CommitmentKey, Relevance, Schedule};
+
+/// The headers, in order of arrival, whose blocks are current.
+const RECENT_HEADER_COUNT: usize = 4;
+/// Without a new header for this long, the validator may be down while the chain continues.
+const HEADER_STALE_US: u64 = 10 * SECOND_US;
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    schedule: Schedule,
+    finalized_height: Option<u64>,
+    /// The producer that each header names, and when it arrived.
+    headers: BTreeMap<BlockId, (PublicKey, Timestamp)>,
+    header_count_max: usize,
+    /// Newest first. Arrival decides, not height, so a reorg of any depth takes effect at once.
+    recent_headers: VecDeque<CommitmentKey>,
+    /// `None` while headers are stale or absent.
+    fresh_until: Option<Timestamp>,
+}
+
+impl Chain {
+    pub fn new(schedule: Schedule, finalized_height: Option<u64>, header_count_max: usize) -> Self {
+        let (headers, recent_headers) = Default::default();
+        Self {
+            schedule,
+            finalized_height,
+            headers,
+            header_count_max,
+            recent_headers,
+            fresh_until: None,
+        }
+    }
+
+    pub fn get_schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    /// Returns the previous schedule.
+    pub fn replace_schedule(&mut self, schedule: Schedule) -> Schedule {
+        std::mem::replace(&mut self.schedule, schedule)
+    }
+
+    pub fn is_scheduled(&self, key: &CommitmentKey) -> bool {
+        self.schedule.get_producer(key.height) == Some(key.producer)
+    }
+
+    /// Returns the key of the commitment that `block` means in the validator API.
+    pub fn get_scheduled_key(&self, block: BlockId) -> Option<CommitmentKey> {
+        Some(CommitmentKey::new(block, self.schedule.get_producer(block.height)?))
+    }
+
+    pub fn get_finalized_height(&self) -> Option<u64> {
+        self.finalized_height
+    }
+
+    pub fn set_finalized_height(&mut self, height: u64) {
+        self.finalized_height = Some(height);
+    }
+
+    pub fn is_finalized(&self, height: u64) -> bool {
+        Some(height) <= self.finalized_height
+    }
+
+    /// Returns the heights above finality.
+    pub fn get_open_heights(&self) -> Heights {
+        Heights::new(self.finalized_height.map_or(0, |height| height.saturating_add(1)), u64::MAX)
+    }
+
+    /// Returns false for a repeat. Beyond `header_count_max`, the lowest header is removed.
+    pub fn add_header(&mut self, now: Timestamp, key: CommitmentKey) -> bool {
+        if self.has_header(&key) {
+            return false;
+        }
+        if self.headers.len() >= self.header_count_max {
+            self.headers.pop_first();
+        }
+        self.headers.insert(key.get_block(), (key.producer, now));
+        self.recent_headers.push_front(key);
+        self.recent_headers.truncate(RECENT_HEADER_COUNT);
+        self.fresh_until = Some(now + HEADER_STALE_US);
+        true
+    }
+
+    pub fn remove_header(&mut self, block: BlockId) {
+        self.headers.remove(&block);
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.fresh_until.take_if(|until| now >= *until);
+    }
+
+    pub fn has_header(&self, key: &CommitmentKey) -> bool {
+        self.get_header(key.get_block()).is_some_and(|(producer, _)| producer == key.producer)
+    }
+
+    pub fn get_header(&self, block: BlockId) -> Option<(PublicKey, Timestamp)> {
+        self.headers.get(&block).copied()
+    }
+
+    pub fn list_headers(&self, heights: Heights) -> impl DoubleEndedIterator<Item = CommitmentKey> {
+        let headers = self.headers.range(heights.to_blocks());
+        headers.map(|(block, (producer, _))| CommitmentKey::new(*block, *producer))
+    }
+
+    /// Returns the height of the header that arrived last.
+    pub fn get_header_height(&self) -> Option<u64> {
+        self.recent_headers.front().map(|key| key.height)
+    }
+
+    pub fn get_fresh_header_height(&self) -> Option<u64> {
+        self.fresh_until.and(self.get_header_height())
+    }
+
+    /// Returns true if a header names `key`, or its height is close to the latest header's.
+    pub fn is_near_header(&self, key: &CommitmentKey) -> bool {
+        let is_near = |latest: u64| latest.abs_diff(key.height) <= NEAR_HEIGHT_COUNT;
+        self.has_header(key) || self.get_header_height().is_some_and(is_near)
+    }
+
+    pub fn get_relevance(&self, key: &CommitmentKey) -> Relevance {
+        if self.is_finalized(key.height) || !self.is_scheduled(key) {
+            return Relevance::Old;
+        }
+        let Some(latest) = self.get_header_height() else { return Relevance::Unconfirmed };
+        let (is_fresh, has_header) = (self.fresh_until.is_some(), self.has_header(key));
+        if is_fresh
+            && (self.recent_headers.contains(key) || key.height.checked_sub(1) == Some(latest))
+        {
+            return Relevance::Current;
+        }
+        // Headers above the latest one belong to a branch that a reorg has replaced.
+        let mut siblings = self.list_headers(Heights::from_height(key.height));
+        let is_superseded = !has_header
+            && key.height <= latest
+            && siblings.any(|sibling| sibling.producer == key.producer);
+        let is_far_below = latest.saturating_sub(key.height) > NEAR_HEIGHT_COUNT;
+        // Stale headers cannot rule out a deep reorg.
+        let is_old = if is_far_below { is_fresh || has_header } else { is_superseded };
+        if is_old { Relevance::Old } else { Relevance::Unconfirmed }
+    }
+}

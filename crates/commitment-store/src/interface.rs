@@ -1,0 +1,267 @@
+//! The types that cross the store's boundary.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::{
+    ChainId, Commitment, CommitmentId, Hash, PublicKey, VerifiedAnnouncement,
+};
+use witness_primitives::PeerKey;
+use witness_wire::{Message, SyncReply, SyncRequest};
+
+use crate::{BlockId, Equivocation, Evidence, StoreRecord};
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    pub chain_id: ChainId,
+    pub witness_limits: WitnessLimits,
+    /// The identities behind this sentry. They may have been restored together with it, so they
+    /// form a majority for catch-up only if the node has no other peers.
+    pub private_peers: BTreeSet<PublicKey>,
+    /// Normally [`crate::limits::COMMITMENTS_MAX`]. At the limit, finalized commitments are removed
+    /// first. Then those with neither a header nor a body expire, and their heights are closed to
+    /// their signer. If none is left, new commitments are refused.
+    pub commitment_count_max: usize,
+}
+
+/// The highest valid `witness_len` at each height.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WitnessLimits(BTreeMap<u64, u64>);
+
+impl WitnessLimits {
+    /// Applies `witness_len_max` to every height.
+    pub fn new(witness_len_max: u64) -> Self {
+        Self([(0, witness_len_max)].into())
+    }
+
+    /// Applies `witness_len_max` to every height from `first_height`.
+    pub fn set_limit_from(&mut self, first_height: u64, witness_len_max: u64) {
+        self.0.split_off(&first_height);
+        self.0.insert(first_height, witness_len_max);
+    }
+
+    pub fn get_limit(&self, height: u64) -> u64 {
+        *self.0.range(..=height).next_back().expect("height 0 has a limit").1
+    }
+
+    pub(crate) fn exceeds_at_any_height(&self, other: &Self) -> bool {
+        let mut heights = self.0.keys().chain(other.0.keys());
+        heights.any(|height| self.get_limit(*height) > other.get_limit(*height))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Send(PeerKey, StoreMessage),
+    /// Write this record durably, in order.
+    Persist(StoreRecord),
+    /// A new choice, which is tentative during catch-up. Its body may be fetched, and not yet served.
+    Reserved {
+        id: CommitmentId,
+        announcement: VerifiedAnnouncement,
+        /// `None` for this node's own announcement and for a pin.
+        source: Option<PeerKey>,
+        /// Send an `Announce` to every peer but `source`.
+        should_forward: bool,
+    },
+    /// The choice is on disk. Not emitted while its signer is descheduled.
+    Accepted(Servable),
+    /// No longer this node's choice: stop holding and serving its body.
+    Discarded(CommitmentId),
+    /// The schedule names another signer. Stop fetching and serving; the body may be kept.
+    Descheduled(CommitmentId),
+    /// The schedule names the signer again. [`Output::Accepted`] follows if the choice is on disk.
+    Rescheduled(CommitmentId),
+    /// The state of this block, or whether it is deliverable, may have changed.
+    BlockChanged(BlockId),
+    /// Catch-up after the start is complete. Emitted once.
+    Ready,
+    EvidenceRecorded(Evidence),
+    /// The latest header has no commitment although every peer was asked. Other peers may have it.
+    CommitmentOverdue,
+}
+
+/// The frames that the store sends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreMessage {
+    Equivocation(Box<Equivocation>),
+    SyncRequest(SyncRequest),
+    SyncReply(Box<SyncReply>),
+}
+
+impl<R> From<StoreMessage> for Message<R> {
+    fn from(message: StoreMessage) -> Self {
+        match message {
+            StoreMessage::Equivocation(proof) => Self::Equivocation(proof),
+            StoreMessage::SyncRequest(request) => Self::SyncRequest(request),
+            StoreMessage::SyncReply(reply) => Self::SyncReply(reply),
+        }
+    }
+}
+
+/// Shows that a commitment is this node's choice, is on disk, and is by the scheduled producer. It
+/// is void after [`Output::Discarded`] or [`Output::Descheduled`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Servable {
+    pub(crate) id: CommitmentId,
+    pub(crate) announcement: VerifiedAnnouncement,
+}
+
+impl Servable {
+    pub fn get_id(&self) -> CommitmentId {
+        self.id
+    }
+
+    pub fn get_announcement(&self) -> &VerifiedAnnouncement {
+        &self.announcement
+    }
+
+    pub fn get_commitment(&self) -> &Commitment {
+        &self.announcement.commitment
+    }
+}
+
+/// A [`Servable`] that a header matches, at a height for which the node has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Deliverable(pub(crate) Servable);
+
+impl std::ops::Deref for Deliverable {
+    type Target = Servable;
+
+    fn deref(&self) -> &Servable {
+        &self.0
+    }
+}
+
+/// What the node knows about the body of a block's commitment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BodyState {
+    /// Complete, in memory or on disk.
+    Held,
+    Downloading,
+    /// No peer has supplied it so far.
+    Stalled,
+}
+
+/// What headers and finality say about a commitment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Relevance {
+    /// One of the latest headers names it, or it has the height after the latest header.
+    Current,
+    /// Headers say nothing about it, or are stale or absent.
+    Unconfirmed,
+    /// Finalized, descheduled, superseded by another header, or well below the latest header.
+    Old,
+}
+
+/// A header that the validator has authenticated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub height: u64,
+    pub block_hash: Hash,
+    pub producer: PublicKey,
+}
+
+/// The result of the validator's execution of a block with its witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Valid,
+    Invalid,
+    Error,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessState {
+    AwaitingCommitment,
+    AwaitingSchedule,
+    AwaitingHeader,
+    Downloading,
+    Available,
+    Unavailable,
+    HeaderMismatch,
+    Descheduled,
+    Equivocated,
+    Pruned,
+}
+
+impl WitnessState {
+    /// Returns true if this state ends a wait without a witness.
+    pub fn is_terminal(self) -> bool {
+        matches!(self, Self::HeaderMismatch | Self::Descheduled | Self::Equivocated | Self::Pruned)
+    }
+}
+
+impl std::fmt::Display for WitnessState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// What keeps a node from being ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingFor {
+    Schedule,
+    Peers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PublishError {
+    #[error("the node has not caught up")]
+    NotReady,
+    #[error("the schedule does not cover height {height}")]
+    Unscheduled { height: u64 },
+    #[error("height {height} is at or below finalized_height {finalized_height}")]
+    Finalized { height: u64, finalized_height: u64 },
+    #[error("the producer has signed two commitments for this block")]
+    Equivocated,
+    #[error("height {height} already has {limit} commitments without a header")]
+    TooManyBlocks { height: u64, limit: usize },
+    #[error("the node has reached its limit of {limit} commitments that are not final")]
+    StoreFull { limit: usize },
+}
+
+/// The result of `CommitmentStore::check_publish`.
+#[derive(Clone, Copy, Debug)]
+pub struct PublishTarget {
+    /// The key that must sign.
+    pub producer: PublicKey,
+    /// The commitment on record. If present, no other root may be signed.
+    pub existing: Option<VerifiedAnnouncement>,
+}
+
+/// The side of an equivocation that the validator selects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pin {
+    pub witness_root: Hash,
+    /// Required where both sides have `witness_root`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness_len: Option<u64>,
+}
+
+impl Pin {
+    pub(crate) fn matches_commitment(&self, commitment: &Commitment) -> bool {
+        self.witness_root == commitment.witness_root
+            && self.witness_len.is_none_or(|len| len == commitment.witness_len)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PinError {
+    #[error("the commitment with witness_root {accepted_root} is already accepted")]
+    OtherAccepted { accepted_root: Hash },
+    #[error("the state is {state}, not equivocated")]
+    NotEquivocated { state: WitnessState },
+    #[error("both sides have this witness_root: add witness_len, {first_len} or {second_len}")]
+    AmbiguousLength { first_len: u64, second_len: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the witness was not available: the state is {state}")]
+pub struct VerdictError {
+    pub state: WitnessState,
+}

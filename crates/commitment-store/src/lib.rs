@@ -1,0 +1,38 @@
+//! Which commitments a node accepts, serves and delivers: promises P1 and P4.
+//!
+//! [`CommitmentStore`] joins five components, each with its own state:
+//!
+//! | Component | Owns |
+//! |---|---|
+//! | `chain` | what the validator said: schedule, headers and finality |
+//! | `table` | the choice and the proof of equivocation for each [`CommitmentKey`] |
+//! | `quota` | how many commitments each signer may add |
+//! | `sync` | reconciliation with peers, and when catch-up is complete |
+//! | `evidence_log` | who sent or signed something wrong |
+//!
+//! The first commitment for a key is *tentative* until catch-up has covered its height, because the
+//! node may have lost an earlier choice; a conflict discards it. It is then *reserved*, which is
+//! final, and *accepted* once it is on disk. Only this crate constructs [`Servable`] and
+//! [`Deliverable`]. It reads no performance state, and takes the chain's height from headers only.
+
+#![forbid(unsafe_code)]
+
+mod chain;
+mod evidence;
+mod evidence_log;
+mod heights;
+mod interface;
+pub mod limits;
+mod quota;
+mod record;
+mod schedule;
+mod store;
+mod sync;
+mod table;
+
+pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
+pub use interface::*;
+pub use record::{CommitmentKey, Restored, StoreRecord};
+pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn, VersionedTurn};
+pub use store::CommitmentStore;
+pub use witness_wire::{BlockId, Equivocation};

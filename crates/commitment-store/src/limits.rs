@@ -1,0 +1,49 @@
+//! Every bound on the store's memory and traffic, with the behavior at the limit.
+
+use witness_commitment::Announcement;
+use witness_primitives::{KIB, MIB};
+use witness_wire::FRAME_LEN_MAX;
+
+/// Four months of three-minute turns. A larger update is refused.
+pub const SCHEDULE_TURNS_MAX: usize = 65_536;
+/// Block hashes per (height, signer). Beyond it, only a hash that a header names is admitted.
+pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
+/// The default of `StoreConfig::commitment_count_max`: three days of blocks without finality.
+pub const COMMITMENTS_MAX: usize = 131_072;
+/// Finalized commitments are kept for this many heights, and for as long as their bodies.
+pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
+/// Beyond it, the oldest item of the offender with the most items is removed.
+pub const EVIDENCE_ITEMS_MAX: usize = 1024;
+
+/// Heights on each side of the latest header to which no signer's quota applies.
+pub const NEAR_HEIGHT_COUNT: u64 = 16;
+/// One signer's other commitments without a header: 16 times the chain's rate. At zero they are
+/// refused, and requested again later. Catch-up is exempt.
+pub const SIGNER_BURST_COMMITMENTS: u64 = 512;
+pub const SIGNER_COMMITMENTS_PER_S: u64 = 8;
+/// One signer's commitments far above a fresh header. Further ones wait for their headers.
+pub const EARLY_COMMITMENTS_MAX: usize = 2048;
+/// One signer's proofs, and commitments from reconciliation, that are forwarded. At zero, peers
+/// learn of them by their own reconciliation.
+pub const FORWARD_BURST_COMMITMENTS: u64 = 64;
+pub const FORWARD_COMMITMENTS_PER_S: u64 = 2;
+
+/// Signatures in one `SyncReply`, which take 6 ms to verify. A longer answer is split into pages.
+pub const SYNC_PAGE_SIGNATURES_MAX: usize = 128;
+/// Commitments and buckets that one `SyncReply` examines. The rest is left to the next page.
+pub const SYNC_PAGE_STEPS_MAX: usize = 1024;
+/// Digests in one `SyncRequest`. Lower heights are left to the next request.
+pub const SYNC_DIGESTS_MAX: usize = 256;
+/// One identity's requests, and separately its replies without news. At zero, this node delays its
+/// own next reply or request. Reads never pause.
+pub const SYNC_READ_BURST_BYTES: u64 = MIB;
+pub const SYNC_READ_BYTES_PER_S: u64 = 4 * KIB;
+/// Replies that each identity gets whatever others request. At zero, it uses the shared budget.
+pub const SYNC_PEER_BURST_BYTES: u64 = 256 * KIB;
+pub const SYNC_PEER_BYTES_PER_S: u64 = 16 * KIB;
+/// Further replies, to all peers in turn. At zero, they wait.
+pub const SYNC_SHARED_BURST_BYTES: u64 = 8 * MIB;
+pub const SYNC_SHARED_BYTES_PER_S: u64 = 4 * MIB;
+
+const _: () =
+    assert!((SYNC_PAGE_SIGNATURES_MAX + 3) * (Announcement::ENCODED_LEN + 3) + 64 < FRAME_LEN_MAX);

@@ -1,0 +1,93 @@
+//! How many commitments each signer may add and have forwarded.
+//!
+//! Every node forwards a new commitment to all of its peers, so without a rate limit one signer could
+//! exhaust the budgets between honest nodes. All state is per signer: none can use another's share.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use witness_commitment::PublicKey;
+use witness_primitives::{Timestamp, TokenBucket};
+
+use crate::chain::Chain;
+use crate::limits::*;
+use crate::{BlockId, CommitmentKey};
+
+#[derive(Debug, Default)]
+struct Signer {
+    highest_height: Option<u64>,
+    /// For heights up to `highest_height`, and for those above. A peer that replays old
+    /// announcements therefore cannot use up the budget of the signer's next block.
+    budgets: [TokenBucket<SIGNER_BURST_COMMITMENTS, SIGNER_COMMITMENTS_PER_S>; 2],
+    forward_budget: TokenBucket<FORWARD_BURST_COMMITMENTS, FORWARD_COMMITMENTS_PER_S>,
+    /// Blocks that were admitted far above a fresh header.
+    early_blocks: BTreeSet<BlockId>,
+    expired_height: Option<u64>,
+}
+
+impl Signer {
+    fn get_budget_index(&self, height: u64) -> usize {
+        usize::from(Some(height) > self.highest_height)
+    }
+}
+
+/// Only a signer that was scheduled has an item.
+#[derive(Debug, Default)]
+pub(crate) struct Quota(BTreeMap<PublicKey, Signer>);
+
+impl Quota {
+    /// Returns true if the signer may add the new, scheduled `key` now.
+    pub fn has_budget(&mut self, now: Timestamp, chain: &Chain, key: &CommitmentKey) -> bool {
+        if chain.is_near_header(key) {
+            return true;
+        }
+        let signer = self.0.entry(key.producer).or_default();
+        let is_full = chain.get_fresh_header_height().is_some_and(|latest| {
+            let passed = ..=BlockId::build_last(latest);
+            signer.early_blocks.extract_if(passed, |_| true).for_each(drop);
+            key.height > latest && signer.early_blocks.len() >= EARLY_COMMITMENTS_MAX
+        });
+        !is_full && signer.budgets[signer.get_budget_index(key.height)].get_debt_end() <= now
+    }
+
+    /// Counts a new `key` whose signature is valid.
+    pub fn charge_key(&mut self, now: Timestamp, chain: &Chain, key: &CommitmentKey) {
+        if chain.is_near_header(key) {
+            return;
+        }
+        let signer = self.0.entry(key.producer).or_default();
+        signer.budgets[signer.get_budget_index(key.height)].charge(now, 1);
+        if chain.get_fresh_header_height().is_some_and(|latest| key.height > latest) {
+            signer.early_blocks.insert(key.get_block());
+        }
+    }
+
+    pub fn observe_key(&mut self, key: &CommitmentKey) {
+        let signer = self.0.entry(key.producer).or_default();
+        signer.highest_height = signer.highest_height.max(Some(key.height));
+    }
+
+    /// Returns true if a proof, or a commitment from reconciliation, is to be forwarded.
+    pub fn try_charge_forward(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        key: &CommitmentKey,
+    ) -> bool {
+        let is_recent = |latest: u64| latest.abs_diff(key.height) <= NEAR_HEIGHT_COUNT;
+        chain.get_header_height().is_some_and(is_recent)
+            || self.0.entry(key.producer).or_default().forward_budget.try_charge(now, 1)
+    }
+
+    /// Returns true if an earlier choice for `key` may have expired, so that no other may be made.
+    pub fn is_expired(&self, key: &CommitmentKey) -> bool {
+        self.0.get(&key.producer).is_some_and(|signer| Some(key.height) <= signer.expired_height)
+    }
+
+    /// Closes the heights up to `height` to `producer`. Returns the highest closed height.
+    pub fn expire_heights(&mut self, producer: PublicKey, height: u64) -> u64 {
+        let expired_height =
+            self.0.entry(producer).or_default().expired_height.get_or_insert(height);
+        *expired_height = height.max(*expired_height);
+        *expired_height
+    }
+}

@@ -1,0 +1,109 @@
+//! The store's state that survives a restart.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
+
+use crate::{BlockId, Equivocation, Evidence, Header, Schedule};
+
+/// Two commitments conflict if they have the same key and differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CommitmentKey {
+    pub height: u64,
+    pub block_hash: Hash,
+    pub producer: PublicKey,
+}
+
+impl CommitmentKey {
+    pub fn new(block: BlockId, producer: PublicKey) -> Self {
+        Self { height: block.height, block_hash: block.block_hash, producer }
+    }
+
+    pub fn get_block(&self) -> BlockId {
+        BlockId { height: self.height, block_hash: self.block_hash }
+    }
+}
+
+impl From<&Commitment> for CommitmentKey {
+    fn from(commitment: &Commitment) -> Self {
+        Self::new(commitment.into(), commitment.producer)
+    }
+}
+
+impl From<&Equivocation> for CommitmentKey {
+    fn from(proof: &Equivocation) -> Self {
+        Self::from(&proof.first.commitment)
+    }
+}
+
+impl From<Header> for CommitmentKey {
+    fn from(Header { height, block_hash, producer }: Header) -> Self {
+        Self { height, block_hash, producer }
+    }
+}
+
+/// One durable write. [`Restored::apply_record`] defines its effect.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreRecord {
+    /// This node's choice for the key. Answer with `CommitmentStore::handle_persisted`.
+    Commitment(Announcement),
+    Equivocation(Equivocation),
+    /// Removes the commitment and the equivocation with this key.
+    Prune(CommitmentKey),
+    Schedule(Schedule),
+    /// Replaces the finalized height, also by a lower one.
+    Finalized(u64),
+    Evidence(Evidence),
+    /// Removes the evidence with this ID.
+    RemoveEvidence(u64),
+    /// The highest evidence ID that was used. It precedes the removal of that item.
+    LastEvidenceId(u64),
+    /// No new commitment of `producer` at or below `height` is admitted. One record per `producer`.
+    Expired {
+        producer: PublicKey,
+        height: u64,
+    },
+}
+
+/// What the store starts from. It verifies every signature again.
+#[derive(Clone, Debug, Default)]
+pub struct Restored {
+    pub commitments: BTreeMap<CommitmentKey, Announcement>,
+    pub equivocations: BTreeMap<CommitmentKey, Equivocation>,
+    pub schedule: Schedule,
+    pub finalized_height: Option<u64>,
+    pub evidence: BTreeMap<u64, Evidence>,
+    pub last_evidence_id: u64,
+    pub expired_heights: BTreeMap<PublicKey, u64>,
+}
+
+impl Restored {
+    pub fn apply_record(&mut self, record: StoreRecord) {
+        match record {
+            StoreRecord::Commitment(announcement) => {
+                self.commitments.insert((&announcement.commitment).into(), announcement);
+            }
+            StoreRecord::Equivocation(proof) => {
+                self.equivocations.insert((&proof).into(), proof);
+            }
+            StoreRecord::Prune(key) => {
+                self.commitments.remove(&key);
+                self.equivocations.remove(&key);
+            }
+            StoreRecord::Schedule(schedule) => self.schedule = schedule,
+            StoreRecord::Finalized(height) => self.finalized_height = Some(height),
+            StoreRecord::Evidence(evidence) => {
+                self.evidence.insert(evidence.id, evidence);
+            }
+            StoreRecord::RemoveEvidence(id) => {
+                self.evidence.remove(&id);
+            }
+            StoreRecord::LastEvidenceId(id) => self.last_evidence_id = id,
+            StoreRecord::Expired { producer, height } => {
+                self.expired_heights.insert(producer, height);
+            }
+        }
+    }
+}

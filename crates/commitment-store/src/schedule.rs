@@ -1,0 +1,166 @@
+//! Which producer may sign at each height.
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::PublicKey;
+
+use crate::heights::Heights;
+use crate::limits::SCHEDULE_TURNS_MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Turn {
+    pub first_height: u64,
+    pub last_height: u64,
+    pub producer: PublicKey,
+}
+
+/// The body of `PUT /v1/schedule`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScheduleUpdate {
+    pub version: u64,
+    pub turns: Vec<Turn>,
+}
+
+/// A range of heights with the highest version that covers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionedTurn {
+    pub first_height: u64,
+    pub last_height: u64,
+    pub producer: PublicKey,
+    pub version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ScheduleError {
+    #[error("first_height {first_height} is above last_height {last_height}")]
+    EmptyTurn { first_height: u64, last_height: u64 },
+    #[error("version {version} names two producers for height {height}")]
+    Conflict { version: u64, height: u64 },
+    #[error("the schedule would have {turn_count} turns; the limit is {SCHEDULE_TURNS_MAX}")]
+    TooManyTurns { turn_count: usize },
+}
+
+/// The merge of all updates: disjoint turns in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    turns: Vec<VersionedTurn>,
+}
+
+impl Schedule {
+    pub fn get_turns(&self) -> &[VersionedTurn] {
+        &self.turns
+    }
+
+    /// Iterates over the turns that end at `height` or later.
+    pub fn list_turns_from(&self, height: u64) -> impl Iterator<Item = &VersionedTurn> {
+        self.turns[self.turns.partition_point(|turn| turn.last_height < height)..].iter()
+    }
+
+    pub fn get_producer(&self, height: u64) -> Option<PublicKey> {
+        self.find_turn(height).map(|turn| turn.producer)
+    }
+
+    pub fn get_last_height(&self) -> Option<u64> {
+        self.turns.last().map(|turn| turn.last_height)
+    }
+
+    fn find_turn(&self, height: u64) -> Option<&VersionedTurn> {
+        self.list_turns_from(height).next().filter(|turn| turn.first_height <= height)
+    }
+
+    /// Returns this schedule with `update` applied, without the turns that end below
+    /// `retained_height`.
+    pub fn merge_update(
+        &self,
+        update: &ScheduleUpdate,
+        retained_height: u64,
+    ) -> Result<Self, ScheduleError> {
+        let added = Self::from_update(update)?;
+        // Between two consecutive boundaries, neither schedule changes its turn.
+        let mut boundaries: Vec<u64> = (self.turns.iter().chain(&added.turns))
+            .flat_map(|turn| [Some(turn.first_height), turn.last_height.checked_add(1)])
+            .flatten()
+            .collect();
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        let mut merged = Self::default();
+        for (index, &first_height) in boundaries.iter().enumerate() {
+            let candidates = [self.find_turn(first_height), added.find_turn(first_height)];
+            if let [Some(old), Some(new)] = candidates
+                && old.version == new.version
+                && old.producer != new.producer
+            {
+                return Err(ScheduleError::Conflict { version: new.version, height: first_height });
+            }
+            if let Some(turn) = candidates.into_iter().flatten().max_by_key(|turn| turn.version) {
+                let last_height = boundaries.get(index + 1).map_or(u64::MAX, |next| next - 1);
+                merged.append_turn(VersionedTurn { first_height, last_height, ..*turn })?;
+            }
+        }
+        merged.turns.retain(|turn| turn.last_height >= retained_height);
+        match merged.turns.len() {
+            ..=SCHEDULE_TURNS_MAX => Ok(merged),
+            turn_count => Err(ScheduleError::TooManyTurns { turn_count }),
+        }
+    }
+
+    fn from_update(update: &ScheduleUpdate) -> Result<Self, ScheduleError> {
+        let mut turns = update.turns.clone();
+        turns.sort_by_key(|turn| turn.first_height);
+        let (mut schedule, version) = (Self::default(), update.version);
+        for Turn { first_height, last_height, producer } in turns {
+            if first_height > last_height {
+                return Err(ScheduleError::EmptyTurn { first_height, last_height });
+            }
+            schedule.append_turn(VersionedTurn { first_height, last_height, producer, version })?;
+        }
+        Ok(schedule)
+    }
+
+    /// Appends a turn that starts no earlier than the last one, joining the two if they are equal.
+    fn append_turn(&mut self, turn: VersionedTurn) -> Result<(), ScheduleError> {
+        match self.turns.last_mut() {
+            Some(last)
+                if (last.producer, last.version) == (turn.producer, turn.version)
+                    && turn.first_height <= last.last_height.saturating_add(1) =>
+            {
+                last.last_height = last.last_height.max(turn.last_height);
+            }
+            Some(last) if turn.first_height <= last.last_height => {
+                let (version, height) = (turn.version, turn.first_height);
+                return Err(ScheduleError::Conflict { version, height });
+            }
+            _ => self.turns.push(turn),
+        }
+        Ok(())
+    }
+
+    /// Returns the parts of this schedule that override `update`: they have a higher version and
+    /// another producer.
+    pub fn list_overriding_turns(&self, update: &ScheduleUpdate) -> Vec<VersionedTurn> {
+        let added = Self::from_update(update).unwrap_or_default();
+        let list_overlaps = |new: VersionedTurn| {
+            (self.list_turns_from(new.first_height))
+                .take_while(move |turn| turn.first_height <= new.last_height)
+                .filter(move |turn| turn.version > new.version && turn.producer != new.producer)
+                .map(move |turn| VersionedTurn {
+                    first_height: turn.first_height.max(new.first_height),
+                    last_height: turn.last_height.min(new.last_height),
+                    ..*turn
+                })
+        };
+        added.turns.into_iter().flat_map(list_overlaps).collect()
+    }
+
+    /// Returns the smallest range that holds every height whose producer differs from `previous`.
+    pub(crate) fn find_changed_heights(&self, previous: &Self) -> Option<Heights> {
+        let mut changed = self.turns.iter().filter(|turn| {
+            !previous.find_turn(turn.first_height).is_some_and(|old| {
+                old.producer == turn.producer && old.last_height >= turn.last_height
+            })
+        });
+        let first = changed.next()?;
+        Some(Heights::new(first.first_height, changed.next_back().unwrap_or(first).last_height))
+    }
+}

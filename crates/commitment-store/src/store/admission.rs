@@ -1,0 +1,241 @@
+//! Which announcements and proofs from peers are recorded.
+
+use witness_commitment::{Announcement, Commitment, VerifiedAnnouncement};
+use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_wire::SyncReply;
+
+use crate::heights::Heights;
+use crate::limits::BLOCKS_PER_HEIGHT_MAX;
+use crate::table::Acceptance;
+use crate::*;
+
+/// How an item reached this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Channel {
+    Flood,
+    Reconciliation,
+    /// No signer's quota applies, because the item may be this node's lost choice.
+    CatchUp,
+}
+
+impl CommitmentStore {
+    /// Only an invalid signature is an offense. The cheaper checks come before it.
+    pub fn handle_announcement(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        announcement: &Announcement,
+    ) -> Result<FrameClass, Box<Offense>> {
+        self.receive_announcement(now, peer, announcement, Channel::Flood)
+    }
+
+    pub fn handle_equivocation(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        proof: &Equivocation,
+    ) -> Result<FrameClass, Box<Offense>> {
+        self.receive_equivocation(now, peer, proof, Channel::Flood)
+    }
+
+    /// A requested reply is useful whatever it holds, because this node paces its own requests.
+    /// After an offense, the peer is asked nothing more on this connection.
+    pub fn handle_sync_reply(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        reply: &SyncReply,
+    ) -> Result<FrameClass, Box<Offense>> {
+        let channel = match self.client.is_catch_up_request(peer) {
+            Some(true) => Channel::CatchUp,
+            Some(false) => Channel::Reconciliation,
+            None => return Ok(FrameClass::Useless),
+        };
+        // Proofs come first: a node without a choice must not take a side that it knows is contested.
+        for proof in &reply.equivocations {
+            self.receive_equivocation(now, peer, proof, channel)?;
+        }
+        for announcement in &reply.announcements {
+            self.receive_announcement(now, peer, announcement, channel)?;
+        }
+        self.catch_up.advance_clock(now);
+        self.client.complete_request(
+            now,
+            peer,
+            reply,
+            (&self.chain, &self.table, &mut self.catch_up),
+        );
+        self.confirm_heights(now);
+        self.send_request(now, peer);
+        Ok(FrameClass::Useful)
+    }
+
+    pub(super) fn has_valid_len(&self, commitment: &Commitment) -> bool {
+        (1..=self.witness_limits.get_limit(commitment.height)).contains(&commitment.witness_len)
+    }
+
+    pub(super) fn exceeds_sibling_limit(&self, key: &CommitmentKey) -> bool {
+        !self.chain.has_header(key)
+            && self.table.list_siblings(key).count() >= BLOCKS_PER_HEIGHT_MAX
+    }
+
+    /// Returns true if `key` has an entry or may get one. What catch-up has to drop is marked, so
+    /// that a round is repeated before any commitment for it becomes final.
+    fn is_admissible(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        key: &CommitmentKey,
+        channel: Channel,
+    ) -> bool {
+        if self.table.get_entry(key).is_some() {
+            return true;
+        }
+        if self.chain.is_finalized(key.height) || self.quota.is_expired(key) {
+            return false;
+        }
+        let is_catch_up = channel == Channel::CatchUp;
+        if !self.chain.is_scheduled(key) || !self.make_room(now) {
+            self.mark_dropped(key, channel);
+            false
+        } else if self.exceeds_sibling_limit(key) {
+            if is_catch_up {
+                self.catch_up.mark_overfull(key.height);
+            }
+            false
+        } else if is_catch_up || self.quota.has_budget(now, &self.chain, key) {
+            true
+        } else {
+            // Otherwise the header causes a query.
+            if self.chain.get_fresh_header_height().is_none() {
+                self.client.queue_retry(now, peer, key.height);
+            }
+            false
+        }
+    }
+
+    fn mark_dropped(&mut self, key: &CommitmentKey, channel: Channel) {
+        if channel == Channel::CatchUp {
+            self.catch_up.mark_dropped(Heights::from_height(key.height));
+        }
+    }
+
+    fn charge_quota(&mut self, now: Timestamp, key: &CommitmentKey, channel: Channel) {
+        if channel != Channel::CatchUp && self.table.get_entry(key).is_none() {
+            self.quota.charge_key(now, &self.chain, key);
+        }
+    }
+
+    fn receive_announcement(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        announcement: &Announcement,
+        channel: Channel,
+    ) -> Result<FrameClass, Box<Offense>> {
+        let commitment = &announcement.commitment;
+        let key = CommitmentKey::from(commitment);
+        let entry = self.table.get_entry(&key);
+        let chosen = entry.and_then(|entry| entry.choice).map(|choice| choice.announcement);
+        if chosen.is_some_and(|chosen| chosen.commitment == *commitment) {
+            return Ok(FrameClass::Control);
+        }
+        let pin = entry.and_then(|entry| entry.get_pin());
+        let is_pinned = pin.is_some_and(|pin| pin.matches_commitment(commitment));
+        if entry.is_some_and(|entry| entry.conflict.is_some()) && !is_pinned {
+            return Ok(FrameClass::Useless);
+        }
+        // A conflict is proof whatever its length.
+        if (chosen.is_none() || is_pinned) && !self.has_valid_len(commitment) {
+            self.mark_dropped(&key, channel);
+            return Ok(FrameClass::Useless);
+        }
+        if !self.is_admissible(now, peer, &key, channel) {
+            return Ok(FrameClass::Useless);
+        }
+        let verified = (announcement.verify(&self.chain_id))
+            .map_err(|_| Offense::InvalidSignature { commitment: *announcement })?;
+        self.charge_quota(now, &key, channel);
+        match chosen {
+            _ if is_pinned => self.choose_pinned(verified),
+            Some(chosen) => {
+                self.add_proof(now, None, Equivocation { first: *chosen, second: *verified });
+            }
+            None => {
+                let should_forward = channel == Channel::Flood
+                    || self.quota.try_charge_forward(now, &self.chain, &key);
+                let is_final = self.catch_up.is_confirmed(key.height);
+                self.add_choice(verified, Some(peer), should_forward, is_final);
+            }
+        }
+        Ok(FrameClass::Useful)
+    }
+
+    fn receive_equivocation(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        proof: &Equivocation,
+        channel: Channel,
+    ) -> Result<FrameClass, Box<Offense>> {
+        let key = CommitmentKey::from(proof);
+        if self.table.get_entry(&key).is_some_and(|entry| entry.conflict.is_some()) {
+            return Ok(FrameClass::Control);
+        }
+        if !self.is_admissible(now, peer, &key, channel) {
+            return Ok(FrameClass::Useless);
+        }
+        verify_equivocation(proof, &self.chain_id).map_err(|error| Offense::MalformedFrame {
+            reason: format!("the proof of equivocation is invalid: {error}"),
+        })?;
+        self.charge_quota(now, &key, channel);
+        self.add_proof(now, Some(peer), *proof);
+        Ok(FrameClass::Useful)
+    }
+
+    /// Makes `announcement` the choice for its key, which must have none.
+    pub(super) fn add_choice(
+        &mut self,
+        announcement: VerifiedAnnouncement,
+        source: Option<PeerKey>,
+        should_forward: bool,
+        is_final: bool,
+    ) {
+        let key = CommitmentKey::from(&announcement.commitment);
+        let acceptance = if is_final { Acceptance::Reserved } else { Acceptance::Tentative };
+        let id = self.table.insert_choice(announcement, acceptance);
+        self.quota.observe_key(&key);
+        self.outputs.push_back(Output::Reserved { id, announcement, source, should_forward });
+        if is_final {
+            self.persist_record(StoreRecord::Commitment(*announcement));
+        }
+        self.outputs.push_back(Output::BlockChanged(key.get_block()));
+    }
+
+    /// Makes the side that the validator pinned the final choice.
+    pub(super) fn choose_pinned(&mut self, announcement: VerifiedAnnouncement) {
+        let replaced = self.table.remove_choice((&announcement.commitment).into());
+        self.outputs.extend(replaced.map(Output::Discarded));
+        self.add_choice(announcement, None, true, true);
+    }
+
+    /// Records a verified proof. The first one per (signer, height) is spread and becomes evidence.
+    fn add_proof(&mut self, now: Timestamp, source: Option<PeerKey>, proof: Equivocation) {
+        let key = CommitmentKey::from(&proof);
+        let is_first = self.table.list_siblings(&key).all(|entry| entry.conflict.is_none());
+        self.table.insert_proof(proof);
+        if self.table.get_choice(&key).is_some_and(|it| it.acceptance == Acceptance::Tentative) {
+            self.outputs.extend(self.table.remove_choice(key).map(Output::Discarded));
+        }
+        self.persist_record(StoreRecord::Equivocation(proof));
+        if is_first && self.quota.try_charge_forward(now, &self.chain, &key) {
+            let peers = self.client.list_peers().filter(|peer| Some(*peer) != source);
+            let message = StoreMessage::Equivocation(Box::new(proof));
+            self.outputs.extend(peers.map(|peer| Output::Send(peer, message.clone())));
+        }
+        if is_first {
+            self.record_evidence(key.producer, Offense::Equivocation(proof));
+        }
+        self.outputs.push_back(Output::BlockChanged(key.get_block()));
+    }
+}

@@ -1,0 +1,236 @@
+//! The rules that join the components. Each submodule holds the calls of one kind of caller.
+
+mod admission;
+mod query;
+mod retention;
+mod validator;
+
+use std::collections::VecDeque;
+
+use witness_commitment::{ChainId, CommitmentId, PublicKey};
+use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_wire::SyncRequest;
+
+use crate::chain::Chain;
+use crate::evidence_log::EvidenceLog;
+use crate::heights::Heights;
+use crate::quota::Quota;
+use crate::sync::{CatchUp, Queries, SyncClient, SyncServer};
+use crate::table::{Acceptance, Table};
+use crate::*;
+
+/// Heights above a fresh header that a ready node reconciles on connect. One signer can have filled
+/// the heights beyond them, and a header recovers any of those.
+const CONNECT_HEIGHT_COUNT: u64 = 256;
+
+/// The commitments of one node.
+///
+/// After `new`, call `set_known_peer_count`, and `set_body_held` for each stored body. Call
+/// `handle_timeout` about every 50 ms. After any `&mut self` call, call `poll_output` until it
+/// returns `None`. `now` must not decrease.
+#[derive(Debug)]
+pub struct CommitmentStore {
+    chain_id: ChainId,
+    witness_limits: WitnessLimits,
+    chain: Chain,
+    table: Table,
+    quota: Quota,
+    retention: retention::Retention,
+    catch_up: CatchUp,
+    client: SyncClient,
+    server: SyncServer,
+    queries: Queries,
+    evidence: EvidenceLog,
+    outputs: VecDeque<Output>,
+}
+
+impl CommitmentStore {
+    /// Emits no output for the restored commitments. One with an invalid signature is ignored.
+    pub fn new(now: Timestamp, config: StoreConfig, restored: Restored) -> Self {
+        let StoreConfig { chain_id, witness_limits, private_peers, commitment_count_max } = config;
+        let (mut table, mut quota) = (Table::default(), Quota::default());
+        for announcement in restored.commitments.into_values() {
+            let key = CommitmentKey::from(&announcement.commitment);
+            if let (Ok(verified), None) = (announcement.verify(&chain_id), table.get_choice(&key)) {
+                quota.observe_key(&key);
+                table.insert_choice(verified, Acceptance::Accepted);
+            }
+        }
+        let proofs = restored.equivocations.into_values();
+        (proofs.filter(|proof| verify_equivocation(proof, &chain_id).is_ok()))
+            .for_each(|proof| table.insert_proof(proof));
+        for (producer, height) in restored.expired_heights {
+            quota.expire_heights(producer, height);
+        }
+        Self {
+            chain: Chain::new(
+                restored.schedule,
+                restored.finalized_height,
+                2 * commitment_count_max,
+            ),
+            table,
+            quota,
+            retention: retention::Retention::new(commitment_count_max),
+            catch_up: CatchUp::new(now, private_peers),
+            client: SyncClient::default(),
+            server: SyncServer::default(),
+            queries: Queries::default(),
+            evidence: EvidenceLog::new(
+                chain_id.clone(),
+                restored.evidence,
+                restored.last_evidence_id,
+            ),
+            outputs: VecDeque::new(),
+            chain_id,
+            witness_limits,
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Sets how many peers this node stays connected to if all are up: its configured peers and its
+    /// neighbors in the roster, without `private_peers`. It is not the size of the roster. Where
+    /// no peer is ready, catch-up needs a majority of `count`.
+    pub fn set_known_peer_count(&mut self, now: Timestamp, count: usize) {
+        self.catch_up.set_known_peer_count(count);
+        self.confirm_heights(now);
+    }
+
+    /// Replaces the limits. If one is raised, the commitments that it refused are requested again.
+    pub fn set_witness_limits(&mut self, now: Timestamp, limits: WitnessLimits) {
+        let is_raised = limits.exceeds_at_any_height(&self.witness_limits);
+        self.witness_limits = limits;
+        if is_raised {
+            self.reconcile_heights(now, Heights::ALL);
+        }
+    }
+
+    pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
+        let last_height = (self.chain.get_fresh_header_height())
+            .map_or(u64::MAX, |height| height.saturating_add(CONNECT_HEIGHT_COUNT));
+        // Before readiness, the pass of catch-up covers these heights.
+        let heights = self.catch_up.is_ready().then(|| Heights::new(0, last_height));
+        self.client.add_peer(
+            now,
+            peer,
+            identity,
+            heights.or(self.catch_up.get_confirmed_heights()),
+        );
+        self.send_request(now, peer);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.client.remove_peer(peer);
+        self.server.remove_peer(peer);
+    }
+
+    /// The reply may be delayed, which limits the peer's rate. It is never an offense.
+    pub fn handle_sync_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        request: &SyncRequest,
+    ) -> Result<FrameClass, Box<Offense>> {
+        let identity = self.client.get_identity(peer);
+        let is_useful =
+            identity.is_some_and(|it| self.server.queue_request(now, peer, it, request));
+        self.send_replies(now);
+        Ok(if is_useful { FrameClass::Useful } else { FrameClass::Useless })
+    }
+
+    /// The [`StoreRecord::Commitment`] with this ID is on disk.
+    pub fn handle_persisted(&mut self, id: CommitmentId) {
+        let Some(key) = self.table.find_key(&id) else { return };
+        let choice = self.table.get_choice_mut(&key);
+        let Some(choice) = choice.filter(|it| it.acceptance == Acceptance::Reserved) else {
+            return;
+        };
+        choice.acceptance = Acceptance::Accepted;
+        self.outputs.extend(self.get_servable(&id).map(Output::Accepted));
+        self.outputs.push_back(Output::BlockChanged(key.get_block()));
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.chain.handle_timeout(now);
+        self.confirm_heights(now);
+        self.make_room(now);
+        let (chain, table) = (&self.chain, &self.table);
+        let due = self.queries.take_due(now, chain.get_header_height(), |block| {
+            let key = chain.get_scheduled_key(block).filter(|_| !chain.is_finalized(block.height));
+            key.is_some_and(|key| match table.get_entry(&key) {
+                Some(entry) => entry.get_pin().is_some(),
+                None => chain.has_header(&key),
+            })
+        });
+        due.heights.into_iter().for_each(|heights| self.client.queue_pass(heights));
+        self.outputs.extend(due.is_overdue.then_some(Output::CommitmentOverdue));
+        self.client.remove_full_budgets(now);
+        self.server.remove_full_budgets(now);
+        self.send_requests(now);
+        self.send_replies(now);
+    }
+
+    /// Stores evidence. It has no other effect.
+    pub fn record_evidence(&mut self, offender: PublicKey, offense: Offense) {
+        self.evidence.add_item(offender, offense, &mut self.outputs);
+    }
+
+    fn persist_record(&mut self, record: StoreRecord) {
+        self.outputs.push_back(Output::Persist(record));
+    }
+
+    fn send_request(&mut self, now: Timestamp, peer: PeerKey) {
+        if self.get_waiting_for() != Some(WaitingFor::Schedule) {
+            let state = (&self.chain, &mut self.table, &self.catch_up);
+            self.client.send_request(now, peer, state, &mut self.outputs);
+        }
+    }
+
+    fn send_requests(&mut self, now: Timestamp) {
+        for peer in self.client.list_peers().collect::<Vec<_>>() {
+            self.send_request(now, peer);
+        }
+    }
+
+    fn send_replies(&mut self, now: Timestamp) {
+        let state = (&self.chain, &mut self.table, self.catch_up.get_stage());
+        self.server.send_replies(now, state, &mut self.outputs);
+    }
+
+    /// Asks every peer for `heights`, at which commitments that were refused may be admissible now.
+    fn reconcile_heights(&mut self, now: Timestamp, heights: Heights) {
+        if let Some(heights) = heights.intersect(self.chain.get_open_heights()) {
+            self.catch_up.repeat_dropped(heights);
+            self.client.queue_pass(heights);
+        }
+        self.confirm_heights(now);
+        self.send_requests(now);
+    }
+
+    fn confirm_heights(&mut self, now: Timestamp) {
+        self.catch_up.advance_clock(now);
+        if self.get_waiting_for() != Some(WaitingFor::Schedule) {
+            let first_open_height = self.chain.get_open_heights().first;
+            self.finalize_choices(|catch_up| catch_up.confirm_heights(first_open_height));
+        }
+    }
+
+    /// Reserves the tentative choices at the heights that `confirm` returns.
+    fn finalize_choices(&mut self, confirm: impl FnOnce(&mut CatchUp) -> Option<Heights>) {
+        let was_ready = self.catch_up.is_ready();
+        let Some(heights) = confirm(&mut self.catch_up) else { return };
+        for key in self.table.list_keys(heights).into_iter().rev() {
+            let choice = self.table.get_choice_mut(&key);
+            if let Some(choice) = choice.filter(|it| it.acceptance == Acceptance::Tentative) {
+                choice.acceptance = Acceptance::Reserved;
+                let record = StoreRecord::Commitment(*choice.announcement);
+                self.persist_record(record);
+            }
+        }
+        self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
+        let blocks = self.chain.list_headers(heights).map(|key| key.get_block());
+        self.outputs.extend(blocks.map(Output::BlockChanged));
+    }
+}

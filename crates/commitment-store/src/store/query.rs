@@ -1,0 +1,154 @@
+//! Reading the store: what may be served and delivered, and the state of a block.
+
+use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
+use witness_primitives::Timestamp;
+
+use crate::heights::Heights;
+use crate::table::Acceptance;
+use crate::*;
+
+impl CommitmentStore {
+    /// Returns the token that lets chunks of `id` be sent to peers.
+    pub fn get_servable(&self, id: &CommitmentId) -> Option<Servable> {
+        self.build_servable(&self.table.find_key(id)?)
+    }
+
+    /// Returns the accepted commitment of the producer that is scheduled for `block`.
+    pub fn get_accepted(&self, block: BlockId) -> Option<Servable> {
+        self.build_servable(&self.chain.get_scheduled_key(block)?)
+    }
+
+    /// Returns the token that lets the witness of `block` be given to the validator.
+    pub fn get_deliverable(&self, block: BlockId) -> Option<Deliverable> {
+        let is_allowed = self.has_header(block) && self.is_caught_up(block.height);
+        self.get_accepted(block).filter(|_| is_allowed).map(Deliverable)
+    }
+
+    fn build_servable(&self, key: &CommitmentKey) -> Option<Servable> {
+        let choice = self.table.get_choice(key)?;
+        (choice.acceptance == Acceptance::Accepted && self.chain.is_scheduled(key))
+            .then_some(Servable { id: choice.id, announcement: choice.announcement })
+    }
+
+    /// Returns the choice with this ID, accepted or not, if its signer is scheduled.
+    pub fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
+        let key = self.table.find_key(id).filter(|key| self.chain.is_scheduled(key))?;
+        Some(self.table.get_choice(&key)?.announcement)
+    }
+
+    /// Returns true if `id` is a choice of this node, also of a descheduled signer.
+    pub fn contains_id(&self, id: &CommitmentId) -> bool {
+        self.table.find_key(id).is_some()
+    }
+
+    /// Returns the choice, accepted or not, of the producer that is scheduled for `block`.
+    pub fn find_choice(&self, block: BlockId) -> Option<(CommitmentId, VerifiedAnnouncement)> {
+        let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;
+        Some((choice.id, choice.announcement))
+    }
+
+    /// Iterates over the choices of scheduled signers above finality, by ascending height.
+    pub fn list_open_choices(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (CommitmentId, VerifiedAnnouncement)> {
+        let entries = self.table.list_entries(self.chain.get_open_heights().to_blocks());
+        let scheduled = entries.filter(|(key, _)| self.chain.is_scheduled(key));
+        scheduled.filter_map(|(_, entry)| entry.choice).map(|it| (it.id, it.announcement))
+    }
+
+    /// `body` describes the body of [`Self::find_choice`], and is ignored if there is none.
+    pub fn get_state(&self, block: BlockId, body: BodyState) -> WitnessState {
+        if body == BodyState::Held && self.get_deliverable(block).is_some() {
+            return WitnessState::Available;
+        }
+        if self.chain.is_finalized(block.height) {
+            return WitnessState::Pruned;
+        }
+        let Some(key) = self.chain.get_scheduled_key(block) else {
+            return WitnessState::AwaitingSchedule;
+        };
+        let has_header = self.chain.has_header(&key);
+        let is_header_other = !has_header && self.chain.get_header(block).is_some();
+        match self.table.get_entry(&key) {
+            None if self.quota.is_expired(&key) => WitnessState::Pruned,
+            None if !has_header && self.table.list_entries(block..=block).next().is_some() => {
+                WitnessState::Descheduled
+            }
+            Some(entry) if entry.choice.is_none() => WitnessState::Equivocated,
+            _ if is_header_other => WitnessState::HeaderMismatch,
+            None => WitnessState::AwaitingCommitment,
+            Some(_) if !has_header => WitnessState::AwaitingHeader,
+            Some(_) if body == BodyState::Stalled => WitnessState::Unavailable,
+            Some(_) => WitnessState::Downloading,
+        }
+    }
+
+    /// Like `get_state`, with what `set_body_held` has recorded.
+    pub(super) fn get_known_state(&self, block: BlockId) -> WitnessState {
+        let entry = self.chain.get_scheduled_key(block).and_then(|key| self.table.get_entry(&key));
+        let is_held = entry.is_some_and(|entry| entry.is_body_held());
+        self.get_state(block, if is_held { BodyState::Held } else { BodyState::Downloading })
+    }
+
+    /// It changes with headers, finality, the schedule and time, and no output reports that.
+    pub fn get_relevance(&self, commitment: &Commitment) -> Relevance {
+        self.chain.get_relevance(&commitment.into())
+    }
+
+    /// Returns true if the validator has supplied a header for `block` with the scheduled producer.
+    pub fn has_header(&self, block: BlockId) -> bool {
+        self.chain.get_scheduled_key(block).is_some_and(|key| self.chain.has_header(&key))
+    }
+
+    /// Returns when the header of `block` arrived.
+    pub fn get_header_time(&self, block: BlockId) -> Option<Timestamp> {
+        self.chain.get_header(block).map(|(_, added_at)| added_at)
+    }
+
+    /// Iterates over the headers from `first_height`, by ascending height.
+    pub fn list_headers(&self, first_height: u64) -> impl DoubleEndedIterator<Item = Header> {
+        let keys = self.chain.list_headers(Heights::new(first_height, u64::MAX));
+        keys.map(|CommitmentKey { height, block_hash, producer }| Header {
+            height,
+            block_hash,
+            producer,
+        })
+    }
+
+    /// Returns the height of the new header that arrived last. It decreases after a reorg.
+    pub fn get_header_height(&self) -> Option<u64> {
+        self.chain.get_header_height()
+    }
+
+    pub fn get_finalized_height(&self) -> Option<u64> {
+        self.chain.get_finalized_height()
+    }
+
+    pub fn get_schedule(&self) -> &Schedule {
+        self.chain.get_schedule()
+    }
+
+    pub fn get_witness_limits(&self) -> &WitnessLimits {
+        &self.witness_limits
+    }
+
+    /// Returns `None` once the node is ready.
+    pub fn get_waiting_for(&self) -> Option<WaitingFor> {
+        let has_schedule = !self.get_schedule().get_turns().is_empty();
+        let missing = if has_schedule { WaitingFor::Peers } else { WaitingFor::Schedule };
+        (!self.catch_up.is_ready()).then_some(missing)
+    }
+
+    /// Returns true if catch-up after the start has covered `height`. The highest heights come first.
+    pub fn is_caught_up(&self, height: u64) -> bool {
+        self.catch_up.is_ready() || self.catch_up.is_confirmed(height)
+    }
+
+    pub fn count_commitments(&self) -> usize {
+        self.table.count_entries()
+    }
+
+    pub fn list_evidence(&self, after_id: u64, count_max: usize) -> Vec<Evidence> {
+        self.evidence.list_items(after_id).take(count_max).cloned().collect()
+    }
+}

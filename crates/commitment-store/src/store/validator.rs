@@ -1,0 +1,236 @@
+//! The calls by which a validator or an operator changes the store.
+
+use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+use witness_primitives::Timestamp;
+
+use crate::heights::Heights;
+use crate::limits::BLOCKS_PER_HEIGHT_MAX;
+use crate::sync::CatchUp;
+use crate::*;
+
+impl CommitmentStore {
+    /// Merges `update` into the schedule. Returns the turns that stay in force against it, because
+    /// they have a higher version and another producer.
+    pub fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ScheduleError> {
+        let lowest_entry = self.table.list_entries(Heights::ALL.to_blocks()).next();
+        let retained_height = self
+            .get_first_retained_height()
+            .min(lowest_entry.map_or(u64::MAX, |(key, _)| key.height));
+        let merged = self.get_schedule().merge_update(update, retained_height)?;
+        let overriding_turns = merged.list_overriding_turns(update);
+        if merged != *self.get_schedule() {
+            self.persist_record(StoreRecord::Schedule(merged.clone()));
+            let previous = self.chain.replace_schedule(merged);
+            if let Some(heights) = self.get_schedule().find_changed_heights(&previous) {
+                self.apply_schedule_change(now, heights, &previous);
+            }
+        }
+        Ok(overriding_turns)
+    }
+
+    fn apply_schedule_change(&mut self, now: Timestamp, heights: Heights, previous: &Schedule) {
+        for key in self.table.list_keys(heights) {
+            let was_scheduled = previous.get_producer(key.height) == Some(key.producer);
+            if was_scheduled == self.chain.is_scheduled(&key) {
+                continue;
+            }
+            self.table.clear_digests();
+            if self.discard_tentative(key) {
+                self.catch_up.mark_dropped(Heights::from_height(key.height));
+            } else if let Some(id) = self.table.get_choice(&key).map(|choice| choice.id) {
+                let output = if was_scheduled { Output::Descheduled } else { Output::Rescheduled };
+                self.outputs.push_back(output(id));
+                self.outputs.extend(self.get_servable(&id).map(Output::Accepted));
+            }
+            self.outputs.push_back(Output::BlockChanged(key.get_block()));
+        }
+        for key in self.chain.list_headers(heights).collect::<Vec<_>>() {
+            if previous.get_producer(key.height) != self.get_schedule().get_producer(key.height) {
+                self.query_block(now, key);
+            }
+        }
+        self.reconcile_heights(now, heights);
+    }
+
+    /// A repeat has no effect.
+    pub fn add_header(&mut self, now: Timestamp, header: Header) {
+        if self.chain.add_header(now, header.into()) {
+            self.query_block(now, header.into());
+        }
+    }
+
+    /// Asks peers for the commitment that a header names, if it is missing.
+    fn query_block(&mut self, now: Timestamp, key: CommitmentKey) {
+        self.outputs.push_back(Output::BlockChanged(key.get_block()));
+        if self.table.get_entry(&key).is_some() || self.chain.is_finalized(key.height) {
+            return;
+        }
+        self.queries.add_block(now, key.get_block());
+        if self.catch_up.is_overfull(key.height) {
+            self.catch_up.start_round(Heights::from_height(key.height));
+        }
+        // The announcement may have been refused for its siblings, and is not sent again.
+        if self.table.list_siblings(&key).count() >= BLOCKS_PER_HEIGHT_MAX {
+            self.client.queue_pass(Heights::from_height(key.height));
+            self.send_requests(now);
+        }
+    }
+
+    /// A lower height is ignored.
+    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
+        if !self.chain.is_finalized(height) {
+            let heights = Heights::new(self.chain.get_open_heights().first, height);
+            self.table
+                .list_keys(heights)
+                .into_iter()
+                .for_each(|key| _ = self.discard_tentative(key));
+            self.replace_finalized_height(now, height, heights);
+        }
+    }
+
+    /// Lowers the finalized height after a rollback of the chain. The node catches up on the heights
+    /// that this opens, because it may have pruned their commitments. A higher height is ignored.
+    pub fn reset_finalized_height(&mut self, now: Timestamp, height: u64) {
+        if let Some(previous) = self.get_finalized_height().filter(|previous| height < *previous) {
+            let heights = Heights::new(height + 1, previous);
+            self.catch_up.start_round(heights);
+            self.replace_finalized_height(now, height, heights);
+            self.reconcile_heights(now, heights);
+        }
+    }
+
+    fn replace_finalized_height(&mut self, now: Timestamp, height: u64, changed: Heights) {
+        self.chain.set_finalized_height(height);
+        self.persist_record(StoreRecord::Finalized(height));
+        let headers =
+            self.chain.list_headers(changed).filter(|key| self.table.get_entry(key).is_none());
+        let keys = self.table.list_keys(changed).into_iter().chain(headers);
+        self.outputs.extend(keys.map(|key| Output::BlockChanged(key.get_block())));
+        self.catch_up.remove_marks_below(self.chain.get_open_heights());
+        self.prune_finalized(now);
+    }
+
+    /// Ends catch-up on the operator's command. If this node's disk is old or empty, it may then
+    /// choose differently than before. It needs a schedule.
+    pub fn force_readiness(&mut self) -> Result<(), WaitingFor> {
+        if self.get_waiting_for() == Some(WaitingFor::Schedule) {
+            return Err(WaitingFor::Schedule);
+        }
+        self.finalize_choices(CatchUp::end_round);
+        Ok(())
+    }
+
+    /// Chooses one side of an equivocation. If no known commitment matches `pin`, peers are asked.
+    ///
+    /// A choice can be replaced in one case: by the same root with another length, while its body
+    /// was never complete. A root matches bytes of one length only, so no other bytes are delivered.
+    pub fn pin_commitment(
+        &mut self,
+        now: Timestamp,
+        block: BlockId,
+        pin: Pin,
+    ) -> Result<(), PinError> {
+        let not_equivocated = PinError::NotEquivocated { state: self.get_known_state(block) };
+        let key = self.chain.get_scheduled_key(block).filter(|_| self.is_caught_up(block.height));
+        let key = key.ok_or(not_equivocated)?;
+        let entry = self.table.get_entry(&key).ok_or(not_equivocated)?;
+        if let Some(choice) = entry.choice {
+            let accepted_root = choice.announcement.commitment.witness_root;
+            if pin.matches_commitment(&choice.announcement.commitment) {
+                self.table.set_pin(key, None);
+                return Ok(());
+            }
+            let was_complete = choice.is_body_held || choice.was_available;
+            if accepted_root != pin.witness_root || was_complete || entry.conflict.is_none() {
+                return Err(PinError::OtherAccepted { accepted_root });
+            }
+        }
+        let proof = entry.conflict.as_ref().ok_or(not_equivocated)?.proof;
+        let sides = verify_equivocation(&proof, &self.chain_id).into_iter().flatten();
+        let is_match = |side: &VerifiedAnnouncement| {
+            pin.matches_commitment(&side.commitment) && self.has_valid_len(&side.commitment)
+        };
+        match sides.filter(is_match).collect::<Vec<_>>()[..] {
+            [side] => self.choose_pinned(side),
+            [first, second] => {
+                let [first_len, second_len] = [first, second].map(|it| it.commitment.witness_len);
+                return Err(PinError::AmbiguousLength { first_len, second_len });
+            }
+            _ => {
+                self.table.set_pin(key, Some(pin));
+                self.queries.add_block(now, block);
+                self.client.queue_pass(Heights::from_height(block.height));
+                self.send_requests(now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the result of executing a witness. A later verdict replaces an earlier one. The body
+    /// may have been evicted while the validator executed it.
+    pub fn submit_verdict(&mut self, block: BlockId, verdict: Verdict) -> Result<(), VerdictError> {
+        let choice =
+            self.chain.get_scheduled_key(block).and_then(|key| self.table.get_choice(&key));
+        let state = self.get_known_state(block);
+        let choice = choice.filter(|it| it.was_available || state == WitnessState::Available);
+        let commitment = *choice.ok_or(VerdictError { state })?.announcement;
+        let offense = Offense::InvalidWitness { commitment };
+        let earlier = self.evidence.list_items(0).find(|item| item.offense == offense);
+        match (verdict, earlier.map(|item| item.id)) {
+            (Verdict::Invalid, None) => {
+                self.record_evidence(commitment.commitment.producer, offense)
+            }
+            (Verdict::Valid | Verdict::Error, Some(id)) => {
+                self.evidence.remove_item(id, &mut self.outputs)
+            }
+            (Verdict::Invalid, Some(_)) | (Verdict::Valid | Verdict::Error, None) => {}
+        }
+        Ok(())
+    }
+
+    /// Returns who must sign `block`, and what it has signed. Call it before the upload and again
+    /// before signing.
+    pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
+        let height = block.height;
+        if !self.catch_up.is_confirmed(height) {
+            return Err(PublishError::NotReady);
+        }
+        if let Some(finalized_height) = self.get_finalized_height().filter(|it| height <= *it) {
+            return Err(PublishError::Finalized { height, finalized_height });
+        }
+        let key =
+            self.chain.get_scheduled_key(block).ok_or(PublishError::Unscheduled { height })?;
+        let limit = self.retention.get_count_max();
+        let existing = match self.table.get_entry(&key) {
+            Some(entry) => Some(entry.choice.ok_or(PublishError::Equivocated)?.announcement),
+            None if self.exceeds_sibling_limit(&key) => {
+                return Err(PublishError::TooManyBlocks { height, limit: BLOCKS_PER_HEIGHT_MAX });
+            }
+            None if self.table.count_entries() >= limit || self.quota.is_expired(&key) => {
+                return Err(PublishError::StoreFull { limit });
+            }
+            None => None,
+        };
+        Ok(PublishTarget { producer: key.producer, existing })
+    }
+
+    /// Records what this node's producer has signed, also before readiness. A new commitment causes
+    /// [`Output::Reserved`]. Returns `None` if the key has another choice or an unresolved conflict.
+    pub fn add_own_announcement(
+        &mut self,
+        now: Timestamp,
+        announcement: VerifiedAnnouncement,
+    ) -> Option<CommitmentId> {
+        let key = CommitmentKey::from(&announcement.commitment);
+        if self.table.get_entry(&key).is_none() {
+            self.make_room(now);
+            self.add_choice(announcement, None, true, true);
+        }
+        let choice = self.table.get_choice(&key)?;
+        (choice.announcement.commitment == announcement.commitment).then_some(choice.id)
+    }
+}

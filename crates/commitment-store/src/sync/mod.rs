@@ -1,0 +1,32 @@
+//! Reconciliation of commitments between peers.
+//!
+//! A node asks its peers on connect, after a change of the schedule or the witness limit, and for a
+//! header that has no commitment. A *pass* covers a range of heights from the highest down, one
+//! request at a time. Each request carries digests of what the node has, so peers that agree
+//! exchange two small frames. Both ends limit the traffic by delaying their own next frame.
+
+mod catch_up;
+mod client;
+mod queries;
+mod server;
+
+pub(crate) use catch_up::CatchUp;
+pub(crate) use client::SyncClient;
+pub(crate) use queries::Queries;
+pub(crate) use server::SyncServer;
+
+use witness_commitment::Announcement;
+use witness_primitives::TokenBucket;
+
+use crate::limits::{SYNC_READ_BURST_BYTES, SYNC_READ_BYTES_PER_S};
+
+type ReadBudget = TokenBucket<SYNC_READ_BURST_BYTES, SYNC_READ_BYTES_PER_S>;
+
+/// What budgets charge for a frame without its lists, for one announcement, and for one digest.
+const FRAME_COST: u64 = 80;
+const ANNOUNCEMENT_COST: u64 = Announcement::ENCODED_LEN as u64 + 3;
+const DIGEST_COST: u64 = 32;
+
+fn count_signatures(reply: &witness_wire::SyncReply) -> usize {
+    reply.announcements.len() + 2 * reply.equivocations.len()
+}

@@ -1,0 +1,193 @@
+//! The choice and the proof of equivocation for each key, and their digests for reconciliation.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
+use witness_wire::{BUCKET_HEIGHT_COUNT, BucketDigest};
+
+use crate::chain::Chain;
+use crate::heights::Heights;
+use crate::{BlockId, CommitmentKey, Equivocation, Pin};
+
+const DIGEST_CONTEXT: &str = "witness-relay sync bucket v1";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Acceptance {
+    /// Catch-up has not covered the height. A conflict discards the choice.
+    Tentative,
+    /// Final, and being written to disk.
+    Reserved,
+    Accepted,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Choice {
+    pub id: CommitmentId,
+    pub announcement: VerifiedAnnouncement,
+    pub acceptance: Acceptance,
+    pub is_body_held: bool,
+    /// The body was removed at a time when the validator could have read it.
+    pub was_available: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Conflict {
+    pub proof: Equivocation,
+    /// The validator's pin, while no known commitment matches it.
+    pub pin: Option<Pin>,
+}
+
+/// Has a choice, a conflict, or both.
+#[derive(Debug, Default)]
+pub(crate) struct Entry {
+    pub choice: Option<Choice>,
+    pub conflict: Option<Box<Conflict>>,
+}
+
+impl Entry {
+    pub fn get_pin(&self) -> Option<Pin> {
+        self.conflict.as_ref()?.pin
+    }
+
+    pub fn is_body_held(&self) -> bool {
+        self.choice.is_some_and(|choice| choice.is_body_held)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Table {
+    /// Boxed, because a B-tree that is filled in order leaves half of its slots empty.
+    entries: BTreeMap<CommitmentKey, Box<Entry>>,
+    keys: BTreeMap<CommitmentId, CommitmentKey>,
+    /// The digests of whole buckets, by index.
+    digest_cache: BTreeMap<u64, [u8; 24]>,
+}
+
+impl Table {
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_entry(&self, key: &CommitmentKey) -> Option<&Entry> {
+        self.entries.get(key).map(AsRef::as_ref)
+    }
+
+    pub fn get_choice(&self, key: &CommitmentKey) -> Option<&Choice> {
+        self.entries.get(key)?.choice.as_ref()
+    }
+
+    pub fn get_choice_mut(&mut self, key: &CommitmentKey) -> Option<&mut Choice> {
+        self.entries.get_mut(key)?.choice.as_mut()
+    }
+
+    pub fn find_key(&self, id: &CommitmentId) -> Option<CommitmentKey> {
+        self.keys.get(id).copied()
+    }
+
+    /// `blocks` must not be empty.
+    pub fn list_entries(
+        &self,
+        blocks: RangeInclusive<BlockId>,
+    ) -> impl DoubleEndedIterator<Item = (CommitmentKey, &Entry)> {
+        let first = CommitmentKey::new(*blocks.start(), PublicKey([0; 32]));
+        let last = CommitmentKey::new(*blocks.end(), PublicKey([u8::MAX; 32]));
+        self.entries.range(first..=last).map(|(key, entry)| (*key, entry.as_ref()))
+    }
+
+    pub fn list_keys(&self, heights: Heights) -> Vec<CommitmentKey> {
+        self.list_entries(heights.to_blocks()).map(|(key, _)| key).collect()
+    }
+
+    /// Iterates over the entries of the signer of `key` at its height.
+    pub fn list_siblings(&self, key: &CommitmentKey) -> impl Iterator<Item = &Entry> {
+        (self.list_entries(Heights::from_height(key.height).to_blocks()))
+            .filter(|(sibling, _)| sibling.producer == key.producer)
+            .map(|(_, entry)| entry)
+    }
+
+    fn edit_entry(&mut self, key: CommitmentKey) -> &mut Entry {
+        self.digest_cache.remove(&(key.height / BUCKET_HEIGHT_COUNT));
+        self.entries.entry(key).or_default()
+    }
+
+    /// The key must have no choice.
+    pub fn insert_choice(
+        &mut self,
+        announcement: VerifiedAnnouncement,
+        acceptance: Acceptance,
+    ) -> CommitmentId {
+        let (id, key) = (announcement.commitment.compute_id(), (&announcement.commitment).into());
+        let choice =
+            Choice { id, announcement, acceptance, is_body_held: false, was_available: false };
+        let previous = self.edit_entry(key).choice.replace(choice);
+        assert!(previous.is_none(), "commitment {id} replaces a choice");
+        self.keys.insert(id, key);
+        self.set_pin(key, None);
+        id
+    }
+
+    /// Removes the choice of a key that has a conflict.
+    pub fn remove_choice(&mut self, key: CommitmentKey) -> Option<CommitmentId> {
+        let id = self.edit_entry(key).choice.take()?.id;
+        self.keys.remove(&id);
+        Some(id)
+    }
+
+    pub fn insert_proof(&mut self, proof: Equivocation) {
+        self.edit_entry((&proof).into()).conflict = Some(Box::new(Conflict { proof, pin: None }));
+    }
+
+    pub fn set_pin(&mut self, key: CommitmentKey, pin: Option<Pin>) {
+        self.edit_entry(key).conflict.iter_mut().for_each(|conflict| conflict.pin = pin);
+    }
+
+    /// Returns the ID of the entry's choice.
+    pub fn remove_entry(&mut self, key: CommitmentKey) -> Option<CommitmentId> {
+        let id = self.remove_choice(key);
+        self.entries.remove(&key);
+        id
+    }
+
+    /// Digests cover scheduled signers only, so a new schedule makes them obsolete.
+    pub fn clear_digests(&mut self) {
+        self.digest_cache.clear();
+    }
+
+    /// Returns the digest of the highest bucket with an entry in `blocks`, and the part of `blocks`
+    /// that it covers.
+    pub fn compute_last_digest(
+        &mut self,
+        chain: &Chain,
+        blocks: RangeInclusive<BlockId>,
+    ) -> Option<(BucketDigest, RangeInclusive<BlockId>)> {
+        let index = self.list_entries(blocks.clone()).next_back()?.0.height / BUCKET_HEIGHT_COUNT;
+        let first_height = index * BUCKET_HEIGHT_COUNT;
+        let bucket =
+            Heights::new(first_height, first_height + (BUCKET_HEIGHT_COUNT - 1)).to_blocks();
+        let covered = *bucket.start().max(blocks.start())..=*bucket.end().min(blocks.end());
+        let cached = self.digest_cache.get(&index).copied().filter(|_| covered == bucket);
+        let digest = cached.unwrap_or_else(|| self.hash_entries(chain, covered.clone()));
+        if covered == bucket {
+            self.digest_cache.insert(index, digest);
+        }
+        Some((BucketDigest { index, digest }, covered))
+    }
+
+    /// Nodes that both have a proof agree, whichever side each has chosen, unless one needs the
+    /// other's choice for a pin.
+    fn hash_entries(&self, chain: &Chain, blocks: RangeInclusive<BlockId>) -> [u8; 24] {
+        let mut hasher = blake3::Hasher::new_derive_key(DIGEST_CONTEXT);
+        for (key, entry) in self.list_entries(blocks).filter(|(key, _)| chain.is_scheduled(key)) {
+            match (&entry.conflict, &entry.choice) {
+                (None, Some(choice)) => hasher.update(&[0]).update(&choice.id.digest),
+                _ => (hasher.update(&[1 + u8::from(entry.get_pin().is_some())]))
+                    .update(&key.height.to_be_bytes())
+                    .update(&key.block_hash.0),
+            };
+        }
+        let mut digest = [0; 24];
+        hasher.finalize_xof().fill(&mut digest);
+        digest
+    }
+}
