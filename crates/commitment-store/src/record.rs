@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
 
-use crate::{BlockId, Equivocation, Evidence, Header, Schedule};
+use crate::{BlockId, Equivocation, Evidence, Header, Pin, Schedule};
 
 /// Two commitments conflict if they have the same key and differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,7 +50,12 @@ pub enum StoreRecord {
     /// This node's choice for the key. Answer with `CommitmentStore::handle_persisted`.
     Commitment(Announcement),
     Equivocation(Equivocation),
-    /// Removes the commitment and the equivocation with this key.
+    /// The validator's latest pin, if no known commitment matched it or it replaces such a pin.
+    Pin {
+        key: CommitmentKey,
+        pin: Pin,
+    },
+    /// Removes the commitment, the equivocation and the pin with this key.
     Prune(CommitmentKey),
     Schedule(Schedule),
     /// Replaces the finalized height, also by a lower one.
@@ -72,6 +77,7 @@ pub enum StoreRecord {
 pub struct Restored {
     pub commitments: BTreeMap<CommitmentKey, Announcement>,
     pub equivocations: BTreeMap<CommitmentKey, Equivocation>,
+    pub pins: BTreeMap<CommitmentKey, Pin>,
     pub schedule: Schedule,
     pub finalized_height: Option<u64>,
     pub evidence: BTreeMap<u64, Evidence>,
@@ -88,7 +94,11 @@ impl Restored {
             StoreRecord::Equivocation(proof) => {
                 self.equivocations.insert((&proof).into(), proof);
             }
+            StoreRecord::Pin { key, pin } => {
+                self.pins.insert(key, pin);
+            }
             StoreRecord::Prune(key) => {
+                self.pins.remove(&key);
                 self.commitments.remove(&key);
                 self.equivocations.remove(&key);
             }

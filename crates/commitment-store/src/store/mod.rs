@@ -59,6 +59,15 @@ impl CommitmentStore {
         let proofs = restored.equivocations.into_values();
         (proofs.filter(|proof| verify_equivocation(proof, &chain_id).is_ok()))
             .for_each(|proof| table.insert_proof(proof));
+        let mut queries = Queries::default();
+        for (key, pin) in restored.pins {
+            let choice = table.get_choice(&key).map(|choice| choice.announcement.commitment);
+            let is_open = choice.is_none_or(|commitment| !pin.matches_commitment(&commitment));
+            if is_open && table.get_entry(&key).is_some() {
+                table.set_pin(key, Some(pin));
+                queries.add_block(now, key.get_block());
+            }
+        }
         for (producer, height) in restored.expired_heights {
             quota.expire_heights(producer, height);
         }
@@ -74,7 +83,7 @@ impl CommitmentStore {
             catch_up: CatchUp::new(now, private_peers),
             client: SyncClient::default(),
             server: SyncServer::default(),
-            queries: Queries::default(),
+            queries,
             evidence: EvidenceLog::new(
                 chain_id.clone(),
                 restored.evidence,

@@ -138,10 +138,13 @@ impl CommitmentStore {
         let key = self.chain.get_scheduled_key(block).filter(|_| self.is_caught_up(block.height));
         let key = key.ok_or(not_equivocated)?;
         let entry = self.table.get_entry(&key).ok_or(not_equivocated)?;
+        let had_pin = entry.get_pin().is_some();
         if let Some(choice) = entry.choice {
             let accepted_root = choice.announcement.commitment.witness_root;
             if pin.matches_commitment(&choice.announcement.commitment) {
                 self.table.set_pin(key, None);
+                self.outputs
+                    .extend(had_pin.then_some(Output::Persist(StoreRecord::Pin { key, pin })));
                 return Ok(());
             }
             let was_complete = choice.is_body_held || choice.was_available;
@@ -155,13 +158,18 @@ impl CommitmentStore {
             pin.matches_commitment(&side.commitment) && self.has_valid_len(&side.commitment)
         };
         match sides.filter(is_match).collect::<Vec<_>>()[..] {
-            [side] => self.choose_pinned(side),
+            [side] => {
+                self.outputs
+                    .extend(had_pin.then_some(Output::Persist(StoreRecord::Pin { key, pin })));
+                self.choose_pinned(side);
+            }
             [first, second] => {
                 let [first_len, second_len] = [first, second].map(|it| it.commitment.witness_len);
                 return Err(PinError::AmbiguousLength { first_len, second_len });
             }
             _ => {
                 self.table.set_pin(key, Some(pin));
+                self.persist_record(StoreRecord::Pin { key, pin });
                 self.queries.add_block(now, block);
                 self.client.queue_pass(Heights::from_height(block.height));
                 self.send_requests(now);
