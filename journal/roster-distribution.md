@@ -1,0 +1,46 @@
+# Spreading rosters and addresses
+
+## Problem
+
+Every join, key rotation or address change needed all operators to apply one unsigned file. The code is in
+`crates/roster-exchange`, behind the wire extension `roster`.
+
+## Rosters
+
+| Option | Outcome |
+|---|---|
+| Flood each roster in frames | Rejected unbuilt: 1,000 nodes are 170 KB, on 55 connections a node, and a node that was offline misses it |
+| Carry it as a witness | Rejected unbuilt: a joining node has no schedule, and the commitment store would need a second kind of signer |
+| Offer the hash, download, then verify | Rejected unbuilt: a false offer costs a download of a length that the peer chose |
+| Sign (version, length, hash), put the signatures in the offer, and download from one peer | Kept: a false offer costs one signature check per authority, and at most one offer is checked every 50 ms |
+
+The signed content is the roster's compact JSON without its signatures, so the order of keys, comments and line ends in an
+operator's file do not matter. A node offers all of its rosters, and a node that was offline takes the oldest that it lacks
+first. It thereby ends with the same previous roster as its peers, and admits the same identities.
+
+Pages overtake chunks, so serving has one budget of 1 MiB/s. A queue in arrival order would let 200 peers that repeat
+requests hold an honest page for 10 s, beyond the 3 s timeout; the identity that has got the fewest pages goes first.
+
+The default threshold is a majority of the authorities. With 1 as the default, adding a standby key would double the
+exposure without anybody choosing that.
+
+A joining node may have only an old roster that omits it. It dials that roster's nodes in turn. They refuse it until they
+have the new roster, and then supply it.
+
+## Addresses
+
+| Question | Rejected | Kept |
+|---|---|---|
+| Which of two announcements is newer | a wall clock, which steps; a stored counter, which an empty disk loses | a node learns its own announcement back from its peers, and signs the next sequence number if it is outdated |
+| Announcement or roster | the roster's version, with which every new roster would undo all announcements | an announcement names the listed address that it replaces, and ends when a roster lists another |
+| Nodes that were offline | a request per unreachable peer | a digest in each status; if it differs, the table is sent at 4 items a second after a burst of 64 |
+
+Announcements are not stored. That fails only if every address in a node's roster is stale and no peer dials it.
+
+## Observers
+
+An observer's identity costs nothing, so a budget per identity bounds nothing by itself. Observers have slots of their own,
+no push credit, and one shared budget of admissions: a burst of 256, then one a second. With all slots taken, a new observer
+replaces only one that floods or has offended. Random eviction was rejected unbuilt, because one host with fresh identities
+would then disconnect every honest observer in turn. The cost is that quiet hostile observers can hold all slots of a relay;
+a consumer that must be served belongs in `private_peers`.
