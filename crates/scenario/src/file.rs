@@ -173,6 +173,10 @@ pub struct GroupSection {
     pub claimed_uplink_mbit: Option<f64>,
     /// Divides every CPU cost. Omitted: 1, the reference host.
     pub cpu_speed: Option<f64>,
+    /// Omitted: 2.
+    pub core_count: Option<u64>,
+    /// Whether the host's packets pass through a tunnel process that uses its cores.
+    pub tunnel: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -82,6 +82,7 @@ fn validate_groups(scenario: &Scenario) -> Result<(), ScenarioError> {
         ] {
             rate.map(|mbit| check_rate(&key(name), mbit)).transpose()?;
         }
+        group.core_count.map(|it| check_range(&key("core_count"), it, 1, 1024)).transpose()?;
         group.cpu_speed.map(|it| check_range(&key("cpu_speed"), it, 0.01, 100.0)).transpose()?;
     }
     check_range("total node_count of groups", scenario.get_node_count(), 2, NODE_COUNT_MAX)?;

@@ -52,29 +52,65 @@ pub const BBR_RESTART_INTERVAL: Nanos = SECOND;
 pub const MESH_BBR_RTT_MIN: Nanos = MILLISECOND;
 pub const MESH_BBR_RESTART_INTERVAL: Nanos = 100 * MILLISECOND;
 
-// CPU. Costs per byte are in nanoseconds of one core. The costs of messages, bytes, API transfers
-// and an fsync are from profiles of 65 virtual machines (`journal/daemon-cpu.md`).
+// The daemon's event loop.
 
-/// One core runs the daemon's event loop with all peer traffic; API calls use all of them.
-pub const CORE_COUNT: u64 = 2;
-/// A system call, a task wake-up and the protocol core's work, for each message sent or received.
-pub const MESSAGE_CPU: Nanos = 25 * MICROSECOND;
-/// AES-GCM, the copy to the kernel and TCP output.
+/// The most that one connection reads in a round, and the same after a pause. It then doubles.
+pub const READ_BYTES_MAX: u64 = 256 << 10;
+pub const READ_BYTES_AFTER_PAUSE: u64 = 16 << 10;
+/// The frames of one round share a write call up to this length.
+pub const WRITE_BYTES_MAX: u64 = 192 << 10;
+/// The pool of chunk buffers touches this much memory ahead of need, one slab at a time, once no
+/// chunk has arrived for the interval.
+pub const POOL_RESERVE_BYTES: u64 = 64 << 20;
+pub const POOL_SLAB_BYTES: u64 = 2 << 20;
+pub const POOL_QUIET_INTERVAL: Nanos = 150 * MILLISECOND;
+
+// CPU costs on the reference host, in nanoseconds of one core. They are from profiles of virtual
+// machines (`journal/host-model.md`).
+
+pub const DEFAULT_CORE_COUNT: u64 = 2;
+/// The start of a round after the event loop has slept: the scheduler, `epoll_wait` and cold caches.
+pub const WAKEUP_CPU: Nanos = 25 * MICROSECOND;
+/// The start of a round that follows another.
+pub const ROUND_CPU: Nanos = 3 * MICROSECOND;
+/// How long a thread that wakes waits for the time slice of another to end.
+pub const CORE_WAIT_MAX: Nanos = 1500 * MICROSECOND;
+pub const READ_CALL_CPU: Nanos = 8 * MICROSECOND;
+pub const WRITE_CALL_CPU: Nanos = 15 * MICROSECOND;
+/// The codec and the protocol core, for each frame sent or received.
+pub const FRAME_CPU: Nanos = 6 * MICROSECOND;
+/// AES-GCM and the copies into the kernel.
 pub const SEND_CPU_PER_BYTE: f64 = 0.35;
-/// TCP input, the copy from the kernel, AES-GCM and BLAKE3.
+/// The copies from the kernel, AES-GCM and BLAKE3.
 pub const RECEIVE_CPU_PER_BYTE: f64 = 0.55;
+/// Page faults in a virtual machine: 3.6 ms for each MiB.
+pub const FIRST_TOUCH_CPU_PER_BYTE: f64 = 3.4;
+/// The relay's and the client's side of a read of a witness.
+pub const API_READ_CPU_PER_BYTE: f64 = 0.42;
+pub const CLIENT_READ_CPU_PER_BYTE: f64 = 0.55;
+/// Each side of a publish call, hashing included.
+pub const PUBLISH_CPU_PER_BYTE: f64 = 0.45;
+pub const DISK_WRITE_CPU_PER_BYTE: f64 = 0.1;
+/// Hashing a stored body again.
+pub const DISK_READ_CPU_PER_BYTE: f64 = 0.3;
+
+/// What a burst costs outside the relay, at each end, with its acknowledgment.
+#[derive(Clone, Copy)]
+pub struct PacketCost {
+    pub per_burst: Nanos,
+    pub per_byte: f64,
+}
+
+/// A network card with segmentation offload. This is an estimate.
+pub const KERNEL_CPU: PacketCost = PacketCost { per_burst: 3 * MICROSECOND, per_byte: 0.15 };
+/// A process that encrypts and forwards every packet.
+pub const TUNNEL_CPU: PacketCost = PacketCost { per_burst: 30 * MICROSECOND, per_byte: 3.3 };
 /// A key exchange or a signature, for each handshake message.
 pub const HANDSHAKE_CPU: Nanos = 100 * MICROSECOND;
 /// The resolution of tokio's timers.
 pub const TIMER_RESOLUTION: Nanos = MILLISECOND;
-
-// The validator API, over loopback. Costs per byte are elapsed nanoseconds.
-
+/// One call of the validator API, over loopback.
 pub const API_CALL_LATENCY: Nanos = 200 * MICROSECOND;
-/// The upload and its parallel hashing: 28 ms for 60 MiB.
-pub const PUBLISH_TIME_PER_BYTE: f64 = 0.45;
-/// The validator's read: 26 ms for 60 MiB.
-pub const READ_TIME_PER_BYTE: f64 = 0.42;
 
 // Disk. Costs per byte are elapsed nanoseconds.
 

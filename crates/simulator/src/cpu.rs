@@ -1,34 +1,207 @@
-//! The processor of one node.
+//! The cores of one host, and the threads that share them.
+//!
+//! Each thread works off its tasks in FIFO order. While more threads have work than there are cores,
+//! all of them slow down equally. The state advances only when it is used, so it needs no events.
 
+use witness_commitment::CHUNK_LEN;
+use witness_scenario::GroupSection;
+
+use crate::calibration::{
+    API_READ_CPU_PER_BYTE, CLIENT_READ_CPU_PER_BYTE, CORE_WAIT_MAX, DEFAULT_CORE_COUNT,
+    DISK_WRITE_CPU_PER_BYTE, FRAME_CPU, KERNEL_CPU, PacketCost, READ_CALL_CPU,
+    RECEIVE_CPU_PER_BYTE, ROUND_CPU, SEND_CPU_PER_BYTE, TUNNEL_CPU, WAKEUP_CPU, WRITE_CALL_CPU,
+};
 use crate::time::Nanos;
 
-/// The daemon's event loop: one thread that handles all peer traffic in FIFO order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Thread {
+    /// The relay's thread for all peer traffic.
+    EventLoop,
+    /// The relay's side of a publish call, and of the validator's read of a witness in memory.
+    Api,
+    /// The relay's other work: other reads, the disk, and touching memory ahead of need.
+    Background,
+    /// The kernel, or the tunnel, for arriving packets.
+    Ingress,
+    Egress,
+    /// The client's side of [`Self::Api`].
+    Validator,
+    /// The client's side of the reads of [`Self::Background`].
+    Readers,
+}
+
+const THREAD_COUNT: usize = Thread::Readers as usize + 1;
+
+/// Names the end of some work in its thread's queue.
+#[derive(Clone, Copy)]
+pub struct Task {
+    thread: Thread,
+    /// The thread's total work up to and including this task.
+    end_offset: Nanos,
+}
+
 pub struct Cpu {
-    speed: f64,
-    idle_at: Nanos,
-    /// The sum of all charged costs.
-    pub busy_time: Nanos,
+    core_count: u64,
+    /// Converts the costs of the reference host to this one.
+    cost_factor: f64,
+    packet_cost: PacketCost,
+    /// The unfinished work of each thread at `updated_at`.
+    backlogs: [Nanos; THREAD_COUNT],
+    /// All work that each thread has been given.
+    totals: [Nanos; THREAD_COUNT],
+    updated_at: Nanos,
 }
 
 impl Cpu {
-    pub fn new(speed: f64) -> Self {
-        Self { speed, idle_at: 0, busy_time: 0 }
+    pub fn new(host: &GroupSection) -> Self {
+        Self {
+            core_count: host.core_count.unwrap_or(DEFAULT_CORE_COUNT),
+            cost_factor: host.cpu_speed.unwrap_or(1.0).recip(),
+            packet_cost: if host.tunnel == Some(true) { TUNNEL_CPU } else { KERNEL_CPU },
+            backlogs: [0; THREAD_COUNT],
+            totals: [0; THREAD_COUNT],
+            updated_at: 0,
+        }
     }
 
-    /// Charges a task that starts at `now` and takes `cost`. Returns when it completes.
-    pub fn charge_task(&mut self, now: Nanos, cost: Nanos) -> Nanos {
-        let cost = (cost as f64 / self.speed) as Nanos;
-        self.busy_time += cost;
-        self.idle_at = self.idle_at.max(now) + cost;
-        self.idle_at
+    /// Returns the CPU time that the threads of the relay process have been charged.
+    pub fn get_relay_time(&self) -> Nanos {
+        let threads = [Thread::EventLoop, Thread::Api, Thread::Background];
+        threads.into_iter().map(|thread| self.totals[thread as usize]).sum()
     }
 
-    /// Records a task of another thread, whose duration the caller models.
-    pub fn record_background_task(&mut self, cost: Nanos) {
-        self.busy_time += cost;
+    /// Returns what the kernel needs, on the reference host, to send or receive a burst of `len` bytes.
+    pub fn compute_burst_cost(&self, len: u32) -> Nanos {
+        self.packet_cost.per_burst + compute_byte_cost(len.into(), self.packet_cost.per_byte)
+    }
+
+    /// Returns the least time in which the cores can receive, forward once, deliver and store
+    /// `witness_len` bytes, and do `other_cost` more: without control messages or wake-ups.
+    pub fn compute_floor(&self, witness_len: u64, other_cost: Nanos) -> Nanos {
+        let frame_cost = FRAME_CPU + self.compute_burst_cost(CHUNK_LEN as u32);
+        let chunk_cost = READ_CALL_CPU + WRITE_CALL_CPU + 2 * frame_cost;
+        let nanos_per_byte = RECEIVE_CPU_PER_BYTE
+            + SEND_CPU_PER_BYTE
+            + API_READ_CPU_PER_BYTE
+            + CLIENT_READ_CPU_PER_BYTE
+            + DISK_WRITE_CPU_PER_BYTE;
+        let cost = witness_len.div_ceil(CHUNK_LEN as u64) * chunk_cost
+            + compute_byte_cost(witness_len, nanos_per_byte);
+        self.scale_cost(cost + other_cost) / self.core_count
+    }
+
+    /// Gives `thread` work that takes `cost` on the reference host.
+    pub fn queue_task(&mut self, now: Nanos, thread: Thread, cost: Nanos) -> Task {
+        self.advance_to(now);
+        let cost = self.scale_cost(cost);
+        self.backlogs[thread as usize] += cost;
+        self.totals[thread as usize] += cost;
+        Task { thread, end_offset: self.totals[thread as usize] }
+    }
+
+    /// Queues a short task, and returns when it ends if the same threads keep running until then.
+    pub fn run_task(&mut self, now: Nanos, thread: Thread, cost: Nanos) -> Nanos {
+        self.queue_task(now, thread, cost);
+        self.estimate_idle_time(now, thread)
+    }
+
+    /// Returns when `thread` runs out of work, if the same threads keep running until then.
+    pub fn estimate_idle_time(&mut self, now: Nanos, thread: Thread) -> Nanos {
+        self.advance_to(now);
+        let (backlog, busy_count) = (self.backlogs[thread as usize], self.count_busy_threads());
+        now + if busy_count > self.core_count {
+            backlog * busy_count / self.core_count
+        } else {
+            backlog
+        }
+    }
+
+    /// Returns a lower bound on the end of `task`: `now` if it has ended. Ask again at that time.
+    pub fn find_earliest_end(&mut self, now: Nanos, task: Task) -> Nanos {
+        self.advance_to(now);
+        let later_work = self.totals[task.thread as usize] - task.end_offset;
+        now + self.backlogs[task.thread as usize].saturating_sub(later_work)
+    }
+
+    /// Charges the start of the event loop's next round, and returns when the round can start. A
+    /// loop that was asleep waits while other threads occupy every core.
+    pub fn request_round(&mut self, now: Nanos) -> Nanos {
+        self.advance_to(now);
+        let (start, cost) = if self.backlogs[Thread::EventLoop as usize] > 0 {
+            (self.estimate_idle_time(now, Thread::EventLoop), ROUND_CPU)
+        } else if self.count_busy_threads() >= self.core_count {
+            (now + self.find_least_backlog().min(CORE_WAIT_MAX), WAKEUP_CPU)
+        } else {
+            (now, WAKEUP_CPU)
+        };
+        self.queue_task(now, Thread::EventLoop, cost);
+        start
+    }
+
+    fn scale_cost(&self, cost: Nanos) -> Nanos {
+        (cost as f64 * self.cost_factor) as Nanos
+    }
+
+    fn count_busy_threads(&self) -> u64 {
+        self.backlogs.iter().map(|&backlog| u64::from(backlog > 0)).sum()
+    }
+
+    fn find_least_backlog(&self) -> Nanos {
+        self.backlogs.into_iter().filter(|&backlog| backlog > 0).min().unwrap_or(0)
+    }
+
+    fn advance_to(&mut self, now: Nanos) {
+        while self.updated_at < now {
+            let (duration, busy_count) = (now - self.updated_at, self.count_busy_threads());
+            let mut work = duration;
+            self.updated_at = now;
+            if busy_count > self.core_count {
+                // The rate holds until the first thread runs out of work.
+                let available_work = duration * self.core_count / busy_count;
+                work = available_work.min(self.find_least_backlog());
+                self.updated_at -= (available_work - work) * busy_count / self.core_count;
+            }
+            self.backlogs = self.backlogs.map(|backlog| backlog.saturating_sub(work));
+        }
     }
 }
 
 pub fn compute_byte_cost(byte_count: u64, nanos_per_byte: f64) -> Nanos {
     (byte_count as f64 * nanos_per_byte) as Nanos
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::MILLISECOND;
+
+    /// Queues the tasks at time 0, and returns when each ends. They must end in the given order.
+    fn measure_ends_ms(core_count: u64, cpu_speed: f64, tasks: &[(Thread, u64)]) -> Vec<u64> {
+        let (core_count, cpu_speed) = (Some(core_count), Some(cpu_speed));
+        let mut cpu = Cpu::new(&GroupSection { core_count, cpu_speed, ..GroupSection::default() });
+        let tasks: Vec<_> = (tasks.iter())
+            .map(|&(thread, cost_ms)| cpu.queue_task(0, thread, cost_ms * MILLISECOND))
+            .collect();
+        let mut now = 0;
+        let wait_for_task = |task| {
+            while cpu.find_earliest_end(now, task) > now + 10 {
+                now = cpu.find_earliest_end(now, task);
+            }
+            (now + MILLISECOND / 2) / MILLISECOND
+        };
+        tasks.into_iter().map(wait_for_task).collect()
+    }
+
+    #[test]
+    fn threads_share_the_cores_equally() {
+        let tasks = [(Thread::EventLoop, 10), (Thread::Api, 20), (Thread::Ingress, 40)];
+        assert_eq!(measure_ends_ms(1, 1.0, &tasks), [30, 50, 70]);
+        assert_eq!(measure_ends_ms(2, 1.0, &tasks), [15, 25, 45]);
+        assert_eq!(measure_ends_ms(3, 0.5, &tasks), [20, 40, 80]);
+    }
+
+    #[test]
+    fn one_thread_uses_one_core_in_fifo_order() {
+        assert_eq!(measure_ends_ms(2, 1.0, &[(Thread::Api, 10), (Thread::Api, 5)]), [10, 15]);
+    }
 }

@@ -26,6 +26,8 @@ pub enum Family {
     Sustained,
     /// More bytes than the links carry, and then small witnesses.
     LinkOverload,
+    /// More bytes than slow hosts with one core can process, and then small witnesses.
+    CpuOverload,
     /// The reference network with links of 10 Gbit/s.
     TenGigabit,
 }
@@ -42,7 +44,7 @@ impl Family {
 
     /// Whether the offered load exceeds the capacity, so that goodput is judged and latency is not.
     pub fn is_overloaded(self) -> bool {
-        self == Self::LinkOverload
+        matches!(self, Self::LinkOverload | Self::CpuOverload)
     }
 
     /// Returns the latency target of a block, from its floor without and with framing.
@@ -56,7 +58,7 @@ impl Family {
             Self::Mesh => 1500.0,
             Self::Sustained => 1100.0,
             Self::TenGigabit => 260.0,
-            Self::LinkOverload => return None,
+            Self::LinkOverload | Self::CpuOverload => return None,
         };
         let is_near_floor = framed_floor_ms >= NEAR_FLOOR_SHARE * target_ms;
         Some(if is_near_floor { NEAR_FLOOR_FACTOR * framed_floor_ms } else { target_ms })

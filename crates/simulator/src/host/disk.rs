@@ -10,10 +10,10 @@ use witness_scenario::{Effect, Fault};
 
 use super::{Context, Host, RelayEvent};
 use crate::calibration::{
-    DISK_READ_TIME_PER_BYTE, DISK_WRITE_TIME_PER_BYTE, FSYNC_LATENCY, PERSIST_RETRY_INTERVAL,
-    STORE_DAMAGE_PROBABILITY,
+    DISK_READ_CPU_PER_BYTE, DISK_READ_TIME_PER_BYTE, DISK_WRITE_CPU_PER_BYTE,
+    DISK_WRITE_TIME_PER_BYTE, FSYNC_LATENCY, PERSIST_RETRY_INTERVAL, STORE_DAMAGE_PROBABILITY,
 };
-use crate::cpu::compute_byte_cost;
+use crate::cpu::{Thread, compute_byte_cost};
 use crate::setup::Setup;
 use crate::symbolic::{Chunk, SymbolicChunks};
 use crate::time::Nanos;
@@ -187,6 +187,8 @@ impl Host {
 
     pub(super) fn write_body(&mut self, commitment: Commitment, context: &mut Context) {
         let len = commitment.witness_len;
+        let cost = compute_byte_cost(len, DISK_WRITE_CPU_PER_BYTE);
+        self.stack.cpu.queue_task(context.now, Thread::Background, cost);
         let time = self.disk.reserve_transfer(context.now, len, DISK_WRITE_TIME_PER_BYTE);
         let event = RelayEvent::BodyWritten(Box::new(commitment));
         self.schedule_relay_event(time + FSYNC_LATENCY, event, context);
@@ -211,6 +213,8 @@ impl Host {
     }
 
     pub(super) fn load_chunk(&mut self, id: CommitmentId, index: u32, context: &mut Context) {
+        let cost = compute_byte_cost(CHUNK_LEN as u64, DISK_READ_CPU_PER_BYTE);
+        self.stack.cpu.queue_task(context.now, Thread::Background, cost);
         let time =
             self.disk.reserve_transfer(context.now, CHUNK_LEN as u64, DISK_READ_TIME_PER_BYTE);
         self.schedule_relay_event(time, RelayEvent::ChunkLoaded { id, index }, context);

@@ -3,6 +3,7 @@
 mod disk;
 mod faults;
 mod interner;
+mod memory;
 mod prober;
 mod publisher;
 mod reads;
@@ -24,12 +25,15 @@ pub use recorder::{BlockTimeline, Recorder};
 
 use crate::NodeLoad;
 use crate::calibration::STARTUP_SPREAD;
-use crate::cpu::Cpu;
+use crate::cpu::{Cpu, Task};
 use crate::executor::Process;
 use crate::network::{NetworkEvent, SocketId, Stack};
 use crate::setup::Setup;
 use crate::symbolic::Chunk;
-use crate::time::Nanos;
+use crate::time::{MICROSECOND, Nanos};
+
+/// A task with less work left counts as ended, which bounds how often it is checked.
+const TASK_END_TOLERANCE: Nanos = 200 * MICROSECOND;
 
 pub type Context<'a> = crate::executor::Context<'a, HostEvent>;
 
@@ -52,6 +56,7 @@ pub enum RelayEvent {
     Timer(Nanos),
     ResumeReads(SocketId),
     ProbeTimeout(ConnectionId),
+    PoolTimer,
     RecordsWritten,
     /// The write of a relayed body is due.
     BodyQueued(Box<Commitment>),
@@ -62,6 +67,8 @@ pub enum RelayEvent {
     },
     /// The witness of this block has been uploaded and hashed.
     WitnessUploaded(usize),
+    /// The upload of this block may have ended.
+    UploadTimer(Box<(usize, Task)>),
     ReadFinished {
         read_id: u64,
     },
@@ -99,11 +106,7 @@ impl Host {
     pub fn new(setup: Arc<Setup>, node: usize, is_faulty: bool) -> Self {
         Self {
             stack: Stack::new(
-                Cpu::new(
-                    setup.plan.scenario.groups[setup.plan.nodes[node].group_index]
-                        .cpu_speed
-                        .unwrap_or(1.0),
-                ),
+                Cpu::new(&setup.plan.scenario.groups[setup.plan.nodes[node].group_index]),
                 setup.get_tcp_settings(),
                 setup.plan.derive_seed("network", &[node]),
             ),
@@ -139,7 +142,13 @@ impl Host {
 
     /// Returns the work since the start of the simulation, without `connection_count`.
     pub fn get_load(&self) -> NodeLoad {
-        NodeLoad { cpu_time: Duration::from_nanos(self.stack.cpu.busy_time), ..self.load }
+        NodeLoad { cpu_time: Duration::from_nanos(self.stack.cpu.get_relay_time()), ..self.load }
+    }
+
+    /// Returns when `task` should be checked again, or `None` if it has ended.
+    fn find_task_end(&mut self, task: Task, now: Nanos) -> Option<Nanos> {
+        Some(self.stack.cpu.find_earliest_end(now, task))
+            .filter(|&end| end > now + TASK_END_TOLERANCE)
     }
 
     fn schedule_relay_event(&self, time: Nanos, event: RelayEvent, context: &mut Context) {

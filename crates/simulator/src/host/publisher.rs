@@ -6,8 +6,8 @@ use witness_protocol::{Event, PublishError};
 use witness_scenario::ProducerFault;
 
 use super::{Context, Host, HostEvent, RelayEvent};
-use crate::calibration::{API_CALL_LATENCY, CORE_COUNT, FSYNC_LATENCY, PUBLISH_TIME_PER_BYTE};
-use crate::cpu::compute_byte_cost;
+use crate::calibration::{API_CALL_LATENCY, FSYNC_LATENCY, PUBLISH_CPU_PER_BYTE};
+use crate::cpu::{Task, Thread, compute_byte_cost};
 use crate::symbolic::{build_chunks, derive_conflicting_root, derive_root};
 use crate::time::{MILLISECOND, Nanos};
 
@@ -46,13 +46,25 @@ impl Host {
             if self.check_publish(block, context) {
                 self.validator.publishes[index].is_in_progress = true;
                 let len = self.setup.plan.blocks[block].witness_len;
-                let duration = compute_byte_cost(len, PUBLISH_TIME_PER_BYTE);
-                self.stack.cpu.record_background_task(duration * CORE_COUNT);
-                // The signing record's fsync precedes the signature.
-                let time = context.now + API_CALL_LATENCY + duration + FSYNC_LATENCY;
-                self.schedule_relay_event(time, RelayEvent::WitnessUploaded(block), context);
+                self.allocate_buffers(len, Thread::Api, context);
+                let cost = compute_byte_cost(len, PUBLISH_CPU_PER_BYTE);
+                self.stack.cpu.queue_task(context.now, Thread::Validator, cost);
+                let task = self.stack.cpu.queue_task(context.now, Thread::Api, cost);
+                self.await_upload(block, task, context);
             }
         }
+    }
+
+    /// Schedules the signature for `block` once `task`, its upload and hashing, has ended.
+    pub(super) fn await_upload(&mut self, block: usize, task: Task, context: &mut Context) {
+        let (time, event) = match self.find_task_end(task, context.now) {
+            Some(time) => (time, RelayEvent::UploadTimer(Box::new((block, task)))),
+            // The signing record's fsync precedes the signature.
+            None => {
+                (context.now + API_CALL_LATENCY + FSYNC_LATENCY, RelayEvent::WitnessUploaded(block))
+            }
+        };
+        self.schedule_relay_event(time, event, context);
     }
 
     pub(super) fn sign_witness(&mut self, block: usize, context: &mut Context) {

@@ -5,9 +5,10 @@ use witness_protocol::{BlockId, Event, ReadResult, WitnessState};
 
 use super::{Context, Host, RelayEvent};
 use crate::calibration::{
-    API_CALL_LATENCY, CORE_COUNT, DISK_READ_TIME_PER_BYTE, READ_TIME_PER_BYTE,
+    API_CALL_LATENCY, API_READ_CPU_PER_BYTE, CLIENT_READ_CPU_PER_BYTE, DISK_READ_CPU_PER_BYTE,
+    DISK_READ_TIME_PER_BYTE,
 };
-use crate::cpu::compute_byte_cost;
+use crate::cpu::{Task, Thread, compute_byte_cost};
 use crate::symbolic::{ContentHasher, build_chunks};
 use crate::time::{Nanos, SECOND};
 
@@ -21,9 +22,8 @@ struct Read {
     client: Client,
     started_at: Nanos,
     hasher: ContentHasher,
-    /// When the client will have received the chunks that were taken so far.
-    copied_at: Nanos,
-    is_complete: bool,
+    /// Once the last chunk has been taken: the relay's and the client's last work.
+    last_tasks: Option<[Task; 2]>,
     /// The state that ended the validator's call. It retries, because a schedule update can change it.
     terminal_state: Option<WitnessState>,
 }
@@ -50,8 +50,7 @@ impl Host {
             client,
             started_at: now,
             hasher: ContentHasher::default(),
-            copied_at: now,
-            is_complete: false,
+            last_tasks: None,
             terminal_state: None,
         });
         self.advance_reads(Some(block), context);
@@ -73,11 +72,13 @@ impl Host {
         let is_expired = |read: &mut Read| {
             let has_timeout = read.client == Client::Reader
                 || !self.setup.plan.blocks[read.sequence].is_deliverable();
-            has_timeout && !read.is_complete && now >= read.started_at + READ_TIMEOUT
+            has_timeout && read.last_tasks.is_none() && now >= read.started_at + READ_TIMEOUT
         };
         let expired: Vec<_> = relay.reads.active.extract_if(.., is_expired).collect();
         let is_waiting = |read: &&Read| {
-            !read.is_complete && read.terminal_state.is_none() && now >= read.started_at + SECOND
+            read.last_tasks.is_none()
+                && read.terminal_state.is_none()
+                && now >= read.started_at + SECOND
         };
         let waiting: Vec<_> =
             relay.reads.active.iter().filter(is_waiting).map(|it| it.block).collect();
@@ -92,6 +93,12 @@ impl Host {
     pub(super) fn finish_read(&mut self, read_id: u64, context: &mut Context) {
         let Some(relay) = &mut self.relay else { return };
         let Some(index) = relay.reads.active.iter().position(|it| it.id == read_id) else { return };
+        let (now, tasks) =
+            (context.now, relay.reads.active[index].last_tasks.into_iter().flatten());
+        if let Some(time) = tasks.filter_map(|task| self.find_task_end(task, now)).max() {
+            return self.schedule_relay_event(time, RelayEvent::ReadFinished { read_id }, context);
+        }
+        let Some(relay) = &mut self.relay else { return };
         let Read { sequence: block, client, hasher, .. } = relay.reads.active.remove(index);
         let content = hasher.get_content();
         self.recorder
@@ -119,7 +126,7 @@ impl Host {
         let (now, Some(relay)) = (context.now, &mut self.relay) else { return false };
         let (node, reads) = (relay.engine.get_node(), &mut relay.reads.active);
         let read = &reads[index];
-        if read.is_complete || block.is_some_and(|block| block != read.block) {
+        if read.last_tasks.is_some() || block.is_some_and(|block| block != read.block) {
             return false;
         }
         let (block, first_index) = (read.block, read.hasher.get_chunk_count());
@@ -146,21 +153,25 @@ impl Host {
             }
         };
 
-        // Reads share the cores equally with those that are copying at the same time.
-        let is_copying = |other: &&Read| other.id != read.id && other.copied_at > now;
-        let sharing_count = 1 + reads.iter().filter(is_copying).count() as u64;
         let read = &mut reads[index];
         let previous_len = read.hasher.get_content().len;
         chunks.iter().for_each(|chunk| read.hasher.append_chunk(chunk));
         let Content { len, .. } = read.hasher.get_content();
-        let cost = compute_byte_cost(len - previous_len, READ_TIME_PER_BYTE);
-        self.stack.cpu.record_background_task(cost);
-        let duration = cost * sharing_count.max(CORE_COUNT) / CORE_COUNT;
-        read.copied_at = available_at.max(read.copied_at.max(now) + duration);
+        let is_stored = available_at > now;
+        let relay_cost =
+            API_READ_CPU_PER_BYTE + if is_stored { DISK_READ_CPU_PER_BYTE } else { 0.0 };
+        let (relay_thread, client_thread) = match read.client {
+            Client::Validator if !is_stored => (Thread::Api, Thread::Validator),
+            _ => (Thread::Background, Thread::Readers),
+        };
+        let costs = [(relay_thread, relay_cost), (client_thread, CLIENT_READ_CPU_PER_BYTE)];
+        let tasks = costs.map(|(thread, cost)| {
+            self.stack.cpu.queue_task(now, thread, compute_byte_cost(len - previous_len, cost))
+        });
 
-        read.is_complete = len >= self.setup.plan.blocks[read.sequence].witness_len;
-        if read.is_complete {
-            let (time, read_id) = (read.copied_at + API_CALL_LATENCY, read.id);
+        if len >= self.setup.plan.blocks[read.sequence].witness_len {
+            read.last_tasks = Some(tasks);
+            let (time, read_id) = (available_at + API_CALL_LATENCY, read.id);
             self.schedule_relay_event(time, RelayEvent::ReadFinished { read_id }, context);
             return false;
         }

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use witness_adversary::{FaultConfig, FaultyEngine};
 use witness_checker::{Event as HistoryEvent, ProbeTask};
-use witness_commitment::SecretKey;
+use witness_commitment::{CHUNK_LEN, SecretKey};
 use witness_protocol::wire::get_frame_len;
 use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Timestamp};
 
 use super::disk::WriteQueue;
+use super::memory::BufferPool;
 use super::prober::Prober;
 use super::reads::Reads;
 use super::{Context, Host, RelayEvent};
 use crate::calibration::{BODY_WRITE_DELAY, FLOOD_MESSAGES_PER_S, TIMER_RESOLUTION};
+use crate::cpu::Thread;
 use crate::network::{Notification, SocketId};
 use crate::symbolic::{Chunk, SymbolicChunks};
 use crate::time::{MICROSECOND, NEVER, Nanos};
@@ -30,6 +32,7 @@ pub struct Relay {
     /// The connections that are not read, each with the end of its pause.
     read_pauses: Vec<(SocketId, Nanos)>,
     pub writes: WriteQueue,
+    pub pool: BufferPool,
     pub reads: Reads,
     pub prober: Prober,
 }
@@ -57,6 +60,10 @@ impl Relay {
         self.needs_poll = true;
         let timestamp = self.get_timestamp(now);
         call(self.engine.get_node_mut(), timestamp)
+    }
+
+    fn is_timeout_due(&self, now: Nanos) -> bool {
+        self.engine.poll_timeout() <= self.get_timestamp(now)
     }
 
     /// Returns when a timer for `timestamp` fires: on a tick of the runtime, and after `now`.
@@ -93,10 +100,12 @@ impl Host {
             deferred_events: None,
             read_pauses: Vec::new(),
             writes: WriteQueue::default(),
+            pool: BufferPool::new(self.setup.get_memory_cache_bytes()),
             reads: Reads::default(),
             prober: Prober::default(),
         });
         self.stack.is_listening = !self.setup.plan.nodes[index].is_private;
+        self.grow_pool(context);
         self.reconnect_validator(context);
         if let Some(killed_at) = self.killed_at {
             let [killed_ms, now_ms] =
@@ -122,9 +131,11 @@ impl Host {
         }
         match event {
             RelayEvent::Timer(time) if time == relay.timer_at => {
-                (relay.timer_at, relay.needs_poll) = (NEVER, true);
-                if relay.engine.poll_timeout() <= relay.get_timestamp(now) {
-                    relay.handle_event(now, Event::Timeout);
+                relay.timer_at = NEVER;
+                if relay.is_timeout_due(now) {
+                    relay.needs_poll = true;
+                } else {
+                    self.set_timer(context);
                 }
             }
             RelayEvent::Timer(_) => {}
@@ -132,10 +143,12 @@ impl Host {
                 let is_over = |&(paused, end): &(SocketId, Nanos)| paused == socket && end <= now;
                 if let Some(index) = relay.read_pauses.iter().position(is_over) {
                     relay.read_pauses.swap_remove(index);
-                    self.stack.set_reads_paused(socket, false);
+                    self.stack.set_reads_paused(socket, false, context);
                 }
             }
             RelayEvent::ProbeTimeout(connection) => self.close_probe_connection(connection, now),
+            RelayEvent::PoolTimer => self.grow_pool(context),
+            RelayEvent::UploadTimer(upload) => self.await_upload(upload.0, upload.1, context),
             RelayEvent::RecordsWritten => self.finish_record_write(context),
             RelayEvent::BodyQueued(commitment) => self.write_body(*commitment, context),
             RelayEvent::BodyWritten(commitment) => self.finish_body_write(*commitment, context),
@@ -148,32 +161,51 @@ impl Host {
         }
     }
 
-    /// Runs the process until it has nothing left to do at the current time.
+    /// Runs the rounds of the event loop that can start at the current time.
     pub(super) fn run_relay(&mut self, context: &mut Context) {
-        loop {
-            self.poll_core(context);
-            let Some(notification) = self.stack.poll_notification(context) else { return };
-            self.handle_notification(notification, context.now);
+        while let Some(relay) = &self.relay
+            && self.stack.start_round(relay.needs_poll, context)
+        {
+            // Reads precede timers: after a delay of this process, they show that peers were not silent.
+            self.handle_notifications(context);
+            if let Some(relay) = self.relay.as_mut().filter(|it| it.is_timeout_due(context.now)) {
+                relay.handle_event(context.now, Event::Timeout);
+            }
+            self.execute_actions(context);
+            self.stack.finish_round(context);
         }
     }
 
-    fn poll_core(&mut self, context: &mut Context) {
-        let now = context.now;
-        while let Some(relay) = self.relay.as_mut().filter(|it| it.needs_poll && !it.is_paused()) {
-            if let Some(action) = relay.engine.poll_action(relay.get_timestamp(now)) {
+    fn execute_actions(&mut self, context: &mut Context) {
+        while let Some(relay) = self.relay.as_mut().filter(|relay| relay.needs_poll) {
+            if let Some(action) = relay.engine.poll_action(relay.get_timestamp(context.now)) {
                 self.execute_action(action, context);
-                while let Some(notification) = self.stack.take_notification() {
-                    self.handle_notification(notification, now);
-                }
+                self.handle_notifications(context);
             } else {
                 relay.needs_poll = false;
-                // A timer that is set too early is left to fire, which is cheaper than moving it.
-                let time = relay.get_timer_time(now, relay.engine.poll_timeout());
-                if time < relay.timer_at {
-                    relay.timer_at = time;
-                    self.schedule_relay_event(time, RelayEvent::Timer(time), context);
-                }
+                self.set_timer(context);
             }
+        }
+    }
+
+    /// A timer that is set too early is left to fire, which is cheaper than moving it.
+    fn set_timer(&mut self, context: &mut Context) {
+        let Some(relay) = &mut self.relay else { return };
+        let time = relay.get_timer_time(context.now, relay.engine.poll_timeout());
+        if time < relay.timer_at {
+            relay.timer_at = time;
+            self.schedule_relay_event(time, RelayEvent::Timer(time), context);
+        }
+    }
+
+    fn handle_notifications(&mut self, context: &mut Context) {
+        while let Some(notification) = self.stack.take_notification() {
+            if let Notification::Message(_, message) = &notification
+                && let Message::Chunk { .. } = **message
+            {
+                self.allocate_buffers(CHUNK_LEN as u64, Thread::EventLoop, context);
+            }
+            self.handle_notification(notification, context.now);
         }
     }
 
@@ -298,7 +330,7 @@ impl Host {
         let (socket, end) = (SocketId(connection.0), relay.get_timer_time(context.now, until));
         relay.read_pauses.retain(|pause| pause.0 != socket);
         relay.read_pauses.push((socket, end));
-        self.stack.set_reads_paused(socket, true);
+        self.stack.set_reads_paused(socket, true, context);
         self.schedule_relay_event(end, RelayEvent::ResumeReads(socket), context);
     }
 }

@@ -1,17 +1,22 @@
 //! One end of a connection, and the table of a node's connections.
 
-use std::collections::VecDeque;
-
 use super::congestion::TcpSettings;
-use super::packet::{Endpoint, NetworkEvent, Payload, SocketId};
+use super::packet::{Ack, Endpoint, NetworkEvent, Payload, SocketId, send_packet};
+use super::queue::InlineQueue;
 use super::receiver::Receiver;
 use super::sender::Sender;
-use crate::calibration::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, SEND_BLOCKED_BYTES};
+use crate::calibration::{
+    CONNECT_TIMEOUT, FRAME_CPU, HANDSHAKE_TIMEOUT, SEND_BLOCKED_BYTES, SEND_CPU_PER_BYTE,
+    WRITE_BYTES_MAX, WRITE_CALL_CPU,
+};
+use crate::cpu::{Cpu, Thread, compute_byte_cost};
 use crate::executor::Context;
 use crate::time::{NEVER, Nanos};
 
 /// The low bits of a [`SocketId`] index the table; the high bits are a serial number.
 const SLOT_BITS: u32 = 24;
+/// Control frames that are written together share a TLS record of up to this length.
+const BATCH_BYTES_MAX: u32 = 16 << 10;
 
 pub struct Connection<M> {
     pub id: SocketId,
@@ -33,9 +38,11 @@ pub struct Connection<M> {
     /// When the path was last seen blocked.
     pub blocked_at: Nanos,
     /// The daemon's queues, with each message's length. Control messages overtake bulk ones.
-    control_queue: VecDeque<(u32, Payload<M>)>,
-    bulk_queue: VecDeque<(u32, Payload<M>)>,
+    control_queue: InlineQueue<(u32, Payload<M>)>,
+    bulk_queue: InlineQueue<(u32, Payload<M>)>,
     queued_len: u64,
+    /// The round of the last write call, and the bytes of that call.
+    last_write: (u64, u64),
     pub sender: Sender<M>,
     pub receiver: Receiver<M>,
 }
@@ -45,30 +52,70 @@ impl<M> Connection<M> {
         self.peer_socket.map(|socket| Endpoint { node: self.peer, socket })
     }
 
-    pub fn enqueue(&mut self, now: Nanos, len: u32, is_bulk: bool, payload: Payload<M>) {
-        if self.queued_len == 0 && self.sender.get_unaccepted_len() == 0 {
-            self.sender.enqueue(now, len, payload);
-            self.sender.accept_writes(false);
-        } else {
-            self.queued_len += u64::from(len);
-            let queue = if is_bulk { &mut self.bulk_queue } else { &mut self.control_queue };
-            queue.push_back((len, payload));
-        }
+    /// Returns whether no other frame of the same class is queued.
+    pub fn enqueue(&mut self, len: u32, is_bulk: bool, payload: Payload<M>) -> bool {
+        self.queued_len += u64::from(len);
+        let queue = if is_bulk { &mut self.bulk_queue } else { &mut self.control_queue };
+        let is_first = queue.is_empty();
+        queue.push_back((len, payload));
+        is_first
     }
 
-    /// Writes messages until the kernel accepts no more.
-    pub fn write_queued_messages(&mut self, now: Nanos) {
+    /// Writes messages until the kernel accepts no more, and charges the event loop.
+    pub fn write_queued_messages(&mut self, now: Nanos, round_index: u64, cpu: &mut Cpu) {
         if self.sender.get_unaccepted_len() > 0 {
             self.sender.accept_writes(true);
         }
         while self.queued_len > 0
             && self.sender.get_unaccepted_len() == 0
             && let Some((len, payload)) =
-                self.control_queue.pop_front().or_else(|| self.bulk_queue.pop_front())
+                self.take_control_frames().or_else(|| self.bulk_queue.pop_front_if(|_| true))
         {
+            let frame_count = if let Payload::Batch(frames) = &payload { frames.len() } else { 1 };
+            let mut cost =
+                frame_count as u64 * FRAME_CPU + compute_byte_cost(len.into(), SEND_CPU_PER_BYTE);
+            if self.last_write.0 != round_index || self.last_write.1 >= WRITE_BYTES_MAX {
+                self.last_write = (round_index, 0);
+                cost += WRITE_CALL_CPU;
+            }
+            self.last_write.1 += u64::from(len);
             self.queued_len -= u64::from(len);
-            self.sender.enqueue(now, len, payload);
+            self.sender.enqueue(now, cpu.run_task(now, Thread::EventLoop, cost), len, payload);
             self.sender.accept_writes(false);
+        }
+    }
+
+    /// Takes the control frames that fit one batch. Returns them with their length.
+    fn take_control_frames(&mut self) -> Option<(u32, Payload<M>)> {
+        let (mut len, first) = match self.control_queue.pop_front_if(|_| true)? {
+            (len, Payload::Message(message)) if !self.control_queue.is_empty() => (len, message),
+            frame => return Some(frame),
+        };
+        let mut messages = vec![first];
+        // Handshake messages precede all others.
+        while let Some((frame_len, Payload::Message(message))) =
+            self.control_queue.pop_front_if(|frame| len + frame.0 <= BATCH_BYTES_MAX)
+        {
+            len += frame_len;
+            messages.push(message);
+        }
+        Some((len, Payload::Batch(messages.into())))
+    }
+
+    /// Tells the peer if reads have opened the receive window by much.
+    pub fn send_window_update<E: From<NetworkEvent<M>>>(&mut self, context: &mut Context<E>) {
+        if self.receiver.needs_window_update()
+            && let Some(remote) = self.get_remote()
+        {
+            let ack = Ack {
+                socket: remote.socket,
+                offset: 0,
+                sent_at: 0,
+                window_end: self.receiver.advertise_window(),
+                is_window_reduced: false,
+                has_loss: false,
+            };
+            send_packet(remote.node, 0, NetworkEvent::Ack(ack), context);
         }
     }
 
@@ -134,9 +181,10 @@ impl<M> ConnectionTable<M> {
             last_arrival_at: 0,
             retransmission_at: NEVER,
             blocked_at: 0,
-            control_queue: VecDeque::new(),
-            bulk_queue: VecDeque::new(),
+            control_queue: InlineQueue::new(),
+            bulk_queue: InlineQueue::new(),
             queued_len: 0,
+            last_write: (u64::MAX, 0),
             sender: Sender::new(settings, now, base_rtt),
             receiver: Receiver::new(settings.socket_buffer_bytes),
         })

@@ -2,16 +2,13 @@
 
 use rand::Rng;
 
-use super::packet::{Ack, NetworkEvent, Payload, Segment, SocketId, get_wire_len, send_packet};
+use super::packet::{Ack, NetworkEvent, Segment, get_wire_len, send_packet};
 use super::stack::Stack;
-use crate::calibration::{MESSAGE_CPU, MSS_BYTES, RECEIVE_CPU_PER_BYTE, RETRANSMISSION_MARGIN};
-use crate::cpu::compute_byte_cost;
+use crate::calibration::{MSS_BYTES, RETRANSMISSION_MARGIN};
+use crate::cpu::Thread;
 use crate::executor::Context;
-use crate::time::{MICROSECOND, NEVER, Nanos};
+use crate::time::Nanos;
 
-/// A message that is ready this soon is read at once, which saves an event. Its CPU time still
-/// delays whatever the node sends in response.
-const IMMEDIATE_READ_DELAY: Nanos = 25 * MICROSECOND;
 /// A sender retransmits at once after this many later packets have been acknowledged, and otherwise
 /// waits a quarter of the RTT for reordering (RACK).
 const REORDERING_PACKET_COUNT: u32 = 3;
@@ -59,44 +56,7 @@ impl<M> Stack<M> {
         }
     }
 
-    /// Reads the next message of `socket`. If there is none, sets the timer for the next one.
-    pub(super) fn read_payload<E: From<NetworkEvent<M>>>(
-        &mut self,
-        socket: SocketId,
-        context: &mut Context<E>,
-    ) -> Option<Payload<M>> {
-        let connection = self.connections.get_mut(socket)?;
-        let receiver = &mut connection.receiver;
-        if receiver.is_paused {
-            return None;
-        }
-        let payload = receiver.read_payload(context.now);
-        if payload.is_none() {
-            let ready_at = receiver.get_next_ready_time();
-            if ready_at != NEVER {
-                receiver.set_delivery_timer(socket, context);
-            } else if connection.is_reset && receiver.dropped_segments.is_empty() {
-                self.fail_connection(socket, context);
-                return None;
-            }
-        }
-        if receiver.needs_window_update() {
-            let window_end = receiver.advertise_window();
-            let remote = connection.get_remote()?;
-            let ack = Ack {
-                socket: remote.socket,
-                offset: 0,
-                sent_at: 0,
-                window_end,
-                is_window_reduced: false,
-                has_loss: false,
-            };
-            send_packet(remote.node, 0, NetworkEvent::Ack(ack), context);
-        }
-        payload
-    }
-
-    /// Charges the downlink and the CPU, draws packet loss, and acknowledges the segment.
+    /// Charges the downlink and the kernel, draws packet loss, and acknowledges the segment.
     fn admit_segment<E: From<NetworkEvent<M>>>(
         &mut self,
         segment: Segment<M>,
@@ -108,7 +68,10 @@ impl<M> Stack<M> {
         let receiver = &mut connection.receiver;
 
         let duration = paths.attachments[node].get_downlink_time(get_wire_len(segment.len));
-        let link_done_at = self.downlink.reserve_time(now, duration) + duration;
+        // The kernel and the link work at the same time, and the slower one sets the rate.
+        let cost = self.cpu.compute_burst_cost(segment.len);
+        let kernel_start = self.cpu.run_task(now, Thread::Ingress, cost).saturating_sub(duration);
+        let link_done_at = self.downlink.reserve_time(now.max(kernel_start), duration) + duration;
         let mut received_at = link_done_at.max(segment.last_bit_at);
 
         let rtt = paths.get_base_rtt(node, peer);
@@ -124,22 +87,9 @@ impl<M> Stack<M> {
         }
         receiver.has_unreported_loss |= loss.is_some() || segment.was_dropped;
 
-        let message_cost = if segment.payload.is_some() { MESSAGE_CPU } else { 0 };
-        let cost = message_cost + compute_byte_cost(segment.len.into(), RECEIVE_CPU_PER_BYTE);
-        let ready_at = self.cpu.charge_task(now, cost).max(received_at + cost);
-        let is_immediate = ready_at <= now + IMMEDIATE_READ_DELAY;
-        receiver.push(
-            if is_immediate { now } else { ready_at },
-            segment.end_offset,
-            segment.payload,
-        );
+        receiver.push(received_at + cost, segment.end_offset, segment.payload);
         if loss.is_some_and(|loss| loss.is_tail) {
             receiver.record_tail_loss();
-        }
-        if is_immediate {
-            self.readable.push_back(socket);
-        } else if !receiver.is_paused {
-            receiver.set_delivery_timer(socket, context);
         }
 
         // Selective acknowledgments keep the sender's clock running while a hole is repaired.
@@ -155,6 +105,7 @@ impl<M> Stack<M> {
             let arrival = link_done_at + paths.get_path(node, peer).delay;
             send_packet(peer, arrival, NetworkEvent::Ack(ack), context);
         }
+        self.check_readable(socket, context);
     }
 }
 

@@ -18,6 +18,7 @@ mod packet;
 mod paths;
 mod queue;
 mod receiver;
+mod rounds;
 mod sender;
 mod stack;
 #[cfg(test)]

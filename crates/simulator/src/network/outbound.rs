@@ -7,15 +7,14 @@ use rand::Rng;
 use super::packet::{Ack, Endpoint, NetworkEvent, Payload, Segment, SocketId, get_wire_len};
 use super::sender::SendBlock;
 use super::stack::{Notification, Stack};
-use crate::calibration::{
-    BURST_BYTES_MAX, BURST_DURATION_MAX, MESSAGE_CPU, MSS_BYTES, SEND_CPU_PER_BYTE,
-};
-use crate::cpu::compute_byte_cost;
+use crate::calibration::{BURST_BYTES_MAX, BURST_DURATION_MAX, MSS_BYTES};
+use crate::cpu::Thread;
 use crate::executor::Context;
 use crate::time::NEVER;
 
 impl<M> Stack<M> {
-    /// Queues a frame of `len` bytes. A frame that is not bulk overtakes queued bulk frames.
+    /// Queues a frame of `len` bytes. A frame that is not bulk overtakes queued bulk frames, and is
+    /// written with the next bulk frame or at the end of the round.
     pub fn send<E: From<NetworkEvent<M>>>(
         &mut self,
         socket: SocketId,
@@ -46,8 +45,12 @@ impl<M> Stack<M> {
         if connection.is_reset {
             return self.fail_connection(socket, context);
         }
-        connection.enqueue(context.now, len, is_bulk, payload);
-        self.transmit(socket, false, context);
+        let is_first = connection.enqueue(len, is_bulk, payload);
+        if is_bulk {
+            self.transmit(socket, false, context);
+        } else if is_first {
+            self.unflushed.push_back(socket);
+        }
     }
 
     pub(super) fn handle_ack<E: From<NetworkEvent<M>>>(
@@ -134,7 +137,7 @@ impl<M> Stack<M> {
 
         while let Some(connection) = self.connections.get_mut(socket) {
             if !self.is_suspended {
-                connection.write_queued_messages(now);
+                connection.write_queued_messages(now, self.round_count, &mut self.cpu);
             }
             if connection.is_waiting_for_uplink || connection.is_reset {
                 break;
@@ -172,7 +175,7 @@ impl<M> Stack<M> {
         }
     }
 
-    /// Charges the CPU and the uplink for the next `len` bytes, and schedules their arrival.
+    /// Charges the kernel and the uplink for the next `len` bytes, and schedules their arrival.
     fn emit_burst<E: From<NetworkEvent<M>>>(
         &mut self,
         socket: SocketId,
@@ -185,10 +188,11 @@ impl<M> Stack<M> {
         let Some(remote) = connection.get_remote() else { return };
         let burst = connection.sender.take_burst(now, len, needs_ack);
 
-        let message_cost = if burst.payload.is_some() { MESSAGE_CPU } else { 0 };
-        let cost = message_cost + compute_byte_cost(len.into(), SEND_CPU_PER_BYTE);
         let duration = context.paths.attachments[node].get_uplink_time(get_wire_len(len));
-        let start = self.uplink.reserve_time(self.cpu.charge_task(now, cost), duration);
+        // The kernel and the link work at the same time, and the slower one sets the rate.
+        let cost = self.cpu.compute_burst_cost(len);
+        let kernel_start = self.cpu.run_task(now, Thread::Egress, cost).saturating_sub(duration);
+        let start = self.uplink.reserve_time(now.max(burst.written_at).max(kernel_start), duration);
 
         let path = context.paths.get_path(node, remote.node);
         let jitter = if path.jitter > 0 { self.rng.random_range(0..=path.jitter) } else { 0 };

@@ -22,6 +22,8 @@ pub enum Payload<M> {
     Handshake { step: u8 },
     /// Behind a pointer, so that events and queues stay small.
     Message(Arc<M>),
+    /// Control frames that were written together.
+    Batch(Box<[Arc<M>]>),
 }
 
 /// A burst on its way. Its event fires when the first bit reaches the destination's downlink.
@@ -59,6 +61,7 @@ pub enum NetworkEvent<M> {
     DeliveryTimer(SocketId),
     PacingTimer(SocketId),
     RetransmissionTimer(SocketId),
+    RoundTimer,
     UplinkTimer,
     DownlinkTimer,
 }

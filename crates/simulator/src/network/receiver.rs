@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::packet::{NetworkEvent, Payload, Segment, SocketId};
 use super::queue::InlineQueue;
-use crate::calibration::PAUSED_BUFFER_BYTES;
+use crate::calibration::{PAUSED_BUFFER_BYTES, READ_BYTES_AFTER_PAUSE, READ_BYTES_MAX};
 use crate::executor::Context;
 use crate::time::{NEVER, Nanos};
 
@@ -31,6 +31,9 @@ pub struct Receiver<M> {
     /// The time of the latest delivery timer.
     delivery_at: Nanos,
     pub is_paused: bool,
+    /// The next round reads this connection.
+    pub is_readable: bool,
+    read_len_max: u64,
     /// From a pause until reads have emptied the socket, as in the daemon.
     pub is_buffer_reduced: bool,
 }
@@ -47,6 +50,8 @@ impl<M> Receiver<M> {
             has_unreported_loss: false,
             delivery_at: NEVER,
             is_paused: false,
+            is_readable: false,
+            read_len_max: READ_BYTES_AFTER_PAUSE,
             is_buffer_reduced: false,
         }
     }
@@ -80,22 +85,41 @@ impl<M> Receiver<M> {
         context: &mut Context<E>,
     ) {
         let ready_at = self.get_next_ready_time();
-        if ready_at != self.delivery_at {
+        if ready_at != NEVER && ready_at != self.delivery_at {
             self.delivery_at = ready_at;
             context.schedule_event(ready_at, NetworkEvent::DeliveryTimer(socket));
         }
     }
 
-    /// Reads the next complete message, if it is ready at `now`.
-    pub fn read_payload(&mut self, now: Nanos) -> Option<Payload<M>> {
-        while let Some(burst) = self.queue.pop_front_if(|burst| burst.ready_at <= now) {
-            self.consumed_offset = burst.end_offset;
-            if burst.payload.is_some() {
-                return burst.payload;
-            }
+    /// Returns whether every byte that has arrived has been read.
+    pub fn is_drained(&self) -> bool {
+        self.queue.is_empty() && self.dropped_segments.is_empty()
+    }
+
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+        if is_paused {
+            (self.is_buffer_reduced, self.read_len_max) = (true, READ_BYTES_AFTER_PAUSE);
         }
-        self.is_buffer_reduced = false;
-        None
+    }
+
+    /// Reads the bursts that are ready at `time`, as far as one call takes them. Returns their length.
+    pub fn read_payloads(
+        &mut self,
+        time: Nanos,
+        mut handle_payload: impl FnMut(Payload<M>),
+    ) -> u64 {
+        let start_offset = self.consumed_offset;
+        while self.consumed_offset - start_offset < self.read_len_max {
+            let Some(burst) = self.queue.pop_front_if(|burst| burst.ready_at <= time) else {
+                self.is_buffer_reduced = false;
+                break;
+            };
+            self.consumed_offset = burst.end_offset;
+            burst.payload.into_iter().for_each(&mut handle_payload);
+        }
+        self.read_len_max = READ_BYTES_MAX.min(2 * self.read_len_max);
+        self.consumed_offset - start_offset
     }
 
     fn get_window_end(&self) -> u64 {

@@ -10,8 +10,9 @@ use super::queue::InlineQueue;
 use crate::calibration::{
     MSS_BYTES, RETRANSMISSION_MARGIN, RETRANSMISSION_TIMEOUT_MAX, UNSENT_LIMIT_BYTES,
 };
-use crate::time::Nanos;
+use crate::time::{MICROSECOND, Nanos};
 
+const EARLY_SEND_MAX: Nanos = 500 * MICROSECOND;
 /// Short messages are acknowledged cumulatively, once per this many bytes, which saves an event each.
 const ACK_INTERVAL_BYTES: u64 = 2 * MSS_BYTES as u64;
 
@@ -26,15 +27,22 @@ pub enum SendBlock {
 pub struct Burst<M> {
     pub end_offset: u64,
     pub requests_ack: bool,
+    /// When the event loop has written the message.
+    pub written_at: Nanos,
     /// How long pacing spreads the burst.
     pub pacing_duration: Nanos,
     /// The message that this burst completes.
     pub payload: Option<Payload<M>>,
 }
 
+struct WrittenMessage<M> {
+    end_offset: u64,
+    written_at: Nanos,
+    payload: Payload<M>,
+}
+
 pub struct Sender<M> {
-    /// Each message with its end offset.
-    queue: InlineQueue<(u64, Payload<M>)>,
+    queue: InlineQueue<WrittenMessage<M>>,
     acknowledged_offset: u64,
     ack_requested_offset: u64,
     sent_offset: u64,
@@ -71,7 +79,7 @@ impl<M> Sender<M> {
     }
 
     /// Appends a message to the application's queue. Call [`Self::accept_writes`] afterwards.
-    pub fn enqueue(&mut self, now: Nanos, len: u32, payload: Payload<M>) {
+    pub fn enqueue(&mut self, now: Nanos, written_at: Nanos, len: u32, payload: Payload<M>) {
         if self.queue.is_empty() {
             let (in_flight, timeout) = (self.get_in_flight(), self.get_retransmission_timeout());
             match &mut self.controller {
@@ -87,7 +95,11 @@ impl<M> Sender<M> {
             }
         }
         self.queued_offset += u64::from(len);
-        self.queue.push_back((self.queued_offset, payload));
+        self.queue.push_back(WrittenMessage {
+            end_offset: self.queued_offset,
+            written_at,
+            payload,
+        });
     }
 
     /// Moves queued bytes into the kernel, up to the unsent limit. A writer that was blocked resumes
@@ -109,8 +121,9 @@ impl<M> Sender<M> {
 
     /// Returns the length of the next burst, which is at most `len_max`.
     pub fn get_next_burst_len(&mut self, now: Nanos, len_max: u32) -> Result<u32, SendBlock> {
-        let message_end = self.queue.front().ok_or(SendBlock::Empty)?.0;
-        let pending_len = message_end.min(self.accepted_offset) - self.sent_offset;
+        let &WrittenMessage { end_offset, written_at, .. } =
+            self.queue.front().ok_or(SendBlock::Empty)?;
+        let pending_len = end_offset.min(self.accepted_offset) - self.sent_offset;
         let pending_len = pending_len.min(u64::from(len_max));
         if pending_len == 0 {
             return Err(SendBlock::Empty);
@@ -127,8 +140,10 @@ impl<M> Sender<M> {
             }
             return Err(SendBlock::Window);
         }
-        if now < self.next_send_at {
-            return Err(SendBlock::PacedUntil(self.next_send_at));
+        // A burst may enter the uplink's queue ahead of its write, if that holds up others only briefly.
+        let send_at = self.next_send_at.max(written_at.saturating_sub(EARLY_SEND_MAX));
+        if now < send_at {
+            return Err(SendBlock::PacedUntil(send_at));
         }
         Ok(pending_len.min(room) as u32)
     }
@@ -137,7 +152,9 @@ impl<M> Sender<M> {
     pub fn take_burst(&mut self, now: Nanos, len: u32, needs_ack: bool) -> Burst<M> {
         self.sent_offset += u64::from(len);
         let end_offset = self.sent_offset;
-        let payload = self.queue.pop_front_if(|message| message.0 == end_offset).map(|m| m.1);
+        let written_at = self.queue.front().map_or(now, |message| message.written_at);
+        let payload =
+            self.queue.pop_front_if(|it| it.end_offset == end_offset).map(|it| it.payload);
         let requests_ack = needs_ack
             || payload.is_none()
             || end_offset - self.ack_requested_offset >= ACK_INTERVAL_BYTES;
@@ -158,7 +175,7 @@ impl<M> Sender<M> {
                 }
             }
         }
-        Burst { end_offset, requests_ack, pacing_duration, payload }
+        Burst { end_offset, requests_ack, written_at, pacing_duration, payload }
     }
 
     pub fn handle_ack(&mut self, now: Nanos, ack: &Ack) {

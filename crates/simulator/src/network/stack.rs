@@ -14,8 +14,9 @@ use crate::calibration::{
     DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
     UPLINK_QUEUE_DELAY,
 };
-use crate::cpu::Cpu;
+use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
+use crate::time::Nanos;
 
 /// After the TCP handshake: ClientHello, ServerHello, Finished with the dialer's hello, and the
 /// acceptor's hello. The acceptor is connected after 2.5 round trips, and the dialer after 3.
@@ -46,8 +47,13 @@ pub struct Stack<M> {
     pub(super) uplink: Link,
     pub(super) downlink: Link,
     pub(super) notifications: VecDeque<Notification<M>>,
-    /// Connections that may have a message to read.
+    /// The connections that the next round reads.
     pub(super) readable: VecDeque<SocketId>,
+    /// The connections for which the current round has queued control frames.
+    pub(super) unflushed: VecDeque<SocketId>,
+    /// Set while a round waits for the previous one or for a core.
+    pub(super) next_round_at: Option<Nanos>,
+    pub(super) round_count: u64,
     pub(super) rng: ChaCha8Rng,
     settings: TcpSettings,
 }
@@ -63,12 +69,15 @@ impl<M> Stack<M> {
             downlink: Link::new(DOWNLINK_QUEUE_DELAY),
             notifications: VecDeque::new(),
             readable: VecDeque::new(),
+            unflushed: VecDeque::new(),
+            next_round_at: None,
+            round_count: 0,
             rng: ChaCha8Rng::from_seed(seed),
             settings,
         }
     }
 
-    /// Handles `event`. Call [`Self::poll_notification`] afterwards until it returns `None`.
+    /// Handles `event`. Call [`Self::start_round`] afterwards until it returns false.
     pub fn handle_event<E: From<NetworkEvent<M>>>(
         &mut self,
         event: NetworkEvent<M>,
@@ -90,15 +99,16 @@ impl<M> Stack<M> {
             NetworkEvent::Reset(socket) => {
                 if let Some(connection) = self.connections.get_mut(socket) {
                     connection.is_reset = true;
-                    self.readable.push_back(socket);
+                    self.check_readable(socket, context);
                 }
             }
             NetworkEvent::HandshakeTimer(socket) => self.handle_handshake_timer(socket, context),
-            NetworkEvent::DeliveryTimer(socket) => self.readable.push_back(socket),
+            NetworkEvent::DeliveryTimer(socket) => self.check_readable(socket, context),
             NetworkEvent::PacingTimer(socket) => self.handle_pacing_timer(socket, context),
             NetworkEvent::RetransmissionTimer(socket) => {
                 self.handle_retransmission_timer(socket, context);
             }
+            NetworkEvent::RoundTimer => {}
             NetworkEvent::UplinkTimer => self.handle_uplink_timer(context),
             NetworkEvent::DownlinkTimer => self.handle_downlink_timer(context),
         }
@@ -115,29 +125,7 @@ impl<M> Stack<M> {
         self.connections.prefetch_state(socket);
     }
 
-    /// Returns the next thing that the application must handle. Messages are read one call at a
-    /// time, so pausing or closing a connection takes effect at once.
-    pub fn poll_notification<E: From<NetworkEvent<M>>>(
-        &mut self,
-        context: &mut Context<E>,
-    ) -> Option<Notification<M>> {
-        while !self.is_suspended {
-            if let Some(notification) = self.notifications.pop_front() {
-                return Some(notification);
-            }
-            let socket = *self.readable.front()?;
-            match self.read_payload(socket, context) {
-                Some(Payload::Message(message)) => {
-                    return Some(Notification::Message(socket, message));
-                }
-                Some(Payload::Handshake { step }) => self.handle_handshake(socket, step, context),
-                None => drop(self.readable.pop_front()),
-            }
-        }
-        None
-    }
-
-    /// Returns a pending notification that needs no read, such as `SendBlocked` after a send.
+    /// Returns the next thing that the application must handle in the current round.
     pub fn take_notification(&mut self) -> Option<Notification<M>> {
         self.notifications.pop_front()
     }
@@ -195,13 +183,15 @@ impl<M> Stack<M> {
         self.connections.get_mut(socket).map(|connection| connection.peer)
     }
 
-    pub fn set_reads_paused(&mut self, socket: SocketId, is_paused: bool) {
+    pub fn set_reads_paused<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        is_paused: bool,
+        context: &mut Context<E>,
+    ) {
         if let Some(connection) = self.connections.get_mut(socket) {
-            connection.receiver.is_paused = is_paused;
-            connection.receiver.is_buffer_reduced |= is_paused;
-            if !is_paused {
-                self.readable.push_back(socket);
-            }
+            connection.receiver.set_paused(is_paused);
+            self.check_readable(socket, context);
         }
     }
 
@@ -250,10 +240,12 @@ impl<M> Stack<M> {
         }
     }
 
-    fn handle_handshake<E: From<NetworkEvent<M>>>(
+    /// The messages that were read after `step` start at `notification_index`.
+    pub(super) fn handle_handshake<E: From<NetworkEvent<M>>>(
         &mut self,
         socket: SocketId,
         step: u8,
+        notification_index: usize,
         context: &mut Context<E>,
     ) {
         if step < HANDSHAKE_STEP_COUNT {
@@ -264,7 +256,8 @@ impl<M> Stack<M> {
         {
             connection.handshake_deadline = None;
             let (peer, is_outbound) = (connection.peer, connection.is_outbound);
-            self.notifications.push_back(Notification::Connected { socket, peer, is_outbound });
+            let notification = Notification::Connected { socket, peer, is_outbound };
+            self.notifications.insert(notification_index, notification);
         }
     }
 
@@ -274,8 +267,9 @@ impl<M> Stack<M> {
         step: u8,
         context: &mut Context<E>,
     ) {
-        self.cpu.charge_task(context.now, HANDSHAKE_CPU);
+        self.cpu.queue_task(context.now, Thread::EventLoop, HANDSHAKE_CPU);
         let payload = Payload::Handshake { step };
         self.send_payload(socket, HANDSHAKE_MESSAGE_BYTES, false, payload, context);
+        self.transmit(socket, false, context);
     }
 }

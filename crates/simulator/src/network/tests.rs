@@ -1,10 +1,12 @@
 //! The network model against closed forms.
 
-use witness_scenario::CongestionControl;
+use witness_scenario::{CongestionControl, GroupSection};
 
 use super::*;
-use crate::calibration::{MESSAGE_CPU, RECEIVE_CPU_PER_BYTE};
-use crate::cpu::compute_byte_cost;
+use crate::calibration::{
+    FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE, ROUND_CPU, WAKEUP_CPU, WRITE_CALL_CPU,
+};
+use crate::cpu::{Cpu, compute_byte_cost};
 use crate::executor::{Context, Executor, Process};
 use crate::time::{MILLISECOND, Nanos, SECOND, from_milliseconds, to_seconds};
 
@@ -28,18 +30,24 @@ struct Peer {
 }
 
 impl Peer {
+    fn find_writable_flow(&self) -> Option<usize> {
+        self.flows.iter().position(|flow| !flow.is_blocked && flow.sent_count < flow.target_count)
+    }
+
     fn run(&mut self, context: &mut Context<NetworkEvent<u32>>) {
-        loop {
-            let is_writable =
-                |flow: &&mut Flow| !flow.is_blocked && flow.sent_count < flow.target_count;
-            if let Some(notification) = self.stack.poll_notification(context) {
-                self.handle_notification(notification, context.now);
-            } else if let Some(flow) = self.flows.iter_mut().find(is_writable) {
-                self.stack.send(flow.socket, CHUNK_LEN, true, flow.sent_count.into(), context);
-                flow.sent_count += 1;
-            } else {
-                return;
+        while self.stack.start_round(self.find_writable_flow().is_some(), context) {
+            loop {
+                if let Some(notification) = self.stack.take_notification() {
+                    self.handle_notification(notification, context.now);
+                } else if let Some(index) = self.find_writable_flow() {
+                    let flow = &mut self.flows[index];
+                    self.stack.send(flow.socket, CHUNK_LEN, true, flow.sent_count.into(), context);
+                    flow.sent_count += 1;
+                } else {
+                    break;
+                }
             }
+            self.stack.finish_round(context);
         }
     }
 
@@ -108,7 +116,8 @@ impl Network {
             bbr_restart_interval: crate::calibration::BBR_RESTART_INTERVAL,
         };
         let build_peer = |node: usize| {
-            let mut stack = Stack::new(crate::cpu::Cpu::new(1.0), settings, [node as u8; 32]);
+            let mut stack =
+                Stack::new(Cpu::new(&GroupSection::default()), settings, [node as u8; 32]);
             stack.is_listening = true;
             Peer {
                 stack,
@@ -208,7 +217,10 @@ fn warm_transfer_runs_at_link_rate_less_framing() {
 #[test]
 fn receiving_thread_limits_a_very_fast_link() {
     let mut network = Network::connect(Conditions { mbit: 100_000.0, rtt_ms: 0.0, ..SHORT_PATH });
-    let chunk_cost = MESSAGE_CPU + compute_byte_cost(CHUNK_LEN.into(), RECEIVE_CPU_PER_BYTE);
+    // One read takes four chunks.
+    let chunk_cost = (ROUND_CPU + READ_CALL_CPU) / 4
+        + FRAME_CPU
+        + compute_byte_cost(CHUNK_LEN.into(), RECEIVE_CPU_PER_BYTE);
     assert_close(network.measure_transfer(9600), to_seconds(9600 * chunk_cost), 0.02);
 }
 
@@ -316,7 +328,9 @@ fn partition_ends_at_the_next_retransmission() {
 fn unread_connection_blocks_the_sender_after_one_socket_buffer() {
     let set_stopped: [fn(&mut Peer, bool, &mut Context<_>); 2] = [
         |peer, is_stopped, context| peer.stack.set_suspended(is_stopped, context),
-        |peer, is_stopped, _| peer.stack.set_reads_paused(peer.flows[0].socket, is_stopped),
+        |peer, is_stopped, context| {
+            peer.stack.set_reads_paused(peer.flows[0].socket, is_stopped, context)
+        },
     ];
     for (set_stopped, buffer_chunk_count) in set_stopped.into_iter().zip([64, 2]) {
         let mut network = Network::connect(SHORT_PATH);
@@ -338,7 +352,8 @@ fn control_message_overtakes_the_chunks_that_the_kernel_has_not_accepted() {
     let mut network = Network::connect(LONG_PATH);
     network.send_chunks(0, 20);
     network.update_peer(0, |peer, context| {
-        peer.stack.send(peer.flows[0].socket, 50, false, u32::MAX.into(), context)
+        peer.stack.send(peer.flows[0].socket, 50, false, u32::MAX.into(), context);
+        peer.stack.finish_round(context);
     });
     network.advance_by(2 * SECOND);
     assert_eq!(network.get_peer(1).received[3].1, u32::MAX);
@@ -353,4 +368,38 @@ fn crash_resets_connections_and_refuses_new_ones() {
     network.update_peer(0, |peer, context| peer.stack.dial(1, context));
     network.advance_by(SECOND);
     assert_eq!(network.get_peer(0).failed_at, Some(2 * SECOND + 100 * MILLISECOND));
+}
+
+#[test]
+fn control_frames_of_one_round_share_a_write_and_a_read() {
+    let mut network = Network::connect(SHORT_PATH);
+    let get_cpu_times =
+        |network: &Network| [0, 1].map(|node| network.get_peer(node).stack.cpu.get_relay_time());
+    let before = get_cpu_times(&network);
+    network.update_peer(0, |peer, context| {
+        (0..10).for_each(|number| {
+            peer.stack.send(peer.flows[0].socket, 20, false, number.into(), context)
+        });
+        peer.stack.finish_round(context);
+    });
+    network.advance_by(SECOND);
+    assert!(network.get_peer(1).received.iter().map(|message| message.1).eq(0..10));
+    let expected_costs = [WRITE_CALL_CPU, WAKEUP_CPU + READ_CALL_CPU].map(|it| it + 10 * FRAME_CPU);
+    for (node, after) in get_cpu_times(&network).into_iter().enumerate() {
+        assert_close((after - before[node]) as f64, expected_costs[node] as f64, 0.01);
+    }
+}
+
+#[test]
+fn busy_event_loop_reads_late_and_in_batches() {
+    let mut network = Network::connect(SHORT_PATH);
+    network.measure_transfer(960);
+    let (start, cost) = (network.now, 50 * MILLISECOND);
+    network.update_peer(1, |peer, _| {
+        peer.stack.cpu.queue_task(start, crate::cpu::Thread::EventLoop, cost);
+    });
+    network.measure_transfer(3);
+    let times: Vec<_> = network.get_peer(1).received[960..].iter().map(|it| it.0).collect();
+    assert_eq!(times, [times[0]; 3]);
+    assert_close((times[0] - start) as f64, cost as f64, 0.01);
 }
