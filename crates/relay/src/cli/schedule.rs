@@ -1,9 +1,10 @@
 //! `schedule show` and `schedule apply`.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use witness_client::types::{ScheduleBody, ScheduleUpdate};
+use witness_client::types::{ScheduleBody, ScheduleUpdate, Turn, VersionedTurn};
 use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
@@ -15,7 +16,7 @@ pub enum ScheduleCommand {
     Show(ConnectionArguments),
     /// Send a schedule file to the relay, as a validator does, and print the merged schedule
     Apply {
-        /// The JSON body of PUT /v1/schedule
+        /// The JSON body of PUT /v1/schedule, or the output of `schedule show --json`
         file: PathBuf,
         #[command(flatten)]
         connection: ConnectionArguments,
@@ -26,13 +27,34 @@ pub async fn run_schedule_command(command: ScheduleCommand) -> Result<()> {
     let connection = match command {
         ScheduleCommand::Show(connection) => connection,
         ScheduleCommand::Apply { file, connection } => {
-            let update: ScheduleUpdate = serde_json::from_str(&read_text(&file)?)
-                .with_context(|| format!("{} is not a schedule", file.display()))?;
-            connection.create_client()?.put_schedule(&update).await?;
+            let client = connection.create_client()?;
+            for update in read_schedule_file(&file)? {
+                client.put_schedule(&update).await?;
+            }
             connection
         }
     };
     connection.print_result(&connection.create_client()?.get_schedule().await?, format_schedule)
+}
+
+/// Returns the update in the file, or one update for each version of a merged schedule.
+fn read_schedule_file(path: &Path) -> Result<Vec<ScheduleUpdate>> {
+    let text = read_text(path)?;
+    let merged = serde_json::from_str::<ScheduleBody>(&text).ok();
+    let Some(merged) = merged.filter(|schedule| !schedule.turns.is_empty()) else {
+        let describe_failure = || format!("{} is not a schedule", path.display());
+        return Ok(vec![serde_json::from_str(&text).with_context(describe_failure)?]);
+    };
+    let mut turns_by_version = BTreeMap::<_, Vec<_>>::new();
+    for VersionedTurn { first_height, last_height, producer, version } in merged.turns {
+        turns_by_version.entry(version).or_default().push(Turn {
+            first_height,
+            last_height,
+            producer,
+        });
+    }
+    let updates = turns_by_version.into_iter();
+    Ok(updates.map(|(version, turns)| ScheduleUpdate { version, turns }).collect())
 }
 
 fn format_schedule(schedule: &ScheduleBody) -> String {

@@ -117,6 +117,40 @@ async fn roster_apply_accepts_the_output_of_roster_show() {
 }
 
 #[tokio::test]
+async fn schedule_apply_copies_the_output_of_schedule_show_with_its_versions() {
+    let mut network = Network::create(2);
+    let mut failover = build_schedule();
+    failover.version = 2;
+    failover.turns[0].first_height = 50;
+    failover.turns[0].producer = network[1].identity;
+    network[0].start().await;
+    network[1].start().await;
+    for update in [build_schedule(), failover] {
+        network[0].client.put_schedule(&update).await.unwrap();
+    }
+    let (_, json) = run_command(&network[0], "schedule show --json");
+    fs::write(network[1].directory.join("schedule.json"), &json).unwrap();
+    assert_eq!(run_command(&network[1], "schedule apply schedule.json --json"), (0, json));
+}
+
+#[tokio::test]
+async fn dials_hundreds_of_host_names_at_once() {
+    let mut network = Network::create(1);
+    let mut accept_peer = |_| {
+        let key = SecretKey::from_bytes(rand::random());
+        let endpoint = Endpoint::new(&key, PROTOCOL_VERSION, &get_chain_id(), None).unwrap();
+        let listener = endpoint.bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let peer = format!("{}@localhost:{port}", key.get_public_key());
+        network[0].config.network.peers.push(peer.parse().unwrap());
+        async move { while endpoint.accept(listener.accept().await.unwrap().0).await.is_err() {} }
+    };
+    let handshakes = futures_util::future::join_all((0..400).map(&mut accept_peer));
+    let (result, ()) = tokio::join!(tokio::time::timeout(TIMEOUT, handshakes), network[0].start());
+    result.expect("a peer was not dialed");
+}
+
+#[tokio::test]
 async fn accepts_every_known_peer_behind_an_address_that_other_nodes_have_exhausted() {
     let mut network = Network::create(1);
     let peers: Vec<_> = (0..200).map(|_| TestPeer::admitted_by(&mut network[0])).collect();
