@@ -47,6 +47,8 @@ def build_command(run: Run, options: argparse.Namespace, publish_time: int, work
         flags |= {
             "index": options.index,
             "count": run.node_count,
+            # A port for each run: on another host, the previous program may still accept connections.
+            "port": 10_000 + publish_time % 1000,
             "block-count": run.block_count,
             "interval-ms": run.interval_ms,
             "size-mib": run.scenario["chain"]["witness_kib"][0] // 1024,

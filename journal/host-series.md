@@ -1,0 +1,55 @@
+# Repeatable runs on several hosts
+
+## Problem
+
+Each comparison on hosts was typed by hand, the bare relay was outside the repository, and nothing measured the
+validator stand-in's CPU. Hosts are paid for by the second, so idle time between runs matters.
+
+## Decisions
+
+- **No coordinator.** Every host derives the same timetable from the list of runs and one start time. A run of ten
+  blocks takes 33 s, of which 8 are setup; relays were ready after about 1 s.
+- **The start time comes from the clock exchange.** A typed time needs a margin for the slowest host to start.
+  Fresh hosts were up to 47 ms from host 0. After one step they were within 2.3 ms, 90 s later.
+- **CPU is sampled from outside,** in `/proc`, so that it works with the builds of older commits.
+- **Scenarios are flattened on the host,** because those builds do not read `extends`.
+- **The bare relay** now checks each chunk's hash, and accepts any node count: its last cell may be smaller. With one
+  core its median is 1,381 ms, against 1,376 for the program that it replaces; with two, 845 against 885.
+
+## A wrong guess
+
+One port for all peer benchmarks seemed safe, since runs do not overlap. The second run of the bare relay below lost
+107 connections and never delivered. It followed libtorrent, which verifies its files after the run while it still
+listens, so the bare relay most likely dialed that. Each run now has its own port. That fix was tried on loopback only.
+
+## First series
+
+97 virtual machines (AMD EPYC) in six regions, 1 Gbit/s, MTU 60,000, traffic through tunnels that use the same cores.
+`release` is `d7c1c22` and `first` is `140d608`. One run in each row, in this order. With 2 cores:
+
+| Run | Hosts | Blocks | Median | Worst | 2/3 of nodes | Held | Late blocks | Violations | Relay CPU | Validator CPU | Host CPU | Steal | RSS MiB | Download | Padding | Busiest upload |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bare-relay 97/roster | 97/97 | 10 | 845 | 1088 | 706 | 845 | 0 |  | 157 |  | 944 | 81 |  | 1.00 |  |  |
+| release 97/roster | 97/97 | 10 | 837 | 879 | 790 | 832 | 0 | 0 | 311 | 47 | 1233 | 156 | 332 | 1.01 | 0.05 | 1.27 |
+| release 97/roster-faults | 97/97 | 10 | 929 | 1361 | 862 | 923 | 0 | 0 | 352 | 57 | 1346 | 150 | 333 | 1.02 | 0.08 | 1.41 |
+| release 97/mesh | 97/97 | 10 | 1107 | 1166 | 979 | 1105 | 0 | 0 | 336 | 47 | 1223 | 120 | 331 | 1.03 | 0.07 | 1.46 |
+| release 97/sentries | 97/97 | 10 | 893 | 948 | 804 | 890 | 0 | 0 | 313 | 47 | 1217 | 122 | 332 | 1.01 | 0.04 | 1.31 |
+| first 97/roster chain.block_count=6 | 97/97 | 6 | 1464 | 1627 | 1388 | 1431 | 2 | 2 | 386 | 44 | 1442 | 135 | 329 | 1.06 | 0.10 | 1.51 |
+| gossipsub-node 97/roster chain.block_count=4 chain.block_interval_ms=5000 | 97/97 | 4 | 2008 | 2014 | 1751 | 2008 | 4 |  | 960 |  | 2491 | 414 |  | 1.81 |  |  |
+| libtorrent 97/roster chain.block_count=4 chain.block_interval_ms=5000 --torrent-per-block | 97/97 | 4 | 2581 | 2702 | 2254 | 2581 | 4 |  | 916 |  | 2228 | 152 |  | 1.02 |  |  |
+| bare-relay 97/roster | 97/97 | 10 | inf | inf | inf | inf | 10 |  | 113 |  | 710 | 57 |  | 0.59 |  |  |
+| release 97/roster-faults | 97/97 | 10 | 935 | 1218 | 844 | 930 | 0 | 0 | 358 | 59 | 1369 | 184 | 333 | 1.03 | 0.08 | 1.43 |
+| release 97/roster kernel=stock | 97/97 | 10 | 844 | 870 | 805 | 840 | 0 | 0 | 314 | 48 | 1254 | 177 | 332 | 1.01 | 0.05 | 1.28 |
+| release 97/load-1000-ms | 97/97 | 16 | 978 | 1797 | 892 | 968 | 1 | 1 | 264 | 46 | 1119 | 139 | 335 | 1.05 | 0.03 | 1.48 |
+
+With 1 core, on other hosts:
+
+| Run | Hosts | Blocks | Median | Worst | 2/3 of nodes | Held | Late blocks | Violations | Relay CPU | Validator CPU | Host CPU | Steal | RSS MiB | Download | Padding | Busiest upload |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bare-relay 97/roster | 97/97 | 10 | 1381 | 1932 | 1154 | 1381 | 3 |  | 113 |  | 778 | 189 |  | 1.00 |  |  |
+| release 97/roster chain.block_count=6 | 97/97 | 6 | 5053 | 10492 | 2354 | 4790 | 6 | 6 | 376 | 45 | 1419 | 419 | 332 | 1.19 | 0.12 | 2.18 |
+| release 97/faults-40-mib | 97/97 | 10 | 1551 | 3585 | 1336 | 1525 | 5 | 5 | 282 | 36 | 1088 | 268 | 332 | 1.14 | 0.13 | 1.83 |
+
+- The relay is about a quarter of its host's CPU time; most of the rest is the tunnels and the kernel.
+- In both runs with faults and 2 cores, the worst block is the first for which the crashed nodes are due again.
+- Stock kernel settings changed nothing. The large MTU probably hides slow start.
