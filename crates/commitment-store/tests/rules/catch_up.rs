@@ -1,0 +1,247 @@
+//! When a node is ready, and that a lost disk never changes its choice.
+
+use crate::harness::*;
+
+fn reply_with(announcement: VerifiedAnnouncement) -> Option<Box<dyn Fn(&mut SyncReply)>> {
+    let announcements = vec![*announcement];
+    let reply = SyncReply { stage: SyncStage::Ready, announcements, ..SyncReply::default() };
+    Some(Box::new(move |sent| *sent = reply.clone()))
+}
+
+#[test]
+fn whole_network_starts_unattended() {
+    for node_count in [1, 2, 3, 8] {
+        for mut network in
+            [Network::configure_line(node_count), Network::configure_full_mesh(node_count)]
+        {
+            (0..node_count).for_each(|node| network.start_node(node));
+            network.advance_time(300);
+            for node in 0..node_count {
+                assert_eq!(network.count_outputs(node, |it| matches!(it, Output::Ready)), 1);
+            }
+        }
+    }
+}
+
+#[test]
+fn network_starts_without_a_fifth_of_its_nodes() {
+    let mut network = Network::configure_full_mesh(10);
+    (0..8).for_each(|node| network.start_node(node));
+    network.advance_time(1500);
+    assert!((0..8).all(|node| network.is_ready(node)));
+}
+
+#[test]
+fn two_restored_nodes_in_a_ring_wait_for_a_ready_peer() {
+    let links: Vec<_> = (0..10).map(|node| (node, (node + 1) % 10)).collect();
+    let (mut network, block) = (Network::configure(10, &links).start(), sign_block(1));
+    network.publish_block(block);
+    [0, 1].into_iter().for_each(|node| network.wipe_node(node));
+    [9, 2].into_iter().for_each(|node| network.hosts[node].is_paused = true);
+    [0, 1].into_iter().for_each(|node| network.start_node(node));
+    network.advance_time(600_000);
+    assert!(!network.is_ready(1));
+    assert_eq!(
+        network.get_store(0).check_publish(get_block(&block)).err(),
+        Some(PublishError::NotReady)
+    );
+
+    network.hosts[2].is_paused = false;
+    network.wait_until_ready(0);
+    assert_eq!(
+        network.get_store(0).check_publish(get_block(&block)).unwrap().existing,
+        Some(block)
+    );
+    assert!(network.is_accepted(1, &block));
+}
+
+#[test]
+fn private_peers_do_not_make_their_sentry_ready() {
+    let mut network = Network::configure(5, &[(0, 1), (1, 2), (1, 3), (1, 4)]);
+    network.hosts[1].config.private_peers = (2..5).map(get_identity).collect();
+    (1..5).for_each(|node| network.start_node(node));
+    network.advance_time(60_000);
+    assert!((1..5).all(|node| !network.is_ready(node)));
+    network.start_node(0);
+    network.wait_until_ready(4);
+}
+
+#[test]
+fn sentry_with_only_a_private_peer_learns_from_it() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].config.private_peers = [get_identity(0)].into();
+    let mut network = network.start();
+    network.publish_block(sign_block(1));
+    network.wipe_node(1);
+    network.restart_node(1);
+    assert!(network.is_accepted(1, &sign_block(1)));
+}
+
+#[test]
+fn operator_ends_catch_up_once_there_is_a_schedule() {
+    let mut network = Network::configure_line(2);
+    network.hosts[0].disk = Restored::default();
+    network.start_node(0);
+    assert_eq!(
+        network.call_store(0, |store, _| store.force_readiness()),
+        Err(WaitingFor::Schedule)
+    );
+    network.update_schedule(0, &build_update(1, 1, 10, PRODUCER));
+    network.advance_time(60_000);
+    assert_eq!(network.get_store(0).get_waiting_for(), Some(WaitingFor::Peers));
+    network.call_store(0, |store, _| store.force_readiness()).unwrap();
+    network.get_store(0).check_publish(get_block(&sign_block(1))).unwrap();
+}
+
+#[test]
+fn honest_peer_that_restarts_late_is_heard_after_a_faulty_one() {
+    for late_ms in [0, 100, 300, 900] {
+        let (mut network, block) = (Network::configure_line(3).start(), sign_block(1));
+        network.publish_block(block);
+        network.hosts[0].reply_filter = reply_with(sign_conflict(1));
+        network.crash_node(2);
+        network.wipe_node(1);
+        network.start_node(1);
+        network.advance_time(late_ms);
+        network.start_node(2);
+        network.wait_until_ready(1);
+        assert_eq!(network.get_state(1, &block), WitnessState::Equivocated, "late_ms is {late_ms}");
+    }
+}
+
+#[test]
+fn pause_of_the_node_itself_does_not_end_catch_up() {
+    let (mut network, block) = (Network::configure_line(3).start(), sign_block(1));
+    network.publish_block(block);
+    network.hosts[0].reply_filter = reply_with(sign_conflict(1));
+    network.wipe_node(1);
+    network.hosts[2].is_paused = true;
+    network.start_node(1);
+    network.advance_time(30);
+    (network.hosts[1].is_paused, network.hosts[2].is_paused) = (true, false);
+    network.advance_time(10_010);
+    network.hosts[1].is_paused = false;
+    network.wait_until_ready(1);
+    assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
+}
+
+#[test]
+fn empty_reply_does_not_end_catch_up_while_an_honest_one_makes_progress() {
+    let mut network = Network::configure(4, &[(0, 1), (1, 2), (1, 3)]);
+    network.fill_disks(1..=10_000);
+    let mut network = network.start();
+    network.crash_node(3);
+    network.hosts[2].reply_filter = reply_with(sign_block(10_000));
+    network.wipe_node(1);
+    assert!(network.restart_node(1) > 1500);
+    assert!(network.is_accepted(1, &sign_block(1)));
+}
+
+#[test]
+fn endless_pages_of_a_faulty_peer_do_not_prolong_catch_up() {
+    let mut network = Network::configure_line(3).start();
+    let next_height = std::cell::Cell::new(900_000);
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+    }));
+    assert!(network.restart_node(1) <= 1100);
+}
+
+/// Node 3 loses its disk and catches up from three honest peers, although it cannot admit `block`.
+/// After `admit_block` it can, and node 4 is the first to send a side.
+fn assert_choice_survives(
+    block: VerifiedAnnouncement,
+    restrict: impl FnOnce(&mut Network),
+    admit_block: impl FnOnce(&mut Network),
+) {
+    let mut network = Network::configure_full_mesh(5).start();
+    network.crash_node(4);
+    (0..4).for_each(|node| network.add_header(node, &block));
+    network.publish_block(block);
+    network.wipe_node(3);
+    restrict(&mut network);
+    network.restart_node(3);
+    assert_eq!(network.get_accepted(3, &block), None);
+
+    network.start_node(4);
+    admit_block(&mut network);
+    assert_eq!(
+        network.get_store(3).check_publish(get_block(&block)).err(),
+        Some(PublishError::NotReady)
+    );
+    network.inject_announcement(4, 3, sign_conflict(block.commitment.height));
+    network.advance_time(2000);
+    assert_eq!(network.get_state(3, &block), WitnessState::Equivocated);
+}
+
+#[test]
+fn choice_survives_the_limit_on_siblings() {
+    let add_siblings = |network: &mut Network| {
+        for sibling in (0..4).map(|index| sign_sibling(5, index)) {
+            (0..3).for_each(|node| network.add_header(node, &sibling));
+            network.publish_block(sibling);
+        }
+    };
+    assert_choice_survives(sign_block(5), add_siblings, |network| {
+        network.add_header(3, &sign_block(5))
+    });
+}
+
+#[test]
+fn choice_survives_an_old_schedule() {
+    let store_old_schedule = |network: &mut Network| {
+        // More than one page lies between the schedule's end and the highest commitment.
+        (501..900).for_each(|height| network.publish_block(sign_block(height)));
+        let schedule = Schedule::default().merge_update(&build_update(1, 1, 4, PRODUCER), 0);
+        network.hosts[3].disk.schedule = schedule.unwrap();
+    };
+    assert_choice_survives(sign_block(500), store_old_schedule, |network| {
+        network.update_schedule(3, &build_update(1, 500, 500, PRODUCER));
+    });
+}
+
+#[test]
+fn choice_survives_an_old_witness_limit() {
+    let lower_limit =
+        |network: &mut Network| network.hosts[3].config.witness_limits.set_limit_from(5, 9);
+    assert_choice_survives(sign_block(5), lower_limit, |network| {
+        network.call_store(3, |store, now| store.set_witness_limits(now, WitnessLimits::new(10)));
+    });
+}
+
+#[test]
+fn choice_survives_a_reset_of_finality() {
+    let finalize = |network: &mut Network| network.hosts[3].disk.finalized_height = Some(100);
+    assert_choice_survives(sign_block(5), finalize, |network| {
+        network.call_store(3, |store, now| store.reset_finalized_height(now, 4));
+    });
+}
+
+#[test]
+fn live_block_is_delivered_before_catch_up_is_complete() {
+    let mut network = Network::configure_full_mesh(4);
+    network.fill_disks(1..=5000);
+    let mut network = network.start();
+    network.wipe_node(3);
+    network.start_node(3);
+    let block = sign_block(5001);
+    network.add_header(3, &block);
+    network.publish_block(block);
+    assert_eq!(network.get_state(3, &block), WitnessState::Available);
+    assert!(!network.is_ready(3));
+    assert!(network.wait_until_ready(3) < 2000);
+    assert_eq!(network.hosts[3].disk.commitments.len(), 5001);
+}
+
+#[test]
+fn restored_commitment_is_served_but_not_delivered_before_catch_up() {
+    let (mut network, block) = (Network::configure_line(2), sign_block(1));
+    network.fill_disks(1..=1);
+    network.start_node(1);
+    network.add_header(1, &block);
+    assert!(network.get_store(1).get_servable(&block.commitment.compute_id()).is_some());
+    assert_eq!(network.get_store(1).get_deliverable(get_block(&block)), None);
+    network.start_node(0);
+    network.wait_until_ready(1);
+    assert_eq!(network.get_state(1, &block), WitnessState::Available);
+}

@@ -1,0 +1,151 @@
+//! Which announcements become a choice, and what no signer can do to another's blocks.
+
+use witness_commitment::Announcement;
+
+use crate::harness::*;
+
+#[test]
+fn keeps_the_first_commitment_and_spreads_proof_of_a_conflict() {
+    let (mut network, block) = (Network::configure_line(4).start(), sign_block(1));
+    network.publish_block(block);
+    network.restart_node(1);
+    network.inject_announcement(0, 1, sign_conflict(1));
+    network.advance_time(100);
+    for node in 0..4 {
+        assert!(network.is_accepted(node, &block));
+        let [evidence] = &network.get_store(node).list_evidence(0, 9)[..] else {
+            panic!("node {node}")
+        };
+        evidence.verify().unwrap();
+    }
+}
+
+#[test]
+fn only_a_bad_signature_or_proof_is_an_offense() {
+    let mut network = Network::configure_line(2).start();
+    let with_len = |witness_len| sign_edited(PRODUCER, 1, |it| it.witness_len = witness_len);
+    let unscheduled = sign_edited(OTHER_PRODUCER, 1, |_| {});
+    for announcement in
+        [with_len(0), with_len(WITNESS_LEN_MAX + 1), with_len(u64::MAX), unscheduled]
+    {
+        assert_eq!(network.inject_announcement(0, 1, announcement), FrameClass::Useless);
+    }
+    let forged = Announcement { signature: sign_block(2).signature, ..*sign_block(1) };
+    let proof = Box::new(Equivocation { first: *sign_conflict(1), second: forged });
+    for (frame, kind) in [
+        (Frame::Announce(forged), "invalid_signature"),
+        (Frame::Store(StoreMessage::Equivocation(proof)), "malformed_frame"),
+    ] {
+        assert_eq!(network.inject_frame(0, 1, frame).unwrap_err().get_kind(), kind);
+    }
+    assert_eq!(network.get_store(1).count_commitments(), 0);
+}
+
+#[test]
+fn commitment_is_forwarded_but_not_served_until_it_is_on_disk() {
+    let (mut network, block) = (Network::configure_line(3).start(), sign_block(1));
+    network.hosts[1].is_disk_full = true;
+    network.publish_block(block);
+    let id = block.commitment.compute_id();
+    assert!(network.is_accepted(2, &block));
+    assert_eq!(network.get_store(1).find_announcement(&id), Some(block));
+    assert_eq!(network.get_store(1).get_servable(&id), None);
+    network.call_store(1, |store, _| store.handle_persisted(id));
+    assert_eq!(network.count_outputs(1, |it| matches!(it, Output::Accepted(_))), 1);
+}
+
+#[test]
+fn descheduled_commitment_stays_on_record_and_is_not_served() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(1));
+    network.publish_block(block);
+    let id = block.commitment.compute_id();
+    network.update_schedule(1, &build_update(2, 1, 5, OTHER_PRODUCER));
+    assert_eq!(network.count_outputs(1, |it| matches!(it, Output::Descheduled(_))), 1);
+    assert_eq!(network.get_store(1).get_servable(&id), None);
+    assert_eq!(network.get_state(1, &block), WitnessState::Descheduled);
+
+    network.update_schedule(1, &build_update(3, 1, 5, PRODUCER));
+    assert_eq!(network.count_outputs(1, |it| matches!(it, Output::Rescheduled(_))), 1);
+    network.inject_announcement(0, 1, sign_conflict(1));
+    assert!(network.is_accepted(1, &block));
+}
+
+#[test]
+fn header_admits_its_block_beyond_the_limit_on_siblings() {
+    let mut network = Network::configure_line(2).start();
+    (0..100).for_each(|index| network.publish_block(sign_sibling(1, index)));
+    assert_eq!(network.get_store(1).count_commitments(), limits::BLOCKS_PER_HEIGHT_MAX);
+    network.add_header(1, &sign_sibling(1, 50));
+    network.advance_time(20);
+    assert_eq!(network.get_state(1, &sign_sibling(1, 50)), WitnessState::Available);
+}
+
+#[test]
+fn future_heights_of_one_signer_do_not_affect_another() {
+    let mut network = Network::configure_line(3).start();
+    (0..3).for_each(|node| {
+        _ = network.update_schedule(node, &build_update(2, 10_000, 30_000, OTHER_PRODUCER))
+    });
+    network.restart_node(1);
+    for height in 10_000..13_000 {
+        network.inject_announcement(0, 1, sign_edited(OTHER_PRODUCER, height, |_| {}));
+    }
+    network.publish_block(sign_block(4));
+    assert!(network.is_accepted(2, &sign_block(4)));
+    assert_eq!(
+        network.get_store(2).get_relevance(&sign_block(4).commitment),
+        Relevance::Unconfirmed
+    );
+    assert!(network.get_store(2).count_commitments() < 600);
+    assert_eq!(network.hosts[2].useless_frame_count, 0);
+}
+
+#[test]
+fn replay_of_old_announcements_does_not_use_the_quota_of_the_next_block() {
+    let mut network = Network::configure_line(3).start();
+    network.publish_block(sign_block(2000));
+    (1..2000).for_each(|height| _ = network.inject_announcement(2, 1, sign_block(height)));
+    assert_eq!(network.inject_announcement(0, 1, sign_block(2001)), FrameClass::Useful);
+}
+
+#[test]
+fn signer_that_keeps_to_its_rate_does_not_fill_a_store_with_fresh_headers() {
+    let mut network = Network::configure_line(2).start();
+    for index in 0..90 {
+        network.add_header(1, &sign_block(1 + index));
+        (0..40).for_each(|offset| {
+            _ = network.inject_announcement(0, 1, sign_block(1000 + 40 * index + offset))
+        });
+        network.advance_time(5000);
+    }
+    assert_eq!(network.get_store(1).count_commitments(), limits::EARLY_COMMITMENTS_MAX);
+}
+
+#[test]
+fn new_branch_of_a_deep_reorg_is_current_and_passes_a_node_without_headers() {
+    let mut network = Network::configure_line(3).start();
+    for block in (1..=310).map(sign_block) {
+        network.add_header(2, &block);
+        network.publish_block(block);
+    }
+    let get_relevance = |network: &Network, block: VerifiedAnnouncement| {
+        network.get_store(2).get_relevance(&block.commitment)
+    };
+    let blocks =
+        [sign_block(11), sign_sibling(310, 0), sign_block(310), sign_block(311), sign_block(312)];
+    use Relevance::*;
+    assert_eq!(
+        blocks.map(|it| get_relevance(&network, it)),
+        [Old, Old, Current, Current, Unconfirmed]
+    );
+
+    let branch = [11, 12, 13].map(|height| sign_sibling(height, 0));
+    network.add_header(2, &branch[0]);
+    branch.into_iter().for_each(|block| network.publish_block(block));
+    assert!(branch.iter().all(|block| network.is_accepted(2, block)));
+    assert_eq!(branch.map(|it| get_relevance(&network, it)), [Current, Current, Unconfirmed]);
+    assert_eq!(network.get_store(2).get_header_height(), Some(11));
+
+    network.advance_time(11_000);
+    assert_eq!(branch.map(|it| get_relevance(&network, it)), [Unconfirmed; 3]);
+}

@@ -1,0 +1,83 @@
+//! What finality and the limit on commitments remove.
+
+use crate::harness::*;
+
+const COUNT_MAX: usize = 256;
+
+fn start_small_line(node_count: usize) -> Network {
+    let mut network = Network::configure_line(node_count);
+    network.hosts.iter_mut().for_each(|host| host.config.commitment_count_max = COUNT_MAX);
+    network.start()
+}
+
+#[test]
+fn full_store_forgets_nothing_and_refuses_publishes_until_finality() {
+    let mut network = start_small_line(2);
+    for block in (1..=COUNT_MAX as u64).map(sign_block) {
+        (0..2).for_each(|node| network.add_header(node, &block));
+        network.get_store(0).check_publish(get_block(&block)).unwrap();
+        network.publish_block(block);
+    }
+    network.advance_time(60_000);
+    let next = sign_block(COUNT_MAX as u64 + 1);
+    let error = network.get_store(0).check_publish(get_block(&next)).err();
+    assert_eq!(error, Some(PublishError::StoreFull { limit: COUNT_MAX }));
+    for node in 0..2 {
+        assert_eq!(network.get_store(node).get_finalized_height(), None);
+        assert_eq!(network.get_state(node, &sign_block(1)), WitnessState::Available);
+    }
+
+    network.call_store(0, |store, now| store.set_finalized_height(now, 10));
+    network.get_store(0).check_publish(get_block(&next)).unwrap();
+    network.publish_block(next);
+    assert!(!network.is_accepted(1, &next));
+    network.call_store(1, |store, now| store.set_finalized_height(now, 10));
+    network.advance_time(50);
+    assert!(network.is_accepted(1, &next));
+}
+
+#[test]
+fn node_without_a_validator_forwards_for_ever_and_never_chooses_again() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].config.commitment_count_max = COUNT_MAX;
+    let mut network = network.start();
+    for block in (1..=1000).map(sign_block) {
+        network.publish_block(block);
+        network.advance_time(100);
+        assert!(network.is_accepted(2, &block));
+        assert!(network.hosts[1].disk.commitments.len() <= COUNT_MAX);
+    }
+    network.restart_node(1);
+    network.add_header(1, &sign_block(1));
+    assert_eq!(network.inject_announcement(0, 1, sign_conflict(1)), FrameClass::Useless);
+    assert_eq!(network.get_state(1, &sign_block(1)), WitnessState::Pruned);
+    assert_eq!(network.get_store(1).get_finalized_height(), None);
+}
+
+#[test]
+fn signer_that_fills_the_store_expires_only_its_own_commitments() {
+    let mut network = start_small_line(2);
+    network.update_schedule(1, &build_update(2, 1000, 2000, OTHER_PRODUCER));
+    (1..=50).for_each(|height| network.publish_block(sign_block(height)));
+    (1000..1500).for_each(|height| {
+        _ = network.inject_announcement(0, 1, sign_edited(OTHER_PRODUCER, height, |_| {}))
+    });
+    network.publish_block(sign_block(51));
+    assert!((1..=51).all(|height| network.is_accepted(1, &sign_block(height))));
+}
+
+#[test]
+fn finalized_commitment_is_kept_while_its_body_is_held() {
+    let mut network = Network::configure_line(1);
+    network.fill_disks([1, 2, 1999].into_iter());
+    let (mut network, id) = (network.start(), sign_block(1).commitment.compute_id());
+    network.call_store(0, |store, _| store.set_body_held(id, true));
+    network.call_store(0, |store, now| store.set_finalized_height(now, 2000));
+    let list_heights = |network: &Network| {
+        network.hosts[0].disk.commitments.keys().map(|key| key.height).collect::<Vec<_>>()
+    };
+    assert_eq!(list_heights(&network), [1, 1999]);
+    network.call_store(0, |store, _| store.set_body_held(id, false));
+    assert_eq!(list_heights(&network), [1999]);
+    assert_eq!(network.count_outputs(0, |it| matches!(it, Output::Discarded(_))), 2);
+}

@@ -1,0 +1,114 @@
+//! Pins, verdicts, schedule versions and the reset of finality.
+
+use crate::harness::*;
+
+/// Node 0 has accepted `sign_block(1)`. Node 1 has no choice, and knows the proof of `sides`.
+fn start_equivocated(sides: [VerifiedAnnouncement; 2]) -> Network {
+    let mut network = Network::configure_line(2);
+    network.hosts[0].disk.apply_record(StoreRecord::Commitment(*sign_block(1)));
+    let proof = Equivocation { first: *sides[0], second: *sides[1] };
+    network.hosts[1].disk.apply_record(StoreRecord::Equivocation(proof));
+    let network = network.start();
+    assert_eq!(network.get_state(1, &sides[0]), WitnessState::Equivocated);
+    network
+}
+
+fn pin_real_root(network: &mut Network, witness_len: Option<u64>) -> Result<(), PinError> {
+    let pin = Pin { witness_root: sign_block(1).commitment.witness_root, witness_len };
+    network.call_store(1, |store, now| store.pin_commitment(now, get_block(&sign_block(1)), pin))
+}
+
+fn sign_false_length() -> VerifiedAnnouncement {
+    sign_edited(PRODUCER, 1, |commitment| commitment.witness_len = 11)
+}
+
+#[test]
+fn pin_needs_the_length_where_both_sides_have_its_root() {
+    let mut network = start_equivocated([sign_false_length(), sign_block(1)]);
+    let error = PinError::AmbiguousLength { first_len: 11, second_len: 10 };
+    assert_eq!(pin_real_root(&mut network, None), Err(error));
+    pin_real_root(&mut network, Some(10)).unwrap();
+    assert!(network.is_accepted(1, &sign_block(1)));
+}
+
+#[test]
+fn pin_of_a_false_length_is_corrected_until_the_body_is_complete() {
+    let mut network = start_equivocated([sign_false_length(), sign_conflict(1)]);
+    pin_real_root(&mut network, None).unwrap();
+    assert!(network.is_accepted(1, &sign_false_length()));
+    pin_real_root(&mut network, Some(10)).unwrap();
+    network.advance_time(50);
+    network.restart_node(1);
+    assert!(network.is_accepted(1, &sign_block(1)));
+
+    network
+        .call_store(1, |store, _| store.set_body_held(sign_block(1).commitment.compute_id(), true));
+    assert!(matches!(pin_real_root(&mut network, Some(11)), Err(PinError::OtherAccepted { .. })));
+}
+
+#[test]
+fn pin_of_an_unknown_side_survives_a_restart() {
+    let third = sign_edited(PRODUCER, 1, |commitment| commitment.witness_root = Hash([9; 32]));
+    let mut network = start_equivocated([third, sign_conflict(1)]);
+    network.disconnect_nodes(0, 1);
+    pin_real_root(&mut network, None).unwrap();
+    network.restart_node(1);
+    assert!(network.is_accepted(1, &sign_block(1)));
+}
+
+#[test]
+fn evidence_id_is_not_reused_after_a_corrected_verdict_and_a_restart() {
+    let (mut network, block) = (Network::configure_line(1).start(), sign_block(1));
+    network.publish_block(block);
+    let submit_verdict = |network: &mut Network, verdict| {
+        network.call_store(0, |store, _| store.submit_verdict(get_block(&block), verdict))
+    };
+    for expected_id in 1..=2 {
+        network.add_header(0, &block);
+        assert_eq!(
+            submit_verdict(&mut network, Verdict::Invalid),
+            Err(VerdictError { state: WitnessState::Downloading })
+        );
+        for is_held in [true, false] {
+            network.call_store(0, |store, _| {
+                store.set_body_held(block.commitment.compute_id(), is_held)
+            });
+        }
+        submit_verdict(&mut network, Verdict::Invalid).unwrap();
+        assert_eq!(network.get_store(0).list_evidence(0, 9)[0].id, expected_id);
+        submit_verdict(&mut network, Verdict::Valid).unwrap();
+        network.restart_node(0);
+        assert_eq!(network.get_store(0).list_evidence(0, 9), []);
+    }
+}
+
+#[test]
+fn lower_schedule_version_reports_the_heights_that_it_did_not_change() {
+    let mut network = Network::configure_line(1).start();
+    assert_eq!(network.update_schedule(0, &build_update(7, 10, 20, OTHER_PRODUCER)), []);
+    let overriding = network.update_schedule(0, &build_update(6, 15, 30, PRODUCER));
+    let ranges: Vec<_> =
+        overriding.iter().map(|it| (it.first_height, it.last_height, it.version)).collect();
+    assert_eq!(ranges, [(15, 20, 7)]);
+    assert_eq!(network.update_schedule(0, &build_update(6, 10, 14, OTHER_PRODUCER)), []);
+}
+
+#[test]
+fn only_a_reset_lowers_the_finalized_height() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(91));
+    for node in 0..2 {
+        [100, 90].into_iter().for_each(|height| {
+            network.call_store(node, |store, now| store.set_finalized_height(now, height))
+        });
+    }
+    let error = PublishError::Finalized { height: 91, finalized_height: 100 };
+    assert_eq!(network.get_store(0).check_publish(get_block(&block)).err(), Some(error));
+
+    (0..2).for_each(|node| {
+        network.call_store(node, |store, now| store.reset_finalized_height(now, 90))
+    });
+    network.restart_node(0);
+    network.get_store(0).check_publish(get_block(&block)).unwrap();
+    network.publish_block(block);
+    assert!(network.is_accepted(1, &block));
+}
