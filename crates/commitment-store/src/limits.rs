@@ -17,10 +17,10 @@ pub const EVIDENCE_ITEMS_MAX: usize = 1024;
 
 /// Heights on each side of the latest header to which no signer's quota applies.
 pub const NEAR_HEIGHT_COUNT: u64 = 16;
-/// One signer's other commitments without a header: 16 times the chain's rate. At zero they are
+/// One signer's other commitments without a header: 32 times the chain's rate. At zero they are
 /// refused, and requested again later. Catch-up is exempt.
-pub const SIGNER_BURST_COMMITMENTS: u64 = 512;
-pub const SIGNER_COMMITMENTS_PER_S: u64 = 8;
+pub const SIGNER_BURST_COMMITMENTS: u64 = 1024;
+pub const SIGNER_COMMITMENTS_PER_S: u64 = 16;
 /// One signer's commitments far above a fresh header. Further ones wait for their headers.
 pub const EARLY_COMMITMENTS_MAX: usize = 2048;
 /// One signer's proofs, and commitments from reconciliation, that are forwarded. At zero, peers

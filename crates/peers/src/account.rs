@@ -11,6 +11,8 @@ const HANDSHAKE_COST_BYTES: u64 = 8 * KIB;
 /// The share of the wasted budget that may be outstanding. A peer that wastes all of its credit,
 /// as a producer does with one bad block, keeps enough to earn more with its next block.
 const CREDIT_PERCENT: u64 = 80;
+/// The share of the wasted budget that surplus frames may use. The rest is credit for the next block.
+const SURPLUS_PERCENT: u64 = 70;
 /// A peer floods if it sends useless bytes while this share of their budget is used.
 const FLOODING_PERCENT: u64 = 50;
 /// How long a peer is out of good standing after a flood, and after an offense.
@@ -48,7 +50,11 @@ impl Account {
         match class {
             FrameClass::Useful => {}
             FrameClass::Control if self.control.try_charge(now, len) => {}
-            FrameClass::Control | FrameClass::Useless => {
+            FrameClass::Surplus if self.wasted.get_used_percent(now) < SURPLUS_PERCENT => {
+                self.counters.wasted_bytes_received += len;
+                self.wasted.charge(now, len);
+            }
+            FrameClass::Control | FrameClass::Surplus | FrameClass::Useless => {
                 self.counters.useless_bytes_received += len;
                 self.useless.charge(now, len);
                 if self.useless.get_used_percent(now) >= FLOODING_PERCENT {

@@ -35,6 +35,9 @@ pub enum FrameClass {
     Control,
     /// Possibly honest, and of no use. Beyond its budget, reads pause.
     Useless,
+    /// Useless, and a pause would delay what follows it: a scheduled producer's excess commitments,
+    /// and reconciliation without news. It uses spare credit, and only then counts as useless.
+    Surplus,
     /// Within the receiver's credit, but late or unusable. It only withholds new credit.
     Wasted,
 }

@@ -38,7 +38,7 @@ impl CommitmentStore {
         self.receive_equivocation(now, peer, proof, Channel::Flood)
     }
 
-    /// A requested reply is useful whatever it holds, because this node paces its own requests.
+    /// A requested reply is never useless, because this node paces its own requests.
     /// After an offense, the peer is asked nothing more on this connection.
     pub fn handle_sync_reply(
         &mut self,
@@ -51,12 +51,14 @@ impl CommitmentStore {
             Some(false) => Channel::Reconciliation,
             None => return Ok(FrameClass::Useless),
         };
+        let mut class = FrameClass::Surplus;
+        let mut add_class = |item| class = if item == FrameClass::Useful { item } else { class };
         // Proofs come first: a node without a choice must not take a side that it knows is contested.
         for proof in &reply.equivocations {
-            self.receive_equivocation(now, peer, proof, channel)?;
+            add_class(self.receive_equivocation(now, peer, proof, channel)?);
         }
         for announcement in &reply.announcements {
-            self.receive_announcement(now, peer, announcement, channel)?;
+            add_class(self.receive_announcement(now, peer, announcement, channel)?);
         }
         self.catch_up.advance_clock(now);
         self.client.complete_request(
@@ -67,7 +69,7 @@ impl CommitmentStore {
         );
         self.confirm_heights(now);
         self.send_request(now, peer);
-        Ok(FrameClass::Useful)
+        Ok(class)
     }
 
     pub(super) fn has_valid_len(&self, commitment: &Commitment) -> bool {
@@ -143,7 +145,7 @@ impl CommitmentStore {
         let pin = entry.and_then(|entry| entry.get_pin());
         let is_pinned = pin.is_some_and(|pin| pin.matches_commitment(commitment));
         if entry.is_some_and(|entry| entry.conflict.is_some()) && !is_pinned {
-            return Ok(FrameClass::Useless);
+            return Ok(FrameClass::Surplus);
         }
         // A conflict is proof whatever its length.
         if (chosen.is_none() || is_pinned) && !self.has_valid_len(commitment) {
@@ -151,7 +153,8 @@ impl CommitmentStore {
             return Ok(FrameClass::Useless);
         }
         if !self.is_admissible(now, peer, &key, channel) {
-            return Ok(FrameClass::Useless);
+            let is_scheduled = self.chain.is_scheduled(&key);
+            return Ok(if is_scheduled { FrameClass::Surplus } else { FrameClass::Useless });
         }
         let verified = (announcement.verify(&self.chain_id))
             .map_err(|_| Offense::InvalidSignature { commitment: *announcement })?;

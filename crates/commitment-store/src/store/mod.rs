@@ -143,10 +143,10 @@ impl CommitmentStore {
         request: &SyncRequest,
     ) -> Result<FrameClass, Box<Offense>> {
         let identity = self.client.get_identity(peer);
-        let is_useful =
+        let is_expected =
             identity.is_some_and(|it| self.server.queue_request(now, peer, it, request));
         self.send_replies(now);
-        Ok(if is_useful { FrameClass::Useful } else { FrameClass::Useless })
+        Ok(if is_expected { FrameClass::Surplus } else { FrameClass::Useless })
     }
 
     /// The [`StoreRecord::Commitment`] with this ID is on disk.

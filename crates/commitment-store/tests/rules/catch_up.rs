@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 
-fn reply_with(announcement: VerifiedAnnouncement) -> Option<Box<dyn Fn(&mut SyncReply)>> {
+fn reply_with(announcement: VerifiedAnnouncement) -> Option<ReplyFilter> {
     let announcements = vec![*announcement];
     let reply = SyncReply { stage: SyncStage::Ready, announcements, ..SyncReply::default() };
     Some(Box::new(move |sent| *sent = reply.clone()))

@@ -96,7 +96,7 @@ fn future_heights_of_one_signer_do_not_affect_another() {
         network.get_store(2).get_relevance(&sign_block(4).commitment),
         Relevance::Unconfirmed
     );
-    assert!(network.get_store(2).count_commitments() < 600);
+    assert!(network.get_store(2).count_commitments() < 1100);
     assert_eq!(network.hosts[2].useless_frame_count, 0);
 }
 

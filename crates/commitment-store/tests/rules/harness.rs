@@ -74,7 +74,7 @@ pub enum Frame {
     Store(StoreMessage),
 }
 
-type ReplyFilter = Box<dyn Fn(&mut SyncReply)>;
+pub type ReplyFilter = Box<dyn Fn(&mut SyncReply)>;
 
 pub struct Host {
     pub config: StoreConfig,

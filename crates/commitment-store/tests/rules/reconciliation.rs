@@ -75,12 +75,12 @@ fn schedule_update_recovers_an_announcement_for_the_nodes_behind_too() {
 #[test]
 fn node_without_headers_recovers_what_the_quota_refused() {
     let mut network = Network::configure_line(2).start();
-    (1..=800).for_each(|height| {
+    (1..=1400).for_each(|height| {
         _ = network.call_store(0, |store, now| store.add_own_announcement(now, sign_block(height)))
     });
     network.advance_time(100);
-    assert!(network.get_store(1).count_commitments() < 600);
-    network.wait_until(|network| network.get_store(1).count_commitments() == 800);
+    assert!(network.get_store(1).count_commitments() < 1100);
+    network.wait_until(|network| network.get_store(1).count_commitments() == 1400);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn node_without_a_validator_forwards_for_ever_and_never_chooses_again() {
     }
     network.restart_node(1);
     network.add_header(1, &sign_block(1));
-    assert_eq!(network.inject_announcement(0, 1, sign_conflict(1)), FrameClass::Useless);
+    assert_eq!(network.inject_announcement(0, 1, sign_conflict(1)), FrameClass::Surplus);
     assert_eq!(network.get_state(1, &sign_block(1)), WitnessState::Pruned);
     assert_eq!(network.get_store(1).get_finalized_height(), None);
 }

@@ -110,5 +110,5 @@ fn only_a_reset_lowers_the_finalized_height() {
     network.restart_node(0);
     network.get_store(0).check_publish(get_block(&block)).unwrap();
     network.publish_block(block);
-    assert!(network.is_accepted(1, &block));
+    network.wait_until(|network| network.is_accepted(1, &block));
 }

@@ -28,6 +28,16 @@ fn late_chunks_within_credit_never_pause_a_peer() {
 }
 
 #[test]
+fn surplus_uses_spare_credit_before_it_pauses_a_peer() {
+    let (mut host, peer) = start_connected();
+    (0..30_000).for_each(|_| host.peers.charge_frame(host.now, peer, 214, FrameClass::Surplus));
+    assert_eq!(host.take_outputs(), []);
+    (0..30_000).for_each(|_| host.peers.charge_frame(host.now, peer, 214, FrameClass::Surplus));
+    assert_ne!(host.take_outputs(), []);
+    assert!(host.peers.get_credit_bytes(host.now, peer) >= 2 * MIB);
+}
+
+#[test]
 fn honest_control_traffic_is_free() {
     let (mut host, peer) = start_connected();
     for _ in 0..3600 {
