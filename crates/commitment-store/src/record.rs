@@ -58,7 +58,6 @@ pub enum StoreRecord {
     /// Removes the commitment, the equivocation and the pin with this key.
     Prune(CommitmentKey),
     Schedule(Schedule),
-    /// Replaces the finalized height, also by a lower one.
     Finalized(u64),
     Evidence(Evidence),
     /// Removes the evidence with this ID.

@@ -82,34 +82,19 @@ impl CommitmentStore {
 
     /// A lower height is ignored.
     pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
-        if !self.chain.is_finalized(height) {
-            let heights = Heights::new(self.chain.get_open_heights().first, height);
-            self.table
-                .list_keys(heights)
-                .into_iter()
-                .for_each(|key| _ = self.discard_tentative(key));
-            self.replace_finalized_height(now, height, heights);
+        if self.chain.is_finalized(height) {
+            return;
         }
-    }
-
-    /// Lowers the finalized height after a rollback of the chain. The node catches up on the heights
-    /// that this opens, because it may have pruned their commitments. A higher height is ignored.
-    pub fn reset_finalized_height(&mut self, now: Timestamp, height: u64) {
-        if let Some(previous) = self.get_finalized_height().filter(|previous| height < *previous) {
-            let heights = Heights::new(height + 1, previous);
-            self.catch_up.start_round(heights);
-            self.replace_finalized_height(now, height, heights);
-            self.reconcile_heights(now, heights);
-        }
-    }
-
-    fn replace_finalized_height(&mut self, now: Timestamp, height: u64, changed: Heights) {
+        let heights = Heights::new(self.chain.get_open_heights().first, height);
         self.chain.set_finalized_height(height);
         self.persist_record(StoreRecord::Finalized(height));
-        let headers =
-            self.chain.list_headers(changed).filter(|key| self.table.get_entry(key).is_none());
-        let keys = self.table.list_keys(changed).into_iter().chain(headers);
-        self.outputs.extend(keys.map(|key| Output::BlockChanged(key.get_block())));
+        let headers = self.chain.list_headers(heights);
+        let mut keys: Vec<_> = headers.filter(|key| self.table.get_entry(key).is_none()).collect();
+        keys.extend(self.table.list_keys(heights));
+        for key in keys {
+            self.discard_tentative(key);
+            self.outputs.push_back(Output::BlockChanged(key.get_block()));
+        }
         self.catch_up.remove_marks_below(self.chain.get_open_heights());
         self.prune_finalized(now);
     }

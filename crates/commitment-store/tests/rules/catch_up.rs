@@ -210,14 +210,6 @@ fn choice_survives_an_old_witness_limit() {
 }
 
 #[test]
-fn choice_survives_a_reset_of_finality() {
-    let finalize = |network: &mut Network| network.hosts[3].disk.finalized_height = Some(100);
-    assert_choice_survives(sign_block(5), finalize, |network| {
-        network.call_store(3, |store, now| store.reset_finalized_height(now, 4));
-    });
-}
-
-#[test]
 fn live_block_is_delivered_before_catch_up_is_complete() {
     let mut network = Network::configure_full_mesh(4);
     network.fill_disks(1..=5000);

@@ -1,4 +1,4 @@
-//! Pins, verdicts, schedule versions and the reset of finality.
+//! Pins, verdicts and schedule versions.
 
 use crate::harness::*;
 
@@ -91,24 +91,4 @@ fn lower_schedule_version_reports_the_heights_that_it_did_not_change() {
         overriding.iter().map(|it| (it.first_height, it.last_height, it.version)).collect();
     assert_eq!(ranges, [(15, 20, 7)]);
     assert_eq!(network.update_schedule(0, &build_update(6, 10, 14, OTHER_PRODUCER)), []);
-}
-
-#[test]
-fn only_a_reset_lowers_the_finalized_height() {
-    let (mut network, block) = (Network::configure_line(2).start(), sign_block(91));
-    for node in 0..2 {
-        [100, 90].into_iter().for_each(|height| {
-            network.call_store(node, |store, now| store.set_finalized_height(now, height))
-        });
-    }
-    let error = PublishError::Finalized { height: 91, finalized_height: 100 };
-    assert_eq!(network.get_store(0).check_publish(get_block(&block)).err(), Some(error));
-
-    (0..2).for_each(|node| {
-        network.call_store(node, |store, now| store.reset_finalized_height(now, 90))
-    });
-    network.restart_node(0);
-    network.get_store(0).check_publish(get_block(&block)).unwrap();
-    network.publish_block(block);
-    network.wait_until(|network| network.is_accepted(1, &block));
 }
