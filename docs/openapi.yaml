@@ -338,6 +338,10 @@ components:
       description: A hash or a public key. Responses use lower case without a prefix.
       type: string
       pattern: "^(0[xX])?[0-9a-fA-F]{64}$"
+    Producer:
+      description: An Ed25519 public key, or a 20-byte secp256k1 address.
+      type: string
+      pattern: "^(0[xX])?([0-9a-fA-F]{24})?[0-9a-fA-F]{40}$"
     Signature: { type: string, pattern: "^[0-9a-f]{128}$" }
     State:
       enum:
@@ -378,7 +382,7 @@ components:
             properties:
               first_height: { $ref: "#/components/schemas/Unsigned" }
               last_height: { $ref: "#/components/schemas/Unsigned" }
-              producer: { $ref: "#/components/schemas/Hex32" }
+              producer: { $ref: "#/components/schemas/Producer" }
 
     Schedule:
       type: object
@@ -393,7 +397,7 @@ components:
             properties:
               first_height: { $ref: "#/components/schemas/Unsigned" }
               last_height: { $ref: "#/components/schemas/Unsigned" }
-              producer: { $ref: "#/components/schemas/Hex32" }
+              producer: { $ref: "#/components/schemas/Producer" }
               version: { $ref: "#/components/schemas/Unsigned" }
 
     Roster:
@@ -416,7 +420,7 @@ components:
               address: { type: string, examples: ["relay.example.org:7400", "[2001:db8::1]:7400"] }
               region: { type: string }
               uplink_mbit: { type: integer, minimum: 1, maximum: 4294967295 }
-              producers: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+              producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
               private_peer_count: { type: integer, minimum: 0, maximum: 4294967295 }
 
     Header:
@@ -427,7 +431,7 @@ components:
         height: { $ref: "#/components/schemas/Unsigned" }
         block_hash: { $ref: "#/components/schemas/Hex32" }
         producer:
-          $ref: "#/components/schemas/Hex32"
+          $ref: "#/components/schemas/Producer"
           description: The key that the chain registers for the header's author.
 
     Finalized:
@@ -459,7 +463,7 @@ components:
         block_hash: { $ref: "#/components/schemas/Hex32" }
         witness_len: { $ref: "#/components/schemas/Unsigned" }
         witness_root: { $ref: "#/components/schemas/Hex32" }
-        producer: { $ref: "#/components/schemas/Hex32" }
+        producer: { $ref: "#/components/schemas/Producer" }
         signature: { $ref: "#/components/schemas/Signature" }
 
     Commitment:
@@ -472,7 +476,7 @@ components:
         block_hash: { $ref: "#/components/schemas/Hex32" }
         witness_len: { $ref: "#/components/schemas/Unsigned" }
         witness_root: { $ref: "#/components/schemas/Hex32" }
-        producer: { $ref: "#/components/schemas/Hex32" }
+        producer: { $ref: "#/components/schemas/Producer" }
         signature: { $ref: "#/components/schemas/Signature" }
         state: { $ref: "#/components/schemas/State" }
 
@@ -492,7 +496,7 @@ components:
         id: { $ref: "#/components/schemas/Unsigned" }
         chain_id: { type: string }
         offender:
-          $ref: "#/components/schemas/Hex32"
+          $ref: "#/components/schemas/Producer"
           description: A producer key for invalid_witness and equivocation; otherwise a peer's identity.
         is_proof: { type: boolean, description: Whether a third party can verify the item. }
         kind:
@@ -530,7 +534,7 @@ components:
         commit: { type: string, description: "The abbreviated hash of the commit that was built, or unknown." }
         chain_id: { type: string }
         identity: { $ref: "#/components/schemas/Hex32" }
-        producers: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+        producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
         ready: { type: boolean }
         waiting_for: { enum: [schedule, peers, null] }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
@@ -553,7 +557,7 @@ components:
       properties:
         height: { $ref: "#/components/schemas/Unsigned" }
         block_hash: { $ref: "#/components/schemas/Hex32" }
-        producer: { $ref: "#/components/schemas/Hex32" }
+        producer: { $ref: "#/components/schemas/Producer" }
         witness_len: { $ref: "#/components/schemas/Unsigned" }
         announced_at: { $ref: "#/components/schemas/Unsigned" }
         announced_by: { type: [string, "null"], description: "A peer's identity, or null if published here." }

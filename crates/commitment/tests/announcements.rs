@@ -14,7 +14,14 @@ fn get_chain_id() -> ChainId {
 }
 
 fn build_announcement() -> Announcement {
-    let secret_key = SecretKey::from_bytes([7; 32]);
+    sign_announcement(SecretKey::from_bytes([7; 32]))
+}
+
+fn build_secp256k1_announcement() -> Announcement {
+    sign_announcement(SecretKey::from_secp256k1_bytes([7; 32]).unwrap())
+}
+
+fn sign_announcement(secret_key: SecretKey) -> Announcement {
     let commitment = Commitment {
         height: u64::MAX - 1,
         block_hash: Hash([0xab; 32]),
@@ -37,7 +44,11 @@ fn verifies_only_on_signed_chain() {
 
 #[test]
 fn signature_covers_every_bit_and_id_covers_every_commitment_bit() {
-    let original = build_announcement();
+    check_every_bit(build_announcement());
+    check_every_bit(build_secp256k1_announcement());
+}
+
+fn check_every_bit(original: Announcement) {
     assert_eq!(Announcement::decode(&original.encode()), original);
     for bit_index in 0..8 * Announcement::ENCODED_LEN {
         let mut encoded = original.encode();
@@ -152,4 +163,33 @@ fn omits_seed_from_debug_output() {
         format!("{secret_key:?}"),
         format!("SecretKey {{ public_key: {:?}, .. }}", secret_key.get_public_key())
     );
+}
+
+#[test]
+fn rejects_the_negated_secp256k1_signature_and_values_out_of_range() {
+    let original = build_secp256k1_announcement();
+    let mut plain = original.signature.0;
+    plain[32] &= 0x7f;
+    let negated_s = -*k256::ecdsa::Signature::from_slice(&plain).unwrap().s();
+    let mut negated = original.signature.0;
+    negated[32..].copy_from_slice(&negated_s.to_bytes());
+    for signature in [negated, [0; 64], [0xff; 64]].map(Signature) {
+        assert!(Announcement { signature, ..original }.verify(&get_chain_id()).is_err());
+    }
+}
+
+#[test]
+fn reads_an_address_with_or_without_padding_and_writes_it_without() {
+    // The well-known address of the scalar 1, with its EIP-55 letter case.
+    let address = "7E5F4552091A69125d5DfCb7b8C2659029395Bdf";
+    let key: SecretKey = format!("SECP256K1: 0x{:064x}", 1).parse().unwrap();
+    for text in [format!("0x{address}"), format!("{address:0>64}")] {
+        assert_eq!(text.parse(), Ok(key.get_public_key()));
+    }
+    assert_eq!(key.get_public_key().to_string(), address.to_lowercase());
+    assert!(address.parse::<Hash>().is_err());
+    for digit in ["0", "f"] {
+        let error = format!("secp256k1:{}", digit.repeat(64)).parse::<SecretKey>().unwrap_err();
+        assert_eq!(error, witness_commitment::SecretKeyError::OutOfRange);
+    }
 }

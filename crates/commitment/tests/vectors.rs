@@ -4,9 +4,18 @@ use serde_json::Value;
 use witness_commitment::{Commitment, Hash, SecretKey, split_witness};
 
 #[test]
-fn reproduces_published_vectors() {
-    let vectors: Vec<Value> = serde_json::from_str(include_str!("vectors.json")).unwrap();
-    assert_eq!(vectors.len(), 5);
+fn reproduces_published_ed25519_vectors() {
+    check_vectors(include_str!("vectors.json"), 5);
+}
+
+#[test]
+fn reproduces_published_secp256k1_vectors() {
+    check_vectors(include_str!("vectors-secp256k1.json"), 6);
+}
+
+fn check_vectors(json: &str, expected_count: usize) {
+    let vectors: Vec<Value> = serde_json::from_str(json).unwrap();
+    assert_eq!(vectors.len(), expected_count);
     for vector in vectors {
         let get_text = |name: &str| vector[name].as_str().unwrap();
         let witness_len = vector["witness_len"].as_u64().unwrap();
@@ -24,6 +33,9 @@ fn reproduces_published_vectors() {
         let announcement = commitment.sign(&chain_id, &secret_key);
 
         assert_eq!(*announcement, serde_json::from_value(vector.clone()).unwrap());
+        assert_eq!(announcement.verify(&chain_id), Ok(announcement));
+        assert_eq!(commitment.producer.to_string(), get_text("producer"));
+        assert_eq!(secret_key.format_secret(), get_text("secret_key"));
         assert_eq!(
             hex::encode(commitment.encode_signed_message(&chain_id)),
             get_text("signed_message")
