@@ -78,8 +78,16 @@ continues with chunks from peers.
 
 SIGKILL keeps the page cache, so it says nothing about fsync. Seven virtual machines (1 or 2 AMD EPYC cores,
 Linux 7.3, ext4 on a loop device) had their programs killed and their unsynced writes dropped at random
-moments, 2 to 18 s apart. `docs/storage.md` has the procedure and the counts for six of them: nothing was lost
+moments, 2 to 18 s apart. On six of them, at commit `ef3a0d3`, nothing was lost
 in 200 power losses of a host, 174 of them with all hosts at once.
+
+| Disk | Power losses of a host | Commitments checked | Witnesses checked | Signatures checked | Lost |
+|---|---|---|---|---|---|
+| Uncapped | 122 | 15,286 | 2,777 | 1,338 | 0 |
+| 100 operations and 30 MiB a second | 78 | 4,424 | 718 | 773 | 0 |
+
+An item is checked after every power loss until it is final. The test cannot tear a 4 KiB block or
+reorder writes within a device.
 
 Two things would have hidden a loss. Peers restore commitments and bodies within a second, so the relay is
 checked without any. And a 409 can come from the commitment store, so the signing record is checked by a relay

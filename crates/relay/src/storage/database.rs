@@ -30,6 +30,9 @@ const CACHE_BYTES: usize = 4 << 20;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
 
+/// The key of the finalized height, in the commitment store and in a signing record.
+pub(super) const FINALIZED_KEY: &str = "finalized";
+
 const RECORDS: TableDefinition<&str, &str> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 

@@ -9,6 +9,7 @@ mod body_index;
 mod body_queue;
 mod commit_priority;
 mod database;
+mod finality_reset;
 mod record_queue;
 mod record_store;
 mod recovery;

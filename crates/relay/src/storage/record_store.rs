@@ -15,7 +15,7 @@ use super::record_queue::{RecordQueue, Records, merge_records};
 use crate::files::check_writable_directory;
 use crate::metrics::Metrics;
 
-const FILE_NAME: &str = "state.redb";
+pub(super) const FILE_NAME: &str = "state.redb";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct RecordStore {

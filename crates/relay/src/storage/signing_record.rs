@@ -16,10 +16,8 @@ use witness_commitment::{
 use witness_protocol::BlockId;
 
 use super::RecordPaths;
-use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
+use super::database::{Changes, Database, DatabaseError, FINALIZED_KEY, Rows, inspect_rows};
 use crate::files::{check_writable_directory, get_parent_directory};
-
-const FINALIZED_KEY: &str = "finalized";
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SignError {

@@ -40,13 +40,17 @@ fn move_producer_key(node: &TestNode) -> PathBuf {
     path
 }
 
-/// Returns the error of `config check`, if it fails.
-fn check_config(node: &TestNode) -> Result<(), String> {
-    let path = node.directory.join("checked.toml");
+/// Runs a command with the node's configuration, and returns its error if it fails.
+fn run_command(node: &TestNode, arguments: &str) -> Result<(), String> {
+    let path = node.directory.join("command.toml");
     fs::write(&path, toml::to_string(&node.config).unwrap()).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
-    let output = command.args(["config", "check", "--config"]).arg(path).output().unwrap();
+    let output = command.args(arguments.split(' ')).arg("--config").arg(path).output().unwrap();
     output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+fn check_config(node: &TestNode) -> Result<(), String> {
+    run_command(node, "config check")
 }
 
 async fn assert_refuses_to_start(node: &mut TestNode, expected: &str) {
@@ -319,4 +323,33 @@ async fn writes_its_stores_again_after_their_directories_are_removed() {
     node.assert_delivers(&blocks[1]).await;
     node.kill().await;
     assert_signing_record_has(node, &blocks[0]).await;
+}
+
+#[tokio::test]
+async fn publishes_below_an_earlier_finality_only_after_a_reset() {
+    let mut network = Network::start_line(2).await;
+    let (old, new) = (Block::generate(101, 10), Block::generate(91, WITNESS_LEN));
+    for node in &network.nodes {
+        node.client.put_finalized(100).await.unwrap();
+    }
+    network[0].publish_witness(&old).await.unwrap();
+    assert_eq!(network[0].publish_witness(&new).await.unwrap_err().status(), Some(409));
+    // The record beside the key is now an earlier copy, which must not restore its height.
+    network[0].config.signing_record_directory = Some("signed".into());
+    network[0].stop().await;
+    network[0].start_ready().await;
+    for node in &mut network.nodes {
+        let reset = "finality reset --height 90";
+        assert!(run_command(node, reset).unwrap_err().contains("in use by another process"));
+        node.stop().await;
+        run_command(node, reset).unwrap();
+        run_command(node, "finality reset --height 95").unwrap();
+    }
+    network.start_all().await;
+    assert_eq!(network[1].client.get_status().await.unwrap().finalized_height, Some(90));
+    network[0].publish_witness(&new).await.unwrap();
+    network[1].assert_delivers(&new).await;
+    network[0].kill().await;
+    network[0].config.network.peers.clear();
+    assert_signing_record_has(&mut network[0], &old).await;
 }

@@ -137,7 +137,7 @@ async fn primary_and_standby_never_sign_two_witnesses() {
 }
 
 #[tokio::test]
-async fn standby_cannot_sign_below_the_finality_of_the_primary() {
+async fn standby_cannot_sign_below_the_finality_of_the_primary_until_a_reset() {
     let mut network = Network::create(2);
     let mut signer = TestSigner::create(&mut network, 2);
     signer.restart().await;
@@ -149,6 +149,13 @@ async fn standby_cannot_sign_below_the_finality_of_the_primary() {
     }
     let (status, code, _) = try_publish(&network[1], &blocks[0].with_other_witness()).await;
     assert_eq!((status, code.as_str()), (409, "finalized"));
+
+    signer.kill_process();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+    command.args(["finality", "reset", "--height", "0", "--signer-config"]);
+    assert!(command.arg(signer.directory.join("signer.toml")).output().unwrap().status.success());
+    signer.restart().await;
+    network[1].publish_witness(&blocks[0]).await.unwrap();
 }
 
 #[tokio::test]
