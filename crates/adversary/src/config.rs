@@ -61,6 +61,7 @@ pub fn mark_faulty_nodes(plan: &Plan) -> Vec<bool> {
             | ProducerFault::WithholdWitness { .. }
             | ProducerFault::FloodCommitments { .. } => true,
             ProducerFault::InvalidWitness
+            | ProducerFault::FutureHeight { .. }
             | ProducerFault::Failover { .. }
             | ProducerFault::CrashAfterPublish { .. } => false,
         });

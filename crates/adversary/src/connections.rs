@@ -62,6 +62,12 @@ impl Connections {
         }
     }
 
+    /// Dials each of `identities` that has no connection, and again whenever it loses one.
+    pub fn dial_all(&mut self, now: Timestamp, identities: impl Iterator<Item = PublicKey>) {
+        self.is_redialing = true;
+        identities.for_each(|identity| self.schedule_redial(now, identity));
+    }
+
     /// Returns false if a dial is in progress. Its result then answers both callers.
     pub fn begin_dial(&mut self, identity: PublicKey) -> bool {
         self.dialing.insert(identity)

@@ -66,7 +66,10 @@ impl FloodSource {
     ) -> Option<Message<S::Raw>> {
         let sequence = connection.flood_message_count;
         match adversary {
-            Adversary::CorruptChunks | Adversary::Withhold | Adversary::Trickle { .. } => None,
+            Adversary::CorruptChunks
+            | Adversary::Withhold
+            | Adversary::Trickle { .. }
+            | Adversary::FillSlots => None,
             Adversary::ForgeAnnouncements => {
                 // The next height: this forgery precedes the real announcement.
                 let mut template = self.get_latest()?.1;

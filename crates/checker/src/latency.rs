@@ -17,6 +17,8 @@ pub struct BlockReport {
     /// The start of the publish call, from the planned start of the first one.
     pub publish_ms: f64,
     pub floor_ms: f64,
+    /// What replaces the deadline for the nodes whose links are too slow for it, if there are any.
+    pub bound_ms: Option<f64>,
     /// Until the last validator had read the last byte: the key number.
     pub last_node_ms: Option<f64>,
     /// Until 2/3 of all nodes had the witness, or all covered nodes if those are fewer.
@@ -34,7 +36,11 @@ pub struct BlockReport {
 }
 
 impl BlockReport {
-    pub(crate) fn measure(run: &Run, obligation: &Obligation) -> Self {
+    pub(crate) fn measure(
+        run: &Run,
+        obligation: &Obligation,
+        relaxed: Option<&Obligation>,
+    ) -> Self {
         let Obligation { block, publish_us, exemption, ref receivers, .. } = *obligation;
         let deliveries = &run.blocks[block.sequence].deliveries;
         let get_latency_ms =
@@ -60,6 +66,7 @@ impl BlockReport {
             witness_len: block.witness_len,
             publish_ms: convert_to_ms(publish_us),
             floor_ms: obligation.floor_ms,
+            bound_ms: relaxed.map(|relaxed| convert_to_ms(relaxed.get_duration_us())),
             last_node_ms: get_rank_ms(reads.len()),
             // The producer is one of the 2/3.
             two_thirds_ms: get_rank_ms((run.nodes.len() * 2).div_ceil(3) - 1),

@@ -19,7 +19,7 @@ mod violation;
 
 use witness_scenario::{Plan, ScenarioError};
 
-pub use due::{DEADLINE_US, Exemption};
+pub use due::Exemption;
 pub use history::*;
 pub use latency::BlockReport;
 pub use probe::{PROBE_TIMEOUT_MS, Probe, ProbeTask, derive_probe_key};

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::checks::{blame, completeness, delivery, flooding, integrity};
+use crate::checks::{admission, blame, completeness, delivery, flooding, integrity, retention};
 use crate::due::Obligation;
 use crate::run::Run;
 use crate::violation::Violations;
@@ -17,6 +17,7 @@ pub struct Report {
     pub seed: u64,
     pub backend: String,
     pub node_count: usize,
+    pub deadline_ms: i64,
     /// Empty if and only if the run passes.
     pub violations: Vec<Violation>,
     /// Evidence items and penalties against nodes that had given no cause.
@@ -46,6 +47,8 @@ pub struct Coverage {
     pub mismatching_chunk_count: u64,
     /// P2.
     pub evidence_count: u64,
+    /// P3: confirmed, unfinalized witnesses that had to be readable at the end.
+    pub retained_witness_count: u64,
     /// P4: reads and probes of a witness that was published before the node's last restart.
     pub after_restart_count: u64,
     /// P5.
@@ -59,14 +62,18 @@ impl Report {
         integrity::check_integrity(run, &mut violations);
         blame::check_blame(run, &mut violations);
         flooding::check_flooding(run, &mut violations);
+        admission::check_admission(run, &mut violations);
+        let retained_witness_count = retention::check_retention(run, &mut violations);
 
         let (mut blocks, mut replaced_blocks) = (Vec::<BlockReport>::new(), Vec::new());
         for (block, timeline) in run.plan.blocks.iter().zip(&run.blocks) {
             let Some(publish_us) = timeline.publish_us else { continue };
             let obligation = Obligation::compute(run, block, publish_us);
             delivery::check_delivery(run, &obligation, &mut violations);
+            let relaxed = obligation.relax_deadline();
+            relaxed.iter().for_each(|it| delivery::check_bound(run, it, &mut violations));
             replaced_blocks.extend(blocks.pop_if(|previous| previous.index == block.index));
-            blocks.push(BlockReport::measure(run, &obligation));
+            blocks.push(BlockReport::measure(run, &obligation, relaxed.as_ref()));
         }
 
         let mut latencies_ms: Vec<f64> = (blocks.iter())
@@ -82,12 +89,13 @@ impl Report {
             seed: run.plan.scenario.seed,
             backend: history.manifest.backend.clone(),
             node_count: run.nodes.len(),
+            deadline_ms: run.plan.get_deadline_ms(),
             honest_penalty_count: violations.get_count(Rule::HonestNodeBlamed),
             violations: violations.into_list(),
             median_last_node_ms: keep_finite(latencies_ms.get(latencies_ms.len() / 2)),
             worst_last_node_ms: keep_finite(latencies_ms.last()),
             usage: Usage::measure(run),
-            coverage: Coverage::count(run),
+            coverage: Coverage { retained_witness_count, ..Coverage::count(run) },
             clock_offsets: history.clock_offsets.clone(),
             blocks,
             replaced_blocks,

@@ -22,7 +22,8 @@ pub(crate) struct Run<'a> {
 pub(crate) struct NodeTimeline {
     pub process_starts_us: Vec<i64>,
     pub finished_us: Option<i64>,
-    /// When the node was crashed, paused, cut off, without a writable disk or an adversary.
+    /// When the node was crashed, paused, cut off, without a writable disk, off the roster or an
+    /// adversary.
     pub outages: Vec<Range<i64>>,
     /// When it restarted with an emptied, damaged or rolled-back data directory.
     pub disk_losses_us: Vec<i64>,
@@ -33,6 +34,8 @@ pub(crate) struct NodeTimeline {
     pub has_schedule_delay: bool,
     /// The first submission of each schedule version.
     pub schedules_us: BTreeMap<u64, i64>,
+    /// The first submission of each roster version.
+    pub rosters_us: BTreeMap<u64, i64>,
 }
 
 #[derive(Clone, Default)]
@@ -139,6 +142,10 @@ impl<'a> Run<'a> {
         Ok(run)
     }
 
+    pub fn get_deadline_duration_us(&self) -> i64 {
+        self.plan.get_deadline_ms() * 1000
+    }
+
     /// Returns the block as reports name it.
     pub fn describe_block(&self, sequence: BlockSequence) -> String {
         let block = &self.plan.blocks[sequence];
@@ -190,10 +197,18 @@ impl<'a> Run<'a> {
                 Event::ScheduleSubmitted { version } => {
                     timeline.schedules_us.entry(version).or_insert(time_us);
                 }
+                Event::RosterSubmitted { version } => {
+                    timeline.rosters_us.entry(version).or_insert(time_us);
+                }
                 Event::CacheConfigured { capacity_mib } => timeline.cache_mib = Some(capacity_mib),
                 Event::RunFinished => timeline.finished_us = Some(time_us),
                 _ => {}
             }
+        }
+        let to_us = |time_ms: i64| time_ms.saturating_mul(1000).clamp(-NEVER_US, NEVER_US);
+        for (node, timeline) in self.nodes.iter_mut().enumerate() {
+            let omissions = self.plan.list_omissions_ms(node).into_iter();
+            timeline.outages.extend(omissions.map(|it| to_us(it.start)..to_us(it.end)));
         }
         for (node, kill_us) in kills_us {
             self.nodes[node].outages.push(kill_us..NEVER_US);
@@ -289,6 +304,8 @@ fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
         | Event::ProbeFinished { .. }
         | Event::ClockMeasured { .. }
         | Event::ScheduleSubmitted { .. }
+        | Event::RosterSubmitted { .. }
+        | Event::AuditStarted { .. }
         | Event::TrafficSampled(_)
         | Event::ResourcesSampled(_) => Ok(()),
     }

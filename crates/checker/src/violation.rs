@@ -18,7 +18,7 @@ pub enum Promise {
     P3,
     /// Nothing unverified is served after a restart.
     P4,
-    /// Invalid traffic is rate-capped.
+    /// Invalid traffic is rate-capped, and only admitted nodes are served.
     P5,
     /// The run cannot support a verdict, or a relay ended by itself.
     #[serde(rename = "run")]
@@ -35,13 +35,16 @@ pub enum Rule {
     HonestNodeBlamed,
     MissingBlame,
     MissedDeadline,
+    MissedBound,
     Undelivered,
     LateHeader,
     LateSchedule,
     FailedPublish,
     LostPublish,
+    LostWitness,
     WrongBytesAfterRestart,
     FloodCapExceeded,
+    RemovedNodeAdmitted,
     IncompleteHistory,
     NoDueNode,
     UnexpectedExit,
@@ -56,13 +59,15 @@ impl Rule {
             | Self::ReadWithoutHeader => Promise::P1,
             Self::HonestNodeBlamed | Self::MissingBlame => Promise::P2,
             Self::MissedDeadline
+            | Self::MissedBound
+            | Self::LostWitness
             | Self::Undelivered
             | Self::LateHeader
             | Self::LateSchedule
             | Self::FailedPublish
             | Self::LostPublish => Promise::P3,
             Self::WrongBytesAfterRestart => Promise::P4,
-            Self::FloodCapExceeded => Promise::P5,
+            Self::FloodCapExceeded | Self::RemovedNodeAdmitted => Promise::P5,
             Self::IncompleteHistory | Self::NoDueNode | Self::UnexpectedExit => Promise::Run,
         }
     }

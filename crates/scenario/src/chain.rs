@@ -1,10 +1,14 @@
 //! Producer turns, schedule versions and blocks.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 
+use crate::error::require;
 use crate::producer_fault::resolve_producer_faults;
 use crate::producer_pool::ProducerPool;
 use crate::random::{derive_bytes, derive_rng};
+use crate::validation::check_range;
 use crate::{Disruption, Node, ProducerFault, Scenario, ScenarioError, WitnessSizes};
 
 /// One publish call.
@@ -14,8 +18,10 @@ pub struct Block {
     pub sequence: usize,
     /// The scenario's `block_index`. The two blocks of a failover share it.
     pub index: usize,
-    /// `index + 1`.
+    /// `index + 1`, unless the scenario has a reorg or a `future_height`.
     pub height: u64,
+    /// The lowest height of this and all later blocks.
+    pub lowest_pending_height: u64,
     pub block_hash: [u8; 32],
     /// The index of the producing node.
     pub producer: usize,
@@ -28,6 +34,11 @@ pub struct Block {
 }
 
 impl Block {
+    /// Whether the block joins the chain, so that validators get its header.
+    pub fn has_header(&self) -> bool {
+        !matches!(self.fault, Some(ProducerFault::FutureHeight { .. }))
+    }
+
     /// Whether every honest node is expected to get the witness in the end.
     pub fn is_deliverable(&self) -> bool {
         match self.fault {
@@ -65,31 +76,61 @@ pub(crate) fn build_chain(
     let mut blocks: Vec<Block> = Vec::with_capacity(chain.block_count);
     let mut updates = Vec::new();
     let mut publish_ms = 0;
+    let reorg_depths = resolve_reorgs(scenario)?;
+    // By height, from 1. A new branch keeps the schedule of the heights that it replaces.
+    let mut producers: Vec<usize> = Vec::new();
+    let mut tip_height: u64 = 0;
 
     for index in 0..chain.block_count {
-        let turn_index = index / chain.rotation_block_count;
-        let height = index as u64 + 1;
-        let last_height = ((turn_index + 1) * chain.rotation_block_count).min(chain.block_count);
-        let mut schedule_producer = |producer, at_ms| {
-            let (first_height, last_height) = (height, last_height as u64);
-            updates.push(ScheduleUpdate { version: 0, at_ms, first_height, last_height, producer });
-        };
-        let previous = blocks.last().map(|block| block.producer);
-        let producer = match previous {
-            Some(previous) if index % chain.rotation_block_count != 0 => previous,
+        let fault = faults.get(&index).copied();
+        let depth = reorg_depths.get(&index).copied().unwrap_or(0);
+        require!(depth <= tip_height, "reorgs", "block {index} follows only {tip_height} heights");
+        tip_height -= depth;
+        let turn_index = tip_height as usize / chain.rotation_block_count;
+        let (height, last_height) = match fault {
+            Some(ProducerFault::FutureHeight { height }) => (height, height),
             _ => {
-                let producer = pool.draw_turn_producer(turn_index, previous)?;
-                schedule_producer(producer, publish_ms - chain.schedule_lead_ms);
-                producer
+                tip_height += 1;
+                let turn_end = (turn_index + 1) * chain.rotation_block_count;
+                (tip_height, turn_end.min(chain.block_count) as u64)
             }
         };
-        let fault = faults.get(&index).copied();
+        let mut schedule_producer = |producer, at_ms| {
+            let first_height = height;
+            updates.push(ScheduleUpdate { version: 0, at_ms, first_height, last_height, producer });
+        };
+        let (previous, lead_ms) = (producers.last().copied(), publish_ms - chain.schedule_lead_ms);
+        let producer = if height > tip_height {
+            let signer = pool.draw_successor(turn_index, index, previous.unwrap_or_default())?;
+            schedule_producer(signer, lead_ms);
+            signer
+        } else if let Some(&producer) = producers.get(height as usize - 1) {
+            require!(
+                !matches!(fault, Some(ProducerFault::Failover { .. })),
+                "producer_faults",
+                "the failover at block {index} would deschedule the blocks before a reorg"
+            );
+            producer
+        } else {
+            let is_new_turn = producers.len().is_multiple_of(chain.rotation_block_count);
+            let producer = match previous {
+                Some(previous) if !is_new_turn => previous,
+                _ => {
+                    let producer = pool.draw_turn_producer(turn_index, previous)?;
+                    schedule_producer(producer, lead_ms);
+                    producer
+                }
+            };
+            producers.push(producer);
+            producer
+        };
         let mut add_block = |producer, publish_ms, fault| {
             let sequence = blocks.len();
             blocks.push(Block {
                 sequence,
                 index,
                 height,
+                lowest_pending_height: height,
                 block_hash: derive_bytes(scenario.seed, "block hash", &[sequence]),
                 producer,
                 publish_ms,
@@ -104,15 +145,38 @@ pub(crate) fn build_chain(
             // between the two publish calls, and later blocks skip the slots that have passed.
             let successor = pool.draw_successor(turn_index, index, producer)?;
             schedule_producer(successor, publish_ms + after_ms / 2);
+            producers[height as usize - 1] = successor;
             add_block(successor, publish_ms + after_ms, None);
             publish_ms += after_ms - after_ms % chain.block_interval_ms;
         }
         publish_ms += chain.block_interval_ms;
     }
 
+    let mut lowest_height = u64::MAX;
+    for block in blocks.iter_mut().rev() {
+        lowest_height = lowest_height.min(block.height);
+        block.lowest_pending_height = lowest_height;
+    }
     updates.sort_by_key(|update| update.at_ms);
     updates.iter_mut().zip(1..).for_each(|(update, version)| update.version = version);
     Ok((blocks, updates))
+}
+
+/// Returns the depth of each reorg by the index of the block that begins its branch.
+fn resolve_reorgs(scenario: &Scenario) -> Result<BTreeMap<usize, u64>, ScenarioError> {
+    let (mut depths, block_count) = (BTreeMap::new(), scenario.chain.block_count);
+    for (index, reorg) in scenario.reorgs.iter().enumerate() {
+        let key = |name| format!("reorgs[{index}].{name}");
+        let first_index = check_range(&key("block_index"), reorg.block_index, 1, block_count - 1)?;
+        let count = reorg.count.unwrap_or(1);
+        check_range(&key("count"), count, 1, block_count - first_index)?;
+        check_range(&key("depth"), reorg.depth, 1, first_index as u64)?;
+        for block_index in first_index..first_index + count {
+            let is_first = depths.insert(block_index, reorg.depth).is_none();
+            require!(is_first, key("block_index"), "block {block_index} already begins a branch");
+        }
+    }
+    Ok(depths)
 }
 
 fn draw_witness_len(scenario: &Scenario, block_index: usize) -> u64 {

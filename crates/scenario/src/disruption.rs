@@ -68,6 +68,7 @@ pub enum Adversary {
     ReplayAnnouncements,
     FloodInvalid,
     FloodRequests,
+    FillSlots,
 }
 
 impl Fault {
@@ -102,6 +103,7 @@ impl Effect {
             Self::Adversary(Adversary::ReplayAnnouncements) => "replay_announcements",
             Self::Adversary(Adversary::FloodInvalid) => "flood_invalid",
             Self::Adversary(Adversary::FloodRequests) => "flood_requests",
+            Self::Adversary(Adversary::FillSlots) => "fill_slots",
         }
     }
 }
@@ -180,6 +182,7 @@ fn resolve_adversary(
         AdversaryKind::ReplayAnnouncements => Adversary::ReplayAnnouncements,
         AdversaryKind::FloodInvalid => Adversary::FloodInvalid,
         AdversaryKind::FloodRequests => Adversary::FloodRequests,
+        AdversaryKind::FillSlots => Adversary::FillSlots,
     };
     parameters.reject_unused()?;
     Ok(Disruption {

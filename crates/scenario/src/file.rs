@@ -15,6 +15,8 @@ pub struct Scenario {
     pub name: String,
     #[serde(default)]
     pub seed: u64,
+    /// The time from a publish call until every due node has the witness. Omitted: 1500.
+    pub deadline_ms: Option<u32>,
     pub chain: ChainSection,
     #[serde(default)]
     pub topology: TopologySection,
@@ -33,6 +35,10 @@ pub struct Scenario {
     pub producer_faults: Vec<ProducerFaultSection>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub readers: Vec<ReaderSection>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reorgs: Vec<ReorgSection>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rosters: Vec<RosterSection>,
 }
 
 impl Scenario {
@@ -123,6 +129,8 @@ pub struct TopologySection {
     pub degree: Option<usize>,
     /// The share of nodes that is private: each reaches two public nodes of its region.
     pub sentry_fraction: f64,
+    /// A public node with private peers has no validator: it gets only schedules and rosters.
+    pub headerless_sentries: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -260,6 +268,7 @@ pub enum AdversaryKind {
     ReplayAnnouncements,
     FloodInvalid,
     FloodRequests,
+    FillSlots,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -282,6 +291,7 @@ pub enum ProducerFaultKind {
     FloodCommitments,
     Failover,
     CrashAfterPublish,
+    FutureHeight,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -294,6 +304,27 @@ pub struct ReaderSection {
     pub zipf_exponent: f64,
     #[serde(default = "get_default_recent_block_count")]
     pub recent_block_count: usize,
+}
+
+/// The chain abandons its last `depth` heights, and builds them again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReorgSection {
+    /// The first block of the new branch.
+    pub block_index: usize,
+    pub depth: u64,
+    /// How many consecutive blocks begin a new branch. Omitted: 1.
+    pub count: Option<usize>,
+}
+
+/// One roster version. The first is the nodes' `roster_file`, and the others arrive by the API.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RosterSection {
+    pub at_ms: i64,
+    pub effective_height: u64,
+    /// The public nodes that it does not list. They never produce.
+    pub omitted_indexes: Vec<usize>,
 }
 
 fn get_default_zipf_exponent() -> f64 {

@@ -31,7 +31,7 @@ pub use error::ScenarioError;
 pub use file::*;
 pub use keys::PublicKeys;
 pub use network::{Link, Node};
-pub use plan::{CHAIN_ID, Plan, RECOVERY_MS, REREAD_BLOCK_COUNT};
+pub use plan::{CHAIN_ID, DEFAULT_DEADLINE_MS, Plan, RECOVERY_MS, REREAD_BLOCK_COUNT};
 pub use producer_fault::{PRODUCER_RESTART_DELAY_MS, ProducerFault};
 pub use readers::ReaderRequest;
 pub use selection::Observations;

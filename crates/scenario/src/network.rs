@@ -32,6 +32,8 @@ pub struct Node {
     pub producer_secret: [u8; 32],
     /// A private node has no listen address and no roster; its `peers` are its sentries.
     pub is_private: bool,
+    /// Without one, the node gets no headers and no finality, and reads and produces nothing.
+    pub has_validator: bool,
     /// The node's `network.peers`, ascending. Symmetric among public nodes.
     pub peers: Vec<usize>,
     /// The node's `network.private_peers`, ascending.
@@ -99,6 +101,7 @@ pub(crate) fn build_nodes(
                 identity_secret: derive_bytes(scenario.seed, "identity key", &[index]),
                 producer_secret: derive_bytes(scenario.seed, "producer key", &[index]),
                 is_private: false,
+                has_validator: true,
                 peers: Vec::new(),
                 private_peers: Vec::new(),
             });
@@ -120,6 +123,8 @@ pub(crate) fn build_nodes(
     for node in &mut nodes {
         node.peers.sort_unstable();
         node.private_peers.sort_unstable();
+        node.has_validator =
+            node.private_peers.is_empty() || !scenario.topology.headerless_sentries;
     }
     Ok(nodes)
 }

@@ -14,6 +14,8 @@ use crate::{
 
 /// The chain ID of every test network.
 pub const CHAIN_ID: &str = "witness-testnet";
+/// The deadline of a scenario without `deadline_ms`.
+pub const DEFAULT_DEADLINE_MS: u32 = 1500;
 /// A node that returns from a fault is due again this much later.
 pub const RECOVERY_MS: i64 = 2000;
 /// After its relay restarts, a mock validator reads this many executed blocks again, from disk.
@@ -57,6 +59,36 @@ impl Plan {
         derive_bytes(self.scenario.seed, purpose, indexes)
     }
 
+    /// Returns the time from a publish call until every due node has the witness.
+    pub fn get_deadline_ms(&self) -> i64 {
+        self.scenario.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS).into()
+    }
+
+    /// Whether the node ever gets the block's header.
+    pub fn has_header(&self, node: usize, block: &Block) -> bool {
+        self.nodes[node].has_validator && block.has_header()
+    }
+
+    /// Returns the height that can be final once the first `block_count` blocks are finished: no
+    /// later block replaces it.
+    pub fn get_final_height(&self, block_count: usize) -> u64 {
+        match self.blocks.get(block_count) {
+            Some(block) => block.lowest_pending_height - 1,
+            None => self.blocks.iter().rfind(|it| it.has_header()).map_or(0, |it| it.height),
+        }
+    }
+
+    /// Returns the honest blocks of the producer `node` above `finalized_height`.
+    pub fn list_unfinalized_blocks(
+        &self,
+        node: usize,
+        finalized_height: u64,
+    ) -> impl DoubleEndedIterator<Item = &Block> {
+        self.blocks.iter().filter(move |block| {
+            block.producer == node && block.height > finalized_height && block.is_deliverable()
+        })
+    }
+
     /// Whether the public nodes have a roster.
     pub fn is_managed(&self) -> bool {
         self.scenario.topology.kind == TopologyKind::Managed
@@ -94,11 +126,13 @@ impl Plan {
         &self.blocks[published_count.saturating_sub(1)]
     }
 
-    /// Returns the time by which the network must be running: 0, unless a header or a disruption
-    /// precedes the first publish.
+    /// Returns the time by which the network must be running: 0, unless a header, a disruption
+    /// or a roster precedes the first publish.
     pub fn get_start_ms(&self) -> i64 {
         let first_disruption_ms = self.disruptions.first().map_or(0, |first| first.start_ms);
-        first_disruption_ms.min(self.scenario.chain.header_delay_ms.min).min(0)
+        let first_roster_ms = self.scenario.rosters.get(1).map_or(0, |first| first.at_ms);
+        let first_header_ms = self.scenario.chain.header_delay_ms.min;
+        first_disruption_ms.min(first_roster_ms).min(first_header_ms).min(0)
     }
 
     pub fn get_last_publish_ms(&self) -> i64 {
@@ -118,7 +152,8 @@ impl Plan {
         });
         let observed_changes_ms = (changes_ms.chain([last_header_ms]))
             .filter(|&change_ms| change_ms <= last_publish_ms + extension_ms_max);
-        observed_changes_ms.fold(last_publish_ms, i64::max) + RECOVERY_MS
+        let end_ms = observed_changes_ms.fold(last_publish_ms, i64::max) + RECOVERY_MS;
+        end_ms.max(last_publish_ms + self.get_deadline_ms())
     }
 
     /// Returns when the node's validator gets the block's header. `selections` has the nodes of

@@ -23,6 +23,7 @@ pub enum ProducerFault {
     FloodCommitments { count: u32 },
     Failover { after_ms: i64 },
     CrashAfterPublish { after_ms: i64 },
+    FutureHeight { height: u64 },
 }
 
 impl ProducerFault {
@@ -36,6 +37,7 @@ impl ProducerFault {
             Self::FloodCommitments { .. } => "flood_commitments",
             Self::Failover { .. } => "failover",
             Self::CrashAfterPublish { .. } => "crash_after_publish",
+            Self::FutureHeight { .. } => "future_height",
         }
     }
 }
@@ -77,10 +79,17 @@ pub(crate) fn resolve_producer_faults(
             ProducerFaultKind::CrashAfterPublish => ProducerFault::CrashAfterPublish {
                 after_ms: parameters.take_value("after_ms", after_ms, check_duration)?,
             },
+            ProducerFaultKind::FutureHeight => {
+                let distance = parameters.take_value("count", count, check_count)?;
+                let height = scenario.chain.block_count as u64 + u64::from(distance);
+                ProducerFault::FutureHeight { height }
+            }
         };
         parameters.reject_unused()?;
         let key = parameters.get_key("block_index");
-        check_range(&key, block_index, 0, scenario.chain.block_count - 1)?;
+        // The first schedule version, which the nodes need to start, is that of block 0.
+        let index_min = usize::from(kind == ProducerFaultKind::FutureHeight);
+        check_range(&key, block_index, index_min, scenario.chain.block_count - 1)?;
         let is_first = faults.insert(block_index, fault).is_none();
         require!(is_first, key, "block {block_index} already has a producer fault");
     }

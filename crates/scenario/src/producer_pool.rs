@@ -25,19 +25,26 @@ impl<'a> ProducerPool<'a> {
         disruptions: &[Disruption],
     ) -> Result<Self, ScenarioError> {
         let selections = list_selections(scenario);
-        let named: BTreeSet<usize> =
-            selections.iter().flat_map(|item| item.1.indexes.iter().flatten()).copied().collect();
+        let selected = selections.iter().flat_map(|item| item.1.indexes.iter().flatten());
+        let omitted = scenario.rosters.iter().flat_map(|roster| &roster.omitted_indexes);
+        let named: BTreeSet<usize> = selected.chain(omitted).copied().collect();
         for index in scenario.chain.producer_indexes.iter().flatten() {
             require!(
                 !named.contains(index),
                 "chain.producer_indexes",
-                "node {index} cannot produce, because a nodes.indexes list names it"
+                "node {index} cannot produce, because nodes.indexes or omitted_indexes names it"
+            );
+            require!(
+                nodes[*index].has_validator,
+                "chain.producer_indexes",
+                "node {index} cannot produce, because it is a sentry without headers"
             );
         }
         let mut candidates = Vec::new();
         for (region_index, region) in regions.iter().enumerate() {
             let mut members: Vec<&Node> = (nodes.iter())
                 .filter(|node| node.region_index == region_index && !named.contains(&node.index))
+                .filter(|node| node.has_validator)
                 .filter(|node| {
                     scenario.chain.private_producers.is_none_or(|value| value == node.is_private)
                 })
@@ -107,7 +114,7 @@ impl<'a> ProducerPool<'a> {
             })
             .ok_or_else(|| {
                 let reason =
-                    format!("the failover at block {block_index} has no possible successor");
+                    format!("the fault at block {block_index} needs a second possible producer");
                 ScenarioError::new("producer_faults", reason)
             })
     }

@@ -36,6 +36,8 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     validate_topology(scenario)?;
     validate_relay(scenario)?;
     validate_chain(scenario)?;
+    validate_rosters(scenario)?;
+    scenario.deadline_ms.map(|it| check_range("deadline_ms", it, 100, 600_000)).transpose()?;
     for (key, selection) in list_selections(scenario) {
         validate_selection(scenario, &key, selection)?;
     }
@@ -115,6 +117,28 @@ fn validate_topology(scenario: &Scenario) -> Result<(), ScenarioError> {
         require!(topology.degree.is_some(), "topology.degree", "required by kind \"random\"");
     } else {
         require!(topology.degree.is_none(), "topology.degree", "applies only to kind \"random\"");
+    }
+    Ok(())
+}
+
+fn validate_rosters(scenario: &Scenario) -> Result<(), ScenarioError> {
+    let mut previous_ms = -TIME_MS_MAX;
+    for (index, roster) in scenario.rosters.iter().enumerate() {
+        let key = |name| format!("rosters[{index}].{name}");
+        let is_managed = scenario.topology.kind == TopologyKind::Managed;
+        require!(is_managed, "rosters", "applies only to topology.kind \"managed\"");
+        if !roster.omitted_indexes.is_empty() {
+            check_indexes(scenario, &key("omitted_indexes"), &roster.omitted_indexes)?;
+        }
+        if index == 0 {
+            require!(
+                (roster.at_ms, roster.effective_height) == (0, 0),
+                "rosters[0]",
+                "at_ms and effective_height do not apply to the roster that the nodes start with"
+            );
+        } else {
+            previous_ms = check_range(&key("at_ms"), roster.at_ms, previous_ms, TIME_MS_MAX)?;
+        }
     }
     Ok(())
 }

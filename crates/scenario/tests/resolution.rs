@@ -14,6 +14,24 @@ fn build_plan(node_count: usize, chain: &str, rest: &str) -> Plan {
 }
 
 #[test]
+fn new_branch_keeps_the_schedule_and_finality_stays_below_it() {
+    let plan = Plan::parse(
+        "groups = [{ region = 'eu', node_count = 4 }]
+        chain = { block_count = 8, rotation_block_count = 2, producer_indexes = [0, 1] }
+        reorgs = [{ block_index = 4, depth = 3 }]
+        producer_faults = [{ kind = 'future_height', block_index = 6, count = 100 }]",
+    )
+    .unwrap();
+    let heights: Vec<u64> = plan.blocks.iter().map(|block| block.height).collect();
+    assert_eq!(heights, [1, 2, 3, 4, 2, 3, 108, 4]);
+    let mut producers: Vec<usize> = plan.blocks.iter().map(|block| block.producer).collect();
+    assert_ne!(producers.remove(6), 1);
+    assert_eq!(producers, [0, 0, 1, 1, 0, 1, 1]);
+    let final_heights: Vec<u64> = (0..=8).map(|count| plan.get_final_height(count)).collect();
+    assert_eq!(final_heights, [0, 1, 1, 1, 1, 2, 3, 3, 4]);
+}
+
+#[test]
 fn errors_name_the_key_and_the_cause() {
     let fault = |body: &str| format!("[[faults]]\n{body}");
     for (chain, rest, expected) in [

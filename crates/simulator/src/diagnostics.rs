@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use witness_checker::{DEADLINE_US, Event, History};
+use witness_checker::{Event, History};
 use witness_protocol::Timestamp;
 use witness_scenario::{Block, Effect, Fault};
 
@@ -14,7 +14,7 @@ const SLOWEST_NODE_COUNT: usize = 5;
 const SOURCE_COUNT_MAX: usize = 4;
 const PERCENTILES: [usize; 5] = [0, 50, 90, 99, 100];
 /// A node is left out of a block if it has a fault within this time of the publish call.
-const FAULT_WINDOW_MS: i64 = DEADLINE_US / 1000;
+const FAULT_WINDOW_MS: i64 = witness_scenario::DEFAULT_DEADLINE_MS as i64;
 
 /// Totals over all nodes by name: the fields of the core's `Counters`, and the charged CPU time.
 type Totals = BTreeMap<String, u64>;

@@ -20,6 +20,7 @@ const NODES_PER_THREAD_MIN: usize = 48;
 /// long, and for this long after the last new chunk of such a validator.
 const DRAIN_TIMEOUT_MS: i64 = 15_000;
 const DRAIN_MS_MAX: i64 = 300_000;
+const AUDIT_STEP_MS: i64 = 20;
 const DRAIN_STEP_MS: usize = 250;
 /// How long a run awaits late headers and the ends of faults, times its node count: an hour for ten nodes.
 const EXTENSION_NODE_MS_MAX: i64 = 36_000_000;
@@ -92,6 +93,7 @@ pub fn simulate(plan: &Plan, options: &Options) -> Result<Outcome, SimulationErr
     let setup = Arc::new(Setup::new(plan.clone(), *options)?);
     let mut run = Run::start(setup, options);
     run.run_to_end();
+    run.audit_witnesses();
     Ok(run.finish(manifest))
 }
 
@@ -165,6 +167,25 @@ impl Run {
                 Step::CheckEnd if time_ms < last_ms && self.has_waiting_validator(end_ms) => {}
                 Step::CheckEnd => return,
             }
+        }
+    }
+
+    /// Runs until each producer has read its unfinalized witnesses.
+    fn audit_witnesses(&mut self) {
+        let mut audits = Vec::new();
+        for node in self.list_nodes() {
+            let audit = self.executor.update_process(node, |host, it| host.start_audit(it));
+            audits.extend(audit.map(|audit| (node, audit)));
+        }
+        loop {
+            audits.retain_mut(|(node, audit)| {
+                self.executor.update_process(*node, |host, it| host.continue_audit(audit, it))
+            });
+            if audits.is_empty() {
+                return;
+            }
+            self.time_ms += AUDIT_STEP_MS;
+            self.executor.advance_to(self.setup.to_virtual_time(self.time_ms));
         }
     }
 

@@ -28,7 +28,8 @@ pub struct Setup {
     /// The sequence and commitment of each block that a crash of its producer may interrupt.
     pub interrupted_blocks: BTreeMap<CommitmentId, (usize, Commitment)>,
     block_sequences: HashMap<Hash, usize>,
-    roster: Option<Arc<Roster>>,
+    /// By the scenario's roster index. Empty unless the topology is managed.
+    pub rosters: Vec<Arc<Roster>>,
     /// The virtual time of the first publish call.
     origin: Nanos,
 }
@@ -50,7 +51,7 @@ impl Setup {
                 .iter()
                 .map(|it| (Hash(it.block_hash), it.sequence))
                 .collect(),
-            roster: None,
+            rosters: Vec::new(),
             origin: STARTUP_DURATION + plan.get_start_ms().unsigned_abs() * MILLISECOND,
             plan,
         };
@@ -63,9 +64,11 @@ impl Setup {
             setup.interrupted_blocks.insert(commitment.compute_id(), (block.sequence, commitment));
         }
         if setup.plan.is_managed() {
-            let roster = setup.plan.build_roster(&setup.keys, format_address);
-            roster.validate()?;
-            setup.roster = Some(Arc::new(roster));
+            for index in 0..setup.plan.scenario.rosters.len().max(1) {
+                let roster = setup.plan.build_roster_at(index, &setup.keys, format_address);
+                roster.validate()?;
+                setup.rosters.push(Arc::new(roster));
+            }
         }
         Ok(setup)
     }
@@ -126,7 +129,7 @@ impl Setup {
     /// `start_count` makes each process of a node choose other random peers.
     pub fn build_node_config(&self, index: usize, start_count: usize) -> NodeConfig {
         let (node, relay) = (&self.plan.nodes[index], &self.plan.scenario.relay);
-        let roster = self.roster.clone().filter(|_| !node.is_private);
+        let roster = self.rosters.first().cloned().filter(|_| !node.is_private);
         let build_peer = |&peer: &usize| PeerAddress {
             identity: self.keys.identities[peer],
             address: format_address(peer),

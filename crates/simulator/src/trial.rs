@@ -33,7 +33,9 @@ pub fn run_trial(seed: u64) -> Trial {
                 match violation.rule {
                     // Random faults may take all peers of a producer in a fixed mesh.
                     Rule::NoDueNode => {}
-                    Rule::MissedDeadline => trial.missed_deadlines.push(violation.to_string()),
+                    Rule::MissedDeadline | Rule::MissedBound => {
+                        trial.missed_deadlines.push(violation.to_string())
+                    }
                     _ => trial.failures.push(violation.to_string()),
                 }
             }

@@ -141,7 +141,7 @@ fn random_scenarios_cover_every_kind() {
     let kinds: std::collections::BTreeSet<_> =
         text.lines().filter(|line| line.starts_with("kind = ")).collect();
     // Topologies, faults, adversaries and producer faults.
-    assert_eq!(kinds.len(), 3 + 11 + 7 + 7, "{kinds:?}");
+    assert_eq!(kinds.len(), 3 + 11 + 8 + 8, "{kinds:?}");
 }
 
 fn list_scenario_files(directory: &Path) -> Vec<PathBuf> {
@@ -162,6 +162,7 @@ fn scaled_down_examples_keep_the_promises() {
         scenario.chain.witness_kib = WitnessSizes::Cycled(vec![1024]);
         scenario.chain.block_count = scenario.chain.block_count.min(4);
         scenario.producer_faults.retain(|fault| fault.block_index < 4);
+        scenario.reorgs.retain(|reorg| reorg.block_index + reorg.count.unwrap_or(1) <= 4);
         scenario.faults.retain(|fault| fault.at_ms < 8000);
         scenario.adversaries.retain(|adversary| adversary.at_ms < 8000);
         let has_indexes = scenario.faults.iter().any(|fault| fault.nodes.indexes.is_some());

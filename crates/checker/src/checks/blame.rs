@@ -76,6 +76,7 @@ fn is_blame_justified(
         // Surplus announcements, silence and crashes are nothing that only an offender could cause.
         ProducerFault::WithholdWitness { .. }
         | ProducerFault::FloodCommitments { .. }
+        | ProducerFault::FutureHeight { .. }
         | ProducerFault::Failover { .. }
         | ProducerFault::CrashAfterPublish { .. } => false,
     })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::due::{Obligation, RECOVERY_US};
 use crate::run::{NEVER_US, Run};
 use crate::violation::{Violations, convert_to_ms};
-use crate::{DEADLINE_US, Exemption, NodeIndex, Rule};
+use crate::{Exemption, NodeIndex, Rule};
 
 /// A violation names this many of its nodes, the latest first.
 const EXAMPLE_NODE_COUNT: usize = 5;
@@ -26,8 +26,24 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
     let due_misses = obligation.receivers.iter().filter_map(|&it| check_due(run, obligation, it));
     let late_misses =
         (0..run.nodes.len()).filter_map(|it| check_late_schedule(run, obligation, it));
+    add_violations(run, obligation, due_misses.chain(late_misses), violations);
+}
+
+/// Checks the nodes whose links are too slow for the deadline, against `relaxed.deadline_us`.
+pub(crate) fn check_bound(run: &Run, relaxed: &Obligation, violations: &mut Violations) {
+    let misses = relaxed.receivers.iter().filter_map(|&node| check_due(run, relaxed, node));
+    let misses = misses.map(|miss| Miss { rule: Rule::MissedBound, ..miss });
+    add_violations(run, relaxed, misses, violations);
+}
+
+fn add_violations(
+    run: &Run,
+    obligation: &Obligation,
+    all_misses: impl Iterator<Item = Miss>,
+    violations: &mut Violations,
+) {
     let mut misses: BTreeMap<Rule, Vec<Miss>> = BTreeMap::new();
-    for miss in due_misses.chain(late_misses) {
+    for miss in all_misses {
         misses.entry(miss.rule).or_default().push(miss);
     }
     let name = run.describe_block(obligation.block.sequence);
@@ -70,7 +86,7 @@ fn find_node_without_publish(run: &Run, obligation: &Obligation) -> Option<NodeI
     let (timeline, producer) = (&run.blocks[obligation.block.sequence], obligation.block.producer);
     let mut starts_us = run.nodes[producer].process_starts_us.iter().copied();
     let restart_us = starts_us.find(|&start_us| start_us > obligation.publish_us)?;
-    let deadline_us = restart_us + RECOVERY_US + DEADLINE_US;
+    let deadline_us = restart_us + RECOVERY_US + run.get_deadline_duration_us();
     let is_held = |node: NodeIndex| node != producer && timeline.deliveries[node].held_us.is_some();
     let is_held_anywhere = (0..run.nodes.len()).any(is_held);
     let has_source = |node: NodeIndex| match is_held_anywhere {
@@ -112,7 +128,7 @@ fn check_due(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss
 fn check_late_schedule(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {
     let delivery = run.blocks[obligation.block.sequence].deliveries[node];
     let start_us = obligation.find_late_schedule_us(node)?.max(delivery.header_us?);
-    let deadline_us = start_us + RECOVERY_US + DEADLINE_US;
+    let deadline_us = start_us + RECOVERY_US + run.get_deadline_duration_us();
     let is_holder = |&holder: &NodeIndex| {
         run.plan.can_connect(node, holder) && obligation.is_readable_until(holder, deadline_us)
     };
@@ -124,16 +140,21 @@ fn check_late_schedule(run: &Run, obligation: &Obligation, node: NodeIndex) -> O
 }
 
 fn describe_misses(obligation: &Obligation, rule: Rule, misses: &[Miss]) -> String {
-    let deadline_ms = convert_to_ms(DEADLINE_US);
+    let deadline_ms = convert_to_ms(obligation.get_duration_us());
     let due_count = obligation.receivers.len();
     let problem = match rule {
         Rule::MissedDeadline => format!("of {due_count} due nodes missed {deadline_ms:.0} ms"),
+        Rule::MissedBound => {
+            format!("of {due_count} nodes on slow links missed {deadline_ms:.0} ms")
+        }
         Rule::LateHeader => "nodes had not delivered 250 ms after their late header".to_owned(),
         Rule::LateSchedule => "nodes never delivered after their late schedule".to_owned(),
         _ => format!("of {due_count} due nodes never delivered"),
     };
     let describe_miss = |miss: &Miss| match miss.time_us {
-        NEVER_US if rule == Rule::MissedDeadline => format!("node {} never", miss.node),
+        NEVER_US if matches!(rule, Rule::MissedDeadline | Rule::MissedBound) => {
+            format!("node {} never", miss.node)
+        }
         NEVER_US => format!("node {}", miss.node),
         time_us => {
             let latency_ms = convert_to_ms(time_us - obligation.publish_us);

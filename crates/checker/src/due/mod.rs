@@ -17,8 +17,6 @@ use self::slow_links::add_framing;
 use crate::NodeIndex;
 use crate::run::{BlockTimeline, NEVER_US, Run, Upload, has_overlap};
 
-/// Every due node holds the witness this long after the publish call starts.
-pub const DEADLINE_US: i64 = 1_500_000;
 /// A held witness is readable this long after a late header.
 const HEADER_GRACE_US: i64 = 250_000;
 pub(crate) const RECOVERY_US: i64 = RECOVERY_MS * 1000;
@@ -28,7 +26,8 @@ const FAULTY_PERCENT_MAX: usize = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Exemption {
-    /// The producer equivocated, flooded commitments or served less than one valid copy.
+    /// The producer equivocated, flooded commitments, served less than one valid copy, or published
+    /// ahead of its turn.
     FaultyProducer,
     /// The producer failed before it had uploaded one full copy to running honest nodes.
     ProducerDown,
@@ -53,6 +52,8 @@ pub(crate) struct Obligation<'a> {
     pub receivers: Vec<NodeIndex>,
     /// The floor among the producer and `receivers`.
     pub floor_ms: f64,
+    /// The nodes that would be due with faster links, and those that are due.
+    connected: Vec<NodeIndex>,
     schedule_version: Option<u64>,
     /// When the first node learned that the producer is replaced.
     descheduled_us: i64,
@@ -60,14 +61,41 @@ pub(crate) struct Obligation<'a> {
 
 impl<'a> Obligation<'a> {
     pub fn compute(run: &'a Run<'a>, block: &'a Block, publish_us: i64) -> Self {
+        Self::compute_until(run, block, publish_us, publish_us + run.get_deadline_duration_us())
+    }
+
+    /// If slow links or a backlog lift the deadline for a node, returns the obligation with a
+    /// later deadline that those links can meet.
+    pub fn relax_deadline(&self) -> Option<Self> {
+        let has_slow_links = match self.exemption {
+            None => self.receivers.len() < self.connected.len(),
+            Some(exemption) => exemption == Exemption::LinksTooSlow,
+        };
+        let bound_us =
+            has_slow_links.then(|| self.publish_us + self.compute_bound_duration_us())?;
+        let mut relaxed = Self::compute_until(self.run, self.block, self.publish_us, bound_us);
+        relaxed.receivers.retain(|node| {
+            (self.exemption.is_some() || self.receivers.binary_search(node).is_err())
+                && self.run.nodes[*node].finished_us >= Some(bound_us)
+        });
+        relaxed.exemption.is_none().then_some(relaxed)
+    }
+
+    fn compute_until(
+        run: &'a Run<'a>,
+        block: &'a Block,
+        publish_us: i64,
+        deadline_us: i64,
+    ) -> Self {
         let mut obligation = Self {
             run,
             block,
             publish_us,
-            deadline_us: publish_us + DEADLINE_US,
+            deadline_us,
             exemption: None,
             receivers: Vec::new(),
             floor_ms: 0.0,
+            connected: Vec::new(),
             schedule_version: run.find_schedule_version(block),
             descheduled_us: find_descheduled_us(run, block),
         };
@@ -117,6 +145,11 @@ impl<'a> Obligation<'a> {
     /// Whether the producer had no outage from the publish call until the deadline.
     pub fn is_producer_running(&self) -> bool {
         !self.run.nodes[self.block.producer].has_outage_during(&self.get_window())
+    }
+
+    /// Returns the time from the publish call until the deadline.
+    pub fn get_duration_us(&self) -> i64 {
+        self.deadline_us - self.publish_us
     }
 
     fn get_window(&self) -> Range<i64> {
@@ -170,7 +203,7 @@ impl<'a> Obligation<'a> {
             Some(Exemption::ProducerDown)
         } else if connected.is_empty() {
             Some(Exemption::NoConnectedNode)
-        } else if due.is_empty() || framed_floor_ms * 1e3 > DEADLINE_US as f64 {
+        } else if due.is_empty() || framed_floor_ms * 1e3 > self.get_duration_us() as f64 {
             Some(Exemption::LinksTooSlow)
         } else if self.count_faulty_nodes() * 100 > plan.nodes.len() * FAULTY_PERCENT_MAX {
             Some(Exemption::TooManyFaults)
@@ -182,6 +215,7 @@ impl<'a> Obligation<'a> {
             Some(_) => self.list_connected(&[self.block.producer], &is_running),
         };
         self.floor_ms = plan.get_floor_ms_among(self.block, &self.mark_nodes(&self.receivers));
+        self.connected = connected;
     }
 
     /// Returns the producer. If it failed in mid-block, returns the running nodes that had a full
@@ -273,6 +307,7 @@ fn is_exempting_fault(fault: Option<ProducerFault>) -> bool {
     fault.is_some_and(|fault| match fault {
         ProducerFault::Equivocate
         | ProducerFault::FloodCommitments { .. }
+        | ProducerFault::FutureHeight { .. }
         | ProducerFault::BogusCommitment => true,
         ProducerFault::WithholdWitness { served_fraction } => served_fraction < 1.0,
         ProducerFault::InvalidWitness

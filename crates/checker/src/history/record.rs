@@ -57,6 +57,11 @@ pub enum Event {
 
     /// The validator gave its relay the schedule update with this `version`.
     ScheduleSubmitted { version: u64 },
+    /// The validator gave its relay the roster with this `version`.
+    RosterSubmitted { version: u64 },
+    /// At the end of the run, a client begins to read each of the node's own witnesses above the
+    /// height that its validator has finalized.
+    AuditStarted { finalized_height: u64 },
     /// The validator gave its relay the block's header. Recorded again after a restart.
     HeaderSubmitted { block: BlockSequence },
     /// The producer's validator began to publish. The backend computes `content` from the bytes.

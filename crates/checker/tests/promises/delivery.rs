@@ -19,6 +19,43 @@ fn deadline_is_exactly_1500_ms_and_ignores_the_relays_claim_to_hold() {
 }
 
 #[test]
+fn deadline_is_a_setting_of_the_scenario() {
+    let mut fixture = Fixture::new("deadline_ms = 800");
+    fixture.move_read(800, 3, 0);
+    fixture.assert_rules(&[]);
+    fixture.move_read(801, 3, 0);
+    fixture.assert_rules(&[Rule::MissedDeadline]);
+}
+
+/// At 80 Mbit/s, 20 MiB and framing take 2,223 ms, and 2,470 ms with 90% goodput. So each block
+/// adds 470 ms to the backlog.
+#[test]
+fn block_that_slow_links_exempt_has_a_bound_that_grows_with_the_backlog() {
+    let group = "{ region = 'eu', node_count = 10, uplink_mbit = 80, downlink_mbit = 80 }";
+    let mut fixture = Fixture::with_groups(group, "");
+    let blocks = fixture.build_report().blocks;
+    assert!(blocks.iter().all(|block| block.exemption == Some(Exemption::LinksTooSlow)));
+    let bounds_ms: Vec<f64> = blocks.iter().map(|it| it.bound_ms.unwrap().round()).collect();
+    assert_eq!(bounds_ms, [3970.0, 4440.0, 4910.0, 5380.0]);
+    fixture.move_read(6000 + 5379, 3, 3);
+    fixture.assert_rules(&[]);
+    fixture.move_read(6000 + 5381, 3, 3);
+    fixture.assert_rules(&[Rule::MissedBound]);
+    fixture.remove_delivery(3, 3);
+    fixture.assert_rules(&[Rule::MissedBound]);
+}
+
+#[test]
+fn only_the_node_on_a_slow_link_has_the_bound_instead_of_the_deadline() {
+    let mut fixture = Fixture::new(&build_fault("throttle", &[3], "mbit = 80"));
+    fixture.move_read(3900, 3, 0);
+    fixture.assert_rules(&[]);
+    fixture.move_read(4000, 3, 0);
+    fixture.move_read(4000, 4, 0);
+    fixture.assert_rules(&[Rule::MissedDeadline, Rule::MissedBound]);
+}
+
+#[test]
 fn undelivered_witness_has_infinite_latency() {
     let mut fixture = Fixture::new("");
     fixture.remove_read(3, 1);

@@ -1,9 +1,11 @@
 //! Each check fires on a history that breaks its rule, and stays silent on the nearest legal one.
 
+mod admission;
 mod blame;
 mod completeness;
 mod delivery;
 mod fixture;
 mod flooding;
 mod integrity;
+mod retention;
 mod usage;

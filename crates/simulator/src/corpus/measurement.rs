@@ -1,7 +1,7 @@
 //! Simulates one case, and compares it with its targets.
 
-use witness_checker::{BlockReport, DEADLINE_US, Exemption, Report, Rule, Violation};
-use witness_scenario::Block;
+use witness_checker::{BlockReport, Exemption, Report, Rule, Violation};
+use witness_scenario::{Block, DEFAULT_DEADLINE_MS};
 
 use super::Case;
 use super::scenario::{OVERLOAD_BLOCK_COUNT, compute_service_time_ms};
@@ -9,7 +9,7 @@ use crate::NodeLoad;
 use crate::calibration::FRAMING_FACTOR;
 use crate::trial::simulate_and_check;
 
-const DEADLINE_MS: f64 = DEADLINE_US as f64 / 1e3;
+const DEADLINE_MS: f64 = DEFAULT_DEADLINE_MS as f64;
 const GOODPUT_TARGET: f64 = 0.9;
 const RECOVERY_BLOCK_COUNT_TARGET: usize = 2;
 

@@ -30,6 +30,8 @@ pub struct Body {
 struct Contents {
     records: StoredState,
     bodies: BTreeMap<CommitmentId, Body>,
+    /// The bytes of all bodies that were ever written, so at least those of `bodies`.
+    written_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -45,8 +47,8 @@ impl Contents {
         match change {
             Change::WriteRecord(record) => self.records.apply_record(*record),
             Change::WriteBody(commitment) => {
-                let sequence = self.bodies.values().map(|it| it.sequence + 1).max().unwrap_or(0);
-                let body = Body { commitment, damaged_index: None, sequence };
+                self.written_bytes += commitment.witness_len;
+                let body = Body { commitment, damaged_index: None, sequence: self.written_bytes };
                 self.bodies.insert(commitment.compute_id(), body);
             }
             Change::DeleteBody(id) => drop(self.bodies.remove(&id)),
@@ -140,6 +142,9 @@ impl Disk {
         capacity_bytes: u64,
         is_protected: impl Fn(&Commitment) -> bool,
     ) -> Vec<CommitmentId> {
+        if self.contents.written_bytes <= capacity_bytes {
+            return Vec::new();
+        }
         let mut total_len = 0;
         let is_evicted = |(_, body): &(&CommitmentId, &Body)| {
             total_len += body.commitment.witness_len;

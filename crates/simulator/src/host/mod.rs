@@ -1,5 +1,6 @@
 //! One simulated host: a relay process, its network stack and disk, and the validator beside it.
 
+mod audit;
 mod disk;
 mod faults;
 mod interner;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use witness_checker::{Content, Event, Record};
 use witness_commitment::{Commitment, CommitmentId};
 use witness_protocol::{ChunkScheme, Counters, Evidence, StoredState, Timeline};
+use witness_scenario::ProducerFault::Equivocate;
 
 use super::relay::Relay;
 use super::{Context, Host};
@@ -167,7 +168,10 @@ impl Recorder {
                 served;
             let block = match &commitment {
                 Some(commitment) => self.setup.find_block_sequence(&commitment.block_hash),
-                None => self.setup.plan.blocks.iter().position(|it| it.height == id.height),
+                // Only the second side of an equivocation is served without a record.
+                None => (self.setup.plan.blocks.iter().filter(|it| it.height == id.height))
+                    .min_by_key(|it| (it.producer != self.node, it.fault != Some(Equivocate)))
+                    .map(|it| it.sequence),
             };
             let content =
                 commitment.as_ref().map_or(Content { len: 0, root: [0; 32] }, Content::from);

@@ -26,10 +26,11 @@ pub enum ValidatorEvent {
     Tick,
 }
 
-/// Blocks are identified by their sequence, and schedule updates by their index.
+/// Blocks are identified by their sequence, and schedule updates and rosters by their index.
 #[derive(Clone, Copy)]
 pub enum Input {
     Schedule(usize),
+    Roster(usize),
     Header(usize),
     Verdict(usize),
     Finality(u64),
@@ -44,10 +45,18 @@ pub struct Validator {
     pub unread_blocks: BTreeSet<usize>,
     /// The last blocks that the validator has read.
     recent_blocks: VecDeque<usize>,
-    /// The heights above `finalized_height` that have been executed.
-    executed_heights: BTreeSet<u64>,
+    /// How many blocks, from the first, the validator no longer needs.
+    finished_count: usize,
+    /// The later blocks that have been executed.
+    executed_blocks: BTreeSet<usize>,
     finalized_height: u64,
     pub publishes: Vec<Publish>,
+}
+
+impl Validator {
+    pub fn get_finalized_height(&self) -> u64 {
+        self.finalized_height
+    }
 }
 
 impl From<ValidatorEvent> for HostEvent {
@@ -69,12 +78,16 @@ impl Host {
                 ),
             }
         }
+        for (index, at_ms) in setup.plan.list_roster_updates(node) {
+            let event = ValidatorEvent::InputArrived(Input::Roster(index));
+            context.schedule_event(setup.to_virtual_time(at_ms), event);
+        }
         for block in &setup.plan.blocks {
             let header_at = setup.to_virtual_time(setup.plan.get_header_ms(node, block, &[]));
-            context.schedule_event(
-                header_at,
-                ValidatorEvent::InputPlanned(Input::Header(block.sequence)),
-            );
+            if setup.plan.has_header(node, block) {
+                let event = ValidatorEvent::InputPlanned(Input::Header(block.sequence));
+                context.schedule_event(header_at, event);
+            }
             if block.producer == node {
                 let event = ValidatorEvent::PublishStarted(block.sequence);
                 context.schedule_event(setup.to_virtual_time(block.publish_ms), event);
@@ -109,7 +122,7 @@ impl Host {
                     Input::Header(block) => {
                         plan.get_header_ms(node, &plan.blocks[block], &self.selections)
                     }
-                    Input::Verdict(_) | Input::Finality(_) => i64::MIN,
+                    Input::Roster(_) | Input::Verdict(_) | Input::Finality(_) => i64::MIN,
                 };
                 let time = self.setup.to_virtual_time(time_ms);
                 context.schedule_event(time, ValidatorEvent::InputArrived(input));
@@ -124,7 +137,7 @@ impl Host {
             ValidatorEvent::ExecutionFinished(block) => {
                 self.validator.inputs.push(Input::Verdict(block));
                 if !matches!(plan.blocks[block].fault, Some(ProducerFault::Failover { .. })) {
-                    self.advance_finality(plan.blocks[block].height);
+                    self.advance_finality(block);
                 }
             }
             ValidatorEvent::ReaderRequest(block) => self.start_read(block, Client::Reader, context),
@@ -154,7 +167,7 @@ impl Host {
         validator.inputs.retain(|input| {
             index += 1;
             match *input {
-                Input::Schedule(_) => true,
+                Input::Schedule(_) | Input::Roster(_) => true,
                 Input::Header(block) => blocks[block].height > finalized_height,
                 Input::Verdict(_) => index > submitted_count,
                 Input::Finality(height) => height == finalized_height,
@@ -190,6 +203,12 @@ impl Host {
                 }
                 self.advance_reads(None, context);
             }
+            Input::Roster(index) => {
+                let (roster, version) = (setup.rosters[index].clone(), index as u64 + 1);
+                if relay.call_node(now, |node, now| node.update_roster(now, roster)).is_ok() {
+                    self.recorder.record_event(now, HistoryEvent::RosterSubmitted { version });
+                }
+            }
             Input::Header(block) => {
                 let header = setup.keys.build_header(&setup.plan.blocks[block]);
                 relay.call_node(now, |node, now| node.add_header(now, header));
@@ -215,24 +234,26 @@ impl Host {
         }
     }
 
-    /// Finalizes the heights below which the validator has executed `finality_lag_block_count`
-    /// later ones, up to the first witness that it still waits for.
-    fn advance_finality(&mut self, executed_height: u64) {
+    /// Finalizes the blocks after which the validator has executed `finality_lag_block_count`
+    /// later ones, up to the first witness that it still waits for or that a reorg replaces.
+    fn advance_finality(&mut self, executed_block: usize) {
         let (validator, plan) = (&mut self.validator, &self.setup.plan);
-        validator.executed_heights.insert(executed_height);
+        let executed_blocks = &mut validator.executed_blocks;
+        executed_blocks.insert(executed_block);
         let lag_count = plan.scenario.chain.finality_lag_block_count as usize;
-        let Some(&candidate) = validator.executed_heights.iter().rev().nth(lag_count) else {
+        let rank = executed_blocks.len().saturating_sub(1).checked_sub(lag_count);
+        let Some(&candidate) = rank.and_then(|rank| executed_blocks.iter().nth(rank)) else {
             return;
         };
-        let is_needed = |block: &&Block| {
-            block.is_deliverable() && !validator.executed_heights.contains(&block.height)
-        };
-        let first_index = plan.blocks.partition_point(|it| it.height <= validator.finalized_height);
-        let needed = plan.blocks[first_index..].iter().find(is_needed);
-        let height = needed.map_or(candidate, |block| candidate.min(block.height - 1));
+        let is_needed =
+            |block: &&Block| block.is_deliverable() && !executed_blocks.contains(&block.sequence);
+        let needed = plan.blocks[validator.finished_count..].iter().find(is_needed);
+        let count = needed.map_or(candidate + 1, |block| block.sequence.min(candidate + 1));
+        validator.finished_count = validator.finished_count.max(count);
+        *executed_blocks = executed_blocks.split_off(&validator.finished_count);
+        let height = plan.get_final_height(validator.finished_count);
         if height > validator.finalized_height {
             validator.finalized_height = height;
-            validator.executed_heights.retain(|&executed| executed > height);
             validator.inputs.push(Input::Finality(height));
         }
     }

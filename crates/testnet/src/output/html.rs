@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use witness_checker::{BlockReport, DEADLINE_US, Event, History, Report};
+use witness_checker::{BlockReport, Event, History, Report};
 use witness_scenario::Plan;
 
 use super::chart::{Axis, Chart};
@@ -13,7 +13,6 @@ const BLOCK_LEGEND: &str = "<p>Times run from the publish call. Due nodes are th
     deadline applies. Floor: the physical minimum. 2/3 and last: until that many due nodes had read \
     the witness. Held: until the last due relay had it, with or without the header.</p>";
 
-const DEADLINE_MS: f64 = DEADLINE_US as f64 / 1e3;
 const LISTED_NODE_COUNT_MAX: usize = 12;
 
 /// Makes `text` safe as the content of an element or a quoted attribute.
@@ -112,7 +111,10 @@ fn render_summary(report: &Report) -> String {
 
 fn build_latency_axis(report: &Report) -> Axis {
     let latencies_ms = report.blocks.iter().filter_map(|block| block.last_node_ms);
-    Axis::new("ms since the publish call", latencies_ms.fold(DEADLINE_MS, f64::max) * 1.03)
+    Axis::new(
+        "ms since the publish call",
+        latencies_ms.fold(report.deadline_ms as f64, f64::max) * 1.03,
+    )
 }
 
 fn render_latency_chart(plan: &Plan, report: &Report) -> String {
@@ -124,7 +126,8 @@ fn render_latency_chart(plan: &Plan, report: &Report) -> String {
         let tooltip = format!("{}: {}", disruption.key, disruption.effect.get_name());
         chart.add_band("disruption", disruption.start_ms as f64 / 1e3, end_s, &tooltip);
     }
-    chart.add_line("deadline", [(0.0, DEADLINE_MS), (f64::INFINITY, DEADLINE_MS)]);
+    let deadline_ms = report.deadline_ms as f64;
+    chart.add_line("deadline", [(0.0, deadline_ms), (f64::INFINITY, deadline_ms)]);
     let list_points = |get_ms: fn(&BlockReport) -> Option<f64>| {
         report.blocks.iter().filter_map(move |it| Some((it.publish_ms / 1e3, get_ms(it)?)))
     };
@@ -160,7 +163,8 @@ fn render_arrival_chart(report: &Report) -> String {
         let points = percentiles.filter_map(|(ms, index)| Some(((*ms)?, f64::from(index) * step)));
         chart.add_line("block", points);
     }
-    chart.add_line("deadline", [(DEADLINE_MS, 0.0), (DEADLINE_MS, 100.0)]);
+    let deadline_ms = report.deadline_ms as f64;
+    chart.add_line("deadline", [(deadline_ms, 0.0), (deadline_ms, 100.0)]);
     chart.render_figure(&[("block", "one line for each block"), ("deadline", "deadline")])
 }
 

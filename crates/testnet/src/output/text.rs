@@ -18,7 +18,10 @@ pub fn format_block_cells(block: &BlockReport) -> [String; 9] {
         Some(Exemption::Descheduled) => "no deadline: producer replaced".to_owned(),
         Some(Exemption::NoConnectedNode) => "no connected node".to_owned(),
         Some(Exemption::TooManyFaults) => "no deadline: over 20% faulty".to_owned(),
-        Some(Exemption::LinksTooSlow) => "no deadline: links too slow".to_owned(),
+        Some(Exemption::LinksTooSlow) => match block.bound_ms {
+            Some(bound_ms) => format!("links too slow: the bound is {bound_ms:.0} ms"),
+            None => "no deadline: links too slow".to_owned(),
+        },
         None if block.undelivered_node_count > 0 => {
             format!("{} undelivered", block.undelivered_node_count)
         }

@@ -19,7 +19,7 @@ use super::prober::{create_probe_endpoint, run_probes};
 use super::relay::Relay;
 use super::sampler::Sampler;
 use super::testnet::Testnet;
-use super::validator::{BufferPool, run_validator};
+use super::validator::{BufferPool, audit_witnesses, run_validator};
 use crate::cli::{Backend, RunArguments};
 
 /// Between the last node's readiness and the first event, for the remaining dials and warm-up.
@@ -56,6 +56,18 @@ pub struct NodeState {
 impl Run {
     pub fn get_node_state(&self, relay: &Relay) -> &NodeState {
         &self.nodes[relay.index - self.testnet.relays[0].index]
+    }
+
+    /// Finality stays a fixed distance behind the validator's oldest unfinished block.
+    pub fn get_finalized_height(&self, relay: &Relay) -> u64 {
+        let plan = &self.testnet.plan;
+        let oldest = self.get_node_state(relay).lock_unfinished_blocks().first().copied();
+        let finished_count = oldest.unwrap_or(plan.blocks.len() - 1);
+        let lag_count = plan.scenario.chain.finality_lag_block_count as usize;
+        match plan.nodes[relay.index].has_validator {
+            true => plan.get_final_height(finished_count.saturating_sub(lag_count)),
+            false => 0,
+        }
     }
 
     pub fn has_previous_record(&self, relay: &Relay, matches: impl Fn(&Event) -> bool) -> bool {
@@ -156,6 +168,7 @@ pub async fn run_testnet(
     tasks.shutdown().await;
     let take_last_sample = async |relay| {
         run.get_node_state(relay).sampler.take_sample(&run, relay).await;
+        audit_witnesses(&run, relay).await;
         relay.record_event(Event::RunFinished);
     };
     join_all(testnet.relays.iter().map(take_last_sample)).await;
@@ -169,7 +182,9 @@ fn create_run(
     previous_records: Vec<Record>,
 ) -> Run {
     let create_state = |relay: &Relay| {
-        let mut unfinished: BTreeSet<usize> = (0..testnet.plan.blocks.len()).collect();
+        let blocks = testnet.plan.blocks.iter();
+        let blocks = blocks.filter(|block| testnet.plan.has_header(relay.index, block));
+        let mut unfinished: BTreeSet<usize> = blocks.map(|block| block.sequence).collect();
         for record in previous_records.iter().filter(|record| record.node == relay.index) {
             if let Event::WitnessRead { block, client: Client::Validator, .. } = record.event {
                 unfinished.remove(&block);
@@ -278,6 +293,7 @@ async fn wait_for_end(run: &Run, backend: Backend, end_ms: i64) {
     let is_reading = |relay: &Relay| {
         relay.get_incarnation().is_running
             && run.find_effect(relay).is_none()
+            && run.testnet.plan.list_omissions_ms(relay.index).iter().all(|it| it.end < i64::MAX)
             && !run.get_node_state(relay).lock_unfinished_blocks().is_empty()
     };
     let drain = async {

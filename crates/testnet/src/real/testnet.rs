@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use witness_adversary::mark_faulty_nodes;
 use witness_checker::Event;
 use witness_client::Client;
+use witness_client::types::Roster;
 use witness_scenario::{Plan, PublicKeys};
 
 use super::layout::Layout;
@@ -99,6 +100,11 @@ impl Testnet {
         Ok(Self { plan, layout, namespaces, keys, recorder, relays })
     }
 
+    pub fn build_roster(&self, roster_index: usize) -> Roster {
+        let get_address = |index: usize| self.layout.endpoints[index].peer_address.to_string();
+        self.plan.build_roster_at(roster_index, &self.keys, get_address)
+    }
+
     pub fn find_relay(&self, node: usize) -> Option<&Relay> {
         self.relays.get(node.checked_sub(self.layout.get_local_nodes().start)?)
     }
@@ -113,7 +119,8 @@ impl Testnet {
     /// Gives each relay the first schedule, which it needs to catch up, and waits until all have.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let start = Instant::now();
-        try_join_all(self.relays.iter().map(|relay| self.wait_for_relay(relay))).await?;
+        let members = self.relays.iter().filter(|relay| !self.plan.is_omitted(relay.index, 0));
+        try_join_all(members.map(|relay| self.wait_for_relay(relay))).await?;
         print_progress!("{} relays are ready after {:.1?}", self.relays.len(), start.elapsed());
         Ok(())
     }

@@ -26,6 +26,7 @@ pub struct ChainState<'a> {
 #[derive(Default)]
 struct Items {
     schedule_versions: BTreeSet<u64>,
+    roster_indexes: BTreeSet<usize>,
     /// Block sequences above the finalized height.
     headers: BTreeSet<usize>,
     finalized_height: u64,
@@ -38,6 +39,10 @@ impl<'a> ChainState<'a> {
 
     pub fn add_schedule_update(&self, update: &ScheduleUpdate) {
         self.lock_known().schedule_versions.insert(update.version);
+    }
+
+    pub fn add_roster(&self, roster_index: usize) {
+        self.lock_known().roster_indexes.insert(roster_index);
     }
 
     pub fn add_header(&self, block: &Block) {
@@ -83,6 +88,11 @@ impl<'a> ChainState<'a> {
             record_at(call_time, Event::ScheduleSubmitted { version });
             submitted.schedule_versions.insert(version);
         }
+        for index in missing.roster_indexes {
+            relay.client.put_roster(&run.testnet.build_roster(index)).await?;
+            relay.record_event(Event::RosterSubmitted { version: index as u64 + 1 });
+            submitted.roster_indexes.insert(index);
+        }
         if missing.finalized_height > submitted.finalized_height {
             relay.client.put_finalized(missing.finalized_height).await?;
             submitted.finalized_height = missing.finalized_height;
@@ -90,14 +100,10 @@ impl<'a> ChainState<'a> {
         Ok(())
     }
 
-    /// Advances finality, which stays a fixed distance behind the oldest unfinished block.
+    /// Also advances finality.
     fn list_missing_items(&self, submitted: &mut Items) -> Items {
         let plan = &self.run.testnet.plan;
-        let oldest = self.run.get_node_state(self.relay).lock_unfinished_blocks().first().copied();
-        let finished_height = oldest.map_or(0, |sequence| plan.blocks[sequence].height - 1);
-        let final_height =
-            finished_height.saturating_sub(plan.scenario.chain.finality_lag_block_count);
-
+        let final_height = self.run.get_finalized_height(self.relay);
         let mut known = self.lock_known();
         let finalized_height = known.finalized_height.max(final_height);
         known.finalized_height = finalized_height;
@@ -106,6 +112,7 @@ impl<'a> ChainState<'a> {
         }
         Items {
             schedule_versions: &known.schedule_versions - &submitted.schedule_versions,
+            roster_indexes: &known.roster_indexes - &submitted.roster_indexes,
             headers: &known.headers - &submitted.headers,
             finalized_height,
         }

@@ -21,6 +21,7 @@ use witness_scenario::{Block, REREAD_BLOCK_COUNT, ScheduleUpdate};
 
 pub use self::buffer_pool::BufferPool;
 use self::chain_state::ChainState;
+pub use self::readers::audit_witnesses;
 use self::witness::WitnessChecker;
 pub use self::witness::is_published_chunk;
 use super::clock::to_duration;
@@ -52,7 +53,12 @@ pub async fn run_validator(run: &Run, relay: &Relay) -> Result<()> {
     let blocks = plan.blocks.iter().map(|block| validator.follow_block(block));
     let readers = readers::run_readers(run, relay);
     let infallible_tasks = async {
-        tokio::join!(join_all(updates), readers, validator.follow_restarts());
+        tokio::join!(
+            join_all(updates),
+            validator.follow_rosters(),
+            readers,
+            validator.follow_restarts()
+        );
         Ok(())
     };
     tokio::try_join!(try_join_all(blocks), infallible_tasks).map(drop)
@@ -76,9 +82,20 @@ impl Validator<'_> {
         self.chain.submit_with_retries().await;
     }
 
+    async fn follow_rosters(&self) {
+        for (roster_index, at_ms) in self.run.testnet.plan.list_roster_updates(self.relay.index) {
+            self.run.clock.sleep_until(at_ms).await;
+            self.chain.add_roster(roster_index);
+            self.chain.submit_with_retries().await;
+        }
+    }
+
     async fn follow_block(&self, block: &Block) -> Result<()> {
         let Self { run, relay, .. } = self;
         let plan = &run.testnet.plan;
+        if !plan.has_header(relay.index, block) {
+            return publisher::publish_if_producer(run, relay, &self.chain, block).await;
+        }
         let receive_header = async {
             run.wait_for_selections(plan.get_header_ms(relay.index, block, &[])).await;
             let time_ms = plan.get_header_ms(relay.index, block, &run.selections.borrow());
@@ -187,6 +204,7 @@ impl Validator<'_> {
             let executed: Vec<&Block> = {
                 let unfinished = run.get_node_state(relay).lock_unfinished_blocks();
                 let blocks = run.testnet.plan.blocks.iter().rev();
+                let blocks = blocks.filter(|block| run.testnet.plan.has_header(relay.index, block));
                 let blocks = blocks.filter(|block| !unfinished.contains(&block.sequence));
                 blocks.take(REREAD_BLOCK_COUNT).collect()
             };

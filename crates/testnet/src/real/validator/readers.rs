@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use witness_checker::{Client, Content, Event};
 use witness_client::types::Hash;
 use witness_scenario::Block;
@@ -12,6 +13,7 @@ use crate::real::relay::Relay;
 use crate::real::run::Run;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const AUDIT_READ_COUNT: usize = 4;
 
 /// Makes the requests of every `[[readers]]` section that selects this node.
 pub async fn run_readers(run: &Run, relay: &Relay) {
@@ -33,6 +35,21 @@ pub async fn run_readers(run: &Run, relay: &Relay) {
         }
     }))
     .await;
+}
+
+/// At the end of the run, reads the node's own witnesses that its validator has not finalized.
+pub async fn audit_witnesses(run: &Run, relay: &Relay) {
+    let finalized_height = run.get_finalized_height(relay);
+    let plan = &run.testnet.plan;
+    let mut blocks = plan.list_unfinalized_blocks(relay.index, finalized_height).peekable();
+    if blocks.peek().is_some()
+        && run.is_responsive(relay)
+        && relay.client.check_readiness().await.is_ok()
+    {
+        relay.record_event(Event::AuditStarted { finalized_height });
+        let read_block = |block| read_witness_once(relay, block);
+        stream::iter(blocks).for_each_concurrent(AUDIT_READ_COUNT, read_block).await;
+    }
 }
 
 /// Reads the whole witness without retries, hashing it as it arrives, and records the result.

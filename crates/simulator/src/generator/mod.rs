@@ -10,6 +10,8 @@ use witness_scenario::{
     TopologySection, TransportSection, WitnessSizes,
 };
 
+mod chain_state;
+
 const REGIONS: [&str; 3] = ["eu", "us", "ap"];
 
 /// Less than the heartbeats of a cell need. Such a throttle always ends, and the node must recover.
@@ -82,6 +84,15 @@ impl Generator {
             zipf_exponent: it.choose(&[0.0, 1.2]),
             recent_block_count: 16,
         });
+        match self.rng.random_range(0..100) {
+            0..10 => self.add_reorg(&mut scenario),
+            10..25 if scenario.topology.kind == TopologyKind::Managed => {
+                self.add_rosters(&mut scenario);
+            }
+            25..30 => self.add_restore(&mut scenario),
+            30 => self.extend_chain(&mut scenario),
+            _ => {}
+        }
         scenario
     }
 
@@ -98,6 +109,7 @@ impl Generator {
             kind,
             degree: (kind == TopologyKind::Random).then(|| self.rng.random_range(2..=6)),
             sentry_fraction: self.choose(&[0.0, 0.0, 0.0, 0.2, 0.4]),
+            headerless_sentries: self.rng.random_bool(0.3),
         }
     }
 
@@ -230,6 +242,7 @@ impl Generator {
             ReplayAnnouncements,
             FloodInvalid,
             FloodRequests,
+            FillSlots,
         ]);
         let mut nodes = self.draw_selection(scenario);
         // Every flood message is an event, so many flooders would take minutes.
@@ -255,12 +268,17 @@ impl Generator {
             FloodCommitments,
             Failover,
             CrashAfterPublish,
+            FutureHeight,
         ]);
         ProducerFaultSection {
             kind,
             block_index: self.rng.random_range(0..scenario.chain.block_count),
             served_fraction: (kind == WithholdWitness).then(|| self.choose(&[0.0, 0.5, 0.99, 1.0])),
-            count: (kind == FloodCommitments).then(|| self.choose(&[3, 30, 300])),
+            count: match kind {
+                FloodCommitments => Some(self.choose(&[3, 30, 300])),
+                FutureHeight => Some(self.choose(&[1, 100, 10_000])),
+                _ => None,
+            },
             after_ms: matches!(kind, Failover | CrashAfterPublish).then(|| {
                 let after_ms_max = self.choose(&[20, 300, 4000]);
                 self.rng.random_range(1..=after_ms_max)

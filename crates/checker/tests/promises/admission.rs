@@ -1,0 +1,24 @@
+//! Rosters decide who is due, and who must stay out.
+
+use witness_checker::*;
+
+use crate::fixture::*;
+
+#[test]
+fn node_is_due_while_the_roster_in_effect_lists_it() {
+    let rosters = "rosters = [{ omitted_indexes = [9] }, { at_ms = 0 },
+        { at_ms = 1000, effective_height = 4, omitted_indexes = [8, 9] }]";
+    assert_eq!(Fixture::new(rosters).list_due_counts(), [8, 9, 9, 7]);
+}
+
+#[test]
+fn node_that_two_rosters_omit_must_get_no_later_witness() {
+    let removal = "{ at_ms = 1000, omitted_indexes = [9] }";
+    let mut fixture = Fixture::new(&format!("rosters = [{{}}, {removal}, {removal}]"));
+    (0..8).for_each(|node| fixture.add_record(1000, node, Event::RosterSubmitted { version: 3 }));
+    fixture.assert_rules(&[]);
+    fixture.add_record(1000, 8, Event::RosterSubmitted { version: 3 });
+    fixture.assert_rules(&[Rule::RemovedNodeAdmitted]);
+    (2..4).for_each(|block| fixture.remove_delivery(9, block));
+    fixture.assert_rules(&[]);
+}
