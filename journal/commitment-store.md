@@ -1,0 +1,74 @@
+# The commitment store
+
+**Problem.** Black-box runs against `d7c1c22` broke P1 and stopped delivery in nine ways, all in the ledger and its
+catch-up. They had three roots: a cap or a timeout that decided something, a guess of the tip that one signer could
+move, and a sync budget that paused an honest peer's reads. The rules were spread over `Node`, and read heartbeats,
+the dialer and the cache. `72f0152` moves them into a crate that can see none of those.
+
+## Readiness
+
+| Option | Result |
+|---|---|
+| Any reply starts a timeout (`d7c1c22`) | Two restored nodes make each other ready; the producer signs twice |
+| Only ready peers count | No network can start |
+| A majority that includes the node itself | Starts 2 of 3 nodes, but also the two restored neighbors in a ring |
+| **A majority of the peers, each of which has heard a majority of its own** | Chosen. A cold start of 2 to 8 nodes takes under 300 ms, and 8 of 10 nodes under 1.5 s (virtual time, 20 ms round trips) |
+
+The price: of three nodes, two cannot start cold without `force-ready`. Three details closed further holes. Private peers
+are no part of a sentry's majority, or three restored validators would outvote two public peers. A node without a schedule
+never claims to have heard a majority, because it can pass nothing on. The timeout counts only time in which the process
+ran; otherwise a pause of the node itself ends it before the queued replies are read.
+
+Heights are confirmed from the top, so a node with an empty disk and 5,000 unfinalized blocks delivers the live block after
+one round trip, and the rest follows.
+
+## What catch-up has to drop
+
+`d7c1c22` kept 1,024 unscheduled announcements per peer, and dropped a fifth sibling. Any buffer has a cap, so the fault
+only moves. The store keeps none: it notes the *heights* at which it dropped something, and repeats catch-up for them when
+the reason ends (a header, a schedule, a raised witness limit, room in the store). Until then a new commitment there is
+tentative. The witness limit and the full store were two more cases of the kind that no reproduction had.
+
+## Reconciliation
+
+Sending every unfinalized commitment to every peer cost 0.9 MB per connection at 5,000 blocks, and the receiver paused.
+Requests now carry one digest per 64 heights: 2.5 KB at 5,000 blocks, and no commitment is sent if they match. An XOR of IDs
+would be cheaper to maintain, but a signer can solve for a set with any XOR, and so hide its first commitment from a
+restored node. Hence BLAKE3 per bucket, cached. Both ends limit the traffic by delaying their own next frame.
+
+## No tip
+
+The tip had four uses. Priorities now come from the header that *arrived* last, so a reorg of any depth applies at once.
+Forwarding depends on a quota per signer. My first quota was one bucket per signer; a peer could then replay an honest
+signer's old announcements at a node without headers, and use up the budget of its next block. There are now two: for heights
+above the signer's highest, and for the rest. The burst went from 512 to 1,024 when a test with 1,000 blocks in 10 s
+passed a node without headers.
+
+## Bounded memory without implicit finality
+
+| Option | Why not |
+|---|---|
+| Finalize the oldest heights (`d7c1c22`) | Deleted 15,362 confirmed witnesses |
+| Spill commitments to disk | Every lookup becomes asynchronous, for a chain that has had no finality for days. Not built |
+| Refuse at the limit | Right for a validator, but a sentry with only a schedule would stop after three days |
+
+Chosen: refuse at 131,072, after expiring entries that have neither a header nor a body. Expiry closes those heights to that
+signer for good, so the node cannot choose again, and takes from the signer with the most, so a flood hurts only its signer.
+
+## Surplus commitments
+
+`d7c1c22` closed the connection to discard the backlog, which penalized without blame. A backlog on a stream has to be read,
+and P5 bounds that. `FrameClass::Surplus` lets it use the part of the bound that is reserved for chunk credit: about 40,000
+announcements instead of 7,000 before reads pause. A larger flood delays the flooder's own next block. `d7c1c22` handled one
+flood of any size in two minutes, so this is a loss for floods above 40,000.
+
+## Pins
+
+A pin by root alone was ambiguous where both sides have that root; it now needs the length. That left one case: the proof
+has the real root only with a false length. A pin may therefore replace a choice by the same root with another length, while
+the body was never complete. A root matches bytes of one length only, so no other bytes can be delivered.
+
+## Sentries that follow their validator
+
+Pushing the state on connect would exceed the send queue with a long schedule. The sentry keeps one request open instead,
+and gets one page for it. Trust is a setting of its own and off by default: a private peer may be another operator's.
