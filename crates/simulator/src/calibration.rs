@@ -104,7 +104,7 @@ pub struct PacketCost {
 /// A network card with segmentation offload. This is an estimate.
 pub const KERNEL_CPU: PacketCost = PacketCost { per_burst: 3 * MICROSECOND, per_byte: 0.15 };
 /// A process that encrypts and forwards every packet.
-pub const TUNNEL_CPU: PacketCost = PacketCost { per_burst: 30 * MICROSECOND, per_byte: 3.3 };
+pub const TUNNEL_CPU: PacketCost = PacketCost { per_burst: 20 * MICROSECOND, per_byte: 5.9 };
 /// A key exchange or a signature, for each handshake message.
 pub const HANDSHAKE_CPU: Nanos = 100 * MICROSECOND;
 /// The resolution of tokio's timers.
