@@ -59,9 +59,7 @@ pub const READ_BYTES_MAX: u64 = 256 << 10;
 pub const READ_BYTES_AFTER_PAUSE: u64 = 16 << 10;
 /// The frames of one round share a write call up to this length.
 pub const WRITE_BYTES_MAX: u64 = 192 << 10;
-/// The pool of chunk buffers touches this much memory ahead of need, one slab at a time, once no
-/// chunk has arrived for the interval.
-pub const POOL_RESERVE_BYTES: u64 = 64 << 20;
+/// The pool of chunk buffers grows one slab at a time, once no chunk has arrived for the interval.
 pub const POOL_SLAB_BYTES: u64 = 2 << 20;
 pub const POOL_QUIET_INTERVAL: Nanos = 150 * MILLISECOND;
 

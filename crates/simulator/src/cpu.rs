@@ -76,8 +76,8 @@ impl Cpu {
     }
 
     /// Returns the least time in which the cores can receive, forward once, deliver and store
-    /// `witness_len` bytes, and do `other_cost` more: without control messages or wake-ups.
-    pub fn compute_floor(&self, witness_len: u64, other_cost: Nanos) -> Nanos {
+    /// `witness_len` bytes, without control messages or wake-ups.
+    pub fn compute_floor(&self, witness_len: u64) -> Nanos {
         let frame_cost = FRAME_CPU + self.compute_burst_cost(CHUNK_LEN as u32);
         let chunk_cost = READ_CALL_CPU + WRITE_CALL_CPU + 2 * frame_cost;
         let nanos_per_byte = RECEIVE_CPU_PER_BYTE
@@ -87,7 +87,7 @@ impl Cpu {
             + DISK_WRITE_CPU_PER_BYTE;
         let cost = witness_len.div_ceil(CHUNK_LEN as u64) * chunk_cost
             + compute_byte_cost(witness_len, nanos_per_byte);
-        self.scale_cost(cost + other_cost) / self.core_count
+        self.scale_cost(cost) / self.core_count
     }
 
     /// Gives `thread` work that takes `cost` on the reference host.

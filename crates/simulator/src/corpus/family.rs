@@ -26,7 +26,7 @@ pub enum Family {
     Sustained,
     /// More bytes than the links carry, and then small witnesses.
     LinkOverload,
-    /// More bytes than slow hosts with one core can process, and then small witnesses.
+    /// More bytes than hosts with one core and a tunnel can process, and then small witnesses.
     CpuOverload,
     /// The reference network with links of 10 Gbit/s.
     TenGigabit,

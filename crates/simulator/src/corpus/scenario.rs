@@ -10,10 +10,8 @@ use witness_scenario::{
 use super::disruptions::{add_disruptions, choose_item};
 use super::networks::{Network, list_regions};
 use super::{Case, Family};
-use crate::calibration::{
-    DEFAULT_MEMORY_CACHE_MIB, FIRST_TOUCH_CPU_PER_BYTE, FRAMING_FACTOR, POOL_RESERVE_BYTES,
-};
-use crate::cpu::{Cpu, compute_byte_cost};
+use crate::calibration::FRAMING_FACTOR;
+use crate::cpu::Cpu;
 use crate::time::to_seconds;
 
 const FULL_WITNESS_KIB: u64 = 60 * 1024;
@@ -92,9 +90,7 @@ fn build_host(family: Family) -> GroupSection {
     let mbit = Some(if family == Family::TenGigabit { 10_000.0 } else { 1000.0 });
     let host = GroupSection { uplink_mbit: mbit, downlink_mbit: mbit, ..GroupSection::default() };
     match family {
-        Family::CpuOverload => {
-            GroupSection { core_count: Some(1), cpu_speed: Some(0.7), tunnel: Some(true), ..host }
-        }
+        Family::CpuOverload => GroupSection { core_count: Some(1), tunnel: Some(true), ..host },
         _ => host,
     }
 }
@@ -113,14 +109,10 @@ fn get_header_delay_ms_max(family: Family) -> i64 {
     if matches!(family, Family::Small | Family::TenGigabit) { 50 } else { 300 }
 }
 
-/// Returns how long the first `witness_len` bytes occupy the link or the cores of `host`, whichever
-/// is slower.
+/// Returns how long `witness_len` bytes occupy the link or the cores of `host`, whichever is slower.
 pub fn compute_service_time_ms(host: &GroupSection, witness_len: u64) -> f64 {
     let compute_link_time_ms = |mbit| witness_len as f64 * FRAMING_FACTOR * 8.0 / (mbit * 1e3);
-    let touched_len =
-        witness_len.min(DEFAULT_MEMORY_CACHE_MIB << 20).saturating_sub(POOL_RESERVE_BYTES);
-    let touch_cost = compute_byte_cost(touched_len, FIRST_TOUCH_CPU_PER_BYTE);
-    let cpu_time_ms = to_seconds(Cpu::new(host).compute_floor(witness_len, touch_cost)) * 1e3;
+    let cpu_time_ms = to_seconds(Cpu::new(host).compute_floor(witness_len)) * 1e3;
     host.downlink_mbit.map_or(0.0, compute_link_time_ms).max(cpu_time_ms)
 }
 

@@ -1,29 +1,22 @@
 //! The daemon's pool of chunk buffers, whose pages are slow the first time that they are touched.
 
 use super::{Context, Host, RelayEvent};
-use crate::calibration::{
-    FIRST_TOUCH_CPU_PER_BYTE, POOL_QUIET_INTERVAL, POOL_RESERVE_BYTES, POOL_SLAB_BYTES,
-};
+use crate::calibration::{FIRST_TOUCH_CPU_PER_BYTE, POOL_QUIET_INTERVAL, POOL_SLAB_BYTES};
 use crate::cpu::{Thread, compute_byte_cost};
 use crate::time::Nanos;
 
-/// The pool grows until it holds the memory cache. From then on evictions supply its buffers.
+/// The pool grows from the start until it holds the memory cache. Then evictions supply its buffers.
 pub struct BufferPool {
     capacity_bytes: u64,
     used_bytes: u64,
     touched_bytes: u64,
     /// The pool grows ahead of need only from this time on.
     quiet_at: Nanos,
-    is_timer_set: bool,
 }
 
 impl BufferPool {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, used_bytes: 0, touched_bytes: 0, quiet_at: 0, is_timer_set: false }
-    }
-
-    fn lacks_reserve(&self) -> bool {
-        self.touched_bytes < self.capacity_bytes.min(self.used_bytes + POOL_RESERVE_BYTES)
+        Self { capacity_bytes, used_bytes: 0, touched_bytes: 0, quiet_at: 0 }
     }
 
     /// Touches whole slabs up to `end_bytes`. Returns the CPU cost.
@@ -35,7 +28,7 @@ impl BufferPool {
 }
 
 impl Host {
-    /// Takes `len` bytes of buffers. `thread` pays the page faults that the reserve does not cover.
+    /// Takes `len` bytes of buffers. `thread` pays the page faults if the pool has not grown that far.
     pub(super) fn allocate_buffers(&mut self, len: u64, thread: Thread, context: &mut Context) {
         let (now, Some(pool)) = (context.now, self.relay.as_mut().map(|it| &mut it.pool)) else {
             return;
@@ -45,9 +38,6 @@ impl Host {
         if pool.used_bytes > pool.touched_bytes {
             self.stack.cpu.queue_task(now, thread, pool.touch_slabs(pool.used_bytes));
         }
-        if !pool.is_timer_set {
-            self.grow_pool(context);
-        }
     }
 
     /// Touches one slab ahead of need if no chunk is arriving, and sets the timer for the next.
@@ -55,8 +45,7 @@ impl Host {
         let (now, Some(pool)) = (context.now, self.relay.as_mut().map(|it| &mut it.pool)) else {
             return;
         };
-        pool.is_timer_set = pool.lacks_reserve();
-        if pool.is_timer_set {
+        if pool.touched_bytes < pool.capacity_bytes {
             let time = if now < pool.quiet_at {
                 pool.quiet_at
             } else {
