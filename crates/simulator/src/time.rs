@@ -10,7 +10,7 @@ pub const SECOND: Nanos = 1_000_000_000;
 /// A time that no simulation reaches.
 pub const NEVER: Nanos = Nanos::MAX;
 
-pub fn to_seconds(duration: Nanos) -> f64 {
+pub const fn to_seconds(duration: Nanos) -> f64 {
     duration as f64 / SECOND as f64
 }
 

@@ -67,6 +67,13 @@ fn draw_selections(scenario: &Scenario, count: usize, rng: &mut impl Rng) -> Vec
         ..NodeSelection::default()
     };
     let select = |count: usize| select_among(count, scenario.get_node_count());
+    // A producer with fixed peers keeps half of them, or no node would be due. Those peers are also
+    // the busiest nodes.
+    let peer_count_max = match (scenario.topology.degree, scenario.chain.private_producers) {
+        (Some(degree), _) => Some(degree / 2),
+        (None, Some(true)) => Some(1),
+        (None, _) => None,
+    };
     let (aimed_count, aimed) = match rng.random_range(0..4) {
         0 => (count, select(count)),
         1 => {
@@ -74,14 +81,11 @@ fn draw_selections(scenario: &Scenario, count: usize, rng: &mut impl Rng) -> Vec
             let (count, region) = (count.min(size), Some(name.to_owned()));
             (count, NodeSelection { region, ..select_among(count, size) })
         }
-        2 => (count, NodeSelection { select: Some(SelectionOrder::Busiest), ..select(count) }),
+        2 if peer_count_max.is_none() => {
+            (count, NodeSelection { select: Some(SelectionOrder::Busiest), ..select(count) })
+        }
         _ => {
-            // A producer with fixed peers keeps half of them, or no node would be due.
-            let count = match (scenario.topology.degree, scenario.chain.private_producers) {
-                (Some(degree), _) => count.min(degree / 2),
-                (None, Some(true)) => 1,
-                (None, _) => count,
-            };
+            let count = count.min(peer_count_max.unwrap_or(count));
             let order = Some(SelectionOrder::ProducerNeighbors);
             (count, NodeSelection { select: order, ..select(count) })
         }

@@ -162,6 +162,7 @@ impl Process for Host {
 
     fn handle_event(&mut self, event: HostEvent, context: &mut Context) {
         match event {
+            HostEvent::Network(NetworkEvent::RoundTimer) => self.handle_round_timer(context.now),
             HostEvent::Network(event) => self.stack.handle_event(event, context),
             HostEvent::StartProcess => self.restart_process(context),
             HostEvent::StartProbe(task) => self.start_probe(*task, context),

@@ -26,6 +26,8 @@ pub struct Relay {
     pub started_at: Nanos,
     /// The core may have actions or a new timeout.
     needs_poll: bool,
+    /// The core's timeout after the last round, and the tick on which a timer fires for it.
+    timeout_at: Nanos,
     timer_at: Nanos,
     /// While the process is paused, the events that have become due.
     pub deferred_events: Option<Vec<RelayEvent>>,
@@ -96,6 +98,7 @@ impl Host {
             engine,
             started_at: now,
             needs_poll: true,
+            timeout_at: NEVER,
             timer_at: NEVER,
             deferred_events: None,
             read_pauses: Vec::new(),
@@ -161,6 +164,11 @@ impl Host {
         }
     }
 
+    /// A sleep between rounds that ends at the core's timeout does not wait for the next tick.
+    pub(super) fn handle_round_timer(&mut self, now: Nanos) {
+        self.relay.iter_mut().for_each(|relay| relay.needs_poll |= relay.timeout_at == now);
+    }
+
     /// Runs the rounds of the event loop that can start at the current time.
     pub(super) fn run_relay(&mut self, context: &mut Context) {
         while let Some(relay) = &self.relay
@@ -172,7 +180,8 @@ impl Host {
                 relay.handle_event(context.now, Event::Timeout);
             }
             self.execute_actions(context);
-            self.stack.finish_round(context);
+            let Some(relay) = &self.relay else { return };
+            self.stack.finish_round(relay.timeout_at, context);
         }
     }
 
@@ -191,7 +200,9 @@ impl Host {
     /// A timer that is set too early is left to fire, which is cheaper than moving it.
     fn set_timer(&mut self, context: &mut Context) {
         let Some(relay) = &mut self.relay else { return };
-        let time = relay.get_timer_time(context.now, relay.engine.poll_timeout());
+        let timeout = relay.engine.poll_timeout();
+        relay.timeout_at = relay.started_at.saturating_add(timeout.saturating_mul(MICROSECOND));
+        let time = relay.get_timer_time(context.now, timeout);
         if time < relay.timer_at {
             relay.timer_at = time;
             self.schedule_relay_event(time, RelayEvent::Timer(time), context);

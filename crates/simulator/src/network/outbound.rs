@@ -137,7 +137,7 @@ impl<M> Stack<M> {
 
         while let Some(connection) = self.connections.get_mut(socket) {
             if !self.is_suspended {
-                connection.write_queued_messages(now, self.round_count, &mut self.cpu);
+                connection.write_queued_messages(now, self.event_loop.round_count, &mut self.cpu);
             }
             if connection.is_waiting_for_uplink || connection.is_reset {
                 break;
@@ -168,6 +168,7 @@ impl<M> Stack<M> {
         if (is_blocked || is_ack_blocked) && connection.sender.has_outstanding_data() {
             connection.record_blocked_path(context);
         }
+        self.event_loop.is_congested |= connection.sender.get_unaccepted_len() > 0;
         match connection.update_send_blocked() {
             Some(true) => self.notifications.push_back(Notification::SendBlocked(socket)),
             Some(false) => self.notifications.push_back(Notification::SendUnblocked(socket)),

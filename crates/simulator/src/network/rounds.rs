@@ -3,7 +3,9 @@
 
 use super::packet::{NetworkEvent, Payload, SocketId};
 use super::stack::{Notification, Stack};
-use crate::calibration::{FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE};
+use crate::calibration::{
+    BATCHED_READ_BYTES, FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE, ROUND_INTERVAL,
+};
 use crate::cpu::{Thread, compute_byte_cost};
 use crate::executor::Context;
 use crate::time::{MICROSECOND, Nanos};
@@ -11,6 +13,19 @@ use crate::time::{MICROSECOND, Nanos};
 /// A round or a read that is due this soon happens at once, which saves an event. Its CPU time
 /// still delays whatever the node sends in response.
 pub const IMMEDIATE_DELAY: Nanos = 25 * MICROSECOND;
+
+#[derive(Default)]
+pub struct EventLoop {
+    /// Set while a round waits for the previous one or for a core.
+    next_round_at: Option<Nanos>,
+    /// No round starts before this time.
+    sleep_end: Nanos,
+    /// What the current round has read.
+    read_len: u64,
+    /// A socket has refused a write of the current round.
+    pub is_congested: bool,
+    pub round_count: u64,
+}
 
 impl<M> Stack<M> {
     /// Starts a round if there is something to do and the event loop has a core; `has_work` says
@@ -22,8 +37,8 @@ impl<M> Stack<M> {
         context: &mut Context<E>,
     ) -> bool {
         let now = context.now;
-        let start = match self.next_round_at {
-            _ if self.is_suspended => return false,
+        let start = match self.event_loop.next_round_at {
+            _ if self.is_suspended || now < self.event_loop.sleep_end => return false,
             None if !has_work && self.notifications.is_empty() && self.readable.is_empty() => {
                 return false;
             }
@@ -32,11 +47,12 @@ impl<M> Stack<M> {
             // Threads that have started since the estimate may have delayed the previous round.
             Some(_) => self.cpu.estimate_idle_time(now, Thread::EventLoop),
         };
-        self.next_round_at = (start > now + IMMEDIATE_DELAY).then_some(start);
-        if self.next_round_at.is_some() {
+        self.event_loop.next_round_at = (start > now + IMMEDIATE_DELAY).then_some(start);
+        if self.event_loop.next_round_at.is_some() {
             context.schedule_event(start, NetworkEvent::RoundTimer);
             return false;
         }
+        (self.event_loop.read_len, self.event_loop.is_congested) = (0, false);
         for _ in 0..self.readable.len() {
             let Some(socket) = self.readable.pop_front() else { break };
             self.read_socket(socket, context);
@@ -44,12 +60,28 @@ impl<M> Stack<M> {
         true
     }
 
-    /// Writes the control frames that the round has queued.
-    pub fn finish_round<E: From<NetworkEvent<M>>>(&mut self, context: &mut Context<E>) {
+    /// Writes the control frames that the round has queued. While chunks arrive, the event loop then
+    /// sleeps so that more of them share a round, but not past `timeout_at`.
+    pub fn finish_round<E: From<NetworkEvent<M>>>(
+        &mut self,
+        timeout_at: Nanos,
+        context: &mut Context<E>,
+    ) {
         while let Some(socket) = self.unflushed.pop_front() {
             self.transmit(socket, false, context);
         }
-        self.round_count += 1;
+        let (event_loop, sleep_end) =
+            (&mut self.event_loop, timeout_at.min(context.now + ROUND_INTERVAL));
+        event_loop.round_count += 1;
+        if BATCHED_READ_BYTES.contains(&event_loop.read_len)
+            && sleep_end > context.now
+            && !event_loop.is_congested
+            && self.notifications.is_empty()
+            && self.readable.is_empty()
+        {
+            event_loop.sleep_end = sleep_end;
+            context.schedule_event(sleep_end, NetworkEvent::RoundTimer);
+        }
     }
 
     /// Queues `socket` for the next round if it has something to read, or sets a timer for that.
@@ -63,8 +95,9 @@ impl<M> Stack<M> {
         if receiver.is_paused || receiver.is_readable {
             return;
         }
-        receiver.is_readable = receiver.get_next_ready_time() <= context.now + IMMEDIATE_DELAY
-            || (is_reset && receiver.is_drained());
+        let read_at = context.now.max(self.event_loop.sleep_end) + IMMEDIATE_DELAY;
+        receiver.is_readable =
+            receiver.get_next_ready_time() <= read_at || (is_reset && receiver.is_drained());
         if receiver.is_readable {
             self.readable.push_back(socket);
         } else {
@@ -96,6 +129,7 @@ impl<M> Stack<M> {
             Payload::Batch(messages) => (self.notifications)
                 .extend(messages.into_iter().map(|it| Notification::Message(socket, it))),
         });
+        self.event_loop.read_len += len;
         connection.send_window_update(context);
         let frame_count = (self.notifications.len() - earlier_count) as u64;
         let cost =

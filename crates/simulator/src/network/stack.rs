@@ -10,13 +10,13 @@ use super::congestion::TcpSettings;
 use super::connection::ConnectionTable;
 use super::link::Link;
 use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
+use super::rounds::EventLoop;
 use crate::calibration::{
     DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
     UPLINK_QUEUE_DELAY,
 };
 use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
-use crate::time::Nanos;
 
 /// After the TCP handshake: ClientHello, ServerHello, Finished with the dialer's hello, and the
 /// acceptor's hello. The acceptor is connected after 2.5 round trips, and the dialer after 3.
@@ -51,9 +51,7 @@ pub struct Stack<M> {
     pub(super) readable: VecDeque<SocketId>,
     /// The connections for which the current round has queued control frames.
     pub(super) unflushed: VecDeque<SocketId>,
-    /// Set while a round waits for the previous one or for a core.
-    pub(super) next_round_at: Option<Nanos>,
-    pub(super) round_count: u64,
+    pub(super) event_loop: EventLoop,
     pub(super) rng: ChaCha8Rng,
     settings: TcpSettings,
 }
@@ -70,8 +68,7 @@ impl<M> Stack<M> {
             notifications: VecDeque::new(),
             readable: VecDeque::new(),
             unflushed: VecDeque::new(),
-            next_round_at: None,
-            round_count: 0,
+            event_loop: EventLoop::default(),
             rng: ChaCha8Rng::from_seed(seed),
             settings,
         }
