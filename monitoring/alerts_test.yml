@@ -36,6 +36,8 @@ tests:
       - { series: 'witness_relay_disk_available_bytes{instance="faulty"}', values: "2000000000x5" }
       - { series: 'witness_relay_storage_errors_total{instance="healthy"}', values: "0x5" }
       - { series: 'witness_relay_storage_errors_total{instance="faulty"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_log_lines_dropped_total{instance="healthy"}', values: "3x5" }
+      - { series: 'witness_relay_log_lines_dropped_total{instance="faulty"}', values: "0 0 1x3" }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -51,4 +53,5 @@ tests:
           - { labels: '{alertname="WitnessScheduleRunningOut", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayFewPeers", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayDiskLow", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayLogDropped", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayStorageErrors", instance="faulty"}', value: 1 }

@@ -11,7 +11,6 @@ from chain import MIB, Chain, Scale
 from relay import Network, Relay, build_schedule, run_command, wait_until, write_roster
 
 StartChain = Callable[[list[Relay]], Chain]
-OWN_WITNESS_BYTES_MAX = 4096 * MIB
 LINK_MBIT = 1000
 # TCP payload per Ethernet frame at an MTU of 1,500.
 LINK_PAYLOAD_FRACTION = 1448 / 1514
@@ -130,12 +129,13 @@ def test_stalled_finality_and_dead_validator_do_not_fill_the_disk(
         relay.settings["storage.disk_cache_mib"] = scale.disk_cache_mib
     chain = start_chain(relays[:-1])
     cache_bytes = scale.disk_cache_mib * MIB
-    # A producer's own witnesses that are not final are kept beyond the cache's limit.
-    limits = [OWN_WITNESS_BYTES_MAX] + [cache_bytes] * 3
+    limits = [cache_bytes] * len(relays)
     peaks = [0] * len(relays)
     while chain.height < scale.stalled_block_count:
         chain.wait_for_blocks(1)
         peaks = list(map(max, peaks, map(measure_data_bytes, relays)))
+    # A producer's own witnesses that are not final are kept beyond the cache's limit.
+    limits[0] = (chain.height + 1) * max(scale.witness_lens)
     print(f"\nlargest data directories in MiB: {[peak // MIB for peak in peaks]}")
     chain.stop_and_check()
     for peak, limit in zip(peaks, limits, strict=True):
