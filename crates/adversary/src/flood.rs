@@ -6,7 +6,8 @@ use witness_commitment::{
     Announcement, CHUNK_LEN, ChainId, Commitment, CommitmentId, Hash, PublicKey, SecretKey,
     Signature,
 };
-use witness_protocol::{Message, SyncReply, Timestamp};
+use witness_protocol::wire::{Announce, ChunkSummary, Delivery, LinkReport, Progress, Request, SyncReply};
+use witness_protocol::{Message, Timestamp};
 use witness_scenario::Adversary;
 
 use crate::TamperScheme;
@@ -74,24 +75,24 @@ impl FloodSource {
                 // The next height: this forgery precedes the real announcement.
                 let mut template = self.get_latest()?.1;
                 template.commitment.height += 1;
-                Some(self.forge_announcement(connection.identity, template))
+                Some(self.forge_announcement(now, connection.identity, template))
             }
-            Adversary::ReplayAnnouncements => self.build_replay(sequence),
-            Adversary::FloodInvalid => Some(self.build_invalid::<S>(connection.identity, sequence)),
+            Adversary::ReplayAnnouncements => self.build_replay(now, sequence),
+            Adversary::FloodInvalid => Some(self.build_invalid::<S>(now, connection.identity, sequence)),
             Adversary::FloodRequests => self.build_request(now, connection),
         }
     }
 
     /// Returns an announcement of another root for the block of `real`. The kinds of forgery
     /// rotate: a valid signature of an unscheduled key, a zero signature, and the real signature.
-    pub fn forge_announcement<R>(&mut self, peer: PublicKey, real: Announcement) -> Message<R> {
+    pub fn forge_announcement<R>(&mut self, now: Timestamp, peer: PublicKey, real: Announcement) -> Message<R> {
         let peer_count = self.peer_forgery_counts.entry(peer).or_default();
         *peer_count += 1;
         self.forgery_count += 1;
         let witness_root = derive_hash(real.commitment.witness_root, self.forgery_count);
         let commitment = Commitment { witness_root, ..real.commitment };
         let producer = self.forging_key.get_public_key();
-        build_announce(match *peer_count % 3 {
+        build_announce(now, match *peer_count % 3 {
             0 => Announcement { commitment, ..real },
             // This key may have produced the block, and would then equivocate.
             1 if producer != commitment.producer => {
@@ -105,29 +106,30 @@ impl FloodSource {
         self.announcements.last_key_value().map(|(id, announcement)| (*id, *announcement))
     }
 
-    fn build_replay<R>(&self, sequence: u64) -> Option<Message<R>> {
+    fn build_replay<R>(&self, now: Timestamp, sequence: u64) -> Option<Message<R>> {
         let offset = (sequence as usize).checked_rem(self.announcements.len())?;
         let mut replays = self.announcements.values().cycle().skip(offset).copied();
         if !(sequence + 1).is_multiple_of(REPLAY_BATCH_PERIOD) {
-            return replays.next().map(build_announce);
+            return replays.next().map(|announcement| build_announce(now, announcement));
         }
-        let announcements = replays.take(ANNOUNCEMENT_COUNT_MAX).map(|item| (item, true)).collect();
+        let announcements = replays.take(ANNOUNCEMENT_COUNT_MAX).collect();
         Some(Message::SyncReply(Box::new(SyncReply { announcements, ..SyncReply::default() })))
     }
 
     fn build_invalid<S: TamperScheme>(
         &mut self,
+        now: Timestamp,
         peer: PublicKey,
         sequence: u64,
     ) -> Message<S::Raw> {
         let build_chunk =
-            |id, index| Message::Chunk { id, duty: None, chunk: S::build_junk_chunk(index) };
+            |id, index| Message::Chunk { progress: build_progress(now, id, ChunkSummary::default()), delivery: Delivery::Push, chunk: S::build_junk_chunk(index) };
         match (sequence % 4, self.get_latest()) {
             (0, Some((id, latest))) => {
                 let chunk_count = u64::from(latest.commitment.get_chunk_count());
                 build_chunk(id, (sequence / 4 % chunk_count) as u32)
             }
-            (1, Some((_, latest))) => self.forge_announcement(peer, latest),
+            (1, Some((_, latest))) => self.forge_announcement(now, peer, latest),
             (2, _) => Message::Padding { len: CHUNK_LEN as u32 },
             _ => build_chunk(CommitmentId { height: sequence, digest: [0xa5; 24] }, 0),
         }
@@ -137,15 +139,22 @@ impl FloodSource {
         let (id, latest) = self.get_latest()?;
         if now >= connection.served_at + SERVING_RESET_US {
             connection.served_at = now;
-            return Some(Message::Decline { id });
+            return Some(Message::Withdraw(id));
         }
         let index_count = latest.commitment.get_chunk_count().min(REQUEST_INDEX_COUNT_MAX);
-        Some(Message::Request { id, indexes: (0..index_count).collect() })
+        let progress = build_progress(connection.served_at, id, ChunkSummary::default());
+        Some(Message::Request(Request { progress, is_live: true, indexes: (0..index_count).collect() }))
     }
 }
 
-pub(crate) fn build_announce<R>(announcement: Announcement) -> Message<R> {
-    Message::Announce { announcement: Box::new(announcement), is_live: true }
+pub(crate) fn build_announce<R>(now: Timestamp, announcement: Announcement) -> Message<R> {
+    // A coarse clock lets the simulator share the memory of repeated frames.
+    let sent_at_us = (now - now % 250_000) as u32;
+    Message::Announce(Box::new(Announce { announcement, sent_at_us, age_us: 0 }))
+}
+
+pub(crate) fn build_progress(now: Timestamp, id: CommitmentId, chunks: ChunkSummary) -> Progress {
+    Progress { link: LinkReport { sent_at_us: now as u32, ..LinkReport::default() }, id, chunks, is_origin: false }
 }
 
 /// Returns a hash that differs from `hash`, and from the result for any other nonzero `counter`.
@@ -176,11 +185,11 @@ mod tests {
         // Whether the signature is the real one, and whether it is valid.
         for expected in [(false, true), (false, false), (true, false)] {
             for peer in [3, 4, 5].map(|byte| PublicKey([byte; 32])) {
-                let Message::Announce { announcement, .. } =
-                    source.forge_announcement::<()>(peer, real)
+                let Message::Announce(announce) = source.forge_announcement::<()>(0, peer, real)
                 else {
                     panic!("a forgery is an announcement");
                 };
+                let announcement = announce.announcement;
                 let is_valid = announcement.verify(&chain_id).is_ok();
                 assert_eq!((announcement.signature == real.signature, is_valid), expected);
             }

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::{Announcement, ChainId, Commitment, CommitmentId, PublicKey};
-use witness_protocol::Message;
+use witness_protocol::wire::{Offer, Reject, Request};
+use witness_protocol::{Message, Timestamp};
 use witness_scenario::ProducerFault;
 
 use crate::flood::{build_announce, derive_hash};
@@ -79,7 +80,7 @@ impl<S: TamperScheme> FaultyProducer<S> {
     }
 
     /// Returns the next surplus announcement that `peer` has not been sent.
-    pub fn pop_surplus(&mut self, peer: PublicKey) -> Option<Message<S::Raw>> {
+    pub fn pop_surplus(&mut self, now: Timestamp, peer: PublicKey) -> Option<Message<S::Raw>> {
         let cursor = self.surplus_cursors.get(&peer).copied().unwrap_or(0);
         if cursor == self.surplus.len() {
             let (real, remaining_count) = self.unsigned_surplus.pop_front()?;
@@ -90,18 +91,18 @@ impl<S: TamperScheme> FaultyProducer<S> {
             self.surplus.push(self.sign_commitment(Commitment { block_hash, ..real }));
         }
         self.surplus_cursors.insert(peer, cursor + 1);
-        Some(build_announce(self.surplus[cursor]))
+        Some(build_announce(now, self.surplus[cursor]))
     }
 
     /// Alters a message to `peer`. Returns false if it must not be sent.
     pub fn alter_outbound(&mut self, peer: PublicKey, message: &mut Message<S::Raw>) -> bool {
         for (first_id, alteration) in &self.alterations {
             match (alteration, &mut *message) {
-                (Alteration::CorruptChunks, Message::Chunk { id, chunk, .. }) if id == first_id => {
+                (Alteration::CorruptChunks, Message::Chunk { progress, chunk, .. }) if progress.id == *first_id => {
                     *chunk = S::corrupt_chunk(chunk.clone());
                 }
-                (Alteration::Withhold { first_index }, Message::Chunk { id, chunk, .. })
-                    if id == first_id && S::get_index(chunk) >= *first_index =>
+                (Alteration::Withhold { first_index }, Message::Chunk { progress, chunk, .. })
+                    if progress.id == *first_id && S::get_index(chunk) >= *first_index =>
                 {
                     return false;
                 }
@@ -124,11 +125,11 @@ impl<S: TamperScheme> FaultyProducer<S> {
             let Alteration::Equivocate { second, second_id, .. } = alteration else { continue };
             match message {
                 Message::Equivocation(_) => return false,
-                Message::Announce { announcement, .. } if announcement == second => return false,
-                Message::Chunk { id, .. } if id == second_id => return false,
+                Message::Announce(announce) if announce.announcement == **second => return false,
+                Message::Chunk { progress, .. } if progress.id == *second_id => return false,
                 Message::SyncReply(reply) => {
                     reply.equivocations.clear();
-                    reply.announcements.retain(|(announcement, _)| *announcement != **second);
+                    reply.announcements.retain(|announcement| *announcement != **second);
                 }
                 _ => replace_id(message, *second_id, *first_id),
             }
@@ -155,11 +156,11 @@ fn switch_side<S: TamperScheme>(
         }
     };
     match message {
-        Message::Announce { announcement, .. } => switch_announcement(announcement),
+        Message::Announce(announce) => switch_announcement(&mut announce.announcement),
         Message::SyncReply(reply) => {
-            reply.announcements.iter_mut().for_each(|(item, _)| switch_announcement(item));
+            reply.announcements.iter_mut().for_each(switch_announcement);
         }
-        Message::Chunk { id, chunk, .. } if *id == first_id => {
+        Message::Chunk { progress, chunk, .. } if progress.id == first_id => {
             *chunk = S::to_raw(&second_chunks[S::get_index(chunk) as usize]);
         }
         _ => {}
@@ -169,10 +170,8 @@ fn switch_side<S: TamperScheme>(
 
 fn replace_id<R>(message: &mut Message<R>, old_id: CommitmentId, new_id: CommitmentId) {
     let id = match message {
-        Message::Request { id, .. } | Message::Chunk { id, .. } | Message::Decline { id } => {
-            Some(id)
-        }
-        Message::Status(status) => status.have.as_mut().map(|have| &mut have.id),
+        Message::Offer(Offer { progress, .. }) | Message::Request(Request { progress, .. }) | Message::Chunk { progress, .. } => Some(&mut progress.id),
+        Message::Reject(Reject { id, .. }) | Message::Withdraw(id) => Some(id),
         _ => None,
     };
     if let Some(id) = id.filter(|id| **id == old_id) {

@@ -5,20 +5,21 @@
 //! message to [`Probe::handle_message`] and sends the replies. When [`Probe::is_complete`], or
 //! after [`PROBE_TIMEOUT_MS`], it closes the connection and records [`Probe::into_events`].
 //!
-//! The probe never subscribes, offers chunks or answers a `SyncRequest`, so a node can neither
+//! The probe never grants push credit, offers chunks or answers a `SyncRequest`, so a node can neither
 //! fetch from it nor count it toward catch-up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use witness_commitment::{Commitment, CommitmentId, SecretKey};
-use witness_protocol::{ChunkScheme, Message};
+use witness_commitment::{Commitment, CommitmentId, Hash, SecretKey};
+use witness_protocol::wire::{ChunkSummary, LinkReport, Progress, Request, SyncRequest};
+use witness_protocol::{BlockId, ChunkScheme, Message};
 use witness_scenario::{Block, Plan, ProducerFault, RECOVERY_MS};
 
 use crate::{Content, Event, NodeIndex};
 
-/// A request for a chunk that the node lacks stays parked, so a probe needs a timeout.
+/// A request may wait behind live witnesses, so a probe needs a timeout.
 pub const PROBE_TIMEOUT_MS: i64 = 500;
 /// The expected number of routine probes per block in the whole network.
 const PROBED_NODES_PER_BLOCK: f64 = 4.0;
@@ -135,29 +136,31 @@ impl<S: ChunkScheme> Probe<S> {
     /// Returns the first message, which asks for the node's commitments.
     pub fn build_sync_request(&self) -> Message<S::Raw> {
         let heights = || self.task.blocks.iter().map(|block| block.height);
-        Message::SyncRequest {
+        Message::SyncRequest(SyncRequest {
             first_height: heights().min().unwrap_or(0),
-            last_height: heights().max().unwrap_or(0),
-        }
+            last_block: BlockId { height: heights().max().unwrap_or(0), block_hash: Hash([u8::MAX; 32]) },
+            digests: Vec::new(),
+        })
     }
 
     /// Returns the messages to send in reply.
     pub fn handle_message(&mut self, message: Message<S::Raw>) -> Vec<Message<S::Raw>> {
         let announcements = match message {
-            Message::Announce { announcement, .. } => vec![*announcement],
+            Message::Announce(announce) => vec![announce.announcement],
             // Both sides are requested, because a node must serve at most one.
             Message::Equivocation(proof) => vec![proof.first, proof.second],
             Message::SyncReply(reply) => {
                 self.is_synced = true;
                 let sides = reply.equivocations.iter().flat_map(|it| [it.first, it.second]);
-                sides.chain(reply.announcements.iter().map(|(it, _)| *it)).collect()
+                sides.chain(reply.announcements).collect()
             }
-            Message::Chunk { id, chunk, .. } => {
-                self.compare_chunk(id, chunk);
+            Message::Chunk { progress, chunk, .. } => {
+                self.compare_chunk(progress.id, chunk);
                 Vec::new()
             }
-            Message::Decline { id } => {
-                self.transfers.entry(id).and_modify(|transfer| transfer.pending_indexes.clear());
+            Message::Reject(reject) => {
+                let is_pending = |index: &u32| !reject.indexes.contains(index);
+                self.transfers.entry(reject.id).and_modify(|it| it.pending_indexes.retain(is_pending));
                 Vec::new()
             }
             _ => Vec::new(),
@@ -204,7 +207,8 @@ impl<S: ChunkScheme> Probe<S> {
             mismatching_count: 0,
         };
         self.transfers.insert(id, transfer);
-        Some(Message::Request { id, indexes })
+        let progress = Progress { link: LinkReport::default(), id, chunks: ChunkSummary::default(), is_origin: false };
+        Some(Message::Request(Request { progress, is_live: false, indexes }))
     }
 
     fn compare_chunk(&mut self, id: CommitmentId, chunk: S::Raw) {

@@ -2,62 +2,12 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use witness_commitment::{
-    ChainId, ChunkError, Commitment, CommitmentId, Hash, PublicKey, RawChunk, VerifiedAnnouncement,
-    VerifiedChunk, verify_chunk,
+use witness_commitment::{ChainId, Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
+use witness_wire::Extensions;
+
+use crate::{
+    BlockId, ChunkScheme, CloseReason, ConnectionId, Evidence, Message, Node, PeerAddress, Record, Roster, Timestamp, WitnessState,
 };
-
-use crate::{Evidence, Message, Node, Record, Roster, WitnessState};
-
-/// Microseconds on the driver's monotonic clock. The origin is arbitrary.
-pub type Timestamp = u64;
-
-/// Names one connection. The driver never reuses a value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
-
-/// The representation of chunks: real bytes in the daemon, symbols in the simulator.
-pub trait ChunkScheme: Send + 'static {
-    /// A chunk as received from a peer or read from disk.
-    type Raw: Clone + Send + std::fmt::Debug;
-    /// A chunk that matches its commitment. Only these are cached, served and delivered.
-    type Verified: Clone + Send + std::fmt::Debug;
-
-    fn verify_chunk(
-        commitment: &Commitment,
-        chunk: Self::Raw,
-    ) -> Result<Self::Verified, ChunkError>;
-    fn to_raw(chunk: &Self::Verified) -> Self::Raw;
-    fn get_index(chunk: &Self::Raw) -> u32;
-    /// Returns the length of the witness bytes plus the length of the Merkle path.
-    fn get_encoded_len(chunk: &Self::Raw) -> usize;
-}
-
-/// Real bytes, verified with BLAKE3 Merkle paths.
-#[derive(Clone, Copy, Debug)]
-pub struct Blake3Chunks;
-
-impl ChunkScheme for Blake3Chunks {
-    type Raw = RawChunk;
-    type Verified = VerifiedChunk;
-
-    fn verify_chunk(commitment: &Commitment, chunk: RawChunk) -> Result<VerifiedChunk, ChunkError> {
-        verify_chunk(commitment, chunk)
-    }
-
-    fn to_raw(chunk: &VerifiedChunk) -> RawChunk {
-        chunk.to_raw()
-    }
-
-    fn get_index(chunk: &RawChunk) -> u32 {
-        chunk.index
-    }
-
-    fn get_encoded_len(chunk: &RawChunk) -> usize {
-        chunk.bytes.len() + chunk.path.len()
-    }
-}
 
 /// What a driver runs. [`Node`] implements it; a test can wrap a `Node` to alter its behavior.
 ///
@@ -75,56 +25,31 @@ pub trait Engine<S: ChunkScheme>: Send {
     fn get_node_mut(&mut self) -> &mut Node<S>;
 }
 
-/// A peer that is always connected and admitted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PeerAddress {
-    pub identity: PublicKey,
-    /// `host:port`. The core does not interpret it.
-    pub address: String,
-}
-
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub chain_id: ChainId,
     pub identity: PublicKey,
-    /// The keys with which this node signs. It is the root of their stripe trees.
+    /// The keys with which this node signs. It prepares its connections before their turns.
     pub producers: Vec<PublicKey>,
     /// The roster file. The stored roster replaces it if its version is higher.
     pub roster: Option<Arc<Roster>>,
     pub peers: Vec<PeerAddress>,
     pub private_peers: Vec<PublicKey>,
-    /// The initial pacing rate. `None` takes the roster's value, or 1,000.
+    /// The node sends no faster. `None` takes the roster's value, or else measures the link.
     pub uplink_mbit: Option<u32>,
     pub memory_cache_bytes: u64,
     /// The limit on `witness_len` where the roster sets none.
     pub max_witness_bytes: u64,
+    /// The network's delivery deadline where the roster sets none.
+    pub deadline_ms: u32,
+    /// How many identities that are neither configured nor in a roster may be connected.
+    pub observer_slot_count: usize,
+    /// The wire extensions that this node uses.
+    pub extensions: Extensions,
+    /// The release and commit that peers display.
+    pub release: String,
     /// Seeds the private choice of peers. It must be unpredictable in production.
     pub seed: [u8; 32],
-}
-
-/// The `{block}` of the validator API.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BlockId {
-    pub height: u64,
-    pub block_hash: Hash,
-}
-
-/// A header that the validator has authenticated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Header {
-    pub height: u64,
-    pub block_hash: Hash,
-    pub producer: PublicKey,
-}
-
-/// The result of the validator's execution of a block with its witness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Verdict {
-    Valid,
-    Invalid,
-    Error,
 }
 
 #[derive(Debug)]
@@ -243,66 +168,6 @@ pub enum Action<S: ChunkScheme> {
     /// Every chunk is verified and in memory, with or without a header.
     BodyCompleted(Commitment),
     EvidenceRecorded(Evidence),
-}
-
-/// Why the core closes a connection. Only `Banned` is a penalty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CloseReason {
-    #[error("the identity is not in the roster, peers or private_peers")]
-    NotAdmitted,
-    #[error("the remote identity is this node's own")]
-    OwnIdentity,
-    #[error("this identity already has a working connection; two processes may share its key")]
-    Duplicate,
-    #[error("a newer connection replaces it")]
-    Replaced,
-    #[error("the connection limit is reached")]
-    ConnectionLimit,
-    #[error("nothing was received within the idle timeout")]
-    IdleTimeout,
-    #[error("a backlog of surplus commitments would delay the producer's next block")]
-    SurplusBacklog,
-    #[error("the topology no longer needs it")]
-    Unneeded,
-    #[error("the peer exceeded its budget of invalid bytes")]
-    Banned,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PublishError {
-    #[error("the node has not caught up")]
-    NotReady,
-    #[error("the schedule does not cover height {height}")]
-    Unscheduled { height: u64 },
-    #[error("height {height} is at or below finalized_height {finalized_height}")]
-    Finalized { height: u64, finalized_height: u64 },
-    #[error("the producer has signed two commitments for this block")]
-    Equivocated,
-    #[error("height {height} already has {limit} commitments without a header")]
-    TooManyBlocks { height: u64, limit: usize },
-}
-
-/// The result of [`Node::check_publish`].
-#[derive(Clone, Copy, Debug)]
-pub struct PublishTarget {
-    /// The key that must sign.
-    pub producer: PublicKey,
-    /// The commitment on record. If present, no other root may be signed.
-    pub existing: Option<VerifiedAnnouncement>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PinError {
-    #[error("the commitment with witness_root {accepted_root} is already accepted")]
-    OtherAccepted { accepted_root: Hash },
-    #[error("the state is {state}, not equivocated")]
-    NotEquivocated { state: WitnessState },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the witness was not available: the state is {state}")]
-pub struct VerdictError {
-    pub state: WitnessState,
 }
 
 /// The result of [`Node::read_chunks`].

@@ -1,39 +1,39 @@
 //! The protocol core of witness-relay: every rule, and no socket, clock or disk.
 //!
 //! A driver feeds [`Event`]s to a [`Node`] through the [`Engine`] trait and executes the
-//! [`Action`]s that it returns. The daemon and the simulator are the two drivers.
+//! [`Action`]s that it returns. The daemon and the simulator are the two drivers. The node only
+//! joins its components, each of which is a crate with its own state:
+//!
+//! | Crate | Decides |
+//! |---|---|
+//! | `witness-commitment-store` | which commitments are accepted, served and delivered |
+//! | `witness-peers` | who is admitted, what each peer may cost, and who is penalized |
+//! | `witness-transfer` | which chunk is requested from whom, and which is sent next |
+//! | `witness-strategy` | whom to connect to, and what each connection is used for |
 
-mod chunk_set;
-mod delay;
-mod downlink;
-mod evidence;
+#![forbid(unsafe_code)]
+
 mod interface;
-mod ledger;
-pub mod limits;
-mod message;
 mod node;
-mod pacer;
-mod peer;
-mod plan;
-mod ranking;
 mod record;
 mod report;
-mod roster;
-mod route_table;
-mod schedule;
-mod token_bucket;
-mod transfer;
-pub mod wire;
+mod timelines;
+mod topology;
 
-pub use chunk_set::ChunkSummary;
-pub use evidence::{Equivocation, Evidence, Offense, ProofError};
 pub use interface::*;
-pub use message::{
-    Bypass, Duty, Have, Message, Route, RoutePath, Routes, Status, SyncReply, TreeId,
-};
 pub use node::Node;
-pub use record::{CommitmentKey, Record, StoredState};
+pub use record::{Record, StoredState};
 pub use report::*;
-pub use roster::{PlanCache, Roster, RosterError, RosterNode, is_valid_address};
-pub use route_table::STRIPE_COUNT;
-pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn, VersionedTurn};
+pub use witness_commitment_store::{
+    BlockId, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError, ProofError, PublishError, PublishTarget, Schedule, ScheduleError,
+    ScheduleUpdate, StoreRecord, Turn, Verdict, VerdictError, VersionedTurn, WaitingFor, WitnessState,
+};
+pub use witness_peers::{CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters, is_valid_address};
+pub use witness_primitives::{ConnectionId, Timestamp};
+pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
+
+/// The bounds that drivers need.
+pub mod limits {
+    pub use witness_commitment_store::limits::*;
+    pub use witness_peers::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, ROSTER_NODES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX};
+}

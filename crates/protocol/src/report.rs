@@ -1,45 +1,9 @@
-//! What a node reports about itself: states, counters, peers and timelines.
+//! What a node reports about itself: counters, peers and timelines.
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Hash, PublicKey};
 
-use crate::Timestamp;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WitnessState {
-    AwaitingCommitment,
-    AwaitingSchedule,
-    AwaitingHeader,
-    Downloading,
-    Available,
-    Unavailable,
-    HeaderMismatch,
-    Descheduled,
-    Equivocated,
-    Pruned,
-}
-
-impl WitnessState {
-    /// Returns true if this state ends a wait without a witness.
-    pub fn is_terminal(self) -> bool {
-        matches!(self, Self::HeaderMismatch | Self::Descheduled | Self::Equivocated | Self::Pruned)
-    }
-}
-
-impl std::fmt::Display for WitnessState {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(formatter)
-    }
-}
-
-/// What keeps a node from being ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WaitingFor {
-    Schedule,
-    Peers,
-}
+use crate::{PeerRole, Timestamp, WaitingFor};
 
 /// Totals since the node started. Chunk byte counts cover witness bytes only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,17 +18,9 @@ pub struct Counters {
     pub useless_bytes_received: u64,
     pub invalid_bytes_received: u64,
     pub control_messages_sent: u64,
-    /// The part of `control_messages_sent` that maintains stripe trees.
-    pub route_messages_sent: u64,
     pub chunks_requested: u64,
+    /// How often a peer let a request become overdue. That is no penalty.
     pub requests_expired: u64,
-    /// Chunks that this node forwarded to its cell.
-    pub duties_performed: u64,
-    pub duties_delegated: u64,
-    /// Overdue chunks that this node requested from outside on behalf of its cell.
-    pub chunks_imported: u64,
-    /// Ranking changes for slowness. They are not penalties.
-    pub demotions: u64,
     pub penalties: u64,
     pub bans: u64,
     pub bodies_completed: u64,
@@ -78,7 +34,7 @@ pub struct NodeStatus {
     pub finalized_height: Option<u64>,
     /// The highest header that the validator has supplied since the start.
     pub header_height: Option<u64>,
-    /// The chain's height, from headers or, where none are supplied, from completed witnesses.
+    /// For display only: the latest header's height or, without headers, the latest live witness's.
     pub tip_height: Option<u64>,
     pub schedule_last_height: Option<u64>,
     pub roster_version: Option<u64>,
@@ -87,19 +43,6 @@ pub struct NodeStatus {
     pub memory_cache_bytes: u64,
     /// The current pacing rate.
     pub uplink_estimate_mbit: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PeerRole {
-    /// A member of this node's cell.
-    Cell,
-    /// A planned peer in an adjacent cell.
-    Link,
-    Configured,
-    Private,
-    /// A roster node that either side chose at random.
-    Random,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +55,11 @@ pub struct PeerInfo {
     /// Disconnections as a penalty.
     pub ban_count: u64,
     pub rtt_us: Option<u64>,
-    /// Ranked last for slowness, which is not a penalty.
+    /// The release that a connected peer names. It is the peer's own text.
+    pub release: Option<String>,
+    /// The wire extensions that the connection uses.
+    pub extensions: Vec<String>,
+    /// It has an overdue request, and gets no further one until it answers. That is no penalty.
     pub demoted: bool,
     pub chunk_bytes_received: u64,
     pub chunk_bytes_sent: u64,
@@ -140,17 +87,6 @@ pub struct Timeline {
     pub completed_at: Option<Timestamp>,
     pub sources: Vec<ChunkSource>,
     pub stalls: Vec<Stall>,
-}
-
-impl Timeline {
-    /// Adds `byte_count` useful bytes to the one item of `sources` for `peer`.
-    pub(crate) fn add_source(&mut self, peer: PublicKey, byte_count: u64) {
-        match self.sources.iter_mut().find(|source| source.peer == peer) {
-            Some(source) => source.byte_count += byte_count,
-            None if byte_count > 0 => self.sources.push(ChunkSource { peer, byte_count }),
-            None => {}
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,10 +23,11 @@ use tokio::sync::mpsc;
 use tracing::{info, warn};
 use witness_client::types::RelayEvent;
 use witness_commitment::PublicKey;
-use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
+use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
+use witness_protocol::wire::Extensions;
 use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_protocol::{
-    Blake3Chunks, Engine, Event, Node, NodeConfig, PeerAddress, Record, WaitingFor,
+    Blake3Chunks, Engine, Event, Node, NodeConfig, PeerAddress, Record, StoreRecord, WaitingFor,
 };
 
 use crate::api::{self, EventLog, Waiters};
@@ -175,10 +176,10 @@ fn start_threads(
 /// Acts on a record that has reached the disk.
 fn report_durable(relay: &Relay, record: Record) {
     match record {
-        Record::Commitment(announcement) => relay
+        Record::Store(StoreRecord::Commitment(announcement)) => relay
             .engine
             .submit_event(Event::CommitmentPersisted(announcement.commitment.compute_id())),
-        Record::Evidence(item) => relay.events.push_event(RelayEvent::Evidence(item.into())),
+        Record::Store(StoreRecord::Evidence(item)) => relay.events.push_event(RelayEvent::Evidence(item.into())),
         _ => {}
     }
 }
@@ -297,6 +298,10 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
         max_witness_bytes: network
             .max_witness_mib
             .map_or(DEFAULT_MAX_WITNESS_BYTES, |limit_mib| u64::from(limit_mib) << 20),
+        deadline_ms: DEFAULT_DEADLINE_MS,
+        observer_slot_count: 0,
+        extensions: Extensions::SUPPORTED,
+        release: crate::RELEASE.to_owned(),
         seed: rand::random(),
     }
 }

@@ -260,7 +260,7 @@ impl Run {
         Observations {
             served_bytes: self.list_nodes().map(count_served_bytes).collect(),
             producer_peers: (self.executor)
-                .update_process(producer, |host, context| host.list_connected_peers(context)),
+                .update_process(producer, |host, _| host.list_connected_peers()),
         }
     }
 
@@ -285,7 +285,7 @@ impl Run {
                     control_message_count: total.control_message_count
                         - startup.control_message_count,
                     exported_bytes: total.exported_bytes - startup.exported_bytes,
-                    connection_count: host.list_connected_peers(context).len(),
+                    connection_count: host.list_connected_peers().len(),
                 });
                 host.finish_run(context);
             });

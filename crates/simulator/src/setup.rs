@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use witness_checker::derive_probe_key;
 use witness_commitment::{ChainId, Commitment, CommitmentId, Hash, PublicKey};
-use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
+use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
+use witness_protocol::wire::Extensions;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster};
 use witness_scenario::{Block, CHAIN_ID, Plan, ProducerFault, PublicKeys};
 
@@ -148,6 +149,10 @@ impl Setup {
             max_witness_bytes: relay
                 .max_witness_mib
                 .map_or(DEFAULT_MAX_WITNESS_BYTES, |mib| mib << 20),
+            deadline_ms: DEFAULT_DEADLINE_MS,
+            observer_slot_count: 0,
+            extensions: Extensions::SUPPORTED,
+            release: String::new(),
             seed: self.plan.derive_seed("relay", &[index, start_count]),
         }
     }

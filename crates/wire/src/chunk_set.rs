@@ -18,6 +18,10 @@ impl ChunkSet {
         self.get_word(index as usize / 64) >> (index % 64) & 1 == 1
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.words.iter().all(|word| *word == 0)
+    }
+
     /// Returns true if `index` was absent. The caller has checked it against the chunk count.
     pub fn insert(&mut self, index: u32) -> bool {
         self.insert_word(index as usize / 64, 1 << (index % 64)) != 0
@@ -83,6 +87,17 @@ impl ChunkSummary {
         let last_word = (1 << (chunk_count % 64)) - 1;
         let words = if last_word == 0 { Arc::default() } else { Arc::from([last_word]) };
         Self { full_word_count: chunk_count / 64, words }
+    }
+
+    pub fn get_word(&self, word_index: usize) -> u64 {
+        match word_index.checked_sub(self.full_word_count as usize) {
+            None => u64::MAX,
+            Some(offset) => self.words.get(offset).copied().unwrap_or(0),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.full_word_count == 0 && self.words.is_empty()
     }
 
     /// Iterates over the words with their indexes, without any bit at or above `chunk_count`.

@@ -114,7 +114,6 @@ fn decode_chunk(input: &mut Bytes) -> Result<Message<RawChunk>, DecodeError> {
     let delivery = match input.try_get_u8()? {
         0 => Delivery::Reply,
         2 => Delivery::Scatter,
-        3 => Delivery::Handover,
         _ => Delivery::Push,
     };
     let progress = Field::decode_field(input)?;

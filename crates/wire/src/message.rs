@@ -119,9 +119,11 @@ pub struct Progress {
     pub link: LinkReport,
     pub id: CommitmentId,
     pub chunks: ChunkSummary,
+    /// The sender scatters this witness to the receiver. It asks for offers instead of requests.
+    pub is_origin: bool,
 }
 
-impl_field!(Progress { link, id, chunks });
+impl_field!(Progress { link, id, chunks, is_origin });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
@@ -138,10 +140,12 @@ impl_field!(Offer { progress, is_query, is_stalled });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     pub progress: Progress,
+    /// False if the sender is catching up, so that live witnesses may go first.
+    pub is_live: bool,
     pub indexes: Vec<u32>,
 }
 
-impl_field!(Request { progress, indexes });
+impl_field!(Request { progress, is_live, indexes });
 
 /// Ends requests without a chunk. It also acknowledges a cancel.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -160,16 +164,15 @@ pub enum Delivery {
     Push = 1,
     /// The receiver is asked to push the chunk on.
     Scatter = 2,
-    /// The receiver is the sender's sentry, and is asked to scatter the chunk.
-    Handover = 3,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkUse {
     /// The sender expects to scatter witnesses soon.
     pub is_origin: bool,
-    /// The sender dialed only to scatter, so the two ends exchange no other witnesses.
-    pub is_scatter_only: bool,
+    /// The sender needs the receiver as a neighbor. If neither does, the two exchange only the
+    /// witnesses that one of them scatters. Until a dialer says otherwise, it does.
+    pub is_neighbor: bool,
 }
 
-impl_field!(LinkUse { is_origin, is_scatter_only });
+impl_field!(LinkUse { is_origin, is_neighbor });

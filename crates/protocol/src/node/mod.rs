@@ -1,341 +1,282 @@
-//! One relay node: its state, and the dispatch of events. Each submodule adds the methods for one
-//! group of rules, and lists which of its files owns which.
-//!
-//! | Module | Rules |
-//! |---|---|
-//! | `chain` | commitments, the validator's calls, and delivery to it |
-//! | `peers` | connections, heartbeats and blame |
-//! | `download` | fetching, verifying and keeping chunks |
-//! | `upload` | the order and rate of sending |
-//! | `cells` | forwarding in a network with a roster |
-//! | `sentries` | private nodes and their sentries |
-//! | `mesh` | forwarding without a cell, along stripe trees |
+//! One relay node: it passes each event to the component that owns the rule, and each component's
+//! outputs to the others and to the driver. It has no rule of its own.
 
-mod cells;
-mod chain;
-mod download;
-mod mesh;
-mod peers;
-mod sentries;
-mod upload;
+mod outputs;
+mod validator;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
+use witness_commitment_store::limits::COMMITMENTS_MAX;
+use witness_commitment_store::{CommitmentStore, StoreConfig, WitnessLimits};
+use witness_peers::{Peers, PeersConfig};
+use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
+use witness_transfer::{TransferConfig, Transfers};
+use witness_wire::{Announce, Extensions, Hello, RECORD_OVERHEAD_LEN, get_frame_len};
 
-pub(crate) use self::cells::activity::{Activity, Round};
-pub(crate) use self::cells::gaps::Gaps;
-pub(crate) use self::cells::origin::Origin;
-use self::cells::{activity, entry, feeder, sample};
-use self::chain::sync;
-use self::download::{cache, fetch, slow_link, slow_pull};
-pub(crate) use self::mesh::lateness::{ArrivalRate, Lateness};
-pub(crate) use self::mesh::loss::Loss;
-use self::mesh::routes;
-pub(crate) use self::peers::padding::WarmUp;
-pub(crate) use self::peers::surplus::Surplus;
-use self::peers::{blame, dialer, status, topology};
-pub(crate) use self::sentries::handover::Handover;
-use self::sentries::{bypass, sentry};
-use self::upload::load;
-use crate::downlink::Downlink;
-use crate::ledger::Ledger;
-use crate::limits::{MILLISECOND_US, SECOND_US};
-use crate::pacer::Pacer;
-use crate::peer::{Account, Peers, Slot, Subscription};
-use crate::transfer::Transfer;
-use crate::wire::get_frame_len;
+use crate::timelines::Timelines;
+use crate::topology::Topology;
 use crate::*;
 
-/// The period of heartbeats and repair while a transfer is active, and of everything else.
-const ACTIVE_TICK_US: u64 = 10 * MILLISECOND_US;
-const MAINTENANCE_TICK_US: u64 = 50 * MILLISECOND_US;
-/// Peers outside the plan pull every chunk, so each hop pays the delay of an offer.
-const SWARM_TICK_US: u64 = 3 * MILLISECOND_US;
-/// A timeout this late means that this process was paused, not that its peers were silent.
-const OWN_PAUSE_US: u64 = SECOND_US / 2;
-const DEFAULT_UPLINK_MBIT: u32 = 1000;
-
-/// Indexes `Node::transfers`. Opening or closing a transfer invalidates it.
-type TransferIndex = usize;
+/// The period of everything that is not on the path of a chunk.
+const MAINTENANCE_US: u64 = 50 * MILLISECOND_US;
+/// A node prepares to scatter during this many turns, the last of which is its own.
+const PREPARATION_TURN_COUNT: usize = 3;
+/// It also does so for this long after it has published, because it may have no headers.
+const PUBLISHING_US: u64 = 30 * SECOND_US;
 
 /// The protocol state of one relay. See [`Engine`] for the call order.
 pub struct Node<S: ChunkScheme> {
     config: NodeConfig,
-    random: ChaCha8Rng,
-    actions: VecDeque<Action<S>>,
-    counters: Counters,
-
-    ledger: Ledger,
-    catch_up: sync::CatchUp,
-    /// The last state reported for each block.
-    reported_states: BTreeMap<BlockId, WitnessState>,
-    timelines: BTreeMap<CommitmentId, Timeline>,
-    evidence: BTreeMap<u64, Evidence>,
-    last_evidence_id: u64,
-
-    topology: topology::Topology,
-    dialer: dialer::Dialer,
-    router: routes::Router,
+    store: CommitmentStore,
     peers: Peers,
-    /// The accounts of identities that are not connected.
-    accounts: BTreeMap<PublicKey, Account>,
-
-    cache: cache::Cache<S::Verified>,
-    fetcher: fetch::Fetcher,
-    /// Ordered by priority.
-    transfers: Vec<Transfer<S::Verified>>,
-    pacer: Pacer,
-    downlink: Downlink,
-    cell_load: load::CellLoad,
-    shares: sentry::Shares,
-    bypass: bypass::BypassState,
-    /// Until then this sentry advises its private peers against handing it a witness.
-    isolated_until: Timestamp,
-    /// Set while the downlink is too slow for pushes.
-    slow_link: Option<slow_pull::SlowLink>,
-    congestion: slow_link::Congestion,
-    owes_padding: bool,
-    feeder: feeder::Feeder,
-    entry: entry::Entry,
-    sample: sample::Sample,
-    inactive_members: activity::MemberMask,
-    /// The earliest time at which any flooder gets its next reply.
-    next_flooder_send_at: Timestamp,
-
-    /// When this process started, or continued after a pause.
-    resumed_at: Timestamp,
-    next_tick_at: Timestamp,
+    transfers: Transfers<S>,
+    topology: Topology,
+    timelines: Timelines,
+    counters: Counters,
+    actions: VecDeque<Action<S>>,
+    /// The last state reported for each recent block.
+    reported_states: BTreeMap<BlockId, WitnessState>,
+    /// The latest live witness, for display.
+    witness_height: Option<u64>,
+    publishing_until: Timestamp,
     next_maintenance_at: Timestamp,
-    /// When the pacer lets the next chunk go, if one may be waiting.
-    next_send_at: Option<Timestamp>,
 }
 
 impl<S: ChunkScheme> Node<S> {
     /// `config.roster` must have passed [`Roster::validate`].
     pub fn new(now: Timestamp, config: NodeConfig, stored: StoredState) -> Self {
+        let store_config = StoreConfig {
+            chain_id: config.chain_id.clone(),
+            witness_limits: WitnessLimits::new(config.max_witness_bytes),
+            private_peers: config.private_peers.iter().copied().collect(),
+            commitment_count_max: COMMITMENTS_MAX,
+        };
+        let peers_config = PeersConfig {
+            identity: config.identity,
+            roster: config.roster.clone(),
+            peers: config.peers.clone(),
+            private_peers: config.private_peers.clone(),
+            observer_slot_count: config.observer_slot_count,
+            max_witness_bytes: config.max_witness_bytes,
+            seed: config.seed,
+        };
+        let deadline_us = u64::from(config.deadline_ms) * MILLISECOND_US;
+        let transfer_config = TransferConfig { deadline_us, uplink_mbit: None, scatter_mbit: None };
+        let (has_validator, random) = (config.private_peers.is_empty(), ChaCha8Rng::from_seed(config.seed));
+        let mut store = CommitmentStore::new(now, store_config, stored.store);
+        stored.bodies.iter().for_each(|id| store.set_body_held(*id, true));
         let mut node = Self {
-            random: ChaCha8Rng::from_seed(config.seed),
-            actions: VecDeque::new(),
+            store,
+            peers: Peers::new(now, peers_config, stored.rosters),
+            transfers: Transfers::new(transfer_config, config.memory_cache_bytes, stored.bodies, has_validator, random),
+            topology: Topology::new(),
+            timelines: Timelines::default(),
             counters: Counters::default(),
-            ledger: Ledger::default(),
-            catch_up: sync::CatchUp::default(),
+            actions: VecDeque::new(),
             reported_states: BTreeMap::new(),
-            timelines: BTreeMap::new(),
-            evidence: BTreeMap::new(),
-            last_evidence_id: stored.evidence.keys().next_back().copied().unwrap_or(0),
-            topology: topology::Topology::new(config.roster.clone(), stored.roster.clone()),
-            dialer: dialer::Dialer::default(),
-            router: routes::Router::default(),
-            peers: Peers::default(),
-            accounts: BTreeMap::new(),
-            cache: cache::Cache::default(),
-            fetcher: fetch::Fetcher::default(),
-            transfers: Vec::new(),
-            pacer: Pacer::new(config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT)),
-            downlink: Downlink::default(),
-            cell_load: load::CellLoad::default(),
-            shares: sentry::Shares::default(),
-            bypass: bypass::BypassState::default(),
-            isolated_until: 0,
-            slow_link: None,
-            congestion: slow_link::Congestion::default(),
-            owes_padding: false,
-            feeder: feeder::Feeder::default(),
-            entry: entry::Entry::default(),
-            sample: sample::Sample::default(),
-            inactive_members: 0,
-            next_flooder_send_at: 0,
-            resumed_at: now,
-            next_tick_at: now,
+            witness_height: None,
+            publishing_until: 0,
             next_maintenance_at: now,
-            next_send_at: None,
             config,
         };
-        node.restore_ledger(stored);
+        node.store.get_finalized_height().into_iter().for_each(|height| node.peers.set_height(now, height));
         node.apply_rosters(now);
+        node.route_outputs(now);
         node
     }
 
-    fn send(&mut self, slot: Slot, message: Message<S::Raw>) {
-        self.counters.control_messages_sent += 1;
-        self.actions.push_back(Action::Send { connection: self.peers[slot].connection, message });
+    fn apply_rosters(&mut self, now: Timestamp) {
+        let rosters = self.peers.get_rosters();
+        let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
+        let mut heights: Vec<_> = rosters.iter_rosters().map(|roster| roster.effective_height).collect();
+        heights.sort_unstable();
+        heights.into_iter().for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
+        self.store.set_witness_limits(now, limits);
+        self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
+        self.store.set_known_peer_count(now, self.topology.count_neighbors(&self.config));
     }
 
-    /// Sends `message` to every peer other than `source`.
-    fn broadcast_message(&mut self, source: Option<Slot>, message: &Message<S::Raw>) {
-        for slot in self.peers.list_slots().into_iter().filter(|slot| Some(*slot) != source) {
-            self.send(slot, message.clone());
-        }
+    fn add_connection(&mut self, now: Timestamp, connection: ConnectionId, identity: PublicKey, is_outbound: bool) {
+        let peer = self.peers.add_connection(now, connection, identity, is_outbound);
+        // A connection that this one replaces ends first.
+        self.route_peer_outputs(now);
+        let Some(peer) = peer else { return };
+        let hello = Hello { extensions: self.config.extensions, release: self.config.release.clone() };
+        self.send_message(peer, Message::Hello(Box::new(hello)));
+        self.transfers.add_peer(peer, identity);
+        self.topology.add_peer(now, peer, is_outbound);
+        self.update_standing(now, peer);
+        self.transfers.send_heartbeat(now, peer);
+        self.store.add_peer(now, peer, identity);
     }
 
-    fn persist_record(&mut self, record: Record) {
-        self.actions.push_back(Action::Persist(record));
+    fn update_standing(&mut self, now: Timestamp, peer: PeerKey) {
+        let (credit_bytes, is_good) = (self.peers.get_credit_bytes(now, peer), self.peers.is_in_good_standing(now, peer));
+        self.transfers.set_standing(peer, credit_bytes, is_good);
     }
 
-    fn find_transfer(&self, id: &CommitmentId) -> Option<TransferIndex> {
-        self.transfers.iter().position(|transfer| transfer.id == *id)
-    }
-
-    /// Returns true while this node gives the first copy of any witness to the network.
-    fn is_origin(&self) -> bool {
-        self.transfers.iter().any(|transfer| transfer.origin.is_some())
-    }
-
-    fn has_live_download(&self) -> bool {
-        self.transfers.iter().any(|transfer| transfer.is_live() && transfer.is_downloading())
-    }
-
-    fn handle_message(&mut self, now: Timestamp, slot: Slot, message: Message<S::Raw>) {
-        let len = get_frame_len::<S>(&message) as u64;
-        let peer = &mut self.peers[slot];
-        peer.heard_at = now;
-        peer.expected_by = peer.expected_by.max(now + status::HEARTBEAT_GRACE_US);
-        let is_control = !message.is_bulk();
+    fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
+        let len = get_frame_len::<S>(&message);
+        self.peers.record_frame(now, peer);
         let outcome = match message {
-            Message::Subscribe => {
-                peer.is_subscriber = true;
-                Ok(blame::Usefulness::Routine)
+            Message::Hello(hello) => {
+                self.transfers.set_extensions(peer, self.topology.receive_hello(peer, &hello, self.config.extensions));
+                Ok(FrameClass::Control)
             }
-            Message::Unsubscribe => {
-                peer.padding_owed_bytes = 0;
-                if std::mem::take(&mut peer.is_subscriber) {
-                    self.send(slot, Message::UnsubscribeAck);
-                }
-                Ok(blame::Usefulness::Routine)
+            Message::LinkUse(link_use) if self.config.extensions.contains(Extensions::PUSH) => {
+                self.topology.receive_link_use(now, peer, link_use);
+                Ok(FrameClass::Control)
             }
-            Message::UnsubscribeAck => {
-                if peer.subscription == Subscription::Withdrawing {
-                    peer.subscription = Subscription::Withdrawn;
-                }
-                Ok(blame::Usefulness::Routine)
+            Message::Announce(announce) => self.receive_announce(now, peer, &announce),
+            Message::Equivocation(proof) => self.store.handle_equivocation(now, peer, &proof),
+            Message::SyncRequest(request) => self.store.handle_sync_request(now, peer, &request),
+            Message::SyncReply(reply) => self.store.handle_sync_reply(now, peer, &reply),
+            Message::Chunk { ref progress, ref chunk, .. } => {
+                let (id, index) = (progress.id, S::get_index(chunk));
+                let outcome = self.transfers.handle_message(now, peer, message, &self.store);
+                self.count_received_chunk(now, peer, (id, index), outcome.as_ref().ok());
+                outcome
             }
-            Message::Announce { announcement, is_live } => {
-                self.receive_announcement(now, slot, &announcement, is_live)
+            Message::Padding { len } => {
+                self.counters.padding_bytes_received += u64::from(len);
+                self.transfers.handle_message(now, peer, message, &self.store)
             }
-            Message::Equivocation(proof) => self.receive_equivocation(now, slot, &proof),
-            Message::SyncRequest { first_height, last_height } => {
-                self.receive_sync_request(now, slot, first_height, last_height)
-            }
-            Message::SyncReply(reply) => self.receive_sync_reply(now, slot, &reply),
-            Message::Status(status) => self.receive_status(now, slot, status),
-            Message::Request { id, indexes } => self.receive_request(now, slot, id, &indexes),
-            Message::Chunk { id, duty, chunk } => self.receive_chunk(now, slot, id, duty, chunk),
-            Message::Routes(routes) => self.receive_routes(now, slot, &routes),
-            Message::CloseRoutes { producer } => Ok(self.receive_close_routes(slot, &producer)),
-            Message::Decline { id } => Ok(self.receive_decline(slot, id)),
-            Message::PaddingRequest { len } => Ok(self.receive_padding_request(now, slot, len)),
-            Message::Padding { len } => self.receive_padding(now, slot, len),
+            Message::Roster(_) | Message::Unknown { .. } => Ok(FrameClass::Useless),
+            message => self.transfers.handle_message(now, peer, message, &self.store),
         };
-        if is_control && !matches!(outcome, Ok(blame::Usefulness::Useful)) {
-            self.measure_control_rate(now, slot, len);
+        self.charge_frame(now, peer, len, outcome);
+    }
+
+    fn receive_announce(&mut self, now: Timestamp, peer: PeerKey, announce: &Announce) -> Result<FrameClass, Box<Offense>> {
+        let class = self.store.handle_announcement(now, peer, &announce.announcement)?;
+        let commitment = &announce.announcement.commitment;
+        let Some((id, _)) = self.store.find_choice(commitment.into()).filter(|(_, it)| it.commitment == *commitment) else {
+            return Ok(class);
+        };
+        if class == FrameClass::Useful {
+            self.transfers.add_commitment(now, id);
         }
-        self.account_for_frame(now, slot, len, outcome);
+        let is_live = self.transfers.receive_announce(now, peer, id, announce, &self.store);
+        if is_live {
+            self.witness_height = Some(id.height);
+            self.peers.record_witness_height(now, id.height);
+        }
+        self.route_store_outputs(now, is_live.then_some(id));
+        Ok(class)
+    }
+
+    fn count_received_chunk(&mut self, now: Timestamp, peer: PeerKey, (id, index): (CommitmentId, u32), class: Option<&FrameClass>) {
+        let chunk_len = self.store.find_announcement(&id).and_then(|it| it.commitment.get_chunk_len(index));
+        let Some((class, len)) = class.zip(chunk_len.map(|len| len as u64)) else { return };
+        self.counters.chunk_bytes_received += len;
+        if *class == FrameClass::Useful {
+            self.peers.record_useful_chunk(now, peer, len);
+            self.timelines.record_chunk(now, &id, self.peers.get_identity(peer), len);
+        } else {
+            self.counters.duplicate_bytes_received += len;
+        }
+    }
+
+    /// Every frame ends here. Only an offense can lead to a penalty.
+    fn charge_frame(&mut self, now: Timestamp, peer: PeerKey, len: usize, outcome: Result<FrameClass, Box<Offense>>) {
+        let len = (len + RECORD_OVERHEAD_LEN) as u64;
+        match outcome {
+            Ok(class) => self.peers.charge_frame(now, peer, len, class),
+            Err(offense) => {
+                self.peers.record_offense(now, peer, len, matches!(*offense, Offense::InvalidChunk { .. }));
+                self.store.record_evidence(self.peers.get_identity(peer), *offense);
+            }
+        }
+        self.update_standing(now, peer);
     }
 
     fn handle_timeout(&mut self, now: Timestamp) {
-        if now < self.next_tick_at {
-            return;
-        }
+        self.transfers.handle_tick(now, &self.store);
         if now >= self.next_maintenance_at {
-            self.next_maintenance_at = now + MAINTENANCE_TICK_US;
-            self.maintain_connections(now);
-            self.maintain_topology(now);
-            self.maintain_sample(now);
-            self.maintain_sync(now);
-            self.maintain_transfers(now);
-            self.maintain_routes(now);
+            self.next_maintenance_at = now + MAINTENANCE_US;
+            self.peers.set_congested(self.transfers.is_downlink_congested());
+            self.peers.handle_timeout(now);
+            self.store.handle_timeout(now);
+            self.route_outputs(now);
+            for peer in self.peers.iter_peers().collect::<Vec<_>>() {
+                self.update_standing(now, peer);
+            }
+            self.transfers.maintain(now, &self.store);
+            self.topology.set_producer(now, self.is_producing_soon(now));
         }
-        for transfer_index in 0..self.transfers.len() {
-            self.check_duties(now, transfer_index);
-            self.measure_lateness(now, transfer_index);
-            self.expire_requests(now, transfer_index);
-            self.check_detachment(now, transfer_index);
-            self.request_chunks(now, transfer_index);
-            self.probe_peer(now, transfer_index);
-            self.hedge_stripes(now, transfer_index);
-            self.hedge_requests(now, transfer_index);
-            self.request_ahead(now, transfer_index);
-            self.request_gaps(now, transfer_index);
+        if now >= self.topology.get_plan_time() {
+            self.apply_plan(now);
         }
-        self.adjust_pacer(now);
-        self.measure_downlink(now);
-        self.update_slow_link(now);
-        self.send_due_statuses(now);
-        self.update_routes(now);
-        let is_active = self.transfers.iter().any(|transfer| {
-            transfer.is_downloading() || now < transfer.used_at + 2 * MAINTENANCE_TICK_US
-        });
-        self.next_tick_at = match is_active {
-            false => self.next_maintenance_at,
-            true if self.topology.has_swarm_peers => now + SWARM_TICK_US,
-            true => now + ACTIVE_TICK_US,
-        };
     }
 
-    /// After a pause of this process, gives every peer time to be heard before any timer fires.
-    fn detect_own_pause(&mut self, now: Timestamp) {
-        if now > self.next_tick_at + OWN_PAUSE_US {
-            (self.resumed_at, self.next_tick_at) = (now, now + ACTIVE_TICK_US);
-            self.topology.resumed_at = Some(now);
-            self.peers.iter_mut().for_each(|peer| peer.expected_by = now + OWN_PAUSE_US / 2);
-            for transfer in &mut self.transfers {
-                transfer.duty_checks.clear();
-                transfer.exchanges.iter_mut().for_each(|exchange| exchange.replied_at = now);
+    fn apply_plan(&mut self, now: Timestamp) {
+        for (peer, link_use) in self.topology.apply_plan(now, &mut self.peers, &mut self.transfers) {
+            if self.config.extensions.contains(Extensions::PUSH) {
+                self.send_message(peer, Message::LinkUse(link_use));
             }
         }
+    }
+
+    fn is_producing_soon(&self, now: Timestamp) -> bool {
+        let height = self.store.get_header_height().max(self.store.get_finalized_height()).unwrap_or(0);
+        let mut turns = self.store.get_schedule().list_turns_from(height).take(PREPARATION_TURN_COUNT);
+        now < self.publishing_until || turns.any(|turn| self.config.producers.contains(&turn.producer))
     }
 }
 
 impl<S: ChunkScheme> Engine<S> for Node<S> {
     fn handle_event(&mut self, now: Timestamp, event: Event<S>) {
-        self.detect_own_pause(now);
         match event {
             Event::Timeout => self.handle_timeout(now),
-            Event::Connected { connection, identity, is_outbound } => {
-                self.add_connection(now, connection, identity, is_outbound);
-            }
-            Event::DialFailed { identity } => self.dialer.finish_dial(now, &identity, false),
-            Event::Disconnected { connection } => {
-                if let Some(slot) = self.peers.find_connection(connection) {
-                    self.remove_peer(slot);
-                }
-            }
+            Event::Connected { connection, identity, is_outbound } => self.add_connection(now, connection, identity, is_outbound),
+            Event::DialFailed { identity } => self.peers.handle_dial_failure(now, identity),
+            Event::Disconnected { connection } => self.peers.remove_connection(connection),
             Event::Message { connection, message } => {
-                if let Some(slot) = self.peers.find_connection(connection) {
-                    self.handle_message(now, slot, message);
+                if let Some(peer) = self.peers.find_connection(connection) {
+                    self.handle_message(now, peer, message);
                 }
             }
             Event::MalformedFrame { connection, len, reason } => {
-                if let Some(slot) = self.peers.find_connection(connection) {
-                    let offense = Box::new(Offense::MalformedFrame { reason });
-                    self.account_for_frame(now, slot, len as u64, Err(offense));
+                if let Some(peer) = self.peers.find_connection(connection) {
+                    self.charge_frame(now, peer, len, Err(Box::new(Offense::MalformedFrame { reason })));
                 }
             }
-            Event::BytesDiscarded { identity, len } => {
-                self.charge_discarded(now, &identity, len as u64)
+            Event::BytesDiscarded { identity, len } => self.peers.charge_discarded(now, &identity, len as u64),
+            Event::SendBlocked { connection } | Event::SendUnblocked { connection } => {
+                if let Some(peer) = self.peers.find_connection(connection) {
+                    self.transfers.set_blocked(now, peer, matches!(event, Event::SendBlocked { .. }));
+                }
             }
-            Event::SendBlocked { connection } => self.set_blocked(connection, true),
-            Event::SendUnblocked { connection } => self.set_blocked(connection, false),
-            Event::CommitmentPersisted(id) => self.accept_commitment(now, id),
-            Event::Publish { announcement, chunks } => self.publish_body(now, announcement, chunks),
-            Event::BodyStored(id) => self.set_body_stored(id, true),
-            Event::BodyLost(id) => self.set_body_stored(id, false),
-            Event::ChunkLoaded { id, index, chunk } => self.finish_disk_read(id, index, chunk),
+            Event::CommitmentPersisted(id) => self.store.handle_persisted(id),
+            Event::Publish { announcement, chunks } => {
+                if let Some(id) = self.store.add_own_announcement(now, announcement) {
+                    (self.publishing_until, self.witness_height) = (now + PUBLISHING_US, Some(id.height));
+                    self.transfers.publish_body(now, announcement, chunks, &self.store);
+                    self.route_store_outputs(now, Some(id));
+                }
+            }
+            Event::BodyStored(id) if !self.store.contains_id(&id) => self.actions.push_back(Action::DeleteBody(id)),
+            Event::BodyStored(id) => self.transfers.set_body_stored(now, id, true),
+            Event::BodyLost(id) => self.transfers.set_body_stored(now, id, false),
+            Event::ChunkLoaded { id, index, chunk } => self.transfers.finish_disk_read(now, id, index, chunk),
         }
+        self.route_outputs(now);
     }
 
     fn poll_action(&mut self, now: Timestamp) -> Option<Action<S>> {
         if self.actions.is_empty() {
-            self.send_next_chunk(now);
+            self.transfers.send_next_chunk(now);
+            self.route_transfer_outputs(now);
         }
         self.actions.pop_front()
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        self.next_send_at.map_or(self.next_tick_at, |send_at| send_at.min(self.next_tick_at))
+        let timeout_at = self.next_maintenance_at.min(self.topology.get_plan_time());
+        self.transfers.poll_timeout().map_or(timeout_at, |tick_at| tick_at.min(timeout_at))
     }
 
     fn get_node(&self) -> &Node<S> {

@@ -110,7 +110,7 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
 }
 
 pub(super) async fn list_peers(State(api): ApiState) -> Json<Vec<PeerInfo>> {
-    let mut peers = api.relay.engine.call_engine(|engine, now| engine.get_node().list_peers(now));
+    let mut peers = api.relay.engine.query_node(|node| node.list_peers());
     let (reply, addresses) = tokio::sync::oneshot::channel();
     api.relay.driver.send_command(Command::ListAddresses(reply)).await;
     let addresses = addresses.await.unwrap_or_default();

@@ -42,7 +42,7 @@ async fn receive_upload(
     query: WaitQuery,
     body: Body,
 ) -> Result<Upload, ApiError> {
-    let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len());
+    let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len(block.height));
     if let Some(witness_len) = body.size_hint().exact() {
         check_witness_len(witness_len, len_max)?;
     }
@@ -128,7 +128,7 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
         }
         PublishError::Finalized { .. } => ApiError::conflict("finalized", error),
         PublishError::Equivocated => ApiError::conflict("equivocated", error),
-        PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
+        PublishError::TooManyBlocks { .. } | PublishError::StoreFull { .. } => ApiError::conflict("too_many_blocks", error),
     })?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use witness_protocol::{CommitmentKey, Evidence, Record};
+use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord};
 
 /// Receives the result of the next commit.
 pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
@@ -41,7 +41,7 @@ impl RecordQueue {
     }
 
     pub(super) fn mark_durable(&self, record: &Record) {
-        if let Record::Evidence(evidence) = record {
+        if let Record::Store(StoreRecord::Evidence(evidence)) = record {
             self.durable_evidence_id.fetch_max(evidence.id, Ordering::AcqRel);
         }
     }
@@ -51,21 +51,26 @@ impl RecordQueue {
             format!("{kind}/{height:020}/{block_hash}/{producer}")
         };
         let keys = match &record {
-            Record::Commitment(announcement) => {
-                vec![format_key("commitment", (&announcement.commitment).into())]
-            }
-            Record::Equivocation(proof) => vec![format_key("equivocation", proof.get_key())],
-            &Record::Prune(key) => {
-                vec![format_key("commitment", key), format_key("equivocation", key)]
-            }
-            Record::Schedule(_) => vec!["schedule".to_owned()],
-            Record::Roster(_) => vec!["roster".to_owned()],
-            Record::Finalized(_) => vec!["finalized".to_owned()],
-            Record::Evidence(Evidence { id, .. }) | Record::RemoveEvidence(id) => {
-                vec![format!("evidence/{id:020}")]
-            }
+            Record::Roster(_) | Record::Rosters(_) => vec!["roster".to_owned()],
+            Record::Store(record) => match record {
+                StoreRecord::Commitment(announcement) => {
+                    vec![format_key("commitment", (&announcement.commitment).into())]
+                }
+                StoreRecord::Equivocation(proof) => vec![format_key("equivocation", proof.into())],
+                &StoreRecord::Prune(key) => {
+                    vec![format_key("commitment", key), format_key("equivocation", key), format_key("pin", key)]
+                }
+                &StoreRecord::Pin { key, .. } => vec![format_key("pin", key)],
+                StoreRecord::Schedule(_) => vec!["schedule".to_owned()],
+                StoreRecord::Finalized(_) => vec!["finalized".to_owned()],
+                StoreRecord::Evidence(Evidence { id, .. }) | StoreRecord::RemoveEvidence(id) => {
+                    vec![format!("evidence/{id:020}")]
+                }
+                StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
+                StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
+            },
         };
-        let is_removal = matches!(record, Record::Prune(_) | Record::RemoveEvidence(_));
+        let is_removal = matches!(record, Record::Store(StoreRecord::Prune(_) | StoreRecord::RemoveEvidence(_)));
         let value = (!is_removal).then_some(record);
         self.update_state(|state| {
             merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));
@@ -116,7 +121,7 @@ pub(super) fn merge_records(
     newer: impl IntoIterator<Item = (String, Option<Record>)>,
 ) {
     for (key, record) in newer {
-        if record.is_none() && matches!(records.get(&key), Some(Some(Record::Evidence(_)))) {
+        if record.is_none() && matches!(records.get(&key), Some(Some(Record::Store(StoreRecord::Evidence(_))))) {
             records.remove(&key);
         } else {
             records.insert(key, record);
@@ -137,8 +142,8 @@ mod tests {
         let offense = Offense::MalformedFrame { reason: String::new() };
         let (chain_id, offender) = ("test".parse().unwrap(), PublicKey([1; 32]));
         let evidence = Evidence { id: 2, chain_id, offender, is_proof: false, offense };
-        queue.queue_record(Record::Evidence(evidence));
-        [1, 2].into_iter().for_each(|id| queue.queue_record(Record::RemoveEvidence(id)));
+        queue.queue_record(Record::Store(StoreRecord::Evidence(evidence)));
+        [1, 2].into_iter().for_each(|id| queue.queue_record(Record::Store(StoreRecord::RemoveEvidence(id))));
         let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
         assert_eq!(queue.take_batch(false).records, expected);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tracing::warn;
 use witness_commitment::{Announcement, ChainId};
-use witness_protocol::{Record, StoredState};
+use witness_protocol::{Record, StoreRecord, StoredState};
 
 use super::BodyCache;
 
@@ -19,9 +19,9 @@ pub(crate) fn restore_own_commitments(
     chain_id: &ChainId,
     signed: impl Iterator<Item = Announcement>,
 ) -> Vec<Record> {
-    cache.advance_finality(stored.finalized_height);
+    cache.advance_finality(stored.store.finalized_height);
     let mut missing_ids = BTreeSet::from_iter(cache.list_pinned_ids());
-    for announcement in stored.commitments.values() {
+    for announcement in stored.store.commitments.values() {
         missing_ids.remove(&announcement.commitment.compute_id());
     }
     let appended = (missing_ids.clone().into_iter())
@@ -35,10 +35,10 @@ pub(crate) fn restore_own_commitments(
         let commitment = &announcement.commitment;
         // An accepted commitment is never replaced, not even by an own one.
         if missing_ids.remove(&commitment.compute_id())
-            && !stored.commitments.contains_key(&commitment.into())
+            && !stored.store.commitments.contains_key(&commitment.into())
         {
-            stored.apply_record(Record::Commitment(announcement));
-            records.push(Record::Commitment(announcement));
+            stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
+            records.push(Record::Store(StoreRecord::Commitment(announcement)));
         }
     }
     if !records.is_empty() {

@@ -69,11 +69,11 @@ mod tests {
     fn control_frames_overtake_bulk_frames() {
         let [first, second] = [1, 2].map(|len| Message::Padding { len });
         let (mut queue, mut stream) = (SendQueue::default(), Vec::new());
-        for message in [&first, &Message::Subscribe, &second] {
+        for message in [&first, &Message::PaddingRequest(1), &second] {
             queue.push_message(message);
         }
         queue.drain_frames(1, |bytes| stream.extend_from_slice(bytes));
-        queue.push_message(&Message::Unsubscribe);
+        queue.push_message(&Message::PaddingRequest(2));
         queue.drain_frames(1, |bytes| stream.extend_from_slice(bytes));
         assert_eq!(queue.get_len(), 0);
 
@@ -81,6 +81,6 @@ mod tests {
         let frames = std::iter::from_fn(|| reader.read_frame(&mut input));
         let messages: Vec<_> =
             frames.map(|frame| decode_message(frame.unwrap()).unwrap()).collect();
-        assert_eq!(messages, [Message::Subscribe, first, Message::Unsubscribe, second]);
+        assert_eq!(messages, [Message::PaddingRequest(1), first, Message::PaddingRequest(2), second]);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::Rng;
 use witness_adversary::TamperScheme;
 use witness_commitment::{CHUNK_LEN, Commitment, CommitmentId};
-use witness_protocol::{Event, Record, StoredState};
+use witness_protocol::{Event, Record, StoreRecord, StoredState};
 use witness_scenario::{Effect, Fault};
 
 use super::{Context, Host, RelayEvent};
@@ -180,7 +180,7 @@ impl Host {
         let written: Vec<_> =
             relay.writes.records.drain(..relay.writes.in_progress_count).collect();
         for record in written {
-            if let Record::Commitment(announcement) = &record {
+            if let Record::Store(StoreRecord::Commitment(announcement)) = &record {
                 self.recorder.add_commitment(announcement.commitment);
                 let id = announcement.commitment.compute_id();
                 relay.handle_event(now, Event::CommitmentPersisted(id));

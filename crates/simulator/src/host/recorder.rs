@@ -93,7 +93,7 @@ impl Recorder {
     pub(super) fn record_start(&mut self, now: Nanos, stored: &StoredState) {
         self.record_event(now, Event::ProcessStarted);
         (self.served, self.peer_samples, self.sampled_total) = Default::default();
-        stored.commitments.values().for_each(|it| self.add_commitment(it.commitment));
+        stored.store.commitments.values().for_each(|it| self.add_commitment(it.commitment));
     }
 
     /// Notes a commitment that is on disk, which the node may therefore serve.
@@ -192,9 +192,9 @@ impl Host {
         self.recorder.retired_counters.iter().copied().chain(current)
     }
 
-    pub fn list_connected_peers(&self, context: &Context) -> Vec<usize> {
+    pub fn list_connected_peers(&self) -> Vec<usize> {
         let Some(relay) = &self.relay else { return Vec::new() };
-        let peers = relay.engine.get_node().list_peers(relay.get_timestamp(context.now));
+        let peers = relay.engine.get_node().list_peers();
         let peers = peers.iter().filter(|peer| peer.connected);
         peers.filter_map(|peer| self.setup.keys.find_owner(&peer.identity)).collect()
     }
@@ -239,7 +239,7 @@ impl Host {
         if std::mem::replace(&mut recorder.sampled_total, total) == total {
             return;
         }
-        for info in node.list_peers(relay.get_timestamp(now)) {
+        for info in node.list_peers() {
             let Some(peer) = self.setup.keys.find_owner(&info.identity) else { continue };
             let penalty_count = info.penalty_count;
             let byte_count = info.invalid_bytes_received + info.useless_bytes_received;

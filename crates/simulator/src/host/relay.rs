@@ -5,7 +5,7 @@ use std::sync::Arc;
 use witness_adversary::{FaultConfig, FaultyEngine};
 use witness_checker::{Event as HistoryEvent, ProbeTask};
 use witness_commitment::{CHUNK_LEN, SecretKey};
-use witness_protocol::wire::get_frame_len;
+use witness_protocol::wire::{Progress, get_frame_len};
 use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Timestamp};
 
 use super::disk::WriteQueue;
@@ -225,7 +225,7 @@ impl Host {
         let to_id = |socket: SocketId| ConnectionId(socket.0);
         let event = match notification {
             Notification::Message(socket, message) => {
-                if let Message::Chunk { id, chunk, .. } = &*message {
+                if let Message::Chunk { progress: Progress { id, .. }, chunk, .. } = &*message {
                     self.recorder.record_upload(now, id, chunk, || self.stack.find_peer(socket));
                 }
                 Event::Message { connection: to_id(socket), message: Arc::unwrap_or_clone(message) }
@@ -328,7 +328,7 @@ impl Host {
         let message = if self.is_adversary {
             self.interner.intern_message(message)
         } else {
-            if let Message::Chunk { id, chunk, .. } = &message {
+            if let Message::Chunk { progress: Progress { id, .. }, chunk, .. } = &message {
                 self.recorder.count_served_chunk(context.now, id, chunk);
             }
             Arc::new(message)

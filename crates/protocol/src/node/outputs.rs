@@ -1,0 +1,157 @@
+//! Where each output of each component goes.
+
+use witness_commitment::CommitmentId;
+use witness_commitment_store::{BodyState, Output as StoreOutput};
+use witness_peers::Output as PeersOutput;
+use witness_primitives::PeerKey;
+use witness_strategy::Shortfall;
+use witness_transfer::Output as TransferOutput;
+
+use crate::*;
+
+/// Beyond it, the lowest block's state is forgotten, and may be reported once more.
+const REPORTED_STATES_MAX: usize = 4096;
+
+impl<S: ChunkScheme> Node<S> {
+    pub(super) fn route_outputs(&mut self, now: Timestamp) {
+        // Frames for a peer are routed while its key is still valid.
+        self.route_store_outputs(now, None);
+        self.route_transfer_outputs(now);
+        self.route_peer_outputs(now);
+    }
+
+    pub(super) fn route_peer_outputs(&mut self, now: Timestamp) {
+        while let Some(output) = self.peers.poll_output() {
+            match output {
+                PeersOutput::Dial { identity, address } => self.actions.push_back(Action::Dial { identity, address }),
+                PeersOutput::Close { connection, reason } => self.actions.push_back(Action::Close { connection, reason }),
+                PeersOutput::PauseReads { connection, until } => self.actions.push_back(Action::PauseReads { connection, until }),
+                PeersOutput::Persist(rosters) => self.actions.push_back(Action::Persist(Record::Rosters(rosters))),
+                PeersOutput::TargetUnreachable(identity) => self.topology.report_shortfall(now, Shortfall::Peer(identity)),
+                PeersOutput::RosterChanged => self.apply_rosters(now),
+                PeersOutput::Removed(peer) => {
+                    self.store.remove_peer(peer);
+                    self.transfers.remove_peer(now, peer);
+                    self.topology.remove_peer(peer);
+                }
+            }
+            self.route_store_outputs(now, None);
+        }
+    }
+
+    /// `announced_id` is a commitment that its transfer has announced already.
+    pub(super) fn route_store_outputs(&mut self, now: Timestamp, announced_id: Option<CommitmentId>) {
+        while let Some(output) = self.store.poll_output() {
+            match output {
+                StoreOutput::Send(peer, message) => self.send_message(peer, message.into()),
+                StoreOutput::Persist(record) => self.actions.push_back(Action::Persist(Record::Store(record))),
+                StoreOutput::Reserved { id, announcement, source, should_forward } => {
+                    let announced_by = source.map(|peer| self.peers.get_identity(peer));
+                    self.timelines.start_timeline(now, id, &announcement.commitment, announced_by);
+                    self.store.set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
+                    self.transfers.add_commitment(now, id);
+                    self.transfers.fetch_if_missed(now, (&announcement.commitment).into(), &self.store);
+                    if should_forward && announced_id != Some(id) {
+                        self.transfers.forward_announcement(now, &announcement, source);
+                    }
+                }
+                StoreOutput::Accepted(servable) => {
+                    self.actions.push_back(Action::CommitmentAccepted(*servable.get_announcement()));
+                    self.timelines.record_acceptance(now, servable.get_id());
+                    self.transfers.update_priorities(now, &self.store);
+                    self.store_body(servable.get_id());
+                }
+                StoreOutput::Discarded(id) => {
+                    self.timelines.remove_timeline(&id);
+                    self.transfers.discard_body(now, id);
+                }
+                StoreOutput::Descheduled(_) | StoreOutput::Rescheduled(_) => self.transfers.update_priorities(now, &self.store),
+                StoreOutput::BlockChanged(block) => {
+                    self.report_state(block);
+                    self.actions.push_back(Action::ChunksReadable(block));
+                }
+                StoreOutput::Ready => {
+                    self.actions.push_back(Action::Ready);
+                    // Catch-up has found no commitment for these.
+                    for id in self.transfers.list_stored().into_iter().filter(|id| !self.store.contains_id(id)) {
+                        self.transfers.discard_body(now, id);
+                    }
+                }
+                StoreOutput::EvidenceRecorded(evidence) => self.actions.push_back(Action::EvidenceRecorded(evidence)),
+                StoreOutput::CommitmentOverdue => self.topology.report_shortfall(now, Shortfall::Commitment),
+            }
+        }
+    }
+
+    pub(super) fn route_transfer_outputs(&mut self, now: Timestamp) {
+        while let Some(output) = self.transfers.pop_output() {
+            match output {
+                TransferOutput::Send(peer, message) => self.send_message(peer, message),
+                TransferOutput::StoreBody { commitment, chunks } => self.actions.push_back(Action::StoreBody { commitment, chunks }),
+                TransferOutput::LoadChunk { id, index } => self.actions.push_back(Action::LoadChunk { id, index }),
+                TransferOutput::DeleteBody(id) => self.actions.push_back(Action::DeleteBody(id)),
+                TransferOutput::ChunksReadable(commitment) => self.actions.push_back(Action::ChunksReadable((&commitment).into())),
+                TransferOutput::BodyCompleted(commitment) => {
+                    let id = commitment.compute_id();
+                    self.counters.bodies_completed += 1;
+                    self.timelines.record_completion(now, &id);
+                    self.actions.push_back(Action::BodyCompleted(commitment));
+                    self.report_body(id);
+                    self.store_body(id);
+                }
+                TransferOutput::BodyEvicted => self.counters.bodies_evicted += 1,
+                TransferOutput::BodyChanged(id) => self.report_body(id),
+                TransferOutput::PeerOverdue(peer, id) => {
+                    let identity = self.peers.get_identity(peer);
+                    self.counters.requests_expired += 1;
+                    self.timelines.record_stall(now, &id, identity);
+                    self.topology.report_shortfall(now, Shortfall::Peer(identity));
+                }
+                TransferOutput::DownloadStalled(commitment) => {
+                    let shortfall = Shortfall::Witness { producer: commitment.producer, height: commitment.height };
+                    self.topology.report_shortfall(now, shortfall);
+                }
+            }
+        }
+    }
+
+    pub(super) fn send_message(&mut self, peer: PeerKey, message: Message<S::Raw>) {
+        match &message {
+            Message::Chunk { progress, chunk, .. } => {
+                let announcement = self.store.find_announcement(&progress.id);
+                let len = announcement.and_then(|it| it.commitment.get_chunk_len(S::get_index(chunk))).unwrap_or(0) as u64;
+                self.counters.chunk_bytes_sent += len;
+                self.peers.record_sent_chunk(peer, len);
+            }
+            Message::Padding { len } => self.counters.padding_bytes_sent += u64::from(*len),
+            Message::Request(request) => self.counters.chunks_requested += request.indexes.len() as u64,
+            _ => {}
+        }
+        self.counters.control_messages_sent += u64::from(!message.is_bulk());
+        self.actions.push_back(Action::Send { connection: self.peers.get_connection(peer), message });
+    }
+
+    fn store_body(&mut self, id: CommitmentId) {
+        if self.topology.is_holder(id.height) {
+            self.transfers.store_body(&id, &self.store);
+        }
+    }
+
+    fn report_body(&mut self, id: CommitmentId) {
+        self.store.set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
+        if let Some(announcement) = self.store.find_announcement(&id) {
+            self.report_state((&announcement.commitment).into());
+        }
+    }
+
+    /// Emits `StateChanged` if the state of `block` differs from the last one reported.
+    fn report_state(&mut self, block: BlockId) {
+        let state = self.get_state(block);
+        if self.reported_states.insert(block, state) != Some(state) {
+            self.actions.push_back(Action::StateChanged { block, state });
+        }
+        if self.reported_states.len() > REPORTED_STATES_MAX {
+            self.reported_states.pop_first();
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The calls of the validator API, each passed to the component that owns it.
+
+use std::sync::Arc;
+
+use witness_commitment::VerifiedAnnouncement;
+use witness_commitment_store::BodyState;
+use witness_peers::PeerSummary;
+
+use crate::*;
+
+impl<S: ChunkScheme> Node<S> {
+    /// Merges `update` into the schedule. Returns the turns that stay in force against it.
+    pub fn update_schedule(&mut self, now: Timestamp, update: &ScheduleUpdate) -> Result<Vec<VersionedTurn>, ScheduleError> {
+        let result = self.store.update_schedule(now, update);
+        self.topology.set_producer(now, self.is_producing_soon(now));
+        self.route_outputs(now);
+        result
+    }
+
+    /// Applies a roster. A lower version is ignored.
+    pub fn update_roster(&mut self, now: Timestamp, roster: Arc<Roster>) -> Result<(), RosterError> {
+        let result = self.peers.update_roster(roster);
+        self.route_outputs(now);
+        result
+    }
+
+    pub fn add_header(&mut self, now: Timestamp, header: Header) {
+        self.store.add_header(now, header);
+        self.peers.set_height(now, header.height);
+        self.timelines.record_header(now, header);
+        self.transfers.fetch_if_missed(now, BlockId { height: header.height, block_hash: header.block_hash }, &self.store);
+        self.transfers.update_priorities(now, &self.store);
+        self.route_outputs(now);
+    }
+
+    /// A lower height is ignored.
+    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
+        self.store.set_finalized_height(now, height);
+        self.peers.set_height(now, height);
+        self.route_outputs(now);
+    }
+
+    /// Chooses one side of an equivocation, where this node has accepted neither.
+    pub fn pin_commitment(&mut self, now: Timestamp, block: BlockId, pin: Pin) -> Result<(), PinError> {
+        self.store.pin_commitment(now, block, pin)?;
+        self.demand_witness(now, block);
+        Ok(())
+    }
+
+    /// Records the result of executing a witness. A later verdict replaces an earlier one.
+    pub fn submit_verdict(&mut self, now: Timestamp, block: BlockId, verdict: Verdict) -> Result<(), VerdictError> {
+        let result = self.store.submit_verdict(block, verdict);
+        self.route_outputs(now);
+        result
+    }
+
+    /// Returns who must sign `block`, and what it has signed. Call it before the upload and again
+    /// before signing.
+    pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
+        self.store.check_publish(block)
+    }
+
+    /// Tells the node that a client is reading `block`, so that a missing body is fetched. Call it
+    /// at the start of each read, and every few seconds while waiting.
+    pub fn demand_witness(&mut self, now: Timestamp, block: BlockId) {
+        self.transfers.demand_witness(now, block, &self.store);
+        self.route_outputs(now);
+    }
+
+    /// Returns up to `count_max` consecutive chunks, also during the download.
+    pub fn read_chunks(&self, block: BlockId, first_index: u32, count_max: usize) -> ReadResult<S::Verified> {
+        if let Some(deliverable) = self.store.get_deliverable(block) {
+            let chunks = self.transfers.read_chunks(&deliverable, first_index, count_max);
+            if !chunks.is_empty() {
+                return ReadResult::Chunks(chunks);
+            } else if self.transfers.is_stored(&deliverable.get_id()) {
+                return ReadResult::Stored;
+            }
+        }
+        ReadResult::Pending(self.get_state(block))
+    }
+
+    pub fn get_state(&self, block: BlockId) -> WitnessState {
+        let body = self.store.find_choice(block).map(|(id, _)| self.transfers.get_body_state(&id));
+        self.store.get_state(block, body.unwrap_or(BodyState::Downloading))
+    }
+
+    /// Returns the commitment of the scheduled producer, once it is accepted.
+    pub fn get_commitment(&self, block: BlockId) -> Option<VerifiedAnnouncement> {
+        self.store.get_accepted(block).map(|servable| *servable.get_announcement())
+    }
+
+    pub fn get_schedule(&self) -> &Schedule {
+        self.store.get_schedule()
+    }
+
+    /// Returns the roster with the highest version.
+    pub fn get_roster(&self) -> Option<&Arc<Roster>> {
+        self.peers.get_rosters().get_latest()
+    }
+
+    pub fn get_max_witness_len(&self, height: u64) -> u64 {
+        self.store.get_witness_limits().get_limit(height)
+    }
+
+    pub fn get_config(&self) -> &NodeConfig {
+        &self.config
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        let totals = self.peers.sum_counters();
+        Counters {
+            useless_bytes_received: totals.useless_bytes_received,
+            invalid_bytes_received: totals.invalid_bytes_received,
+            penalties: totals.penalty_count,
+            bans: totals.ban_count,
+            ..self.counters
+        }
+    }
+
+    /// Returns the number of actions that past events have caused and that are not yet polled.
+    pub fn count_queued_actions(&self) -> usize {
+        self.actions.len()
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            waiting_for: self.store.get_waiting_for(),
+            finalized_height: self.store.get_finalized_height(),
+            header_height: self.store.get_header_height(),
+            tip_height: self.store.get_header_height().or(self.witness_height).max(self.store.get_finalized_height()),
+            schedule_last_height: self.get_schedule().get_last_height(),
+            roster_version: self.get_roster().map(|roster| roster.version),
+            connected_peer_count: self.peers.count_connections(),
+            commitment_count: self.store.count_commitments(),
+            memory_cache_bytes: self.transfers.get_memory_bytes(),
+            uplink_estimate_mbit: self.transfers.get_uplink_mbit(),
+        }
+    }
+
+    /// Lists every identity that is connected, is being dialed, or was connected before.
+    pub fn list_peers(&self) -> Vec<PeerInfo> {
+        let describe = |PeerSummary { identity, peer, role, counters, .. }| {
+            let hello = peer.map(|peer| self.topology.get_hello(peer));
+            PeerInfo {
+                identity,
+                connected: peer.is_some(),
+                role,
+                penalty_count: counters.penalty_count,
+                ban_count: counters.ban_count,
+                rtt_us: peer.and_then(|peer| self.transfers.get_rtt_us(peer)),
+                release: hello.map(|hello| hello.release.clone()),
+                extensions: hello.iter().flat_map(|it| it.extensions.list_names()).map(String::from).collect(),
+                demoted: peer.is_some_and(|peer| self.transfers.is_overdue(peer)),
+                chunk_bytes_received: counters.useful_bytes_received + counters.wasted_bytes_received,
+                chunk_bytes_sent: counters.chunk_bytes_sent,
+                invalid_bytes_received: counters.invalid_bytes_received,
+                useless_bytes_received: counters.useless_bytes_received,
+                address: None,
+                dial_error: None,
+            }
+        };
+        self.peers.list_peers().into_iter().map(describe).collect()
+    }
+
+    pub fn list_evidence(&self, after_id: u64, count_max: usize) -> Vec<Evidence> {
+        self.store.list_evidence(after_id, count_max)
+    }
+
+    pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {
+        self.timelines.list_timelines(height)
+    }
+}

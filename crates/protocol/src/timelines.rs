@@ -1,0 +1,105 @@
+//! When each step of the recent witnesses happened. Nothing here feeds a decision.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use witness_commitment::{Commitment, CommitmentId, PublicKey};
+
+use crate::{ChunkSource, Header, Stall, Timeline, Timestamp};
+
+/// Beyond it, the oldest timeline of the signer with the most is removed.
+const TIMELINES_MAX: usize = 512;
+const STALLS_MAX: usize = 32;
+
+#[derive(Debug, Default)]
+pub(crate) struct Timelines {
+    timelines: BTreeMap<CommitmentId, Timeline>,
+    /// The latest headers with their arrival times, for commitments that come after them.
+    headers: VecDeque<(Header, Timestamp)>,
+}
+
+impl Timelines {
+    pub fn start_timeline(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment, announced_by: Option<PublicKey>) {
+        if self.timelines.len() >= TIMELINES_MAX {
+            let mut by_signer = BTreeMap::<_, Vec<_>>::new();
+            for (id, timeline) in &self.timelines {
+                by_signer.entry(timeline.producer).or_default().push((timeline.announced_at, *id));
+            }
+            let oldest = by_signer.into_values().max_by_key(Vec::len).and_then(|ids| ids.into_iter().min());
+            oldest.map(|(_, id)| self.timelines.remove(&id));
+        }
+        let Commitment { height, block_hash, producer, witness_len, .. } = *commitment;
+        let header = self.headers.iter().find(|(it, _)| (it.height, it.block_hash) == (height, block_hash));
+        let timeline = Timeline {
+            height,
+            block_hash,
+            producer,
+            witness_len,
+            announced_at: now,
+            announced_by,
+            header_at: header.map(|(_, added_at)| *added_at),
+            persisted_at: None,
+            first_chunk_at: None,
+            completed_at: None,
+            sources: Vec::new(),
+            stalls: Vec::new(),
+        };
+        self.timelines.insert(id, timeline);
+    }
+
+    pub fn remove_timeline(&mut self, id: &CommitmentId) {
+        self.timelines.remove(id);
+    }
+
+    pub fn record_header(&mut self, now: Timestamp, header: Header) {
+        for (_, timeline) in self.timelines.range_mut(get_id_range(header.height)) {
+            if timeline.block_hash == header.block_hash {
+                timeline.header_at.get_or_insert(now);
+            }
+        }
+        self.headers.push_back((header, now));
+        self.headers.drain(..self.headers.len().saturating_sub(TIMELINES_MAX));
+    }
+
+    pub fn record_acceptance(&mut self, now: Timestamp, id: CommitmentId) {
+        self.timelines.entry(id).and_modify(|timeline| timeline.persisted_at = Some(now));
+    }
+
+    /// Returns a timeline only until the first completion of its witness.
+    fn find_unfinished(&mut self, id: &CommitmentId) -> Option<&mut Timeline> {
+        self.timelines.get_mut(id).filter(|timeline| timeline.completed_at.is_none())
+    }
+
+    pub fn record_chunk(&mut self, now: Timestamp, id: &CommitmentId, peer: PublicKey, byte_count: u64) {
+        let Some(timeline) = self.find_unfinished(id) else { return };
+        timeline.first_chunk_at.get_or_insert(now);
+        match timeline.sources.iter_mut().find(|source| source.peer == peer) {
+            Some(source) => source.byte_count += byte_count,
+            None => timeline.sources.push(ChunkSource { peer, byte_count }),
+        }
+        end_stalls(now, timeline.stalls.iter_mut().filter(|stall| stall.peer == peer));
+    }
+
+    pub fn record_stall(&mut self, now: Timestamp, id: &CommitmentId, peer: PublicKey) {
+        if let Some(timeline) = self.find_unfinished(id).filter(|it| it.stalls.len() < STALLS_MAX) {
+            timeline.stalls.push(Stall { peer, started_at: now, duration_us: 0 });
+        }
+    }
+
+    pub fn record_completion(&mut self, now: Timestamp, id: &CommitmentId) {
+        let Some(timeline) = self.find_unfinished(id) else { return };
+        timeline.completed_at = Some(now);
+        end_stalls(now, timeline.stalls.iter_mut());
+    }
+
+    pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {
+        self.timelines.range(get_id_range(height)).map(|(_, timeline)| timeline.clone()).collect()
+    }
+}
+
+fn end_stalls<'a>(now: Timestamp, stalls: impl Iterator<Item = &'a mut Stall>) {
+    stalls.filter(|stall| stall.duration_us == 0).for_each(|stall| stall.duration_us = now - stall.started_at);
+}
+
+fn get_id_range(height: u64) -> std::ops::RangeInclusive<CommitmentId> {
+    CommitmentId { height, digest: [0; 24] }..=CommitmentId { height, digest: [u8::MAX; 24] }
+}

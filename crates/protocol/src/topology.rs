@@ -1,0 +1,144 @@
+//! Runs the strategy, and applies its plan to the dialer and to the links.
+
+use std::collections::BTreeSet;
+
+use witness_commitment::PublicKey;
+use witness_peers::{PeerRole, Peers};
+use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp};
+use witness_strategy::{LinkView, Mesh, Shortfall, Strategy, Swarm, View};
+use witness_transfer::{LinkPolicy, TransferConfig, Transfers};
+use witness_wire::{ChunkScheme, Extensions, Hello, LinkUse};
+
+use crate::NodeConfig;
+
+/// Changes of connections within this time are planned together.
+const PLAN_DELAY_US: u64 = 2 * MILLISECOND_US;
+/// Bounds what a peer's `release` adds to listings.
+const RELEASE_CHARS_MAX: usize = 64;
+
+/// What the two ends of one connection have told each other about it.
+#[derive(Debug, Default)]
+struct Session {
+    hello: Hello,
+    policy: Option<LinkPolicy>,
+    local_use: Option<LinkUse>,
+    remote_use: LinkUse,
+}
+
+pub(crate) struct Topology {
+    strategy: Box<dyn Strategy>,
+    sessions: PeerMap<Session>,
+    targets: BTreeSet<PublicKey>,
+    /// This node's own producer signs soon.
+    is_producer: bool,
+    /// When the plan must be renewed. A change brings it forward.
+    next_plan_at: Timestamp,
+}
+
+impl Topology {
+    pub fn new() -> Self {
+        Self { strategy: Box::new(Mesh), sessions: PeerMap::new(), targets: BTreeSet::new(), is_producer: false, next_plan_at: 0 }
+    }
+
+    /// Chooses the strategy for the present rosters, and returns what they say about the link.
+    pub fn apply_rosters(&mut self, now: Timestamp, config: &NodeConfig, peers: &Peers) -> TransferConfig {
+        let rosters = peers.get_rosters();
+        let mut candidates = rosters.get_active().into_iter().chain(rosters.iter_rosters().rev());
+        let swarm = candidates.find_map(|roster| Swarm::new(now, roster, &config.identity, &config.seed));
+        self.strategy = swarm.map_or(Box::new(Mesh), |swarm| Box::new(swarm) as Box<dyn Strategy>);
+        self.next_plan_at = now;
+        let deadline_ms = rosters.get_active().and_then(|roster| roster.deadline_ms).unwrap_or(config.deadline_ms);
+        TransferConfig {
+            deadline_us: u64::from(deadline_ms) * MILLISECOND_US,
+            uplink_mbit: config.uplink_mbit.or(rosters.find_node(&config.identity).map(|node| node.uplink_mbit)),
+            scatter_mbit: self.strategy.get_typical_mbit(),
+        }
+    }
+
+    pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, is_outbound: bool) {
+        let remote_use = LinkUse { is_origin: false, is_neighbor: !is_outbound };
+        self.sessions.insert(peer, Session { remote_use, ..Session::default() });
+        self.next_plan_at = self.next_plan_at.min(now + PLAN_DELAY_US);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.sessions.remove(peer);
+    }
+
+    /// Returns the extensions that both ends support.
+    pub fn receive_hello(&mut self, peer: PeerKey, hello: &Hello, own_extensions: Extensions) -> Extensions {
+        let extensions = hello.extensions.intersect(own_extensions);
+        self.sessions[peer].hello = Hello { extensions, release: hello.release.chars().take(RELEASE_CHARS_MAX).collect() };
+        extensions
+    }
+
+    pub fn get_hello(&self, peer: PeerKey) -> &Hello {
+        &self.sessions[peer].hello
+    }
+
+    pub fn receive_link_use(&mut self, now: Timestamp, peer: PeerKey, remote_use: LinkUse) {
+        if std::mem::replace(&mut self.sessions[peer].remote_use, remote_use) != remote_use {
+            self.next_plan_at = self.next_plan_at.min(now + PLAN_DELAY_US);
+        }
+    }
+
+    pub fn set_producer(&mut self, now: Timestamp, is_producer: bool) {
+        if std::mem::replace(&mut self.is_producer, is_producer) != is_producer {
+            self.next_plan_at = now;
+        }
+    }
+
+    pub fn report_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) {
+        if self.strategy.handle_shortfall(now, shortfall) {
+            self.next_plan_at = now;
+        }
+    }
+
+    pub fn is_holder(&self, height: u64) -> bool {
+        self.strategy.is_holder(height)
+    }
+
+    /// Counts the peers that this node dials for good.
+    pub fn count_neighbors(&self, config: &NodeConfig) -> usize {
+        let configured = config.peers.iter().map(|peer| peer.identity).filter(|identity| *identity != config.identity);
+        configured.chain(self.strategy.list_neighbors()).collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn get_plan_time(&self) -> Timestamp {
+        self.next_plan_at
+    }
+
+    /// Renews the plan. Returns the `LinkUse` frames that its changes need.
+    pub fn apply_plan<S: ChunkScheme>(&mut self, now: Timestamp, peers: &mut Peers, transfers: &mut Transfers<S>) -> Vec<(PeerKey, LinkUse)> {
+        let build_view = |(peer, session): (PeerKey, &Session)| LinkView {
+            identity: peers.get_identity(peer),
+            role: peers.get_role(peer),
+            rtt_us: transfers.get_rtt_us(peer),
+            remote_use: session.remote_use,
+        };
+        let links: Vec<_> = self.sessions.iter().map(build_view).collect();
+        let is_origin = self.is_producer || links.iter().any(|link| link.role == PeerRole::Private && link.remote_use.is_origin);
+        // An origin chooses its peers by round trips, which are measured in the meantime.
+        let is_measuring = is_origin && links.iter().any(|link| link.rtt_us.is_none());
+        self.next_plan_at = now + if is_measuring { SECOND_US / 20 } else { SECOND_US };
+        let view = View { links: &links, is_origin };
+        let targets = self.strategy.select_targets(now, view);
+        self.targets.difference(&targets).for_each(|identity| peers.remove_target(identity));
+        targets.iter().filter(|identity| !self.targets.contains(identity)).for_each(|identity| peers.add_target(now, *identity));
+        self.targets = targets;
+        let mut changes = Vec::new();
+        for ((peer, session), (policy, is_neighbor)) in self.sessions.iter_mut().zip(self.strategy.plan_links(view)) {
+            if session.policy.replace(policy) != Some(policy) {
+                transfers.set_policy(now, peer, policy);
+            }
+            let local_use = LinkUse { is_origin: is_origin && policy.is_scatter_target, is_neighbor };
+            if session.local_use.replace(local_use) != Some(local_use) {
+                changes.push((peer, local_use));
+            }
+            if !policy.is_neighbor && !policy.is_scatter_target && !session.remote_use.is_origin {
+                peers.release_connection(peer);
+            }
+        }
+        changes
+    }
+}

@@ -1,0 +1,84 @@
+//! Whom a node connects to, and what it uses each connection for.
+//!
+//! A strategy sees identities, regions and round trips. It reaches no bytes, budgets or commitments,
+//! so it can make a network slow, and never wrong.
+
+#![forbid(unsafe_code)]
+
+mod mesh;
+mod regions;
+mod swarm;
+
+use std::collections::BTreeSet;
+
+use witness_commitment::PublicKey;
+use witness_peers::PeerRole;
+use witness_primitives::Timestamp;
+use witness_transfer::{LinkPolicy, ServiceClass};
+use witness_wire::LinkUse;
+
+pub use mesh::Mesh;
+pub use swarm::Swarm;
+
+/// One open connection.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkView {
+    pub identity: PublicKey,
+    pub role: PeerRole,
+    pub rtt_us: Option<u64>,
+    /// What the other end has said that it uses the connection for.
+    pub remote_use: LinkUse,
+}
+
+/// What a strategy may read.
+#[derive(Clone, Copy, Debug)]
+pub struct View<'a> {
+    pub links: &'a [LinkView],
+    /// This node expects to scatter witnesses soon.
+    pub is_origin: bool,
+}
+
+/// Something that the present connections do not achieve.
+#[derive(Clone, Copy, Debug)]
+pub enum Shortfall {
+    /// A dial of this node failed, or it let a request become overdue.
+    Peer(PublicKey),
+    /// No peer supplies the witness of this signer at this height.
+    Witness { producer: PublicKey, height: u64 },
+    /// No peer knows the commitment that a header names.
+    Commitment,
+}
+
+pub trait Strategy: Send {
+    /// Returns the roster nodes that this node dials for good.
+    fn list_neighbors(&self) -> Vec<PublicKey>;
+
+    /// Returns the roster nodes that this node keeps a connection to at present.
+    fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey>;
+
+    /// Returns, for each of `view.links`, its policy and whether this node needs it as a neighbor.
+    fn plan_links(&self, view: View) -> Vec<(LinkPolicy, bool)>;
+
+    /// Returns true if the targets have changed.
+    fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool;
+
+    /// Returns true if this node is one of those that keep the witnesses of `height` on disk.
+    fn is_holder(&self, height: u64) -> bool;
+
+    /// Returns the link rate of a typical node, if that is known.
+    fn get_typical_mbit(&self) -> Option<u32>;
+}
+
+/// Returns the policy of a private peer or an observer, which no strategy plans for. It gets no
+/// pushes, because its other sentries would send the same chunks.
+fn plan_client_link(link: &LinkView) -> Option<LinkPolicy> {
+    let policy = LinkPolicy { is_neighbor: true, ..LinkPolicy::default() };
+    match link.role {
+        PeerRole::Private => {
+            let downlink_share = if link.remote_use.is_origin { 1.0 } else { 0.0 };
+            Some(LinkPolicy { service_class: ServiceClass::Preferred, downlink_share, ..policy })
+        }
+        PeerRole::Observer => Some(LinkPolicy { service_class: ServiceClass::Spare, is_fallback: true, ..policy }),
+        PeerRole::Configured | PeerRole::Roster => None,
+    }
+}

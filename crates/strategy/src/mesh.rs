@@ -1,0 +1,52 @@
+//! The strategy of a node that only has its configured peers: a fixed mesh, or a private node.
+
+use std::collections::BTreeSet;
+
+use witness_commitment::PublicKey;
+use witness_primitives::Timestamp;
+use witness_transfer::LinkPolicy;
+
+use crate::{Shortfall, Strategy, View, plan_client_link};
+
+#[derive(Debug)]
+pub struct Mesh;
+
+impl Strategy for Mesh {
+    fn list_neighbors(&self) -> Vec<PublicKey> {
+        Vec::new()
+    }
+
+    fn select_targets(&mut self, _: Timestamp, _: View) -> BTreeSet<PublicKey> {
+        BTreeSet::new()
+    }
+
+    fn plan_links(&self, view: View) -> Vec<(LinkPolicy, bool)> {
+        let peer_count = view.links.iter().filter(|link| plan_client_link(link).is_none()).count();
+        let policy = LinkPolicy {
+            is_neighbor: true,
+            is_scatter_target: true,
+            is_push_target: true,
+            // Only about half of the peers are ahead of this node.
+            downlink_share: (witness_transfer::tune!("MSHARE", 2) / peer_count as f64).min(1.0),
+            ..LinkPolicy::default()
+        };
+        let plan_link = |link| match plan_client_link(link) {
+            // A producer whose peers are all private has nobody else to scatter to.
+            Some(client) => LinkPolicy { is_scatter_target: peer_count == 0, ..client },
+            None => policy,
+        };
+        view.links.iter().map(|link| (plan_link(link), true)).collect()
+    }
+
+    fn handle_shortfall(&mut self, _: Timestamp, _: Shortfall) -> bool {
+        false
+    }
+
+    fn is_holder(&self, _: u64) -> bool {
+        true
+    }
+
+    fn get_typical_mbit(&self) -> Option<u32> {
+        None
+    }
+}

@@ -1,0 +1,216 @@
+//! The strategy of a roster node: random neighbors in every region, and a sample while it is an origin.
+//!
+//! An origin scatters to its sample. Each chunk is pushed once, to the recipient's neighbors in other
+//! regions, and spreads within each region by requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use witness_commitment::PublicKey;
+use witness_peers::{PeerRole, Roster};
+use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
+use witness_transfer::{LinkPolicy, tune};
+
+use crate::regions::Regions;
+use crate::{Shortfall, Strategy, View, plan_client_link};
+
+/// The sample is twice the part of the roster that may be faulty, so it needs no secrecy.
+const SAMPLE_PERCENT: usize = 40;
+const SAMPLE_NODES_MAX: usize = 1024;
+/// A sample is chosen when the round trip to every region is known, or after this time.
+const MEASUREMENT_US: u64 = SECOND_US;
+/// Neighbors that are added for failing ones. The oldest gives way.
+const EXTRA_NEIGHBORS_MAX: usize = 32;
+const EXTRA_NEIGHBOR_LIFETIME_US: u64 = 60 * SECOND_US;
+
+#[derive(Debug)]
+pub struct Swarm {
+    regions: Regions,
+    started_at: Timestamp,
+    /// The neighbors that this node dials for good.
+    neighbors: BTreeSet<PublicKey>,
+    /// When each extra neighbor was added.
+    extra_neighbors: BTreeMap<PublicKey, Timestamp>,
+    /// When each failing peer got its replacement.
+    replaced_peers: BTreeMap<PublicKey, Timestamp>,
+    extra_budget: TokenBucket<{ 2 * EXTRA_NEIGHBORS_MAX as u64 }, 2>,
+    /// For each region, how many of its candidates have been tried.
+    cursors: Vec<usize>,
+    sample: BTreeSet<PublicKey>,
+}
+
+impl Swarm {
+    /// Returns `None` unless `roster` lists `identity`.
+    pub fn new(now: Timestamp, roster: &Arc<Roster>, identity: &PublicKey, seed: &[u8; 32]) -> Option<Self> {
+        let regions = Regions::new(roster.clone(), roster.find_index(identity)?, seed);
+        let mut swarm = Self {
+            started_at: now,
+            neighbors: BTreeSet::new(),
+            extra_neighbors: BTreeMap::new(),
+            replaced_peers: BTreeMap::new(),
+            extra_budget: TokenBucket::default(),
+            cursors: Vec::new(),
+            sample: BTreeSet::new(),
+            regions,
+        };
+        for region in 0..swarm.regions.count_regions() {
+            // The fraction is rounded at random, so that the mean over all nodes is exact.
+            let rounding = f64::from(seed[region % seed.len()]) / 256.0;
+            let dial_count = (swarm.get_dial_count(region) + rounding) as usize;
+            swarm.neighbors.extend(swarm.regions.list_candidates(region).take(dial_count));
+            swarm.cursors.push(dial_count);
+        }
+        Some(swarm)
+    }
+
+    /// Returns how many nodes of `region` each node dials. About as many dial back. In another region,
+    /// each of those is a seed for the chunks that this node pushes.
+    fn get_dial_count(&self, region: usize) -> f64 {
+        let size = self.regions.list_candidates(region).len() as f64;
+        if region == self.regions.get_own_region() {
+            return size.min(tune!("NEAR", 12));
+        }
+        // With very many regions, a node dials into some of them only.
+        let seed_count = tune!("FAR", 2.5).min(20.0 / self.regions.count_regions() as f64);
+        (size / tune!("FARDIV", 64)).max(seed_count.min(size * tune!("FARSMALL", 0.25)))
+    }
+
+    fn is_own_neighbor(&self, identity: &PublicKey) -> bool {
+        self.neighbors.contains(identity) || self.extra_neighbors.contains_key(identity)
+    }
+
+    /// Returns the nearest nodes, or nothing while the distances are being measured.
+    fn select_sample(&self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
+        let mut rtts_us = vec![Vec::new(); self.regions.count_regions()];
+        for link in view.links {
+            if let Some((region, rtt_us)) = self.regions.find_region(&link.identity).zip(link.rtt_us) {
+                rtts_us[region].push(rtt_us);
+            }
+        }
+        let get_distance = |(region, mut rtts_us): (usize, Vec<u64>)| {
+            rtts_us.sort_unstable();
+            let median_us = rtts_us.get(rtts_us.len() / 2).copied().unwrap_or(u64::MAX);
+            (if region == self.regions.get_own_region() { 0 } else { median_us }, region)
+        };
+        let mut distances: Vec<_> = rtts_us.into_iter().enumerate().map(get_distance).collect();
+        distances.sort_unstable();
+        let sample_len = self.get_sample_len();
+        let is_known = |(distance_us, _): &&(u64, usize)| *distance_us < u64::MAX || now > self.started_at + MEASUREMENT_US;
+        let nearest = distances.iter().take_while(is_known).flat_map(|(_, region)| self.regions.list_candidates(*region));
+        Some(nearest.take(sample_len).collect()).filter(|sample: &BTreeSet<_>| sample.len() == sample_len).unwrap_or_default()
+    }
+
+    fn get_sample_len(&self) -> usize {
+        let other_count = self.regions.get_roster().nodes.len() - 1;
+        (other_count * tune!("SAMPLE", SAMPLE_PERCENT) as usize).div_ceil(100).min(SAMPLE_NODES_MAX)
+    }
+
+    fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) -> bool {
+        if self.is_own_neighbor(&identity) || !self.extra_budget.try_charge(now, 1) {
+            return false;
+        }
+        self.extra_neighbors.insert(identity, now);
+        if self.extra_neighbors.len() > EXTRA_NEIGHBORS_MAX {
+            let oldest = self.extra_neighbors.iter().min_by_key(|(_, added_at)| **added_at).map(|(identity, _)| *identity);
+            self.extra_neighbors.retain(|identity, _| Some(*identity) != oldest);
+        }
+        true
+    }
+
+    /// Adds the next candidate of `region` that `is_suitable`.
+    fn add_next_candidate(&mut self, now: Timestamp, region: usize, is_suitable: impl Fn(&Regions, &PublicKey) -> bool) -> bool {
+        let candidates = self.regions.list_candidates(region);
+        let candidate_count = candidates.len();
+        let is_new = |identity: &PublicKey| !self.is_own_neighbor(identity) && !self.replaced_peers.contains_key(identity);
+        let mut untried = candidates.enumerate().cycle().skip(self.cursors[region]).take(candidate_count);
+        let Some((position, identity)) = untried.find(|(_, it)| is_new(it) && is_suitable(&self.regions, it)) else {
+            return false;
+        };
+        drop(untried);
+        self.cursors[region] = position + 1;
+        self.add_extra_neighbor(now, identity)
+    }
+
+    fn add_candidates_everywhere(&mut self, now: Timestamp, is_suitable: impl Fn(&Regions, &PublicKey) -> bool) -> bool {
+        (0..self.regions.count_regions()).filter(|region| self.add_next_candidate(now, *region, &is_suitable)).count() > 0
+    }
+}
+
+impl Strategy for Swarm {
+    fn list_neighbors(&self) -> Vec<PublicKey> {
+        self.neighbors.iter().copied().collect()
+    }
+
+    fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
+        self.extra_neighbors.retain(|_, added_at| now < *added_at + EXTRA_NEIGHBOR_LIFETIME_US);
+        self.replaced_peers.retain(|_, replaced_at| now < *replaced_at + EXTRA_NEIGHBOR_LIFETIME_US);
+        if !view.is_origin {
+            self.sample.clear();
+        } else if self.sample.is_empty() {
+            self.sample = self.select_sample(now, view);
+        }
+        self.neighbors.iter().chain(self.extra_neighbors.keys()).chain(&self.sample).copied().collect()
+    }
+
+    fn plan_links(&self, view: View) -> Vec<(LinkPolicy, bool)> {
+        let own_region = self.regions.get_own_region();
+        // Any node may dial this one, so only as many count as an honest roster would send.
+        let mut inbound_counts = vec![0.0; self.regions.count_regions()];
+        let sample_share = (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 30), 1.0);
+        let plan_link = |link: &crate::LinkView| {
+            if let Some(policy) = plan_client_link(link) {
+                return (policy, true);
+            }
+            let region = self.regions.find_region(&link.identity).unwrap_or(own_region);
+            let is_own = link.role == PeerRole::Configured || self.is_own_neighbor(&link.identity);
+            let is_neighbor = is_own || link.remote_use.is_neighbor;
+            inbound_counts[region] += f64::from(u8::from(is_neighbor && !is_own));
+            let is_expected = is_own || (is_neighbor && inbound_counts[region] <= tune!("INB", 2) * self.get_dial_count(region) + 2.0);
+            let is_near = region == own_region && is_expected;
+            let policy = LinkPolicy {
+                is_neighbor,
+                is_scatter_target: is_expected || self.sample.contains(&link.identity),
+                is_push_target: is_expected && (region != own_region || tune!("PUSHNEAR", 0) > 0.0),
+                is_fallback: !is_near,
+                downlink_share: match is_neighbor || link.remote_use.is_origin {
+                    true if is_near => sample_share.max(1.0 / 12.0),
+                    true => sample_share,
+                    false => 0.0,
+                },
+                ..LinkPolicy::default()
+            };
+            (policy, is_own)
+        };
+        view.links.iter().map(plan_link).collect()
+    }
+
+    fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool {
+        match shortfall {
+            Shortfall::Peer(identity) => {
+                let is_only_sampled = self.sample.contains(&identity) && !self.is_own_neighbor(&identity);
+                let Some(region) = self.regions.find_region(&identity).filter(|_| !is_only_sampled) else { return false };
+                if tune!("REPLACE", 1) == 0.0 || self.replaced_peers.insert(identity, now).is_some() {
+                    return false;
+                }
+                self.extra_neighbors.remove(&identity).is_some() | self.add_next_candidate(now, region, |_, _| true)
+            }
+            Shortfall::Witness { producer, height } => {
+                let entries = self.regions.get_roster().nodes.iter().filter(|node| node.producers.contains(&producer));
+                let entries: Vec<_> = entries.map(|node| node.identity).collect();
+                self.add_candidates_everywhere(now, |_, identity| entries.contains(identity))
+                    | self.add_candidates_everywhere(now, |regions, identity| regions.is_holder(Some(identity), height))
+            }
+            Shortfall::Commitment => self.add_candidates_everywhere(now, |_, _| true),
+        }
+    }
+
+    fn is_holder(&self, height: u64) -> bool {
+        self.regions.is_holder(None, height)
+    }
+
+    fn get_typical_mbit(&self) -> Option<u32> {
+        let mut rates: Vec<_> = self.regions.get_roster().nodes.iter().map(|node| node.uplink_mbit).collect();
+        let median_index = rates.len() / 2;
+        Some(*rates.select_nth_unstable(median_index).1)
+    }
+}

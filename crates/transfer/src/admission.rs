@@ -1,0 +1,106 @@
+//! Which witnesses this node downloads, and in which order among equals.
+//!
+//! It downloads a new witness that peers announce as live, one that its own clients wait for, and
+//! one for which a peer has no other source. No signer and no peer can make it download without end.
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{Commitment, CommitmentId, PublicKey};
+use witness_commitment_store::BlockId;
+use witness_primitives::{SECOND_US, Timestamp};
+
+use crate::timing::Timing;
+
+/// A client repeats its demand within this time while it waits.
+const DEMAND_US: u64 = 5 * SECOND_US;
+/// Bounds each of the sets below. The highest demand and the lowest commitment give way.
+const ENTRIES_MAX: usize = 1024;
+/// One signer's witnesses, or those fetched for peers, are entitled to one part in this many of the link.
+const LINK_SHARE_DIVISOR: f64 = 2.0;
+
+#[derive(Debug, Default)]
+pub(crate) struct Admission {
+    /// When each recent commitment became known. Only these can be live.
+    recent: BTreeMap<CommitmentId, Timestamp>,
+    /// Until when a client waits for each block.
+    demands: BTreeMap<BlockId, Timestamp>,
+    /// When each signer's witnesses would end at its share of the link.
+    signer_clocks: BTreeMap<PublicKey, Timestamp>,
+    /// The same for all witnesses that are fetched for peers.
+    proxy_clock: Timestamp,
+    /// When each of those was started. The pause before the next keeps searches from sustaining each other.
+    searches: BTreeMap<CommitmentId, Timestamp>,
+}
+
+fn get_share_us(commitment: &Commitment, bytes_per_us: f64) -> u64 {
+    (commitment.witness_len as f64 / bytes_per_us * LINK_SHARE_DIVISOR) as u64
+}
+
+impl Admission {
+    pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
+        self.recent.insert(id, now);
+        if self.recent.len() > ENTRIES_MAX {
+            self.recent.pop_first();
+        }
+    }
+
+    pub fn is_recent(&self, id: &CommitmentId) -> bool {
+        self.recent.contains_key(id)
+    }
+
+    pub fn add_demand(&mut self, now: Timestamp, block: BlockId) {
+        self.demands.insert(block, now + DEMAND_US);
+        if self.demands.len() > ENTRIES_MAX {
+            self.demands.pop_last();
+        }
+    }
+
+    pub fn remove_demand(&mut self, block: &BlockId) {
+        self.demands.remove(block);
+    }
+
+    pub fn is_demanded(&self, commitment: &Commitment) -> bool {
+        self.demands.contains_key(&commitment.into())
+    }
+
+    pub fn list_demands(&self) -> Vec<BlockId> {
+        self.demands.keys().copied().collect()
+    }
+
+    /// Returns the position of a live witness among those of its class. One signer's keep their
+    /// order, and a signer beyond its share goes after the others. With `is_speculative`, such a
+    /// signer's witness is refused instead.
+    pub fn admit_live(&mut self, now: Timestamp, commitment: &Commitment, is_speculative: bool, bytes_per_us: f64, timing: &Timing) -> Option<Timestamp> {
+        let clock = self.signer_clocks.entry(commitment.producer).or_default();
+        let order_max = now + timing.get_idle_us();
+        if is_speculative && *clock > order_max {
+            return None;
+        }
+        let order = (*clock).clamp(now, order_max);
+        *clock = order + get_share_us(commitment, bytes_per_us);
+        Some(order)
+    }
+
+    /// Returns true if the witness may be fetched for a peer.
+    pub fn admit_proxy(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment, bytes_per_us: f64, timing: &Timing) -> bool {
+        let is_admitted = self.proxy_clock <= now + timing.get_idle_us() && !self.searches.contains_key(&id);
+        if is_admitted {
+            let cost_us = get_share_us(commitment, bytes_per_us).max(timing.deadline_us / 16);
+            self.proxy_clock = self.proxy_clock.max(now) + cost_us;
+            self.searches.insert(id, now);
+        }
+        is_admitted
+    }
+
+    /// Lets a witness that was found be fetched for a peer again.
+    pub fn finish_search(&mut self, id: &CommitmentId) {
+        self.searches.remove(id);
+    }
+
+    pub fn expire_entries(&mut self, now: Timestamp, timing: &Timing) {
+        self.recent.retain(|_, known_at| now < *known_at + timing.get_idle_us());
+        self.demands.retain(|_, until| now < *until);
+        self.signer_clocks.retain(|_, clock| now < *clock);
+        self.searches.retain(|_, started_at| now < *started_at + 2 * timing.get_idle_us());
+    }
+}

@@ -1,0 +1,245 @@
+//! Who holds which chunks of one witness, and what each peer has been told.
+
+use std::collections::VecDeque;
+
+use witness_primitives::{PeerKey, PeerMap, Timestamp};
+use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
+
+use crate::link::{Link, Links};
+use crate::timing::Timing;
+
+/// More waiting offers of one peer are merged into the latest.
+const WAITING_OFFERS_MAX: usize = 8;
+
+/// What one peer has offered, and what it has been offered.
+#[derive(Debug, Default)]
+pub(crate) struct Exchange {
+    offered: ChunkSet,
+    offered_count: u32,
+    /// The offers that may be requested: those of a fallback peer only after their wait.
+    usable: ChunkSet,
+    waiting: VecDeque<(Timestamp, ChunkSummary)>,
+    told: ChunkSummary,
+    told_at: Option<Timestamp>,
+    /// What the peer was last told about this node's role as an origin.
+    told_is_origin: bool,
+    /// The peer awaits an offer even if that has no chunk that it lacks.
+    is_offer_owed: bool,
+    is_origin: bool,
+    /// The peer has rejected a request, so its next offer counts even without a new chunk.
+    has_rejected: bool,
+    /// The peer sent an invalid chunk, so nothing more of this witness is exchanged with it.
+    is_excluded: bool,
+    completed_at: Option<Timestamp>,
+}
+
+impl Exchange {
+    pub fn has_chunk(&self, index: u32) -> bool {
+        self.offered.contains(index)
+    }
+
+    pub fn get_offered_count(&self) -> u32 {
+        self.offered_count
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.completed_at.is_some()
+    }
+
+    pub fn is_excluded(&self) -> bool {
+        self.is_excluded
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Availability {
+    chunk_count: u32,
+    held: ChunkSet,
+    held_count: u32,
+    /// `held` as it is sent, built when first needed.
+    summary: Option<ChunkSummary>,
+    exchanges: PeerMap<Exchange>,
+    /// For each chunk, how many peers offer it.
+    holder_counts: Vec<u16>,
+}
+
+impl Availability {
+    pub fn new(chunk_count: u32, held_indexes: impl Iterator<Item = u32>) -> Self {
+        let mut held_count = 0;
+        let held = held_indexes.inspect(|_| held_count += 1).collect();
+        let holder_counts = vec![0; chunk_count as usize];
+        Self { chunk_count, held, held_count, summary: None, exchanges: PeerMap::new(), holder_counts }
+    }
+
+    pub fn get_chunk_count(&self) -> u32 {
+        self.chunk_count
+    }
+
+    pub fn get_missing_count(&self) -> u32 {
+        self.chunk_count - self.held_count
+    }
+
+    pub fn is_held(&self, index: u32) -> bool {
+        self.held.contains(index)
+    }
+
+    pub fn add_held(&mut self, index: u32) {
+        self.held_count += u32::from(self.held.insert(index));
+        self.summary = None;
+    }
+
+    pub fn get_holder_count(&self, index: u32) -> u16 {
+        self.holder_counts[index as usize]
+    }
+
+    pub fn find_exchange(&self, peer: PeerKey) -> Option<&Exchange> {
+        self.exchanges.get(peer)
+    }
+
+    pub fn list_exchanges(&self) -> impl Iterator<Item = (PeerKey, &Exchange)> {
+        self.exchanges.iter()
+    }
+
+    /// Starts an exchange with `peer`. Returns false if it has one.
+    pub fn add_peer(&mut self, peer: PeerKey) -> bool {
+        let is_new = !self.exchanges.contains_key(peer);
+        if is_new {
+            self.exchanges.insert(peer, Exchange::default());
+        }
+        is_new
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        let Some(exchange) = self.exchanges.remove(peer) else { return };
+        for (index, holder_count) in (0..).zip(&mut self.holder_counts) {
+            *holder_count -= u16::from(exchange.offered.contains(index));
+        }
+    }
+
+    /// Forgets the offers of `peer`, and ignores its later ones.
+    pub fn exclude_peer(&mut self, peer: PeerKey) {
+        self.remove_peer(peer);
+        self.exchanges.insert(peer, Exchange { is_excluded: true, ..Exchange::default() });
+    }
+
+    /// Makes the next offer to `peer` due, also if the peer lacks none of its chunks.
+    pub fn owe_offer(&mut self, peer: PeerKey) {
+        self.exchanges.get_mut(peer).into_iter().for_each(|exchange| exchange.is_offer_owed = true);
+    }
+
+    /// Assumes that `peer` has ignored all earlier offers.
+    pub fn repeat_offers(&mut self, peer: PeerKey) {
+        self.exchanges.get_mut(peer).into_iter().for_each(|exchange| exchange.told = ChunkSummary::default());
+    }
+
+    /// Takes the offers of `progress`, which count from `usable_at`. Returns true if any was new.
+    pub fn add_offers(&mut self, peer: PeerKey, progress: &Progress, offered_at: Timestamp, usable_at: Timestamp) -> bool {
+        self.add_peer(peer);
+        let exchange = &mut self.exchanges[peer];
+        if exchange.is_excluded {
+            return false;
+        }
+        exchange.is_origin = progress.is_origin;
+        let previous_count = exchange.offered_count;
+        for (word_index, word) in progress.chunks.list_words(self.chunk_count) {
+            let added_bits = exchange.offered.insert_word(word_index, word);
+            exchange.offered_count += added_bits.count_ones();
+            iterate_word(word_index, added_bits).for_each(|index| self.holder_counts[index as usize] += 1);
+        }
+        if exchange.offered_count == self.chunk_count {
+            exchange.completed_at.get_or_insert(offered_at);
+        }
+        let is_new = exchange.offered_count > previous_count;
+        if (is_new || std::mem::take(&mut exchange.has_rejected)) && self.held_count < self.chunk_count {
+            let is_full = exchange.waiting.len() == WAITING_OFFERS_MAX;
+            let merged_at = exchange.waiting.pop_back_if(|_| is_full).map(|(usable_at, _)| usable_at);
+            exchange.waiting.push_back((merged_at.unwrap_or(usable_at), progress.chunks.clone()));
+        }
+        is_new
+    }
+
+    /// Stops requesting `index` from `peer`, which has rejected it.
+    pub fn remove_offer(&mut self, peer: PeerKey, index: u32) {
+        if let Some(exchange) = self.exchanges.get_mut(peer) {
+            exchange.has_rejected |= exchange.usable.remove(index);
+        }
+    }
+
+    /// Makes the offers usable whose wait has ended.
+    pub fn release_offers(&mut self, now: Timestamp) {
+        for exchange in self.exchanges.values_mut() {
+            while let Some((_, chunks)) = exchange.waiting.pop_front_if(|(usable_at, _)| *usable_at <= now) {
+                for (word_index, word) in chunks.list_words(self.chunk_count) {
+                    exchange.usable.insert_word(word_index, word);
+                }
+            }
+        }
+    }
+
+    /// Iterates over the missing chunks that can be requested from `exchange`, other than `excluded`.
+    /// An origin is not asked, because each chunk that it scatters reaches more nodes than a reply.
+    pub fn list_obtainable(&self, exchange: &Exchange, excluded: &ChunkSet, first_word: usize) -> impl Iterator<Item = u32> {
+        let word_count = if exchange.is_origin { 0 } else { self.chunk_count.div_ceil(64) as usize };
+        (first_word.min(word_count)..word_count).chain(0..first_word.min(word_count)).flat_map(move |word_index| {
+            let unneeded_bits = self.held.get_word(word_index) | excluded.get_word(word_index);
+            iterate_word(word_index, exchange.usable.get_word(word_index) & !unneeded_bits)
+        })
+    }
+
+    pub fn has_obtainable_chunk(&self) -> bool {
+        let excluded = ChunkSet::default();
+        self.exchanges.values().any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
+    }
+
+    /// Returns the time by which most peers that offer anything had every chunk.
+    pub fn get_majority_completion(&self) -> Option<Timestamp> {
+        let active = self.exchanges.values().filter(|exchange| exchange.offered_count > 0);
+        let mut times: Vec<_> = active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).copied().filter(|time| *time < Timestamp::MAX)
+    }
+
+    /// Returns the peers to which an offer is due: they lack a new chunk, or scatter and need the
+    /// report. `is_origin` says whether this node scatters to the peer of a link.
+    pub fn list_offers_due(&self, now: Timestamp, links: &Links, timing: &Timing, is_origin: impl Fn(&Link) -> bool) -> Vec<PeerKey> {
+        let is_due = |&(peer, exchange): &(PeerKey, &Exchange)| {
+            let link = &links[peer];
+            let interval_us = Self::get_offer_interval_us(link, links, timing);
+            if exchange.is_excluded || exchange.told_at.is_some_and(|told_at| now < told_at + interval_us) {
+                return false;
+            }
+            let has_news = |word_index| {
+                let needless_bits = if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
+                self.held.get_word(word_index) & !exchange.told.get_word(word_index) & !needless_bits != 0
+            };
+            exchange.is_offer_owed
+                || exchange.told_is_origin != is_origin(link)
+                || (!exchange.told_is_origin && (0..self.chunk_count.div_ceil(64) as usize).any(has_news))
+        };
+        self.exchanges.iter().filter(is_due).map(|(peer, _)| peer).collect()
+    }
+
+    /// An offer to a distant peer gains less by haste. A node that waits for a core offers less often.
+    fn get_offer_interval_us(link: &Link, links: &Links, timing: &Timing) -> u64 {
+        let policy = link.get_policy();
+        let base_us = match policy.service_class {
+            crate::ServiceClass::Preferred => timing.tick_us,
+            _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * tune!("FAROFFER", 3) as u64,
+            _ => timing.offer_us,
+        };
+        base_us + (links.get_loop_delay_us() as f64 * tune!("LOOP", 2)) as u64
+    }
+
+    /// Returns the chunks to offer to `peer` now: all that are held if `is_servable`, else none.
+    pub fn take_offer(&mut self, now: Timestamp, peer: PeerKey, is_servable: bool, is_origin: bool) -> ChunkSummary {
+        let chunks = match is_servable {
+            true => self.summary.get_or_insert_with(|| self.held.summarize()).clone(),
+            false => ChunkSummary::default(),
+        };
+        if let Some(exchange) = self.exchanges.get_mut(peer) {
+            (exchange.told, exchange.told_is_origin, exchange.is_offer_owed) = (chunks.clone(), is_origin, false);
+            exchange.told_at = is_servable.then_some(now);
+        }
+        chunks
+    }
+}

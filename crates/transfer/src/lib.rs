@@ -1,0 +1,38 @@
+//! Moves the chunks of witnesses between peers. It knows no topology and decides nothing about
+//! commitments or blame: a [`LinkPolicy`] describes each connection, and the commitment store's
+//! tokens say what may be served and delivered.
+//!
+//! | Step of a chunk | Module |
+//! |---|---|
+//! | The origin gives it to one peer | `scatter` |
+//! | That peer pushes it once; requests are answered | `send_queue`, in the order of `uplink` |
+//! | Every holder offers it | `availability` |
+//! | Every other node requests it | `scheduler`, in the rounds of `download` |
+//! | It is verified and kept | `receive`, `bodies` |
+//!
+//! `admission`, `lifecycle` and `table` decide which witnesses are transferred and in which order.
+
+#![forbid(unsafe_code)]
+
+#[macro_use]
+mod tune;
+mod admission;
+mod availability;
+mod bodies;
+mod download;
+mod lifecycle;
+mod link;
+mod outbox;
+mod receive;
+mod scatter;
+mod scheduler;
+mod send_queue;
+mod table;
+mod timing;
+mod transfer;
+mod transfers;
+mod uplink;
+
+pub use link::{LinkPolicy, ServiceClass};
+pub use outbox::Output;
+pub use transfers::{TransferConfig, Transfers};

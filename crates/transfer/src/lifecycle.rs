@@ -1,0 +1,152 @@
+//! Why a witness is being transferred, and so which one goes first.
+//!
+//! Among live witnesses the oldest goes first, and age alone never demotes one. A witness that has
+//! stalled, was superseded, or that the network has long finished gets what the live ones leave.
+
+use witness_commitment_store::Relevance;
+use witness_primitives::{PeerKey, Timestamp};
+
+use crate::timing::Timing;
+
+/// In descending order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    /// Live, and expected by the headers.
+    Current,
+    /// Live, but the headers say nothing about it.
+    Unconfirmed,
+    /// A client of this node waits for it.
+    Demanded,
+    Background,
+}
+
+impl Class {
+    pub fn is_live(self) -> bool {
+        self <= Self::Unconfirmed
+    }
+}
+
+/// The lower value goes first.
+pub(crate) type Priority = (Class, Timestamp);
+
+#[derive(Debug)]
+pub(crate) struct Lifecycle {
+    class: Class,
+    /// Orders the transfers of one class.
+    admitted_at: Timestamp,
+    /// Replaces `admitted_at` where no header says which signer is the current one.
+    signer_order: Timestamp,
+    /// The estimated time of publishing, while the witness is spreading through the network.
+    published_at: Option<Timestamp>,
+    /// The peer for which the transfer exists, if this node does not need it itself.
+    client: Option<PeerKey>,
+    /// The latest chunk, or the latest time at which the download was waiting for its turn.
+    progressed_at: Timestamp,
+    /// The latest frame about the witness.
+    used_at: Timestamp,
+    completed_at: Option<Timestamp>,
+    /// How often the download has been found stalled since its latest chunk.
+    stall_count: u32,
+}
+
+/// What decides the class of a transfer, besides its own history.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standing {
+    pub relevance: Relevance,
+    pub has_header: bool,
+    pub is_demanded: bool,
+    pub is_origin: bool,
+    /// Since when most peers have had the whole witness.
+    pub majority_completed_at: Option<Timestamp>,
+}
+
+impl Lifecycle {
+    pub fn new(now: Timestamp, client: Option<PeerKey>) -> Self {
+        Self { class: Class::Background, admitted_at: now, signer_order: now, published_at: None, client, progressed_at: now, used_at: now, completed_at: None, stall_count: 0 }
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        (self.class, if self.class == Class::Unconfirmed { self.signer_order } else { self.admitted_at })
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.class.is_live()
+    }
+
+    pub fn get_publish_time(&self) -> Option<Timestamp> {
+        self.published_at
+    }
+
+    pub fn get_client(&self) -> Option<PeerKey> {
+        self.client
+    }
+
+    pub fn get_use_time(&self) -> Timestamp {
+        self.used_at
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stall_count > 0
+    }
+
+    pub fn mark_spreading(&mut self, now: Timestamp, published_at: Timestamp, signer_order: Timestamp) {
+        (self.published_at, self.client) = (Some(published_at), None);
+        (self.admitted_at, self.signer_order) = (now, signer_order);
+        self.record_progress(now);
+    }
+
+    pub fn record_use(&mut self, now: Timestamp) {
+        self.used_at = now;
+    }
+
+    pub fn record_progress(&mut self, now: Timestamp) {
+        (self.progressed_at, self.stall_count) = (now, 0);
+    }
+
+    pub fn record_completion(&mut self, now: Timestamp) {
+        self.completed_at = Some(now);
+    }
+
+    /// Restarts the timer of a download that is waiting for its turn, which is no failure.
+    pub fn record_wait(&mut self, now: Timestamp) {
+        self.progressed_at = if self.is_stalled() { self.progressed_at } else { now };
+    }
+
+    /// Returns true if the download should look for other sources now. The intervals double, up to
+    /// the time after which peers forget a transfer.
+    pub fn check_stall(&mut self, now: Timestamp, timeout_us: u64, timing: &Timing) -> bool {
+        let doubling_count = self.stall_count.min(4);
+        let later_us = u64::from(self.stall_count - doubling_count) * timing.get_idle_us();
+        let is_due = now > self.progressed_at + timeout_us + timing.get_stall_us() * ((1 << doubling_count) - 1) + later_us;
+        self.stall_count += u32::from(is_due);
+        is_due
+    }
+
+    /// Returns true if the transfer can be closed. Frames of peers do not keep a download open.
+    pub fn is_idle(&self, now: Timestamp, is_complete: bool, timing: &Timing) -> bool {
+        match is_complete {
+            true => !self.is_live() && now > self.used_at + timing.deadline_us,
+            false => self.class != Class::Demanded && now > self.progressed_at + timing.get_idle_us(),
+        }
+    }
+
+    pub fn update_class(&mut self, now: Timestamp, standing: Standing, timing: &Timing) {
+        // Whoever lacks the witness this long after this node or most of its peers has missed it.
+        let spread_at = standing.majority_completed_at.into_iter().chain(self.completed_at).min();
+        if !standing.is_origin && spread_at.is_some_and(|spread_at| now > spread_at + timing.deadline_us) {
+            self.published_at = None;
+        }
+        if standing.is_demanded {
+            self.client = None;
+        }
+        let is_spreading = self.published_at.is_some() && !self.is_stalled();
+        self.class = match standing.relevance {
+            // A header keeps a witness current while it waits in a backlog.
+            _ if is_spreading && standing.has_header => Class::Current,
+            Relevance::Current if is_spreading => Class::Current,
+            Relevance::Unconfirmed if is_spreading => Class::Unconfirmed,
+            _ if standing.is_demanded => Class::Demanded,
+            _ => Class::Background,
+        };
+    }
+}

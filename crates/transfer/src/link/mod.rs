@@ -1,0 +1,170 @@
+//! The state of each connection that outlives a witness, and of this node's own link.
+
+mod delay;
+mod pacer;
+mod padding;
+mod peer;
+mod rate;
+
+use std::collections::BTreeMap;
+
+use witness_commitment::{CHUNK_LEN, PublicKey};
+use witness_primitives::{KIB, MIB, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
+
+pub(crate) use self::pacer::Pacer;
+pub(crate) use self::peer::Link;
+pub use self::peer::{LinkPolicy, ServiceClass};
+use self::rate::RateEstimate;
+use crate::timing::{Timing, convert_rate};
+
+/// The first estimate where no rate is configured.
+pub(crate) const DEFAULT_UPLINK_MBIT: u32 = 1000;
+/// Half of the time after which a peer counts a connection as silent.
+const HEARTBEAT_US: u64 = SECOND_US * 3 / 4;
+/// The padding that this node requests from one identity, which could otherwise reconnect for more.
+type PaddingBudget = TokenBucket<{ 14 * MIB }, { 4 * KIB }>;
+
+#[derive(Debug)]
+pub(crate) struct Links {
+    links: PeerMap<Link>,
+    padding_budgets: BTreeMap<PublicKey, PaddingBudget>,
+    uplink: RateEstimate,
+    downlink: RateEstimate,
+    pacer: Pacer,
+    configured_bytes_per_us: f64,
+    next_adjustment_at: Timestamp,
+    /// How late this node's timer has recently fired, which is the wait for a core.
+    loop_delay_us: u64,
+}
+
+impl Links {
+    pub fn new() -> Self {
+        let rate = convert_rate(DEFAULT_UPLINK_MBIT);
+        Self {
+            links: PeerMap::new(),
+            padding_budgets: BTreeMap::new(),
+            uplink: RateEstimate::new(rate, f64::MAX),
+            downlink: RateEstimate::new(rate, f64::MAX),
+            pacer: Pacer::default(),
+            configured_bytes_per_us: rate,
+            next_adjustment_at: 0,
+            loop_delay_us: 0,
+        }
+    }
+
+    /// The node sends no faster than `uplink_mbit`. Its downlink may be faster.
+    pub fn configure_rate(&mut self, uplink_mbit: u32) {
+        let rate = convert_rate(uplink_mbit);
+        self.configured_bytes_per_us = rate;
+        self.uplink = RateEstimate::new(rate, rate);
+        self.downlink = RateEstimate::new(rate, rate * tune!("DOWNMAX", 1e9));
+    }
+
+    pub fn add_link(&mut self, peer: PeerKey, identity: PublicKey) {
+        self.links.insert(peer, Link::new(identity));
+    }
+
+    pub fn remove_link(&mut self, now: Timestamp, peer: PeerKey) {
+        self.links.remove(peer);
+        self.padding_budgets.retain(|_, budget| budget.get_used_percent(now) > 0);
+    }
+
+    pub fn find_link(&self, peer: PeerKey) -> Option<&Link> {
+        self.links.get(peer)
+    }
+
+    pub fn list_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {
+        self.links.iter()
+    }
+
+    pub fn list_heartbeats_due(&self, now: Timestamp) -> Vec<PeerKey> {
+        let is_due = |(_, link): &(PeerKey, &Link)| now >= link.get_report_time() + HEARTBEAT_US;
+        self.links.iter().filter(is_due).map(|(peer, _)| peer).collect()
+    }
+
+    pub fn record_send(&mut self, now: Timestamp, len: usize, timing: &Timing) {
+        let credit_us = (timing.tick_us as f64 * tune!("BURST", 1)) as u64 + (2 * self.loop_delay_us).min(4 * timing.queue_us);
+        self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
+        self.uplink.record_bytes(len);
+    }
+
+    pub fn record_receive(&mut self, len: usize) {
+        self.downlink.record_bytes(len);
+    }
+
+    /// Returns when the next chunk may be sent, if that is after `now`.
+    pub fn check_pacer(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let send_at = Some(self.pacer.get_idle_time()).filter(|idle_at| *idle_at > now)?;
+        self.uplink.record_limit();
+        Some(send_at)
+    }
+
+    pub fn record_full_window(&mut self) {
+        self.downlink.record_limit();
+    }
+
+    pub fn get_uplink_bytes_per_us(&self) -> f64 {
+        self.uplink.get_bytes_per_us()
+    }
+
+    /// Returns how long one chunk occupies the downlink.
+    pub fn get_download_chunk_us(&self) -> f64 {
+        CHUNK_LEN as f64 / self.downlink.get_bytes_per_us()
+    }
+
+    pub fn is_downlink_congested(&self) -> bool {
+        self.downlink.get_bytes_per_us() < self.configured_bytes_per_us / 2.0
+    }
+
+    pub fn get_loop_delay_us(&self) -> u64 {
+        self.loop_delay_us
+    }
+
+    pub fn record_timer_lateness(&mut self, lateness_us: u64, timing: &Timing) {
+        let sample_us = lateness_us.min(timing.deadline_us / 10);
+        self.loop_delay_us = (7 * self.loop_delay_us + sample_us) / 8;
+    }
+
+    /// Adjusts both rates, once in each period.
+    pub fn adjust_rates(&mut self, now: Timestamp, timing: &Timing) {
+        if now < self.next_adjustment_at {
+            return;
+        }
+        let period_us = (3 * timing.queue_us).max(timing.deadline_us / 25);
+        self.next_adjustment_at = now + period_us;
+        let votes: Vec<_> = self.links.values_mut().map(|link| link.take_queue_votes(period_us / 2)).collect();
+        self.downlink.adjust_rate(now, votes.iter().filter_map(|[inbound, _]| *inbound));
+        self.uplink.adjust_rate(now, votes.iter().filter_map(|[_, outbound]| *outbound));
+    }
+
+    /// Returns the length of the padding to request from `peer`, if any.
+    pub fn take_padding_request(&mut self, now: Timestamp, peer: PeerKey) -> Option<u32> {
+        let link = &mut self.links[peer];
+        let len = link.get_padding_step(self.configured_bytes_per_us)?;
+        let budget = self.padding_budgets.entry(link.get_identity()).or_default();
+        (budget.get_balance(now) >= len.into()).then(|| {
+            budget.charge(now, len.into());
+            link.record_padding_request(len);
+            len
+        })
+    }
+
+    /// Returns a peer that awaits padding, and the length of its next frame.
+    pub fn take_padding_frame(&mut self) -> Option<(PeerKey, u32)> {
+        self.links.iter_mut().find_map(|(peer, link)| Some((peer, link.take_padding_frame()?)))
+    }
+}
+
+impl std::ops::Index<PeerKey> for Links {
+    type Output = Link;
+
+    fn index(&self, peer: PeerKey) -> &Link {
+        &self.links[peer]
+    }
+}
+
+impl std::ops::IndexMut<PeerKey> for Links {
+    fn index_mut(&mut self, peer: PeerKey) -> &mut Link {
+        &mut self.links[peer]
+    }
+}

@@ -1,0 +1,21 @@
+//! Paces frames at a link's rate, so that the queue stays in the core, where it has priorities.
+
+use witness_primitives::Timestamp;
+
+#[derive(Debug, Default)]
+pub(crate) struct Pacer {
+    /// When the link has sent everything recorded so far.
+    idle_at: f64,
+}
+
+impl Pacer {
+    /// Idle time of up to `credit_us` is made up for, so that a late event loop keeps the link full.
+    pub fn record_send(&mut self, now: Timestamp, len: usize, bytes_per_us: f64, credit_us: u64) {
+        let started_at = self.idle_at.max(now.saturating_sub(credit_us) as f64);
+        self.idle_at = started_at + len as f64 / bytes_per_us;
+    }
+
+    pub fn get_idle_time(&self) -> Timestamp {
+        self.idle_at as Timestamp
+    }
+}

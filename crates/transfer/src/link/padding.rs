@@ -1,0 +1,50 @@
+//! Opens the congestion window of a new long connection before a witness needs it.
+//!
+//! The receiver requests padding in steps that double, like TCP's slow start, one step at a time.
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::{KIB, MIB};
+
+/// TCP's initial window.
+const FIRST_STEP_BYTES: u64 = 14 * KIB;
+/// The most that one connection carries in each direction.
+const PADDING_BYTES_MAX: u64 = 12 * MIB;
+
+#[derive(Debug, Default)]
+pub(super) struct Padding {
+    requested_bytes: u64,
+    received_bytes: u64,
+    granted_bytes: u64,
+    sent_bytes: u64,
+}
+
+impl Padding {
+    /// Returns the next step toward a window of `window_bytes`, if the last one has arrived.
+    pub fn get_next_step(&self, window_bytes: u64) -> Option<u32> {
+        let remaining_bytes = window_bytes.min(PADDING_BYTES_MAX).saturating_sub(self.requested_bytes);
+        let step_bytes = (self.requested_bytes + FIRST_STEP_BYTES).min(remaining_bytes);
+        (self.received_bytes == self.requested_bytes && step_bytes >= FIRST_STEP_BYTES).then_some(step_bytes as u32)
+    }
+
+    pub fn record_request(&mut self, len: u32) {
+        self.requested_bytes += u64::from(len);
+    }
+
+    /// Returns false if `len` exceeds what was requested.
+    pub fn receive_bytes(&mut self, len: u32) -> bool {
+        let is_requested = self.received_bytes + u64::from(len) <= self.requested_bytes;
+        self.received_bytes += if is_requested { len.into() } else { 0 };
+        is_requested
+    }
+
+    pub fn receive_request(&mut self, len: u32) {
+        self.granted_bytes = (self.granted_bytes + u64::from(len)).min(PADDING_BYTES_MAX);
+    }
+
+    /// Returns the length of the next frame, if the peer awaits one.
+    pub fn take_frame_len(&mut self) -> Option<u32> {
+        let len = (self.granted_bytes - self.sent_bytes).min(CHUNK_LEN as u64);
+        self.sent_bytes += len;
+        (len > 0).then_some(len as u32)
+    }
+}

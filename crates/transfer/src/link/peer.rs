@@ -1,0 +1,225 @@
+//! One connection: what the strategy uses it for, its delays, and its push credit.
+
+use witness_commitment::{CHUNK_LEN, PublicKey};
+use witness_primitives::{MILLISECOND_US, Timestamp};
+use witness_wire::{Extensions, LinkReport};
+
+use super::delay::DelayMeter;
+use super::padding::Padding;
+
+/// The round trip that is assumed until one is measured.
+const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
+
+/// The order in which peers' requests are answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ServiceClass {
+    /// A private peer, which has few other sources. What it scatters, this node scatters on.
+    Preferred,
+    #[default]
+    Normal,
+    /// Served only when the uplink would otherwise be idle.
+    Spare,
+}
+
+/// How a strategy uses one connection. It is all that the transfer rules know of the topology.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LinkPolicy {
+    /// The two ends exchange every witness. Otherwise only those that one of them scatters.
+    pub is_neighbor: bool,
+    /// The peer gets a share of the witnesses that this node scatters.
+    pub is_scatter_target: bool,
+    /// The peer gets every chunk that is scattered to this node.
+    pub is_push_target: bool,
+    /// The peer's offers count only after a wait, in which nearer peers may supply the same chunks.
+    pub is_fallback: bool,
+    pub service_class: ServiceClass,
+    /// The expected part of this node's downlink that the peer fills. It sizes the first windows.
+    pub downlink_share: f64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    identity: PublicKey,
+    policy: LinkPolicy,
+    extensions: Extensions,
+    is_blocked: bool,
+    is_in_good_standing: bool,
+    delay: DelayMeter,
+    /// The lowest inbound and outbound queueing delay of the current period.
+    queue_delays_us: [Option<u64>; 2],
+    reported_at: Timestamp,
+    /// When the peer's latest report would have arrived without any queue.
+    heard_at: Timestamp,
+    padding: Padding,
+    /// The chunks that the peer may still waste within its budget.
+    allowance_count: u32,
+    /// Chunks pushed in each direction and their limits, all modulo 2^32.
+    sent_push_count: u32,
+    sent_push_limit: u32,
+    received_push_count: u32,
+    received_push_limit: u32,
+}
+
+impl Link {
+    pub(super) fn new(identity: PublicKey) -> Self {
+        Self {
+            identity,
+            policy: LinkPolicy::default(),
+            extensions: Extensions::default(),
+            is_blocked: false,
+            is_in_good_standing: true,
+            delay: DelayMeter::default(),
+            queue_delays_us: [None; 2],
+            reported_at: 0,
+            heard_at: 0,
+            padding: Padding::default(),
+            allowance_count: 0,
+            sent_push_count: 0,
+            sent_push_limit: 0,
+            received_push_count: 0,
+            received_push_limit: 0,
+        }
+    }
+
+    pub fn get_identity(&self) -> PublicKey {
+        self.identity
+    }
+
+    pub fn get_policy(&self) -> &LinkPolicy {
+        &self.policy
+    }
+
+    pub fn set_policy(&mut self, policy: LinkPolicy) {
+        self.policy = policy;
+    }
+
+    pub fn set_extensions(&mut self, extensions: Extensions) {
+        self.extensions = extensions;
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        self.is_blocked = is_blocked;
+    }
+
+    pub fn set_standing(&mut self, credit_bytes: u64, is_in_good_standing: bool) {
+        self.allowance_count = (credit_bytes / CHUNK_LEN as u64) as u32;
+        self.is_in_good_standing = is_in_good_standing;
+    }
+
+    pub fn is_in_good_standing(&self) -> bool {
+        self.is_in_good_standing
+    }
+
+    /// Returns false while the peer has wasted so many bytes that it gets no new request.
+    pub fn has_allowance(&self) -> bool {
+        self.allowance_count > 0
+    }
+
+    pub fn get_service_class(&self) -> ServiceClass {
+        if self.is_in_good_standing { self.policy.service_class } else { ServiceClass::Spare }
+    }
+
+    pub fn get_measured_rtt_us(&self) -> Option<u64> {
+        self.delay.get_rtt_us()
+    }
+
+    pub fn get_rtt_us(&self) -> u64 {
+        self.delay.get_rtt_us().unwrap_or(DEFAULT_RTT_US)
+    }
+
+    /// Returns how long a frame with `sent_at_us` has waited on its way here.
+    pub fn get_wait_us(&self, now: Timestamp, sent_at_us: u32) -> u64 {
+        self.delay.get_wait_us(now, sent_at_us)
+    }
+
+    pub fn has_received_report(&self) -> bool {
+        self.delay.has_inbound_sample()
+    }
+
+    pub fn get_heard_time(&self) -> Timestamp {
+        self.heard_at
+    }
+
+    pub(super) fn get_report_time(&self) -> Timestamp {
+        self.reported_at
+    }
+
+    /// Builds the report for a frame that is sent now, and renews the peer's push credit.
+    pub fn build_report(&mut self, now: Timestamp) -> LinkReport {
+        self.reported_at = now;
+        // A quarter of the allowance remains for requests, whatever becomes of the pushes.
+        let credit_count = self.allowance_count * 3 / 4;
+        let open_count = self.received_push_limit.wrapping_sub(self.received_push_count);
+        if self.extensions.contains(Extensions::PUSH) && credit_count > open_count {
+            self.received_push_limit = self.received_push_count.wrapping_add(credit_count);
+        }
+        let (delay_us, push_limit) = (self.delay.take_delay_us(), self.received_push_limit);
+        LinkReport { sent_at_us: now as u32, delay_us, push_limit }
+    }
+
+    pub fn receive_report(&mut self, now: Timestamp, report: &LinkReport) {
+        let delays = self.delay.observe_report(now, report);
+        let samples = [Some(delays.inbound_us), delays.outbound_us];
+        for (lowest_us, sample_us) in self.queue_delays_us.iter_mut().zip(samples) {
+            *lowest_us = lowest_us.iter().copied().chain(sample_us).min();
+        }
+        self.heard_at = self.heard_at.max(now.saturating_sub(delays.inbound_us));
+        // Reports overtake each other, because control frames overtake chunks.
+        if report.push_limit.wrapping_sub(self.sent_push_limit).cast_signed() > 0 {
+            self.sent_push_limit = report.push_limit;
+        }
+    }
+
+    /// Returns for the inbound and the outbound direction whether it had a standing queue.
+    pub(super) fn take_queue_votes(&mut self, queue_us_max: u64) -> [Option<bool>; 2] {
+        // Up to one round trip is spent in the connection's own congestion window.
+        let threshold_us = queue_us_max + self.get_rtt_us() / 2;
+        std::mem::take(&mut self.queue_delays_us).map(|delay_us| Some(delay_us? > threshold_us))
+    }
+
+    pub fn has_push_credit(&self) -> bool {
+        self.sent_push_limit.wrapping_sub(self.sent_push_count).cast_signed() > 0
+    }
+
+    pub fn record_push(&mut self) {
+        self.sent_push_count = self.sent_push_count.wrapping_add(1);
+    }
+
+    /// Returns false if the peer had no credit for one more pushed chunk.
+    pub fn receive_push(&mut self) -> bool {
+        let has_credit = self.received_push_count != self.received_push_limit;
+        self.received_push_count = self.received_push_count.wrapping_add(has_credit.into());
+        has_credit
+    }
+
+    pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {
+        let rtt_us = self.get_measured_rtt_us().filter(|_| self.extensions.contains(Extensions::PADDING))?;
+        let path_bytes = rtt_us as f64 * link_bytes_per_us;
+        // Even a small share arrives in whole chunks.
+        let share_bytes = (path_bytes * self.policy.downlink_share * tune!("PAD", 1)).max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64));
+        self.padding.get_next_step(share_bytes as u64).filter(|_| self.policy.downlink_share > 0.0)
+    }
+
+    pub(super) fn record_padding_request(&mut self, len: u32) {
+        self.padding.record_request(len);
+    }
+
+    /// Returns false if `len` exceeds what was requested.
+    pub fn receive_padding(&mut self, len: u32) -> bool {
+        self.padding.receive_bytes(len)
+    }
+
+    pub fn receive_padding_request(&mut self, len: u32) {
+        if self.extensions.contains(Extensions::PADDING) {
+            self.padding.receive_request(len);
+        }
+    }
+
+    pub(super) fn take_padding_frame(&mut self) -> Option<u32> {
+        if self.is_blocked { None } else { self.padding.take_frame_len() }
+    }
+}

@@ -1,0 +1,96 @@
+//! The rate of one direction of this node's link, estimated from queueing delay.
+//!
+//! A queue in the node's own link or event loop delays the frames of all peers. So the estimate falls
+//! only if most peers see a standing queue: neither one slow path nor a faulty fifth can lower it.
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::{SECOND_US, Timestamp};
+
+/// One chunk a second.
+const BYTES_PER_US_MIN: f64 = CHUNK_LEN as f64 / SECOND_US as f64;
+
+/// What one period has shown.
+#[derive(Debug, Default)]
+struct Period {
+    started_at: Timestamp,
+    queued_peer_count: u32,
+    peer_count: u32,
+    byte_count: u64,
+    was_limiting: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct RateEstimate {
+    bytes_per_us: f64,
+    configured_bytes_per_us: f64,
+    bytes_per_us_max: f64,
+    period: Period,
+}
+
+impl RateEstimate {
+    /// The estimate starts at `configured_bytes_per_us`, and returns there while the link is idle.
+    pub fn new(configured_bytes_per_us: f64, bytes_per_us_max: f64) -> Self {
+        let (bytes_per_us, period) = (configured_bytes_per_us, Period::default());
+        Self { bytes_per_us, configured_bytes_per_us, bytes_per_us_max, period }
+    }
+
+    pub fn get_bytes_per_us(&self) -> f64 {
+        self.bytes_per_us
+    }
+
+    pub fn record_bytes(&mut self, len: usize) {
+        self.period.byte_count += len as u64;
+    }
+
+    /// Notes that work has waited because of the estimate.
+    pub fn record_limit(&mut self) {
+        self.period.was_limiting = true;
+    }
+
+    /// Ends the period. `votes` has one item for each peer with a sample in it: whether even the
+    /// lowest of that peer's samples showed a queue.
+    pub fn adjust_rate(&mut self, now: Timestamp, votes: impl Iterator<Item = bool>) {
+        let mut period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
+        for is_queued in votes {
+            period.peer_count += 1;
+            period.queued_peer_count += u32::from(is_queued);
+        }
+        let throughput = period.byte_count as f64 / (now - period.started_at).max(1) as f64;
+        let rate = self.bytes_per_us;
+        let adjusted = if 4 * period.queued_peer_count > 3 * period.peer_count && tune!("RATE", 1) > 0.0 {
+            // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
+            (rate.min(throughput) * 0.9).max(rate / 2.0)
+        } else if 2 * period.queued_peer_count > period.peer_count {
+            rate
+        } else if period.was_limiting {
+            rate * 1.25
+        } else {
+            (rate * 1.125).min(self.configured_bytes_per_us).max(rate)
+        };
+        self.bytes_per_us = adjusted.min(self.bytes_per_us_max).max(BYTES_PER_US_MIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_periods(estimate: &mut RateEstimate, periods: std::ops::Range<u64>, queued_count: u32) {
+        for period in periods {
+            estimate.record_bytes(600_000);
+            estimate.record_limit();
+            estimate.adjust_rate(period * 60_000, (0..10).map(|peer| peer < queued_count));
+        }
+    }
+
+    #[test]
+    fn falls_to_the_throughput_only_if_most_peers_see_a_queue() {
+        let mut estimate = RateEstimate::new(100.0, 100.0);
+        run_periods(&mut estimate, 1..10, 4);
+        assert_eq!(estimate.get_bytes_per_us(), 100.0);
+        run_periods(&mut estimate, 10..14, 10);
+        assert_eq!(estimate.get_bytes_per_us(), 9.0);
+        run_periods(&mut estimate, 14..30, 0);
+        assert_eq!(estimate.get_bytes_per_us(), 100.0);
+    }
+}

@@ -1,0 +1,71 @@
+//! What the transfer rules ask of the node around them.
+
+use std::collections::VecDeque;
+
+use witness_commitment::{Commitment, CommitmentId};
+use witness_primitives::{PeerKey, Timestamp};
+use witness_wire::{ChunkScheme, Message, Reject, get_frame_len};
+
+use crate::link::Links;
+use crate::timing::Timing;
+
+/// The most indexes in one `Reject`, which keeps it far below the frame limit.
+const REJECT_INDEXES_MAX: usize = 4096;
+
+#[derive(Debug)]
+pub enum Output<S: ChunkScheme> {
+    Send(PeerKey, Message<S::Raw>),
+    /// Offers a complete body to the disk cache.
+    StoreBody { commitment: Commitment, chunks: Vec<S::Verified> },
+    /// Must be answered by `Transfers::finish_disk_read`.
+    LoadChunk { id: CommitmentId, index: u32 },
+    DeleteBody(CommitmentId),
+    /// The verified prefix of the body has grown.
+    ChunksReadable(Commitment),
+    BodyCompleted(Commitment),
+    BodyEvicted,
+    /// The result of `Transfers::get_body_state` may have changed.
+    BodyChanged(CommitmentId),
+    /// The peer has let a request for this witness become overdue. That is no offense.
+    PeerOverdue(PeerKey, CommitmentId),
+    /// No connected peer supplies the witness.
+    DownloadStalled(Commitment),
+}
+
+/// The node's side of its connections: the links, their timing, and the queue of outputs.
+pub(crate) struct Outbox<S: ChunkScheme> {
+    pub links: Links,
+    pub timing: Timing,
+    outputs: VecDeque<Output<S>>,
+}
+
+impl<S: ChunkScheme> Outbox<S> {
+    pub fn new(links: Links, timing: Timing) -> Self {
+        Self { links, timing, outputs: VecDeque::new() }
+    }
+
+    pub fn push_output(&mut self, output: Output<S>) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn pop_output(&mut self) -> Option<Output<S>> {
+        self.outputs.pop_front()
+    }
+
+    /// Sends at once. Every frame counts against the pacer, but only chunks and padding wait for it.
+    pub fn send_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
+        self.links.record_send(now, get_frame_len::<S>(&message), &self.timing);
+        self.outputs.push_back(Output::Send(peer, message));
+    }
+
+    pub fn send_heartbeat(&mut self, now: Timestamp, peer: PeerKey) {
+        let report = self.links[peer].build_report(now);
+        self.send_message(now, peer, Message::Heartbeat(report));
+    }
+
+    pub fn reject_requests(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId, indexes: &[u32]) {
+        for indexes in indexes.chunks(REJECT_INDEXES_MAX) {
+            self.send_message(now, peer, Message::Reject(Reject { id, indexes: indexes.into() }));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What becomes of a received chunk: its credit is checked, then it is verified and kept.
+//!
+//! Only two things are offenses: a chunk beyond this node's credit, and one that fails verification.
+
+use witness_commitment_store::{CommitmentStore, Offense};
+use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_wire::{ChunkScheme, Delivery, Progress};
+
+use crate::outbox::{Outbox, Output};
+use crate::scheduler::{Ending, Scheduler};
+use crate::table::Table;
+
+/// One chunk frame from `peer`.
+pub(crate) struct Arrival<R> {
+    pub peer: PeerKey,
+    pub progress: Progress,
+    pub delivery: Delivery,
+    pub chunk: R,
+}
+
+/// Uses up the credit under which a chunk was sent.
+pub(crate) fn check_credit<S: ChunkScheme>(now: Timestamp, arrival: &Arrival<S::Raw>, scheduler: &mut Scheduler, outbox: &mut Outbox<S>) -> Result<(), Box<Offense>> {
+    let (link, request) = (&mut outbox.links[arrival.peer], (arrival.progress.id, S::get_index(&arrival.chunk)));
+    let has_credit = match arrival.delivery {
+        Delivery::Reply => scheduler.finish_request(now, arrival.peer, request, Ending::Served, link, &outbox.timing),
+        Delivery::Push | Delivery::Scatter => link.receive_push(),
+    };
+    let byte_count = S::get_encoded_len(&arrival.chunk) as u64;
+    if has_credit { Ok(()) } else { Err(Box::new(Offense::UnrequestedBytes { byte_count })) }
+}
+
+/// Returns `Useful` if the chunk was new, and `Wasted` if it was not or cannot be used.
+pub(crate) fn keep_chunk<S: ChunkScheme>(
+    now: Timestamp,
+    Arrival { peer, progress, delivery, chunk }: Arrival<S::Raw>,
+    table: &mut Table<S>,
+    scheduler: &mut Scheduler,
+    store: &CommitmentStore,
+    outbox: &mut Outbox<S>,
+) -> Result<FrameClass, Box<Offense>> {
+    let (id, index) = (progress.id, S::get_index(&chunk));
+    let Some(transfer) = table.find_transfer_mut(&id) else { return Ok(FrameClass::Wasted) };
+    if transfer.availability.find_exchange(peer).is_some_and(|exchange| exchange.is_excluded()) {
+        return Ok(FrameClass::Wasted);
+    }
+    transfer.receive_progress(now, peer, &progress, outbox);
+    let commitment = *transfer.get_commitment();
+    let is_new = !transfer.availability.is_held(index);
+    if delivery == Delivery::Reply {
+        scheduler.record_chunk(is_new);
+    }
+    if !is_new {
+        // The origin repeats a chunk because its other peers lack it.
+        if delivery == Delivery::Scatter {
+            transfer.forward_chunk(now, peer, index, outbox);
+        }
+        return Ok(FrameClass::Wasted);
+    }
+    let Ok(verified) = S::verify_chunk(&commitment, chunk) else {
+        transfer.exclude_peer(now, peer, outbox);
+        return Err(Box::new(Offense::InvalidChunk { commitment: *transfer.announcement, chunk_index: index }));
+    };
+    if transfer.lifecycle.is_stalled() {
+        outbox.push_output(Output::BodyChanged(id));
+    }
+    transfer.lifecycle.record_progress(now);
+    if !table.reserve_memory(now, &id, store, outbox) {
+        return Ok(FrameClass::Wasted);
+    }
+    if table.bodies.insert_chunk(now, &id, index, verified) {
+        outbox.push_output(Output::ChunksReadable(commitment));
+    }
+    let transfer = table.find_transfer_mut(&id).expect("reserving memory keeps this transfer");
+    transfer.availability.add_held(index);
+    // The next offer cancels the other requests for this chunk.
+    scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
+    if delivery == Delivery::Scatter {
+        transfer.forward_chunk(now, peer, index, outbox);
+    }
+    if transfer.is_complete() {
+        transfer.lifecycle.record_completion(now);
+        outbox.push_output(Output::BodyCompleted(commitment));
+    }
+    Ok(FrameClass::Useful)
+}

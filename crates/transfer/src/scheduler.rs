@@ -1,0 +1,318 @@
+//! The request scheduler: which chunk to request from which peer, and when to ask a second peer.
+//!
+//! It keeps one estimate for each peer, the time that one more open request adds to a reply. Requests
+//! go to the holder with the earliest expected reply, within one window for the whole downlink.
+
+use std::collections::VecDeque;
+
+use rand::seq::SliceRandom;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use witness_commitment::CommitmentId;
+use witness_primitives::{PeerKey, PeerMap, Timestamp};
+use witness_wire::ChunkSet;
+
+use crate::availability::Availability;
+use crate::link::{Link, Links};
+use crate::timing::Timing;
+
+/// Duplicates that can be saved up, and how many useful chunks pay for one.
+const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
+const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
+/// The chunks of one peer that one round compares. It bounds the work of a round.
+const CANDIDATES_MAX: usize = 256;
+
+#[derive(Clone, Copy, Debug)]
+struct OpenRequest {
+    id: CommitmentId,
+    index: u32,
+    /// When its timer started. That of a background request restarts while live witnesses go first.
+    sent_at: Timestamp,
+    /// The open requests at this peer when it was sent, itself included.
+    depth: u32,
+    is_live: bool,
+    is_expired: bool,
+}
+
+/// How a request ended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Ending {
+    Served,
+    /// Rejected after another peer had supplied the chunk.
+    Cancelled,
+    /// Rejected although the chunk is still missing.
+    Refused,
+}
+
+/// One peer as a server.
+#[derive(Debug, Default)]
+struct Server {
+    /// In the order of sending. Each ends only by a chunk, a reject or the end of the connection.
+    requests: VecDeque<OpenRequest>,
+    /// The delay of a reply beyond the round trip, for each open request.
+    service_us: Option<f64>,
+}
+
+/// A peer that has chunks to give, during one round.
+struct Holder {
+    peer: PeerKey,
+    rtt_us: f64,
+    service_us: f64,
+    open_count: u32,
+    /// The best last.
+    candidates: Vec<u32>,
+    selected: Vec<u32>,
+}
+
+impl Holder {
+    fn get_queue_us(&self) -> f64 {
+        self.service_us * f64::from(self.open_count + 1)
+    }
+
+    fn get_reply_us(&self) -> f64 {
+        self.rtt_us + self.get_queue_us()
+    }
+}
+
+/// One witness for which chunks are requested.
+pub(crate) struct Download<'a> {
+    pub id: CommitmentId,
+    pub availability: &'a Availability,
+    pub is_live: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Scheduler {
+    servers: PeerMap<Server>,
+    random: ChaCha8Rng,
+    /// Background downloads start at this fraction of a witness, so that nodes which share one
+    /// holder take different chunks from it.
+    background_offset: f64,
+    /// The mean delay of replies beyond their round trips.
+    reply_delay_us: f64,
+    duplicate_balance: f64,
+    /// The parts of the window that open live and background requests take.
+    loads: [f64; 2],
+    has_live_download: bool,
+}
+
+impl Scheduler {
+    pub fn new(mut random: ChaCha8Rng) -> Self {
+        Self {
+            servers: PeerMap::new(),
+            background_offset: random.random(),
+            random,
+            reply_delay_us: 0.0,
+            duplicate_balance: DUPLICATE_CHUNKS_MAX,
+            loads: [0.0; 2],
+            has_live_download: false,
+        }
+    }
+
+    pub fn add_peer(&mut self, peer: PeerKey) {
+        self.servers.insert(peer, Server::default());
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.servers.remove(peer);
+    }
+
+    /// Returns true if the oldest open request at `peer` is overdue.
+    pub fn is_overdue(&self, peer: PeerKey) -> bool {
+        self.servers[peer].requests.front().is_some_and(|request| request.is_expired)
+    }
+
+    pub fn has_open_request(&self, peer: PeerKey, id: CommitmentId) -> bool {
+        self.servers[peer].requests.iter().any(|request| request.id == id)
+    }
+
+    /// Ends one request. Returns false if it was not open.
+    pub fn finish_request(&mut self, now: Timestamp, peer: PeerKey, (id, index): (CommitmentId, u32), ending: Ending, link: &Link, timing: &Timing) -> bool {
+        let server = &mut self.servers[peer];
+        let position = server.requests.iter().position(|it| it.index == index && it.id == id);
+        let Some(request) = position.and_then(|position| server.requests.remove(position)) else {
+            return false;
+        };
+        let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us());
+        let delay_us = match ending {
+            Ending::Served => Some(elapsed_us),
+            // A cancel only shows that the reply would have taken longer.
+            Ending::Cancelled => request.is_expired.then_some(elapsed_us),
+            Ending::Refused => Some(elapsed_us + 4 * timing.queue_us),
+        };
+        if let Some(delay_us) = delay_us.filter(|_| request.is_live || !self.has_live_download) {
+            let delay_us = delay_us.min(timing.deadline_us / 2) as f64;
+            let sample_us = delay_us / f64::from(request.depth);
+            let service_us = server.service_us.get_or_insert(sample_us);
+            *service_us += (sample_us - *service_us) * tune!("ALPHA", 0.4);
+            // One late reply must not lengthen the timeouts of all others.
+            let bounded_us = delay_us.min(4.0 * self.reply_delay_us + timing.queue_us as f64);
+            self.reply_delay_us += (bounded_us - self.reply_delay_us) / 32.0;
+        }
+        true
+    }
+
+    /// Pays into the duplicate budget for a new chunk, and from it for one that was already held.
+    pub fn record_chunk(&mut self, is_new: bool) {
+        let change = if is_new { 1.0 / USEFUL_CHUNKS_PER_DUPLICATE } else { -1.0 };
+        self.duplicate_balance = (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
+    }
+
+    /// Iterates over the peers that still owe chunk `index` of `id`.
+    pub fn list_servers(&self, id: CommitmentId, index: u32) -> impl Iterator<Item = PeerKey> {
+        let is_open = move |request: &OpenRequest| request.index == index && request.id == id;
+        self.servers.iter().filter(move |(_, server)| server.requests.iter().any(is_open)).map(|(peer, _)| peer)
+    }
+
+    /// Moves every estimate toward that of an unknown peer, so that one which has recovered is tried again.
+    pub fn decay_estimates(&mut self, elapsed_us: u64, links: &Links, timing: &Timing) {
+        let weight = (elapsed_us as f64 / timing.deadline_us as f64 * tune!("DECAY", 0.5)).min(1.0);
+        for (peer, server) in &mut self.servers {
+            if let Some(service_us) = &mut server.service_us {
+                *service_us += (get_service_us(&links[peer], None, links, timing) - *service_us) * weight;
+            }
+        }
+    }
+
+    /// Returns how long a reply may take beyond its round trip before another peer is asked too.
+    fn get_timeout_us(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
+        let timeout_us = tune!("TO", 1.5) * timing.queue_us as f64 + tune!("TOF", 3) * self.reply_delay_us + links.get_loop_delay_us() as f64 + link.get_rtt_us() as f64 * tune!("TORTT", 0.25);
+        // Without a budget for duplicates, only a request that is as good as lost is repeated.
+        if self.duplicate_balance < 0.0 { timeout_us.max(timing.deadline_us as f64 / 4.0) } else { timeout_us }
+    }
+
+    /// Returns the part of the window that one request to `link` takes until its reply is due.
+    fn get_load(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
+        links.get_download_chunk_us() / ((link.get_rtt_us() + links.get_loop_delay_us()) as f64 + timing.queue_us as f64 * tune!("WIN", 1))
+    }
+
+    /// Starts a round. Returns the peers whose oldest request has just become overdue.
+    pub fn expire_requests(&mut self, now: Timestamp, has_live_download: bool, links: &Links, timing: &Timing) -> Vec<(PeerKey, CommitmentId)> {
+        (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
+        let mut overdue_peers = Vec::new();
+        for (peer, link) in links.list_links() {
+            if self.servers[peer].requests.is_empty() {
+                continue;
+            }
+            let was_overdue = self.is_overdue(peer);
+            let load = self.get_load(link, links, timing);
+            let lifetime_us = link.get_rtt_us() + self.get_timeout_us(link, links, timing) as u64;
+            for request in self.servers[peer].requests.iter_mut().filter(|request| !request.is_expired) {
+                if has_live_download && !request.is_live {
+                    request.sent_at = now;
+                }
+                request.is_expired = now > request.sent_at + lifetime_us;
+                self.loads[usize::from(!request.is_live)] += load;
+            }
+            let id = self.servers[peer].requests[0].id;
+            overdue_peers.extend((!was_overdue && self.is_overdue(peer)).then_some((peer, id)));
+        }
+        overdue_peers
+    }
+
+    /// Returns the room in the window. Background downloads get a tenth beside live ones.
+    fn get_room(&self, is_live: bool) -> f64 {
+        let [live_load, background_load] = self.loads;
+        match (is_live, self.has_live_download) {
+            (true, _) => 1.0 - live_load,
+            (false, true) => tune!("BG", 0.1) - background_load,
+            (false, false) => 1.0 - live_load - background_load,
+        }
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.loads.iter().sum::<f64>() >= 1.0
+    }
+
+    /// Returns the chunks of `download` that an open request still covers.
+    fn list_pending(&self, now: Timestamp, download: &Download, links: &Links, timing: &Timing) -> ChunkSet {
+        // For the last chunks the downlink is idle, and every delay adds to the witness's own.
+        let window_count = timing.queue_us as f64 / links.get_download_chunk_us();
+        let missing_count = f64::from(download.availability.get_missing_count());
+        let urgency = if self.duplicate_balance < 0.0 { 1.0 } else { (missing_count / (window_count * tune!("END", 1.33))).clamp(tune!("ENDMIN", 0.25), 1.0) };
+        let mut pending = ChunkSet::default();
+        for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty()) {
+            let link = &links[peer];
+            let rtt_us = link.get_rtt_us() as f64 * if tune!("ENDRTT", 1) > 0.0 && link.get_policy().is_fallback { urgency } else { 1.0 };
+            let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
+            let is_excluded = download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
+            for request in server.requests.iter().filter(|it| !is_excluded && !it.is_expired && it.id == download.id) {
+                if now <= request.sent_at + lifetime_us {
+                    pending.insert(request.index);
+                }
+            }
+        }
+        pending
+    }
+
+    fn list_holders(&mut self, now: Timestamp, download: &Download, pending: &ChunkSet, links: &Links, timing: &Timing) -> Vec<Holder> {
+        let Download { id, availability, is_live } = *download;
+        let chunk_count = availability.get_chunk_count();
+        let first_word = if is_live { 0 } else { (self.background_offset * f64::from(chunk_count / 64)) as usize };
+        // Rare chunks go first, so that they spread. Among equals the order is that of a streaming read.
+        let get_rank = |index: &u32| {
+            let position = (index + chunk_count - first_word as u32 * 64) % chunk_count;
+            std::cmp::Reverse(position + u32::from(availability.get_holder_count(*index).min(8)) * tune!("RARE", 20) as u32)
+        };
+        let mut holders = Vec::new();
+        for (peer, exchange) in availability.list_exchanges() {
+            let (link, server) = (&links[peer], &self.servers[peer]);
+            if !link.has_allowance() || self.is_overdue(peer) {
+                continue;
+            }
+            let is_unrequested = |index: &u32| server.requests.iter().all(|it| it.index != *index || it.id != id);
+            let obtainable = availability.list_obtainable(exchange, pending, first_word);
+            let mut candidates: Vec<_> = obtainable.take(CANDIDATES_MAX).filter(is_unrequested).collect();
+            if candidates.is_empty() {
+                continue;
+            }
+            candidates.sort_unstable_by_key(get_rank);
+            let rtt_us = link.get_rtt_us();
+            let competing = || server.requests.iter().filter(|request| request.is_live || !is_live);
+            // An unanswered request is a lower bound for the next sample.
+            let bound_us = competing().next().map_or(0.0, |it| (now - it.sent_at).saturating_sub(rtt_us) as f64 / f64::from(it.depth));
+            let service_us = get_service_us(link, server.service_us, links, timing).max(bound_us);
+            let open_count = competing().count() as u32;
+            holders.push(Holder { peer, rtt_us: rtt_us as f64, service_us, open_count, candidates, selected: Vec::new() });
+        }
+        holders.shuffle(&mut self.random);
+        holders
+    }
+
+    /// Fills the window with requests for `download`, and returns them by peer.
+    pub fn select_requests(&mut self, now: Timestamp, download: &Download, links: &Links, timing: &Timing) -> Vec<(PeerKey, Vec<u32>)> {
+        if self.get_room(download.is_live) <= 0.0 {
+            return Vec::new();
+        }
+        let mut pending = self.list_pending(now, download, links, timing);
+        let mut holders = self.list_holders(now, download, &pending, links, timing);
+        let queue_us_max = timing.queue_us as f64 * tune!("QMAX", 1.5) + self.reply_delay_us * tune!("QMAXF", 0);
+        while self.get_room(download.is_live) > 0.0 {
+            let is_open = |it: &&mut Holder| !it.candidates.is_empty() && (it.open_count == 0 || it.get_queue_us() <= queue_us_max);
+            // One more request to a peer that has some in this round saves a frame each way.
+            let get_cost = |it: &Holder| it.get_reply_us() - if it.selected.is_empty() { 0.0 } else { tune!("STICK", 0) * timing.queue_us as f64 };
+            let best = holders.iter_mut().filter(is_open).min_by(|a, b| get_cost(a).total_cmp(&get_cost(b)));
+            let Some(holder) = best else { break };
+            let Some(index) = std::iter::from_fn(|| holder.candidates.pop()).find(|index| pending.insert(*index)) else {
+                continue;
+            };
+            holder.selected.push(index);
+            holder.open_count += 1;
+            let Download { id, is_live, .. } = *download;
+            let request = OpenRequest { id, index, sent_at: now, depth: holder.open_count, is_live, is_expired: false };
+            self.servers[holder.peer].requests.push_back(request);
+            self.loads[usize::from(!is_live)] += self.get_load(&links[holder.peer], links, timing);
+        }
+        holders.into_iter().filter(|it| !it.selected.is_empty()).map(|it| (it.peer, it.selected)).collect()
+    }
+}
+
+/// Returns the estimate for `link`. Without a sample, the peer is expected to fill its share of the
+/// downlink. It never fills more than all of it, and a recent offender is asked last.
+fn get_service_us(link: &Link, measured_us: Option<f64>, links: &Links, timing: &Timing) -> f64 {
+    let queue_us = timing.queue_us as f64;
+    let full_rate_us = links.get_download_chunk_us() * queue_us / (queue_us + link.get_rtt_us() as f64);
+    let default_us = (full_rate_us / link.get_policy().downlink_share.max(0.01)).min(queue_us * tune!("INIT", 0.4));
+    let penalty_us = if link.is_in_good_standing() { 0.0 } else { timing.deadline_us as f64 / 4.0 };
+    measured_us.unwrap_or(default_us).max(full_rate_us) + penalty_us
+}

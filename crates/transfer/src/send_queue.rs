@@ -1,0 +1,141 @@
+//! The chunks of one witness that this node owes to its peers.
+
+use std::collections::VecDeque;
+
+use witness_primitives::{PeerKey, PeerMap};
+use witness_wire::ChunkSet;
+
+use crate::availability::Availability;
+use crate::link::{Links, ServiceClass};
+
+#[derive(Debug, Default)]
+struct Client {
+    /// The open requests, oldest first.
+    requests: VecDeque<u32>,
+    /// Every chunk that the peer has requested or was sent. None is sent twice.
+    promised: ChunkSet,
+    /// The peer's latest request was not for a live witness.
+    is_background: bool,
+    /// The peer has started over, so it may be asking for the same chunks again and again.
+    is_repeating: bool,
+}
+
+/// Which requests a call of [`SendQueue::pop_reply`] answers.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReplyFilter {
+    pub class_max: ServiceClass,
+    pub includes_background: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SendQueue {
+    pushes: VecDeque<(PeerKey, u32)>,
+    /// Bounds what other nodes can make this one push.
+    push_count: u32,
+    clients: PeerMap<Client>,
+    /// The peers with open requests, in the order of their next turns.
+    turns: VecDeque<PeerKey>,
+}
+
+impl SendQueue {
+    fn get_client(&mut self, peer: PeerKey) -> &mut Client {
+        self.clients.entry(peer).expect("peer is connected").or_default()
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.clients.remove(peer);
+        self.turns.retain(|other| *other != peer);
+        self.pushes.retain(|(other, _)| *other != peer);
+    }
+
+    /// Forgets what `peer` was sent, and returns its open requests, which must be rejected.
+    pub fn reset_peer(&mut self, peer: PeerKey) -> Vec<u32> {
+        let client = self.clients.remove(peer);
+        self.remove_peer(peer);
+        self.get_client(peer).is_repeating = client.as_ref().is_some_and(|it| it.is_repeating || !it.promised.is_empty());
+        client.map_or(Vec::new(), |client| client.requests.into())
+    }
+
+    pub fn list_clients(&self) -> Vec<PeerKey> {
+        self.turns.iter().copied().collect()
+    }
+
+    pub fn is_promised(&self, peer: PeerKey, index: u32) -> bool {
+        self.clients.get(peer).is_some_and(|client| client.promised.contains(index))
+    }
+
+    /// Returns false if `peer` has already requested the chunk, or was sent it.
+    pub fn promise_chunk(&mut self, peer: PeerKey, index: u32) -> bool {
+        self.get_client(peer).promised.insert(index)
+    }
+
+    /// Returns false if the request must be rejected as a repetition.
+    pub fn add_request(&mut self, peer: PeerKey, index: u32, is_live: bool) -> bool {
+        let client = self.get_client(peer);
+        if !client.promised.insert(index) {
+            return false;
+        }
+        client.is_background = !is_live;
+        client.requests.push_back(index);
+        if !self.turns.contains(&peer) {
+            self.turns.push_back(peer);
+        }
+        true
+    }
+
+    /// Removes and returns the open requests of `peer` for chunks that it now offers itself.
+    pub fn cancel_requests(&mut self, peer: PeerKey, availability: &Availability) -> Vec<u32> {
+        let mut cancelled = Vec::new();
+        if let Some((client, exchange)) = self.clients.get_mut(peer).zip(availability.find_exchange(peer)) {
+            client.requests.retain(|&index| {
+                cancelled.extend(exchange.has_chunk(index).then_some(index));
+                !exchange.has_chunk(index)
+            });
+        }
+        cancelled
+    }
+
+    /// Queues a chunk for every push target, the farthest first, up to one copy of the witness in all.
+    pub fn add_pushes(&mut self, index: u32, availability: &Availability, links: &Links) {
+        let is_target = |peer: &PeerKey| links[*peer].get_policy().is_push_target;
+        let lacking = availability.list_exchanges().filter(|(_, it)| !it.has_chunk(index) && !it.is_excluded());
+        let mut targets: Vec<_> = lacking.map(|(peer, _)| peer).filter(is_target).collect();
+        targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
+        targets.truncate(((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 1)) as u32).max(64).saturating_sub(self.push_count) as usize);
+        self.push_count += targets.len() as u32;
+        self.pushes.extend(targets.into_iter().map(|peer| (peer, index)));
+    }
+
+    /// Returns the oldest push that its peer can take and still lacks.
+    pub fn pop_push(&mut self, availability: &Availability, links: &Links) -> Option<(PeerKey, u32)> {
+        loop {
+            let position = self.pushes.iter().position(|(peer, _)| !links[*peer].is_blocked())?;
+            let (peer, index) = self.pushes.remove(position)?;
+            let is_needed = availability.find_exchange(peer).is_some_and(|it| !it.has_chunk(index));
+            if is_needed && links[peer].has_push_credit() && self.promise_chunk(peer, index) {
+                return Some((peer, index));
+            }
+        }
+    }
+
+    /// Answers one request, of the first peer in turn for which `get_chunk` has a chunk ready.
+    pub fn pop_reply<V>(&mut self, filter: ReplyFilter, links: &Links, mut get_chunk: impl FnMut(u32) -> Option<V>) -> Option<(PeerKey, V)> {
+        self.turns.retain(|peer| !self.clients[*peer].requests.is_empty());
+        let (turn_position, position, chunk) = self.turns.iter().enumerate().find_map(|(turn_position, &peer)| {
+            let (client, link) = (&self.clients[peer], &links[peer]);
+            let class = if client.is_repeating { ServiceClass::Spare } else { link.get_service_class() };
+            if link.is_blocked() || class > filter.class_max || (client.is_background && !filter.includes_background) {
+                return None;
+            }
+            let mut requests = client.requests.iter().take(REQUEST_LOOKAHEAD).enumerate();
+            requests.find_map(|(position, index)| Some((turn_position, position, get_chunk(*index)?)))
+        })?;
+        let peer = self.turns.remove(turn_position)?;
+        self.clients[peer].requests.remove(position);
+        self.turns.push_back(peer);
+        Some((peer, chunk))
+    }
+}
+
+/// How many of one peer's requests may wait for the disk at a time.
+const REQUEST_LOOKAHEAD: usize = 16;

@@ -1,0 +1,50 @@
+//! Every duration of the transfer rules, derived from the deadline and the rate of the link.
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::MILLISECOND_US;
+
+/// The resolution of a driver's timer.
+const TICK_US_MIN: u64 = MILLISECOND_US;
+/// Wire bytes for 100 frame bytes, with Ethernet, IP, TCP and TLS headers at an MTU of 1,500.
+const FRAMING_PERCENT: f64 = 106.0;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    /// The time within which the network must deliver a witness.
+    pub deadline_us: u64,
+    /// The queueing delay that keeps a link busy although requests and replies come in bursts.
+    pub queue_us: u64,
+    /// The shortest time between two offers to one near peer.
+    pub offer_us: u64,
+    /// The period of the request scheduler.
+    pub tick_us: u64,
+}
+
+/// Returns the frame bytes per microsecond that a link of `mbit` carries.
+pub(crate) fn convert_rate(mbit: u32) -> f64 {
+    f64::from(mbit) / 8.0 * 100.0 / FRAMING_PERCENT
+}
+
+impl Timing {
+    /// Control traffic is a constant share of a fast link, and a slow link adds little delay.
+    pub fn new(deadline_us: u64, uplink_mbit: u32) -> Self {
+        let chunk_us = (CHUNK_LEN as f64 / convert_rate(uplink_mbit)) as u64;
+        let batch_us = (tune!("BATCH", 36) as u64 * chunk_us).min(deadline_us / 50).max(tune!("BMIN", 4) as u64 * TICK_US_MIN);
+        Self {
+            deadline_us,
+            queue_us: batch_us.max(3 * chunk_us),
+            offer_us: (batch_us as f64 * tune!("OFFER", 0.75)) as u64,
+            tick_us: (batch_us / tune!("TICK", 10) as u64).max(TICK_US_MIN),
+        }
+    }
+
+    /// A download without a new chunk for this long has stalled.
+    pub fn get_stall_us(&self) -> u64 {
+        self.deadline_us / 3 + self.queue_us
+    }
+
+    /// A transfer that nobody has needed for this long is closed.
+    pub fn get_idle_us(&self) -> u64 {
+        5 * self.deadline_us
+    }
+}

@@ -1,0 +1,489 @@
+//! The crate's interface. It passes each event to the component that owns the rule.
+
+use std::collections::BTreeSet;
+
+use rand_chacha::ChaCha8Rng;
+use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
+use witness_commitment_store::{BlockId, BodyState, CommitmentStore, Deliverable, Offense, Relevance};
+use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_wire::{Announce, ChunkScheme, Extensions, LinkReport, Message, Offer, Reject, Request, get_frame_len};
+
+use crate::admission::Admission;
+use crate::bodies::Bodies;
+use crate::lifecycle::{Class, Standing};
+use crate::link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links, ServiceClass};
+use crate::outbox::{Outbox, Output};
+use crate::receive::{self, Arrival};
+use crate::scheduler::{Ending, Scheduler};
+use crate::table::Table;
+use crate::timing::{Timing, convert_rate};
+use crate::transfer::{Transfer, build_announce};
+use crate::uplink::Uplink;
+
+/// Demanded witnesses that are open and not stalled. Further demands wait.
+const DEMANDED_TRANSFERS_MAX: usize = 4;
+/// A live witness this far above the latest header is fetched only within its signer's share.
+const SPECULATIVE_HEIGHT_COUNT: u64 = 16;
+
+/// What the roster and the configuration say about this node and its network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferConfig {
+    pub deadline_us: u64,
+    /// `None` starts at 1,000 and follows what the link carries.
+    pub uplink_mbit: Option<u32>,
+    /// The link rate of a typical node, which an origin does not exceed.
+    pub scatter_mbit: Option<u32>,
+}
+
+/// After any call, drain [`Self::poll_output`], and call [`Self::handle_tick`] by [`Self::poll_timeout`].
+pub struct Transfers<S: ChunkScheme> {
+    config: TransferConfig,
+    admission: Admission,
+    table: Table<S>,
+    scheduler: Scheduler,
+    uplink: Uplink,
+    outbox: Outbox<S>,
+    /// `None` while no transfer is active.
+    next_tick_at: Option<Timestamp>,
+    maintained_at: Timestamp,
+}
+
+impl<S: ChunkScheme> Transfers<S> {
+    /// `stored` lists the bodies in the disk cache. Unless `has_validator`, an unread body goes to
+    /// disk on eviction only once some client has read a witness.
+    pub fn new(config: TransferConfig, memory_cache_bytes: u64, stored: BTreeSet<CommitmentId>, has_validator: bool, random: ChaCha8Rng) -> Self {
+        let default_config = TransferConfig { uplink_mbit: None, scatter_mbit: None, ..config };
+        let mut transfers = Self {
+            config: default_config,
+            admission: Admission::default(),
+            table: Table::new(Bodies::new(memory_cache_bytes, stored), has_validator),
+            scheduler: Scheduler::new(random),
+            uplink: Uplink::default(),
+            outbox: Outbox::new(Links::new(), Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT)),
+            next_tick_at: None,
+            maintained_at: 0,
+        };
+        transfers.set_config(config);
+        transfers
+    }
+
+    pub fn set_config(&mut self, config: TransferConfig) {
+        if let Some(uplink_mbit) = config.uplink_mbit.filter(|mbit| Some(*mbit) != self.config.uplink_mbit) {
+            self.outbox.links.configure_rate(uplink_mbit);
+        }
+        self.outbox.timing = Timing::new(config.deadline_us, config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT));
+        self.uplink.set_scatter_rate(config.scatter_mbit.map(convert_rate));
+        self.config = config;
+    }
+
+    pub fn add_peer(&mut self, peer: PeerKey, identity: PublicKey) {
+        self.outbox.links.add_link(peer, identity);
+        self.scheduler.add_peer(peer);
+    }
+
+    pub fn remove_peer(&mut self, now: Timestamp, peer: PeerKey) {
+        self.table.list_transfers_mut().0.iter_mut().for_each(|transfer| transfer.remove_peer(peer));
+        self.scheduler.remove_peer(peer);
+        self.uplink.get_recipients_mut().remove_peer(peer);
+        self.outbox.links.remove_link(now, peer);
+    }
+
+    /// Takes the extensions that both ends of the connection support.
+    pub fn set_extensions(&mut self, peer: PeerKey, extensions: Extensions) {
+        self.outbox.links[peer].set_extensions(extensions);
+    }
+
+    pub fn set_policy(&mut self, now: Timestamp, peer: PeerKey, policy: LinkPolicy) {
+        self.outbox.links[peer].set_policy(policy);
+        for transfer in self.table.list_transfers_mut().0 {
+            transfer.invite_peer(now, peer, &mut self.outbox);
+        }
+        self.request_padding(now, peer);
+    }
+
+    /// `credit_bytes` is what the peer may still waste. A peer in bad standing is served last.
+    pub fn set_standing(&mut self, peer: PeerKey, credit_bytes: u64, is_in_good_standing: bool) {
+        self.outbox.links[peer].set_standing(credit_bytes, is_in_good_standing);
+    }
+
+    pub fn set_blocked(&mut self, now: Timestamp, peer: PeerKey, is_blocked: bool) {
+        self.outbox.links[peer].set_blocked(is_blocked);
+        self.uplink.wake(now);
+    }
+
+    pub fn send_heartbeat(&mut self, now: Timestamp, peer: PeerKey) {
+        self.outbox.send_heartbeat(now, peer);
+    }
+
+    /// Takes a frame about chunks or the link. Frames of other components count as control traffic.
+    pub fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>, store: &CommitmentStore) -> Result<FrameClass, Box<Offense>> {
+        self.outbox.links.record_receive(get_frame_len::<S>(&message));
+        match message {
+            Message::Heartbeat(report) => self.receive_report(now, peer, &report),
+            Message::Offer(offer) => return Ok(self.receive_offer(now, peer, &offer, store)),
+            Message::Request(request) => return Ok(self.receive_request(now, peer, &request, store)),
+            Message::Reject(reject) => return Ok(self.receive_reject(now, peer, &reject)),
+            Message::Withdraw(id) => {
+                if let Some(transfer) = self.table.find_transfer_mut(&id) {
+                    transfer.reset_peer(now, peer, &mut self.outbox);
+                }
+            }
+            Message::Chunk { progress, delivery, chunk } => {
+                self.receive_report(now, peer, &progress.link);
+                self.activate(now);
+                let arrival = Arrival { peer, progress, delivery, chunk };
+                receive::check_credit(now, &arrival, &mut self.scheduler, &mut self.outbox)?;
+                return receive::keep_chunk(now, arrival, &mut self.table, &mut self.scheduler, store, &mut self.outbox);
+            }
+            Message::PaddingRequest(len) => {
+                self.outbox.links[peer].receive_padding_request(len);
+                self.uplink.wake(now);
+            }
+            Message::Padding { len } if self.outbox.links[peer].receive_padding(len) => {
+                self.request_padding(now, peer);
+                // Padding in tiny frames would cost far more than its bytes.
+                return Ok(if len >= 1024 { FrameClass::Useful } else { FrameClass::Control });
+            }
+            Message::Padding { len } => return Err(Box::new(Offense::UnrequestedBytes { byte_count: len.into() })),
+            _ => {}
+        }
+        Ok(FrameClass::Control)
+    }
+
+    fn receive_report(&mut self, now: Timestamp, peer: PeerKey, report: &LinkReport) {
+        let link = &mut self.outbox.links[peer];
+        let is_first = !link.has_received_report();
+        link.receive_report(now, report);
+        // The answer gives the peer the round trip and its first push credit.
+        if is_first {
+            self.outbox.send_heartbeat(now, peer);
+        }
+    }
+
+    fn request_padding(&mut self, now: Timestamp, peer: PeerKey) {
+        let is_busy = self.table.list_transfers().iter().any(|it| it.is_downloading() && it.lifecycle.is_live());
+        if !is_busy && let Some(len) = self.outbox.links.take_padding_request(now, peer) {
+            self.outbox.send_message(now, peer, Message::PaddingRequest(len));
+        }
+    }
+
+    fn receive_offer(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer, store: &CommitmentStore) -> FrameClass {
+        self.receive_report(now, peer, &offer.progress.link);
+        let id = offer.progress.id;
+        if self.table.find_transfer(&id).is_none() && !self.open_for_offer(now, peer, offer, store) {
+            return FrameClass::Control;
+        }
+        self.activate(now);
+        let transfer = self.table.find_transfer_mut(&id).expect("the transfer is open");
+        let class = transfer.receive_offer(now, peer, offer, &mut self.outbox);
+        if offer.is_query && transfer.servable.is_some() {
+            transfer.send_offer(now, peer, false, &mut self.outbox);
+        }
+        transfer.invite_peers_once(now, &mut self.outbox);
+        class
+    }
+
+    /// Opens a transfer to serve the sender of `offer`, to fetch the body for it, or to take what it
+    /// offers of a witness that this node has missed.
+    fn open_for_offer(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer, store: &CommitmentStore) -> bool {
+        let id = offer.progress.id;
+        let Some(announcement) = store.find_announcement(&id) else { return false };
+        let (commitment, links) = (&announcement.commitment, &self.outbox.links);
+        let class = links[peer].get_service_class();
+        let is_asked = (offer.is_stalled && class != ServiceClass::Spare) || (offer.is_query && class == ServiceClass::Preferred);
+        let is_missed = !offer.progress.chunks.is_empty() && self.admission.is_recent(&id);
+        let is_needed = match self.table.bodies.is_held(&id) {
+            true => offer.is_query || offer.is_stalled,
+            false => {
+                let is_trusted = class == ServiceClass::Preferred && !offer.is_stalled;
+                (is_asked && is_trusted)
+                    || ((is_asked || is_missed) && self.admission.admit_proxy(now, id, commitment, links.get_uplink_bytes_per_us(), &self.outbox.timing))
+            }
+        };
+        let client = Some(peer).filter(|_| !is_missed);
+        is_needed && self.table.open_transfer(now, (id, announcement), client, store, &mut self.outbox).is_some()
+    }
+
+    fn receive_request(&mut self, now: Timestamp, peer: PeerKey, request: &Request, store: &CommitmentStore) -> FrameClass {
+        self.receive_report(now, peer, &request.progress.link);
+        self.activate(now);
+        let id = request.progress.id;
+        let announcement = store.find_announcement(&id).filter(|_| self.table.bodies.is_held(&id));
+        let transfer = match announcement {
+            Some(announcement) => self.table.open_transfer(now, (id, announcement), Some(peer), store, &mut self.outbox),
+            None => self.table.find_transfer_mut(&id),
+        };
+        let Some(transfer) = transfer else {
+            self.outbox.reject_requests(now, peer, id, &request.indexes);
+            self.outbox.send_message(now, peer, Message::Withdraw(id));
+            return FrameClass::Control;
+        };
+        transfer.receive_request(now, peer, request, &mut self.outbox)
+    }
+
+    fn receive_reject(&mut self, now: Timestamp, peer: PeerKey, Reject { id, indexes }: &Reject) -> FrameClass {
+        let mut transfer = self.table.find_transfer_mut(id);
+        let (link, timing) = (&self.outbox.links[peer], &self.outbox.timing);
+        let mut is_expected = !indexes.is_empty();
+        for &index in indexes {
+            let lacking = transfer.as_mut().filter(|it| !it.availability.is_held(index));
+            let ending = if lacking.is_some() { Ending::Refused } else { Ending::Cancelled };
+            lacking.into_iter().for_each(|it| it.availability.remove_offer(peer, index));
+            is_expected &= self.scheduler.finish_request(now, peer, (*id, index), ending, link, timing);
+        }
+        if is_expected { FrameClass::Useful } else { FrameClass::Useless }
+    }
+
+    /// Notes a commitment that the store has just reserved. Only such a one can become live.
+    pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
+        self.admission.add_commitment(now, id);
+    }
+
+    /// Starts the download of an announced witness if it is live, and then announces it to all
+    /// neighbors. Returns true if it has done so.
+    pub fn receive_announce(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId, announce: &Announce, store: &CommitmentStore) -> bool {
+        let Outbox { links, timing, .. } = &self.outbox;
+        let age_us = u64::from(announce.age_us) + links[peer].get_wait_us(now, announce.sent_at_us);
+        let transfer = self.table.find_transfer_mut(&id);
+        let is_spreading = transfer.as_ref().is_some_and(|it| it.lifecycle.get_publish_time().is_some());
+        transfer.into_iter().for_each(|transfer| transfer.availability.repeat_offers(peer));
+        if is_spreading || age_us > timing.deadline_us || !self.admission.is_recent(&id) || self.table.bodies.is_held(&id) {
+            return false;
+        }
+        let Some(announcement) = store.find_announcement(&id) else { return false };
+        let commitment = &announcement.commitment;
+        let is_speculative = store.get_relevance(commitment) == Relevance::Old
+            || store.get_header_height().is_some_and(|height| commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT));
+        let Some(order) = self.admission.admit_live(now, commitment, is_speculative, links.get_uplink_bytes_per_us(), timing) else { return false };
+        let Some(transfer) = self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox) else { return false };
+        transfer.lifecycle.mark_spreading(now, now.saturating_sub(age_us), order);
+        transfer.spread_announcement(now, Some(peer), &mut self.outbox);
+        self.update_priorities(now, store);
+        true
+    }
+
+    /// Announces a commitment that is not live to all neighbors other than `source`.
+    pub fn forward_announcement(&mut self, now: Timestamp, announcement: &VerifiedAnnouncement, source: Option<PeerKey>) {
+        let neighbors = self.outbox.links.list_links().filter(|(peer, link)| link.get_policy().is_neighbor && Some(*peer) != source);
+        for peer in neighbors.map(|(peer, _)| peer).collect::<Vec<_>>() {
+            self.outbox.send_message(now, peer, build_announce(now, announcement, None));
+        }
+    }
+
+    /// Takes the whole body that this node's producer has signed, and scatters it.
+    pub fn publish_body(&mut self, now: Timestamp, announcement: VerifiedAnnouncement, chunks: Vec<S::Verified>, store: &CommitmentStore) {
+        let (commitment, id) = (announcement.commitment, announcement.commitment.compute_id());
+        if self.table.bodies.find_body(&id).is_some_and(|body| body.is_complete()) {
+            return;
+        }
+        self.table.close_transfer(now, &id, &mut self.outbox);
+        self.table.bodies.remove_body(&id);
+        // The body is in memory already and cannot be fetched, so it is kept even without room.
+        self.table.evict_bodies(now, &commitment, (Class::Current, now), store, &mut self.outbox);
+        self.table.bodies.insert_published(now, id, commitment, chunks);
+        self.outbox.push_output(Output::ChunksReadable(commitment));
+        self.outbox.push_output(Output::BodyCompleted(commitment));
+        let Some(transfer) = self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox) else {
+            return self.forward_announcement(now, &announcement, None);
+        };
+        transfer.lifecycle.mark_spreading(now, now, now);
+        transfer.lifecycle.record_completion(now);
+        transfer.start_scatter(now, 0..commitment.get_chunk_count(), &mut self.outbox);
+        self.update_priorities(now, store);
+    }
+
+    /// Takes a header, a schedule or an accepted commitment into account.
+    pub fn update_priorities(&mut self, now: Timestamp, store: &CommitmentStore) {
+        for transfer in self.table.list_transfers_mut().0 {
+            let commitment = transfer.get_commitment();
+            let standing = Standing {
+                relevance: store.get_relevance(commitment),
+                has_header: store.has_header(commitment.into()),
+                is_demanded: !transfer.is_complete() && self.admission.is_demanded(commitment),
+                is_origin: transfer.scatter.is_some(),
+                majority_completed_at: transfer.availability.get_majority_completion(),
+            };
+            transfer.servable = store.get_servable(&transfer.id);
+            transfer.lifecycle.update_class(now, standing, &self.outbox.timing);
+        }
+        let is_void = |transfer: &&Transfer| store.find_announcement(&transfer.id).is_none();
+        for id in self.table.list_transfers().iter().filter(is_void).map(|it| it.id).collect::<Vec<_>>() {
+            self.table.close_transfer(now, &id, &mut self.outbox);
+        }
+        self.table.sort_transfers();
+        if self.is_active(now) {
+            self.activate(now);
+        }
+    }
+
+    /// Notes that a client waits for `block`, so that a missing body is fetched.
+    pub fn demand_witness(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
+        self.table.store_unread_bodies();
+        self.admission.add_demand(now, block);
+        self.open_demanded(now, block, store);
+        self.update_priorities(now, store);
+    }
+
+    /// Fetches a witness of one of the latest headers that this node has only just learned of.
+    pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
+        let is_missed = |(id, announcement): (CommitmentId, VerifiedAnnouncement)| {
+            self.admission.is_recent(&id) && store.get_relevance(&announcement.commitment) == Relevance::Current
+        };
+        if store.has_header(block) && store.find_choice(block).is_some_and(is_missed) {
+            self.admission.add_demand(now, block);
+        }
+    }
+
+    fn open_demanded(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
+        let Some((id, announcement)) = store.find_choice(block) else { return };
+        if self.table.bodies.is_held(&id) {
+            self.table.bodies.record_use(now, &id);
+            return self.admission.remove_demand(&block);
+        }
+        let is_active = |it: &&Transfer| it.is_downloading() && !it.lifecycle.is_live() && self.admission.is_demanded(it.get_commitment());
+        let has_room = self.table.list_transfers().iter().filter(is_active).count() < DEMANDED_TRANSFERS_MAX;
+        if has_room && let Some(transfer) = self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox) {
+            transfer.invite_peers_once(now, &mut self.outbox);
+        }
+    }
+
+    /// Drops a body whose commitment is no longer on record.
+    pub fn discard_body(&mut self, now: Timestamp, id: CommitmentId) {
+        if self.table.bodies.set_stored(id, false) {
+            self.outbox.push_output(Output::DeleteBody(id));
+        }
+        self.table.remove_body(now, &id, &mut self.outbox);
+    }
+
+    /// Offers a complete body to the disk cache, unless only a peer has needed it.
+    pub fn store_body(&mut self, id: &CommitmentId, store: &CommitmentStore) {
+        if self.table.find_transfer(id).is_none_or(|transfer| transfer.lifecycle.get_client().is_none()) {
+            self.table.store_body(id, store, &mut self.outbox);
+        }
+    }
+
+    pub fn set_body_stored(&mut self, now: Timestamp, id: CommitmentId, is_stored: bool) {
+        self.table.set_stored(now, id, is_stored, &mut self.outbox);
+    }
+
+    pub fn finish_disk_read(&mut self, now: Timestamp, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
+        let commitment = self.table.find_transfer(&id).map(|transfer| *transfer.get_commitment());
+        if !self.table.bodies.finish_disk_read(now, (id, index), commitment.as_ref(), chunk) {
+            self.outbox.push_output(Output::DeleteBody(id));
+            self.table.set_stored(now, id, false, &mut self.outbox);
+        }
+        self.uplink.wake(now);
+    }
+
+    fn activate(&mut self, now: Timestamp) {
+        self.next_tick_at.get_or_insert(now);
+        self.uplink.wake(now);
+    }
+
+    fn is_active(&self, now: Timestamp) -> bool {
+        let is_recent = |transfer: &Transfer| now < transfer.lifecycle.get_use_time() + 4 * self.outbox.timing.queue_us;
+        self.table.list_transfers().iter().any(|it| it.is_downloading() || it.scatter.is_some() || is_recent(it))
+    }
+
+    /// Runs the request scheduler and sends offers, if their time has come.
+    pub fn handle_tick(&mut self, now: Timestamp, store: &CommitmentStore) {
+        let Some(due_at) = self.next_tick_at.filter(|due_at| *due_at <= now) else { return };
+        self.outbox.links.record_timer_lateness(now - due_at, &self.outbox.timing);
+        self.run_round(now, store);
+    }
+
+    fn run_round(&mut self, now: Timestamp, store: &CommitmentStore) {
+        self.outbox.links.adjust_rates(now, &self.outbox.timing);
+        crate::download::request_chunks(now, &mut self.table, &mut self.scheduler, store, &mut self.outbox);
+        let transfers = self.table.list_transfers_mut().0;
+        crate::uplink::finish_scatters(now, transfers, &self.outbox);
+        transfers.iter_mut().for_each(|transfer| transfer.send_due_offers(now, &mut self.outbox));
+        self.uplink.wake(now);
+        let tick_us = self.outbox.timing.tick_us + (self.outbox.links.get_loop_delay_us() as f64 * tune!("LOOPTICK", 0.5)) as u64;
+        self.next_tick_at = self.is_active(now).then_some(now + tick_us);
+    }
+
+    /// Does what is not urgent. Call it about every 50 ms.
+    pub fn maintain(&mut self, now: Timestamp, store: &CommitmentStore) {
+        let elapsed_us = now - std::mem::replace(&mut self.maintained_at, now);
+        let timing = self.outbox.timing;
+        self.scheduler.decay_estimates(elapsed_us, &self.outbox.links, &timing);
+        self.uplink.get_recipients_mut().decay_delays(elapsed_us, &timing);
+        self.admission.expire_entries(now, &timing);
+        self.table.bodies.expire_disk_reads(now);
+        for block in self.admission.list_demands() {
+            self.open_demanded(now, block, store);
+        }
+        self.update_priorities(now, store);
+        for id in self.table.close_idle_transfers(now, &mut self.outbox) {
+            self.admission.finish_search(&id);
+        }
+        if self.next_tick_at.is_none() {
+            self.run_round(now, store);
+        }
+        for peer in self.outbox.links.list_heartbeats_due(now) {
+            self.outbox.send_heartbeat(now, peer);
+        }
+        for peer in self.outbox.links.list_links().map(|(peer, _)| peer).collect::<Vec<_>>() {
+            self.request_padding(now, peer);
+        }
+    }
+
+    pub fn pop_output(&mut self) -> Option<Output<S>> {
+        self.outbox.pop_output()
+    }
+
+    /// Queues the next chunk as an output, if the pacer allows one. Chunks are chosen one call at a
+    /// time, so a connection that becomes blocked between two calls gets no further one.
+    pub fn send_next_chunk(&mut self, now: Timestamp) {
+        let (transfers, bodies) = self.table.list_transfers_mut();
+        self.uplink.send_next(now, transfers, bodies, &mut self.outbox);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.next_tick_at.into_iter().chain(self.uplink.get_wake_time()).min()
+    }
+
+    pub fn get_body_state(&self, id: &CommitmentId) -> BodyState {
+        match self.table.find_transfer(id) {
+            _ if self.table.bodies.is_held(id) => BodyState::Held,
+            Some(transfer) if transfer.lifecycle.is_stalled() => BodyState::Stalled,
+            _ => BodyState::Downloading,
+        }
+    }
+
+    pub fn is_stored(&self, id: &CommitmentId) -> bool {
+        self.table.bodies.is_stored(id)
+    }
+
+    pub fn list_stored(&self) -> Vec<CommitmentId> {
+        self.table.bodies.list_stored().copied().collect()
+    }
+
+    /// Returns up to `count_max` consecutive chunks from memory, also during the download.
+    pub fn read_chunks(&self, deliverable: &Deliverable, first_index: u32, count_max: usize) -> Vec<S::Verified> {
+        self.table.bodies.read_chunks(deliverable, first_index, count_max)
+    }
+
+    pub fn get_rtt_us(&self, peer: PeerKey) -> Option<u64> {
+        self.outbox.links.find_link(peer)?.get_measured_rtt_us()
+    }
+
+    /// Returns true if the peer is not asked for chunks until it answers an overdue request.
+    pub fn is_overdue(&self, peer: PeerKey) -> bool {
+        self.scheduler.is_overdue(peer)
+    }
+
+    /// Returns true if the frames of most peers wait in a queue on their way here.
+    pub fn is_downlink_congested(&self) -> bool {
+        self.outbox.links.is_downlink_congested()
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.table.bodies.get_used_bytes()
+    }
+
+    pub fn get_uplink_mbit(&self) -> u64 {
+        (self.outbox.links.get_uplink_bytes_per_us() / convert_rate(1)).round() as u64
+    }
+}
