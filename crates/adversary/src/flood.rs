@@ -6,7 +6,9 @@ use witness_commitment::{
     Announcement, CHUNK_LEN, ChainId, Commitment, CommitmentId, Hash, PublicKey, SecretKey,
     Signature,
 };
-use witness_protocol::wire::{Announce, ChunkSummary, Delivery, LinkReport, Progress, Request, SyncReply};
+use witness_protocol::wire::{
+    Announce, ChunkSummary, Delivery, LinkReport, Progress, Request, SyncReply,
+};
 use witness_protocol::{Message, Timestamp};
 use witness_scenario::Adversary;
 
@@ -78,28 +80,38 @@ impl FloodSource {
                 Some(self.forge_announcement(now, connection.identity, template))
             }
             Adversary::ReplayAnnouncements => self.build_replay(now, sequence),
-            Adversary::FloodInvalid => Some(self.build_invalid::<S>(now, connection.identity, sequence)),
+            Adversary::FloodInvalid => {
+                Some(self.build_invalid::<S>(now, connection.identity, sequence))
+            }
             Adversary::FloodRequests => self.build_request(now, connection),
         }
     }
 
     /// Returns an announcement of another root for the block of `real`. The kinds of forgery
     /// rotate: a valid signature of an unscheduled key, a zero signature, and the real signature.
-    pub fn forge_announcement<R>(&mut self, now: Timestamp, peer: PublicKey, real: Announcement) -> Message<R> {
+    pub fn forge_announcement<R>(
+        &mut self,
+        now: Timestamp,
+        peer: PublicKey,
+        real: Announcement,
+    ) -> Message<R> {
         let peer_count = self.peer_forgery_counts.entry(peer).or_default();
         *peer_count += 1;
         self.forgery_count += 1;
         let witness_root = derive_hash(real.commitment.witness_root, self.forgery_count);
         let commitment = Commitment { witness_root, ..real.commitment };
         let producer = self.forging_key.get_public_key();
-        build_announce(now, match *peer_count % 3 {
-            0 => Announcement { commitment, ..real },
-            // This key may have produced the block, and would then equivocate.
-            1 if producer != commitment.producer => {
-                *Commitment { producer, ..commitment }.sign(&self.chain_id, &self.forging_key)
-            }
-            _ => Announcement { commitment, signature: Signature([0; 64]) },
-        })
+        build_announce(
+            now,
+            match *peer_count % 3 {
+                0 => Announcement { commitment, ..real },
+                // This key may have produced the block, and would then equivocate.
+                1 if producer != commitment.producer => {
+                    *Commitment { producer, ..commitment }.sign(&self.chain_id, &self.forging_key)
+                }
+                _ => Announcement { commitment, signature: Signature([0; 64]) },
+            },
+        )
     }
 
     fn get_latest(&self) -> Option<(CommitmentId, Announcement)> {
@@ -122,8 +134,11 @@ impl FloodSource {
         peer: PublicKey,
         sequence: u64,
     ) -> Message<S::Raw> {
-        let build_chunk =
-            |id, index| Message::Chunk { progress: build_progress(now, id, ChunkSummary::default()), delivery: Delivery::Push, chunk: S::build_junk_chunk(index) };
+        let build_chunk = |id, index| Message::Chunk {
+            progress: build_progress(now, id, ChunkSummary::default()),
+            delivery: Delivery::Push,
+            chunk: S::build_junk_chunk(index),
+        };
         match (sequence % 4, self.get_latest()) {
             (0, Some((id, latest))) => {
                 let chunk_count = u64::from(latest.commitment.get_chunk_count());
@@ -143,7 +158,11 @@ impl FloodSource {
         }
         let index_count = latest.commitment.get_chunk_count().min(REQUEST_INDEX_COUNT_MAX);
         let progress = build_progress(connection.served_at, id, ChunkSummary::default());
-        Some(Message::Request(Request { progress, is_live: true, indexes: (0..index_count).collect() }))
+        Some(Message::Request(Request {
+            progress,
+            is_live: true,
+            indexes: (0..index_count).collect(),
+        }))
     }
 }
 
@@ -154,7 +173,12 @@ pub(crate) fn build_announce<R>(now: Timestamp, announcement: Announcement) -> M
 }
 
 pub(crate) fn build_progress(now: Timestamp, id: CommitmentId, chunks: ChunkSummary) -> Progress {
-    Progress { link: LinkReport { sent_at_us: now as u32, ..LinkReport::default() }, id, chunks, is_origin: false }
+    Progress {
+        link: LinkReport { sent_at_us: now as u32, ..LinkReport::default() },
+        id,
+        chunks,
+        is_origin: false,
+    }
 }
 
 /// Returns a hash that differs from `hash`, and from the result for any other nonzero `counter`.

@@ -98,7 +98,9 @@ impl<S: TamperScheme> FaultyProducer<S> {
     pub fn alter_outbound(&mut self, peer: PublicKey, message: &mut Message<S::Raw>) -> bool {
         for (first_id, alteration) in &self.alterations {
             match (alteration, &mut *message) {
-                (Alteration::CorruptChunks, Message::Chunk { progress, chunk, .. }) if progress.id == *first_id => {
+                (Alteration::CorruptChunks, Message::Chunk { progress, chunk, .. })
+                    if progress.id == *first_id =>
+                {
                     *chunk = S::corrupt_chunk(chunk.clone());
                 }
                 (Alteration::Withhold { first_index }, Message::Chunk { progress, chunk, .. })
@@ -170,7 +172,9 @@ fn switch_side<S: TamperScheme>(
 
 fn replace_id<R>(message: &mut Message<R>, old_id: CommitmentId, new_id: CommitmentId) {
     let id = match message {
-        Message::Offer(Offer { progress, .. }) | Message::Request(Request { progress, .. }) | Message::Chunk { progress, .. } => Some(&mut progress.id),
+        Message::Offer(Offer { progress, .. })
+        | Message::Request(Request { progress, .. })
+        | Message::Chunk { progress, .. } => Some(&mut progress.id),
         Message::Reject(Reject { id, .. }) | Message::Withdraw(id) => Some(id),
         _ => None,
     };

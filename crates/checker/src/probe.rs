@@ -138,7 +138,10 @@ impl<S: ChunkScheme> Probe<S> {
         let heights = || self.task.blocks.iter().map(|block| block.height);
         Message::SyncRequest(SyncRequest {
             first_height: heights().min().unwrap_or(0),
-            last_block: BlockId { height: heights().max().unwrap_or(0), block_hash: Hash([u8::MAX; 32]) },
+            last_block: BlockId {
+                height: heights().max().unwrap_or(0),
+                block_hash: Hash([u8::MAX; 32]),
+            },
             digests: Vec::new(),
         })
     }
@@ -160,7 +163,9 @@ impl<S: ChunkScheme> Probe<S> {
             }
             Message::Reject(reject) => {
                 let is_pending = |index: &u32| !reject.indexes.contains(index);
-                self.transfers.entry(reject.id).and_modify(|it| it.pending_indexes.retain(is_pending));
+                self.transfers
+                    .entry(reject.id)
+                    .and_modify(|it| it.pending_indexes.retain(is_pending));
                 Vec::new()
             }
             _ => Vec::new(),
@@ -207,7 +212,12 @@ impl<S: ChunkScheme> Probe<S> {
             mismatching_count: 0,
         };
         self.transfers.insert(id, transfer);
-        let progress = Progress { link: LinkReport::default(), id, chunks: ChunkSummary::default(), is_origin: false };
+        let progress = Progress {
+            link: LinkReport::default(),
+            id,
+            chunks: ChunkSummary::default(),
+            is_origin: false,
+        };
         Some(Message::Request(Request { progress, is_live: false, indexes }))
     }
 

@@ -6,7 +6,8 @@ use witness_commitment::{ChainId, Commitment, CommitmentId, PublicKey, VerifiedA
 use witness_wire::Extensions;
 
 use crate::{
-    BlockId, ChunkScheme, CloseReason, ConnectionId, Evidence, Message, Node, PeerAddress, Record, Roster, Timestamp, WitnessState,
+    BlockId, ChunkScheme, CloseReason, ConnectionId, Evidence, Message, Node, PeerAddress, Record,
+    Roster, Timestamp, WitnessState,
 };
 
 /// What a driver runs. [`Node`] implements it; a test can wrap a `Node` to alter its behavior.

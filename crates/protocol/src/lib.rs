@@ -25,15 +25,22 @@ pub use node::Node;
 pub use record::{Record, StoredState};
 pub use report::*;
 pub use witness_commitment_store::{
-    BlockId, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError, ProofError, PublishError, PublishTarget, Schedule, ScheduleError,
-    ScheduleUpdate, StoreRecord, Turn, Verdict, VerdictError, VersionedTurn, WaitingFor, WitnessState,
+    BlockId, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError, ProofError,
+    PublishError, PublishTarget, Schedule, ScheduleError, ScheduleUpdate, StoreRecord, Turn,
+    Verdict, VerdictError, VersionedTurn, WaitingFor, WitnessState,
 };
-pub use witness_peers::{CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters, is_valid_address};
+pub use witness_peers::{
+    CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,
+    is_valid_address,
+};
 pub use witness_primitives::{ConnectionId, Timestamp};
 pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 
 /// The bounds that drivers need.
 pub mod limits {
     pub use witness_commitment_store::limits::*;
-    pub use witness_peers::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, ROSTER_NODES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX};
+    pub use witness_peers::{
+        DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, ROSTER_NODES_MAX, UPLINK_MBIT_MAX,
+        WITNESS_MIB_MAX,
+    };
 }

@@ -18,17 +18,25 @@ pub(crate) struct Timelines {
 }
 
 impl Timelines {
-    pub fn start_timeline(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment, announced_by: Option<PublicKey>) {
+    pub fn start_timeline(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        commitment: &Commitment,
+        announced_by: Option<PublicKey>,
+    ) {
         if self.timelines.len() >= TIMELINES_MAX {
             let mut by_signer = BTreeMap::<_, Vec<_>>::new();
             for (id, timeline) in &self.timelines {
                 by_signer.entry(timeline.producer).or_default().push((timeline.announced_at, *id));
             }
-            let oldest = by_signer.into_values().max_by_key(Vec::len).and_then(|ids| ids.into_iter().min());
+            let oldest =
+                by_signer.into_values().max_by_key(Vec::len).and_then(|ids| ids.into_iter().min());
             oldest.map(|(_, id)| self.timelines.remove(&id));
         }
         let Commitment { height, block_hash, producer, witness_len, .. } = *commitment;
-        let header = self.headers.iter().find(|(it, _)| (it.height, it.block_hash) == (height, block_hash));
+        let header =
+            self.headers.iter().find(|(it, _)| (it.height, it.block_hash) == (height, block_hash));
         let timeline = Timeline {
             height,
             block_hash,
@@ -69,7 +77,13 @@ impl Timelines {
         self.timelines.get_mut(id).filter(|timeline| timeline.completed_at.is_none())
     }
 
-    pub fn record_chunk(&mut self, now: Timestamp, id: &CommitmentId, peer: PublicKey, byte_count: u64) {
+    pub fn record_chunk(
+        &mut self,
+        now: Timestamp,
+        id: &CommitmentId,
+        peer: PublicKey,
+        byte_count: u64,
+    ) {
         let Some(timeline) = self.find_unfinished(id) else { return };
         timeline.first_chunk_at.get_or_insert(now);
         match timeline.sources.iter_mut().find(|source| source.peer == peer) {
@@ -97,7 +111,9 @@ impl Timelines {
 }
 
 fn end_stalls<'a>(now: Timestamp, stalls: impl Iterator<Item = &'a mut Stall>) {
-    stalls.filter(|stall| stall.duration_us == 0).for_each(|stall| stall.duration_us = now - stall.started_at);
+    stalls
+        .filter(|stall| stall.duration_us == 0)
+        .for_each(|stall| stall.duration_us = now - stall.started_at);
 }
 
 fn get_id_range(height: u64) -> std::ops::RangeInclusive<CommitmentId> {

@@ -37,20 +37,37 @@ pub(crate) struct Topology {
 
 impl Topology {
     pub fn new() -> Self {
-        Self { strategy: Box::new(Mesh), sessions: PeerMap::new(), targets: BTreeSet::new(), is_producer: false, next_plan_at: 0 }
+        Self {
+            strategy: Box::new(Mesh),
+            sessions: PeerMap::new(),
+            targets: BTreeSet::new(),
+            is_producer: false,
+            next_plan_at: 0,
+        }
     }
 
     /// Chooses the strategy for the present rosters, and returns what they say about the link.
-    pub fn apply_rosters(&mut self, now: Timestamp, config: &NodeConfig, peers: &Peers) -> TransferConfig {
+    pub fn apply_rosters(
+        &mut self,
+        now: Timestamp,
+        config: &NodeConfig,
+        peers: &Peers,
+    ) -> TransferConfig {
         let rosters = peers.get_rosters();
         let mut candidates = rosters.get_active().into_iter().chain(rosters.iter_rosters().rev());
-        let swarm = candidates.find_map(|roster| Swarm::new(now, roster, &config.identity, &config.seed));
+        let swarm =
+            candidates.find_map(|roster| Swarm::new(now, roster, &config.identity, &config.seed));
         self.strategy = swarm.map_or(Box::new(Mesh), |swarm| Box::new(swarm) as Box<dyn Strategy>);
         self.next_plan_at = now;
-        let deadline_ms = rosters.get_active().and_then(|roster| roster.deadline_ms).unwrap_or(config.deadline_ms);
+        let deadline_ms = rosters
+            .get_active()
+            .and_then(|roster| roster.deadline_ms)
+            .unwrap_or(config.deadline_ms);
         TransferConfig {
             deadline_us: u64::from(deadline_ms) * MILLISECOND_US,
-            uplink_mbit: config.uplink_mbit.or(rosters.find_node(&config.identity).map(|node| node.uplink_mbit)),
+            uplink_mbit: config
+                .uplink_mbit
+                .or(rosters.find_node(&config.identity).map(|node| node.uplink_mbit)),
             scatter_mbit: self.strategy.get_typical_mbit(),
         }
     }
@@ -66,9 +83,15 @@ impl Topology {
     }
 
     /// Returns the extensions that both ends support.
-    pub fn receive_hello(&mut self, peer: PeerKey, hello: &Hello, own_extensions: Extensions) -> Extensions {
+    pub fn receive_hello(
+        &mut self,
+        peer: PeerKey,
+        hello: &Hello,
+        own_extensions: Extensions,
+    ) -> Extensions {
         let extensions = hello.extensions.intersect(own_extensions);
-        self.sessions[peer].hello = Hello { extensions, release: hello.release.chars().take(RELEASE_CHARS_MAX).collect() };
+        self.sessions[peer].hello =
+            Hello { extensions, release: hello.release.chars().take(RELEASE_CHARS_MAX).collect() };
         extensions
     }
 
@@ -100,7 +123,11 @@ impl Topology {
 
     /// Counts the peers that this node dials for good.
     pub fn count_neighbors(&self, config: &NodeConfig) -> usize {
-        let configured = config.peers.iter().map(|peer| peer.identity).filter(|identity| *identity != config.identity);
+        let configured = config
+            .peers
+            .iter()
+            .map(|peer| peer.identity)
+            .filter(|identity| *identity != config.identity);
         configured.chain(self.strategy.list_neighbors()).collect::<BTreeSet<_>>().len()
     }
 
@@ -109,7 +136,12 @@ impl Topology {
     }
 
     /// Renews the plan. Returns the `LinkUse` frames that its changes need.
-    pub fn apply_plan<S: ChunkScheme>(&mut self, now: Timestamp, peers: &mut Peers, transfers: &mut Transfers<S>) -> Vec<(PeerKey, LinkUse)> {
+    pub fn apply_plan<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peers: &mut Peers,
+        transfers: &mut Transfers<S>,
+    ) -> Vec<(PeerKey, LinkUse)> {
         let build_view = |(peer, session): (PeerKey, &Session)| LinkView {
             identity: peers.get_identity(peer),
             role: peers.get_role(peer),
@@ -117,21 +149,28 @@ impl Topology {
             remote_use: session.remote_use,
         };
         let links: Vec<_> = self.sessions.iter().map(build_view).collect();
-        let is_origin = self.is_producer || links.iter().any(|link| link.role == PeerRole::Private && link.remote_use.is_origin);
+        let is_origin = self.is_producer
+            || links.iter().any(|link| link.role == PeerRole::Private && link.remote_use.is_origin);
         // An origin chooses its peers by round trips, which are measured in the meantime.
         let is_measuring = is_origin && links.iter().any(|link| link.rtt_us.is_none());
         self.next_plan_at = now + if is_measuring { SECOND_US / 20 } else { SECOND_US };
         let view = View { links: &links, is_origin };
         let targets = self.strategy.select_targets(now, view);
         self.targets.difference(&targets).for_each(|identity| peers.remove_target(identity));
-        targets.iter().filter(|identity| !self.targets.contains(identity)).for_each(|identity| peers.add_target(now, *identity));
+        targets
+            .iter()
+            .filter(|identity| !self.targets.contains(identity))
+            .for_each(|identity| peers.add_target(now, *identity));
         self.targets = targets;
         let mut changes = Vec::new();
-        for ((peer, session), (policy, is_neighbor)) in self.sessions.iter_mut().zip(self.strategy.plan_links(view)) {
+        for ((peer, session), (policy, is_neighbor)) in
+            self.sessions.iter_mut().zip(self.strategy.plan_links(view))
+        {
             if session.policy.replace(policy) != Some(policy) {
                 transfers.set_policy(now, peer, policy);
             }
-            let local_use = LinkUse { is_origin: is_origin && policy.is_scatter_target, is_neighbor };
+            let local_use =
+                LinkUse { is_origin: is_origin && policy.is_scatter_target, is_neighbor };
             if session.local_use.replace(local_use) != Some(local_use) {
                 changes.push((peer, local_use));
             }

@@ -179,7 +179,9 @@ fn report_durable(relay: &Relay, record: Record) {
         Record::Store(StoreRecord::Commitment(announcement)) => relay
             .engine
             .submit_event(Event::CommitmentPersisted(announcement.commitment.compute_id())),
-        Record::Store(StoreRecord::Evidence(item)) => relay.events.push_event(RelayEvent::Evidence(item.into())),
+        Record::Store(StoreRecord::Evidence(item)) => {
+            relay.events.push_event(RelayEvent::Evidence(item.into()))
+        }
         _ => {}
     }
 }

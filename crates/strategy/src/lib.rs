@@ -78,7 +78,9 @@ fn plan_client_link(link: &LinkView) -> Option<LinkPolicy> {
             let downlink_share = if link.remote_use.is_origin { 1.0 } else { 0.0 };
             Some(LinkPolicy { service_class: ServiceClass::Preferred, downlink_share, ..policy })
         }
-        PeerRole::Observer => Some(LinkPolicy { service_class: ServiceClass::Spare, is_fallback: true, ..policy }),
+        PeerRole::Observer => {
+            Some(LinkPolicy { service_class: ServiceClass::Spare, is_fallback: true, ..policy })
+        }
         PeerRole::Configured | PeerRole::Roster => None,
     }
 }

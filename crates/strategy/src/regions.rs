@@ -38,8 +38,11 @@ impl Regions {
         let mut region_indexes = vec![0; roster.nodes.len()];
         let build_region = |(region_index, members): (usize, Vec<usize>)| {
             members.iter().for_each(|index| region_indexes[*index] = region_index);
-            let mut candidates: Vec<_> = members.iter().copied().filter(|index| *index != own_index).collect();
-            candidates.sort_by_cached_key(|index| *blake3::keyed_hash(seed, &roster.nodes[*index].identity.0).as_bytes());
+            let mut candidates: Vec<_> =
+                members.iter().copied().filter(|index| *index != own_index).collect();
+            candidates.sort_by_cached_key(|index| {
+                *blake3::keyed_hash(seed, &roster.nodes[*index].identity.0).as_bytes()
+            });
             Region { members, candidates }
         };
         let regions = members_by_name.into_values().enumerate().map(build_region).collect();
@@ -63,18 +66,25 @@ impl Regions {
     }
 
     /// Iterates over the other nodes of a region in the private order.
-    pub fn list_candidates(&self, region: usize) -> impl ExactSizeIterator<Item = PublicKey> + Clone {
+    pub fn list_candidates(
+        &self,
+        region: usize,
+    ) -> impl ExactSizeIterator<Item = PublicKey> + Clone {
         self.regions[region].candidates.iter().map(|index| self.roster.nodes[*index].identity)
     }
 
     /// Returns true if the node `identity`, or this node, stores the witnesses of `height`. The
     /// members of each region take turns, so every region has a holder.
     pub fn is_holder(&self, identity: Option<&PublicKey>, height: u64) -> bool {
-        let Some(index) = identity.map_or(Some(self.own_index), |identity| self.roster.find_index(identity)) else {
+        let Some(index) =
+            identity.map_or(Some(self.own_index), |identity| self.roster.find_index(identity))
+        else {
             return false;
         };
         let members = &self.regions[self.region_indexes[index]].members;
-        let period = (self.roster.nodes.len() / HOLDER_COUNT_MIN).clamp(1, HOLDER_PERIOD_MAX).min(members.len());
+        let period = (self.roster.nodes.len() / HOLDER_COUNT_MIN)
+            .clamp(1, HOLDER_PERIOD_MAX)
+            .min(members.len());
         let position = members.partition_point(|member| *member < index);
         height % period as u64 == (position % period) as u64
     }

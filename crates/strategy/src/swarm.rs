@@ -41,7 +41,12 @@ pub struct Swarm {
 
 impl Swarm {
     /// Returns `None` unless `roster` lists `identity`.
-    pub fn new(now: Timestamp, roster: &Arc<Roster>, identity: &PublicKey, seed: &[u8; 32]) -> Option<Self> {
+    pub fn new(
+        now: Timestamp,
+        roster: &Arc<Roster>,
+        identity: &PublicKey,
+        seed: &[u8; 32],
+    ) -> Option<Self> {
         let regions = Regions::new(roster.clone(), roster.find_index(identity)?, seed);
         let mut swarm = Self {
             started_at: now,
@@ -83,7 +88,9 @@ impl Swarm {
     fn select_sample(&self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
         let mut rtts_us = vec![Vec::new(); self.regions.count_regions()];
         for link in view.links {
-            if let Some((region, rtt_us)) = self.regions.find_region(&link.identity).zip(link.rtt_us) {
+            if let Some((region, rtt_us)) =
+                self.regions.find_region(&link.identity).zip(link.rtt_us)
+            {
                 rtts_us[region].push(rtt_us);
             }
         }
@@ -95,9 +102,16 @@ impl Swarm {
         let mut distances: Vec<_> = rtts_us.into_iter().enumerate().map(get_distance).collect();
         distances.sort_unstable();
         let sample_len = self.get_sample_len();
-        let is_known = |(distance_us, _): &&(u64, usize)| *distance_us < u64::MAX || now > self.started_at + MEASUREMENT_US;
-        let nearest = distances.iter().take_while(is_known).flat_map(|(_, region)| self.regions.list_candidates(*region));
-        Some(nearest.take(sample_len).collect()).filter(|sample: &BTreeSet<_>| sample.len() == sample_len).unwrap_or_default()
+        let is_known = |(distance_us, _): &&(u64, usize)| {
+            *distance_us < u64::MAX || now > self.started_at + MEASUREMENT_US
+        };
+        let nearest = distances
+            .iter()
+            .take_while(is_known)
+            .flat_map(|(_, region)| self.regions.list_candidates(*region));
+        Some(nearest.take(sample_len).collect())
+            .filter(|sample: &BTreeSet<_>| sample.len() == sample_len)
+            .unwrap_or_default()
     }
 
     fn get_sample_len(&self) -> usize {
@@ -111,19 +125,33 @@ impl Swarm {
         }
         self.extra_neighbors.insert(identity, now);
         if self.extra_neighbors.len() > EXTRA_NEIGHBORS_MAX {
-            let oldest = self.extra_neighbors.iter().min_by_key(|(_, added_at)| **added_at).map(|(identity, _)| *identity);
+            let oldest = self
+                .extra_neighbors
+                .iter()
+                .min_by_key(|(_, added_at)| **added_at)
+                .map(|(identity, _)| *identity);
             self.extra_neighbors.retain(|identity, _| Some(*identity) != oldest);
         }
         true
     }
 
     /// Adds the next candidate of `region` that `is_suitable`.
-    fn add_next_candidate(&mut self, now: Timestamp, region: usize, is_suitable: impl Fn(&Regions, &PublicKey) -> bool) -> bool {
+    fn add_next_candidate(
+        &mut self,
+        now: Timestamp,
+        region: usize,
+        is_suitable: impl Fn(&Regions, &PublicKey) -> bool,
+    ) -> bool {
         let candidates = self.regions.list_candidates(region);
         let candidate_count = candidates.len();
-        let is_new = |identity: &PublicKey| !self.is_own_neighbor(identity) && !self.replaced_peers.contains_key(identity);
-        let mut untried = candidates.enumerate().cycle().skip(self.cursors[region]).take(candidate_count);
-        let Some((position, identity)) = untried.find(|(_, it)| is_new(it) && is_suitable(&self.regions, it)) else {
+        let is_new = |identity: &PublicKey| {
+            !self.is_own_neighbor(identity) && !self.replaced_peers.contains_key(identity)
+        };
+        let mut untried =
+            candidates.enumerate().cycle().skip(self.cursors[region]).take(candidate_count);
+        let Some((position, identity)) =
+            untried.find(|(_, it)| is_new(it) && is_suitable(&self.regions, it))
+        else {
             return false;
         };
         drop(untried);
@@ -131,8 +159,15 @@ impl Swarm {
         self.add_extra_neighbor(now, identity)
     }
 
-    fn add_candidates_everywhere(&mut self, now: Timestamp, is_suitable: impl Fn(&Regions, &PublicKey) -> bool) -> bool {
-        (0..self.regions.count_regions()).filter(|region| self.add_next_candidate(now, *region, &is_suitable)).count() > 0
+    fn add_candidates_everywhere(
+        &mut self,
+        now: Timestamp,
+        is_suitable: impl Fn(&Regions, &PublicKey) -> bool,
+    ) -> bool {
+        (0..self.regions.count_regions())
+            .filter(|region| self.add_next_candidate(now, *region, &is_suitable))
+            .count()
+            > 0
     }
 }
 
@@ -143,20 +178,27 @@ impl Strategy for Swarm {
 
     fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
         self.extra_neighbors.retain(|_, added_at| now < *added_at + EXTRA_NEIGHBOR_LIFETIME_US);
-        self.replaced_peers.retain(|_, replaced_at| now < *replaced_at + EXTRA_NEIGHBOR_LIFETIME_US);
+        self.replaced_peers
+            .retain(|_, replaced_at| now < *replaced_at + EXTRA_NEIGHBOR_LIFETIME_US);
         if !view.is_origin {
             self.sample.clear();
         } else if self.sample.is_empty() {
             self.sample = self.select_sample(now, view);
         }
-        self.neighbors.iter().chain(self.extra_neighbors.keys()).chain(&self.sample).copied().collect()
+        self.neighbors
+            .iter()
+            .chain(self.extra_neighbors.keys())
+            .chain(&self.sample)
+            .copied()
+            .collect()
     }
 
     fn plan_links(&self, view: View) -> Vec<(LinkPolicy, bool)> {
         let own_region = self.regions.get_own_region();
         // Any node may dial this one, so only as many count as an honest roster would send.
         let mut inbound_counts = vec![0.0; self.regions.count_regions()];
-        let sample_share = (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 30), 1.0);
+        let sample_share =
+            (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 30), 1.0);
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
@@ -165,7 +207,10 @@ impl Strategy for Swarm {
             let is_own = link.role == PeerRole::Configured || self.is_own_neighbor(&link.identity);
             let is_neighbor = is_own || link.remote_use.is_neighbor;
             inbound_counts[region] += f64::from(u8::from(is_neighbor && !is_own));
-            let is_expected = is_own || (is_neighbor && inbound_counts[region] <= tune!("INB", 2) * self.get_dial_count(region) + 2.0);
+            let is_expected = is_own
+                || (is_neighbor
+                    && inbound_counts[region]
+                        <= tune!("INB", 2) * self.get_dial_count(region) + 2.0);
             let is_near = region == own_region && is_expected;
             let policy = LinkPolicy {
                 is_neighbor,
@@ -187,18 +232,31 @@ impl Strategy for Swarm {
     fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool {
         match shortfall {
             Shortfall::Peer(identity) => {
-                let is_only_sampled = self.sample.contains(&identity) && !self.is_own_neighbor(&identity);
-                let Some(region) = self.regions.find_region(&identity).filter(|_| !is_only_sampled) else { return false };
-                if tune!("REPLACE", 1) == 0.0 || self.replaced_peers.insert(identity, now).is_some() {
+                let is_only_sampled =
+                    self.sample.contains(&identity) && !self.is_own_neighbor(&identity);
+                let Some(region) = self.regions.find_region(&identity).filter(|_| !is_only_sampled)
+                else {
+                    return false;
+                };
+                if tune!("REPLACE", 1) == 0.0 || self.replaced_peers.insert(identity, now).is_some()
+                {
                     return false;
                 }
-                self.extra_neighbors.remove(&identity).is_some() | self.add_next_candidate(now, region, |_, _| true)
+                self.extra_neighbors.remove(&identity).is_some()
+                    | self.add_next_candidate(now, region, |_, _| true)
             }
             Shortfall::Witness { producer, height } => {
-                let entries = self.regions.get_roster().nodes.iter().filter(|node| node.producers.contains(&producer));
+                let entries = self
+                    .regions
+                    .get_roster()
+                    .nodes
+                    .iter()
+                    .filter(|node| node.producers.contains(&producer));
                 let entries: Vec<_> = entries.map(|node| node.identity).collect();
                 self.add_candidates_everywhere(now, |_, identity| entries.contains(identity))
-                    | self.add_candidates_everywhere(now, |regions, identity| regions.is_holder(Some(identity), height))
+                    | self.add_candidates_everywhere(now, |regions, identity| {
+                        regions.is_holder(Some(identity), height)
+                    })
             }
             Shortfall::Commitment => self.add_candidates_everywhere(now, |_, _| true),
         }
@@ -209,7 +267,8 @@ impl Strategy for Swarm {
     }
 
     fn get_typical_mbit(&self) -> Option<u32> {
-        let mut rates: Vec<_> = self.regions.get_roster().nodes.iter().map(|node| node.uplink_mbit).collect();
+        let mut rates: Vec<_> =
+            self.regions.get_roster().nodes.iter().map(|node| node.uplink_mbit).collect();
         let median_index = rates.len() / 2;
         Some(*rates.select_nth_unstable(median_index).1)
     }

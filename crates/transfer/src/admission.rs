@@ -70,7 +70,14 @@ impl Admission {
     /// Returns the position of a live witness among those of its class. One signer's keep their
     /// order, and a signer beyond its share goes after the others. With `is_speculative`, such a
     /// signer's witness is refused instead.
-    pub fn admit_live(&mut self, now: Timestamp, commitment: &Commitment, is_speculative: bool, bytes_per_us: f64, timing: &Timing) -> Option<Timestamp> {
+    pub fn admit_live(
+        &mut self,
+        now: Timestamp,
+        commitment: &Commitment,
+        is_speculative: bool,
+        bytes_per_us: f64,
+        timing: &Timing,
+    ) -> Option<Timestamp> {
         let clock = self.signer_clocks.entry(commitment.producer).or_default();
         let order_max = now + timing.get_idle_us();
         if is_speculative && *clock > order_max {
@@ -82,8 +89,16 @@ impl Admission {
     }
 
     /// Returns true if the witness may be fetched for a peer.
-    pub fn admit_proxy(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment, bytes_per_us: f64, timing: &Timing) -> bool {
-        let is_admitted = self.proxy_clock <= now + timing.get_idle_us() && !self.searches.contains_key(&id);
+    pub fn admit_proxy(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        commitment: &Commitment,
+        bytes_per_us: f64,
+        timing: &Timing,
+    ) -> bool {
+        let is_admitted =
+            self.proxy_clock <= now + timing.get_idle_us() && !self.searches.contains_key(&id);
         if is_admitted {
             let cost_us = get_share_us(commitment, bytes_per_us).max(timing.deadline_us / 16);
             self.proxy_clock = self.proxy_clock.max(now) + cost_us;

@@ -68,7 +68,14 @@ impl Availability {
         let mut held_count = 0;
         let held = held_indexes.inspect(|_| held_count += 1).collect();
         let holder_counts = vec![0; chunk_count as usize];
-        Self { chunk_count, held, held_count, summary: None, exchanges: PeerMap::new(), holder_counts }
+        Self {
+            chunk_count,
+            held,
+            held_count,
+            summary: None,
+            exchanges: PeerMap::new(),
+            holder_counts,
+        }
     }
 
     pub fn get_chunk_count(&self) -> u32 {
@@ -129,11 +136,20 @@ impl Availability {
 
     /// Assumes that `peer` has ignored all earlier offers.
     pub fn repeat_offers(&mut self, peer: PeerKey) {
-        self.exchanges.get_mut(peer).into_iter().for_each(|exchange| exchange.told = ChunkSummary::default());
+        self.exchanges
+            .get_mut(peer)
+            .into_iter()
+            .for_each(|exchange| exchange.told = ChunkSummary::default());
     }
 
     /// Takes the offers of `progress`, which count from `usable_at`. Returns true if any was new.
-    pub fn add_offers(&mut self, peer: PeerKey, progress: &Progress, offered_at: Timestamp, usable_at: Timestamp) -> bool {
+    pub fn add_offers(
+        &mut self,
+        peer: PeerKey,
+        progress: &Progress,
+        offered_at: Timestamp,
+        usable_at: Timestamp,
+    ) -> bool {
         self.add_peer(peer);
         let exchange = &mut self.exchanges[peer];
         if exchange.is_excluded {
@@ -144,15 +160,19 @@ impl Availability {
         for (word_index, word) in progress.chunks.list_words(self.chunk_count) {
             let added_bits = exchange.offered.insert_word(word_index, word);
             exchange.offered_count += added_bits.count_ones();
-            iterate_word(word_index, added_bits).for_each(|index| self.holder_counts[index as usize] += 1);
+            iterate_word(word_index, added_bits)
+                .for_each(|index| self.holder_counts[index as usize] += 1);
         }
         if exchange.offered_count == self.chunk_count {
             exchange.completed_at.get_or_insert(offered_at);
         }
         let is_new = exchange.offered_count > previous_count;
-        if (is_new || std::mem::take(&mut exchange.has_rejected)) && self.held_count < self.chunk_count {
+        if (is_new || std::mem::take(&mut exchange.has_rejected))
+            && self.held_count < self.chunk_count
+        {
             let is_full = exchange.waiting.len() == WAITING_OFFERS_MAX;
-            let merged_at = exchange.waiting.pop_back_if(|_| is_full).map(|(usable_at, _)| usable_at);
+            let merged_at =
+                exchange.waiting.pop_back_if(|_| is_full).map(|(usable_at, _)| usable_at);
             exchange.waiting.push_back((merged_at.unwrap_or(usable_at), progress.chunks.clone()));
         }
         is_new
@@ -168,7 +188,9 @@ impl Availability {
     /// Makes the offers usable whose wait has ended.
     pub fn release_offers(&mut self, now: Timestamp) {
         for exchange in self.exchanges.values_mut() {
-            while let Some((_, chunks)) = exchange.waiting.pop_front_if(|(usable_at, _)| *usable_at <= now) {
+            while let Some((_, chunks)) =
+                exchange.waiting.pop_front_if(|(usable_at, _)| *usable_at <= now)
+            {
                 for (word_index, word) in chunks.list_words(self.chunk_count) {
                     exchange.usable.insert_word(word_index, word);
                 }
@@ -178,43 +200,67 @@ impl Availability {
 
     /// Iterates over the missing chunks that can be requested from `exchange`, other than `excluded`.
     /// An origin is not asked, because each chunk that it scatters reaches more nodes than a reply.
-    pub fn list_obtainable(&self, exchange: &Exchange, excluded: &ChunkSet, first_word: usize) -> impl Iterator<Item = u32> {
-        let word_count = if exchange.is_origin { 0 } else { self.chunk_count.div_ceil(64) as usize };
-        (first_word.min(word_count)..word_count).chain(0..first_word.min(word_count)).flat_map(move |word_index| {
-            let unneeded_bits = self.held.get_word(word_index) | excluded.get_word(word_index);
-            iterate_word(word_index, exchange.usable.get_word(word_index) & !unneeded_bits)
-        })
+    pub fn list_obtainable(
+        &self,
+        exchange: &Exchange,
+        excluded: &ChunkSet,
+        first_word: usize,
+    ) -> impl Iterator<Item = u32> {
+        let word_count =
+            if exchange.is_origin { 0 } else { self.chunk_count.div_ceil(64) as usize };
+        (first_word.min(word_count)..word_count).chain(0..first_word.min(word_count)).flat_map(
+            move |word_index| {
+                let unneeded_bits = self.held.get_word(word_index) | excluded.get_word(word_index);
+                iterate_word(word_index, exchange.usable.get_word(word_index) & !unneeded_bits)
+            },
+        )
     }
 
     pub fn has_obtainable_chunk(&self) -> bool {
         let excluded = ChunkSet::default();
-        self.exchanges.values().any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
+        self.exchanges
+            .values()
+            .any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
     }
 
     /// Returns the time by which most peers that offer anything had every chunk.
     pub fn get_majority_completion(&self) -> Option<Timestamp> {
         let active = self.exchanges.values().filter(|exchange| exchange.offered_count > 0);
-        let mut times: Vec<_> = active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
+        let mut times: Vec<_> =
+            active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
         times.sort_unstable();
         times.get(times.len() / 2).copied().filter(|time| *time < Timestamp::MAX)
     }
 
     /// Returns the peers to which an offer is due: they lack a new chunk, or scatter and need the
     /// report. `is_origin` says whether this node scatters to the peer of a link.
-    pub fn list_offers_due(&self, now: Timestamp, links: &Links, timing: &Timing, is_origin: impl Fn(&Link) -> bool) -> Vec<PeerKey> {
+    pub fn list_offers_due(
+        &self,
+        now: Timestamp,
+        links: &Links,
+        timing: &Timing,
+        is_origin: impl Fn(&Link) -> bool,
+    ) -> Vec<PeerKey> {
         let is_due = |&(peer, exchange): &(PeerKey, &Exchange)| {
             let link = &links[peer];
             let interval_us = Self::get_offer_interval_us(link, links, timing);
-            if exchange.is_excluded || exchange.told_at.is_some_and(|told_at| now < told_at + interval_us) {
+            if exchange.is_excluded
+                || exchange.told_at.is_some_and(|told_at| now < told_at + interval_us)
+            {
                 return false;
             }
             let has_news = |word_index| {
-                let needless_bits = if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
-                self.held.get_word(word_index) & !exchange.told.get_word(word_index) & !needless_bits != 0
+                let needless_bits =
+                    if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
+                self.held.get_word(word_index)
+                    & !exchange.told.get_word(word_index)
+                    & !needless_bits
+                    != 0
             };
             exchange.is_offer_owed
                 || exchange.told_is_origin != is_origin(link)
-                || (!exchange.told_is_origin && (0..self.chunk_count.div_ceil(64) as usize).any(has_news))
+                || (!exchange.told_is_origin
+                    && (0..self.chunk_count.div_ceil(64) as usize).any(has_news))
         };
         self.exchanges.iter().filter(is_due).map(|(peer, _)| peer).collect()
     }
@@ -224,20 +270,29 @@ impl Availability {
         let policy = link.get_policy();
         let base_us = match policy.service_class {
             crate::ServiceClass::Preferred => timing.tick_us,
-            _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * tune!("FAROFFER", 3) as u64,
+            _ if policy.is_fallback || !policy.is_neighbor => {
+                timing.offer_us * tune!("FAROFFER", 3) as u64
+            }
             _ => timing.offer_us,
         };
         base_us + (links.get_loop_delay_us() as f64 * tune!("LOOP", 2)) as u64
     }
 
     /// Returns the chunks to offer to `peer` now: all that are held if `is_servable`, else none.
-    pub fn take_offer(&mut self, now: Timestamp, peer: PeerKey, is_servable: bool, is_origin: bool) -> ChunkSummary {
+    pub fn take_offer(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        is_servable: bool,
+        is_origin: bool,
+    ) -> ChunkSummary {
         let chunks = match is_servable {
             true => self.summary.get_or_insert_with(|| self.held.summarize()).clone(),
             false => ChunkSummary::default(),
         };
         if let Some(exchange) = self.exchanges.get_mut(peer) {
-            (exchange.told, exchange.told_is_origin, exchange.is_offer_owed) = (chunks.clone(), is_origin, false);
+            (exchange.told, exchange.told_is_origin, exchange.is_offer_owed) =
+                (chunks.clone(), is_origin, false);
             exchange.told_at = is_servable.then_some(now);
         }
         chunks

@@ -80,7 +80,13 @@ pub(crate) struct Bodies<S: ChunkScheme> {
 
 impl<S: ChunkScheme> Bodies<S> {
     pub fn new(capacity_bytes: u64, stored: BTreeSet<CommitmentId>) -> Self {
-        Self { bodies: BTreeMap::new(), capacity_bytes, used_bytes: 0, stored, disk_reads: BTreeMap::new() }
+        Self {
+            bodies: BTreeMap::new(),
+            capacity_bytes,
+            used_bytes: 0,
+            stored,
+            disk_reads: BTreeMap::new(),
+        }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -119,22 +125,50 @@ impl<S: ChunkScheme> Bodies<S> {
         self.is_stored(id) || self.bodies.get(id).is_some_and(Body::is_complete)
     }
 
-    pub fn list_held_indexes(&self, id: &CommitmentId, chunk_count: u32) -> impl Iterator<Item = u32> {
+    pub fn list_held_indexes(
+        &self,
+        id: &CommitmentId,
+        chunk_count: u32,
+    ) -> impl Iterator<Item = u32> {
         let (is_stored, body) = (self.is_stored(id), self.bodies.get(id));
-        (0..chunk_count).filter(move |index| is_stored || body.is_some_and(|it| it.chunks[*index as usize].is_some()))
+        (0..chunk_count).filter(move |index| {
+            is_stored || body.is_some_and(|it| it.chunks[*index as usize].is_some())
+        })
     }
 
     /// Counts the whole length of an empty body. `is_for_peer` says that only a peer needs it.
-    pub fn reserve_body(&mut self, now: Timestamp, id: CommitmentId, commitment: Commitment, is_for_peer: bool) {
+    pub fn reserve_body(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        commitment: Commitment,
+        is_for_peer: bool,
+    ) {
         self.remove_body(&id);
         self.used_bytes += get_cost_bytes(&commitment);
         let chunks = vec![None; commitment.get_chunk_count() as usize];
         let is_consumed = Cell::new(is_for_peer);
-        self.bodies.insert(id, Body { commitment, chunks, prefix_count: 0, used_at: now, is_pinned: false, is_consumed });
+        self.bodies.insert(
+            id,
+            Body {
+                commitment,
+                chunks,
+                prefix_count: 0,
+                used_at: now,
+                is_pinned: false,
+                is_consumed,
+            },
+        );
     }
 
     /// Keeps a body that this node has published until [`Self::set_stored`].
-    pub fn insert_published(&mut self, now: Timestamp, id: CommitmentId, commitment: Commitment, chunks: Vec<S::Verified>) {
+    pub fn insert_published(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        commitment: Commitment,
+        chunks: Vec<S::Verified>,
+    ) {
         assert_eq!(chunks.len(), commitment.get_chunk_count() as usize, "the body must be whole");
         self.reserve_body(now, id, commitment, true);
         let is_pinned = !self.is_stored(&id);
@@ -144,10 +178,17 @@ impl<S: ChunkScheme> Bodies<S> {
     }
 
     /// Adds a chunk to a reserved body. Returns true if the prefix grew.
-    pub fn insert_chunk(&mut self, now: Timestamp, id: &CommitmentId, index: u32, chunk: S::Verified) -> bool {
+    pub fn insert_chunk(
+        &mut self,
+        now: Timestamp,
+        id: &CommitmentId,
+        index: u32,
+        chunk: S::Verified,
+    ) -> bool {
         let body = self.bodies.get_mut(id).expect("the body is reserved");
         (body.chunks[index as usize], body.used_at) = (Some(chunk), now);
-        let added_count = body.chunks[body.prefix_count..].iter().take_while(|it| it.is_some()).count();
+        let added_count =
+            body.chunks[body.prefix_count..].iter().take_while(|it| it.is_some()).count();
         body.prefix_count += added_count;
         added_count > 0
     }
@@ -169,12 +210,20 @@ impl<S: ChunkScheme> Bodies<S> {
     /// Returns the chunks of a complete body that is not yet on its way to disk.
     pub fn list_chunks_to_store(&self, servable: &Servable) -> Option<Vec<S::Verified>> {
         let id = servable.get_id();
-        let body = self.bodies.get(&id).filter(|it| it.is_complete() && !it.is_pinned && !self.is_stored(&id))?;
+        let body = self
+            .bodies
+            .get(&id)
+            .filter(|it| it.is_complete() && !it.is_pinned && !self.is_stored(&id))?;
         Some(body.chunks.iter().flatten().cloned().collect())
     }
 
     /// Returns up to `count_max` consecutive chunks for the validator.
-    pub fn read_chunks(&self, deliverable: &Deliverable, first_index: u32, count_max: usize) -> Vec<S::Verified> {
+    pub fn read_chunks(
+        &self,
+        deliverable: &Deliverable,
+        first_index: u32,
+        count_max: usize,
+    ) -> Vec<S::Verified> {
         let Some(body) = self.bodies.get(&deliverable.get_id()) else { return Vec::new() };
         let rest = body.chunks.get(first_index as usize..).unwrap_or_default();
         let chunks: Vec<_> = rest.iter().take(count_max).map_while(Clone::clone).collect();
@@ -185,11 +234,17 @@ impl<S: ChunkScheme> Bodies<S> {
     /// Returns a chunk for a peer.
     pub fn get_chunk(&mut self, servable: &Servable, index: u32) -> ChunkLookup<S::Verified> {
         let id = servable.get_id();
-        if let Some(chunk) = self.bodies.get(&id).and_then(|body| body.chunks[index as usize].clone()) {
+        if let Some(chunk) =
+            self.bodies.get(&id).and_then(|body| body.chunks[index as usize].clone())
+        {
             return ChunkLookup::Ready(chunk);
         }
         match self.disk_reads.get(&(id, index)) {
-            Some(Some(_)) => self.disk_reads.remove(&(id, index)).flatten().map_or(ChunkLookup::Unavailable, |(_, chunk)| ChunkLookup::Ready(chunk)),
+            Some(Some(_)) => self
+                .disk_reads
+                .remove(&(id, index))
+                .flatten()
+                .map_or(ChunkLookup::Unavailable, |(_, chunk)| ChunkLookup::Ready(chunk)),
             None if self.is_stored(&id) && self.disk_reads.len() < DISK_READS_MAX => {
                 self.disk_reads.insert((id, index), None);
                 ChunkLookup::MustLoad
@@ -199,16 +254,26 @@ impl<S: ChunkScheme> Bodies<S> {
     }
 
     /// Verifies a chunk from disk. Returns false if it is absent or damaged.
-    pub fn finish_disk_read(&mut self, now: Timestamp, (id, index): (CommitmentId, u32), commitment: Option<&Commitment>, chunk: Option<S::Raw>) -> bool {
+    pub fn finish_disk_read(
+        &mut self,
+        now: Timestamp,
+        (id, index): (CommitmentId, u32),
+        commitment: Option<&Commitment>,
+        chunk: Option<S::Raw>,
+    ) -> bool {
         self.disk_reads.remove(&(id, index));
         let Some(commitment) = commitment else { return true };
         let chunk = chunk.filter(|chunk| S::get_index(chunk) == index);
-        let Some(verified) = chunk.and_then(|chunk| S::verify_chunk(commitment, chunk).ok()) else { return false };
+        let Some(verified) = chunk.and_then(|chunk| S::verify_chunk(commitment, chunk).ok()) else {
+            return false;
+        };
         self.disk_reads.insert((id, index), Some((now, verified)));
         true
     }
 
     pub fn expire_disk_reads(&mut self, now: Timestamp) {
-        self.disk_reads.retain(|_, read| read.as_ref().is_none_or(|(loaded_at, _)| now < loaded_at + LOADED_CHUNK_LIFETIME_US));
+        self.disk_reads.retain(|_, read| {
+            read.as_ref().is_none_or(|(loaded_at, _)| now < loaded_at + LOADED_CHUNK_LIFETIME_US)
+        });
     }
 }

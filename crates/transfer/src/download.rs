@@ -9,13 +9,22 @@ use crate::scheduler::{Download, Scheduler};
 use crate::table::Table;
 use crate::transfer::Transfer;
 
-pub(crate) fn request_chunks<S: ChunkScheme>(now: Timestamp, table: &mut Table<S>, scheduler: &mut Scheduler, store: &CommitmentStore, outbox: &mut Outbox<S>) {
+pub(crate) fn request_chunks<S: ChunkScheme>(
+    now: Timestamp,
+    table: &mut Table<S>,
+    scheduler: &mut Scheduler,
+    store: &CommitmentStore,
+    outbox: &mut Outbox<S>,
+) {
     let is_live_download = |it: &Transfer| it.is_downloading() && it.lifecycle.is_live();
     let has_live_download = table.list_transfers().iter().any(is_live_download);
-    for (peer, id) in scheduler.expire_requests(now, has_live_download, &outbox.links, &outbox.timing) {
+    for (peer, id) in
+        scheduler.expire_requests(now, has_live_download, &outbox.links, &outbox.timing)
+    {
         outbox.push_output(Output::PeerOverdue(peer, id));
     }
-    let ids: Vec<_> = table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
+    let ids: Vec<_> =
+        table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
     let mut is_behind_another = false;
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
@@ -23,15 +32,24 @@ pub(crate) fn request_chunks<S: ChunkScheme>(now: Timestamp, table: &mut Table<S
         transfer.availability.release_offers(now);
         // Memory is reserved only once there is something to put into it.
         let needs_memory = !has_memory && transfer.availability.has_obtainable_chunk();
-        let has_memory = has_memory || (needs_memory && table.reserve_memory(now, &id, store, outbox));
+        let has_memory =
+            has_memory || (needs_memory && table.reserve_memory(now, &id, store, outbox));
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
         if has_memory {
-            let download = Download { id, availability: &transfer.availability, is_live: transfer.lifecycle.is_live() };
-            for (peer, indexes) in scheduler.select_requests(now, &download, &outbox.links, &outbox.timing) {
+            let download = Download {
+                id,
+                availability: &transfer.availability,
+                is_live: transfer.lifecycle.is_live(),
+            };
+            for (peer, indexes) in
+                scheduler.select_requests(now, &download, &outbox.links, &outbox.timing)
+            {
                 transfer.send_request(now, peer, indexes, outbox);
             }
         }
-        if (needs_memory && !has_memory) || (is_behind_another && (has_memory || transfer.lifecycle.is_live())) {
+        if (needs_memory && !has_memory)
+            || (is_behind_another && (has_memory || transfer.lifecycle.is_live()))
+        {
             transfer.lifecycle.record_wait(now);
         }
         check_stall(now, transfer, scheduler, outbox);
@@ -43,20 +61,32 @@ pub(crate) fn request_chunks<S: ChunkScheme>(now: Timestamp, table: &mut Table<S
 }
 
 /// Asks all neighbors again for a witness that makes no progress, and to fetch it if they lack it.
-fn check_stall<S: ChunkScheme>(now: Timestamp, transfer: &mut Transfer, scheduler: &Scheduler, outbox: &mut Outbox<S>) {
+fn check_stall<S: ChunkScheme>(
+    now: Timestamp,
+    transfer: &mut Transfer,
+    scheduler: &Scheduler,
+    outbox: &mut Outbox<S>,
+) {
     let Outbox { links, timing, .. } = &*outbox;
     let neighbors = || links.list_links().filter(|(_, link)| link.get_policy().is_neighbor);
-    let is_offered = transfer.availability.list_exchanges().any(|(_, it)| it.get_offered_count() > 0);
+    let is_offered =
+        transfer.availability.list_exchanges().any(|(_, it)| it.get_offered_count() > 0);
     // A holder of an old witness answers a query at once.
     let timeout_us = match is_offered || transfer.lifecycle.get_publish_time().is_some() {
         true => timing.get_stall_us(),
-        false => neighbors().map(|(_, link)| link.get_rtt_us()).max().unwrap_or(0) + 4 * timing.queue_us + links.get_loop_delay_us(),
+        false => {
+            neighbors().map(|(_, link)| link.get_rtt_us()).max().unwrap_or(0)
+                + 4 * timing.queue_us
+                + links.get_loop_delay_us()
+        }
     };
     if !transfer.lifecycle.check_stall(now, timeout_us, timing) {
         return;
     }
     // A query voids the open requests, which would start a slow transfer over.
-    let queries: Vec<_> = neighbors().map(|(peer, _)| (peer, !scheduler.has_open_request(peer, transfer.id))).collect();
+    let queries: Vec<_> = neighbors()
+        .map(|(peer, _)| (peer, !scheduler.has_open_request(peer, transfer.id)))
+        .collect();
     for (peer, is_query) in queries {
         if !transfer.availability.find_exchange(peer).is_some_and(|it| it.is_excluded()) {
             transfer.availability.add_peer(peer);

@@ -62,11 +62,24 @@ pub(crate) struct Standing {
 
 impl Lifecycle {
     pub fn new(now: Timestamp, client: Option<PeerKey>) -> Self {
-        Self { class: Class::Background, admitted_at: now, signer_order: now, published_at: None, client, progressed_at: now, used_at: now, completed_at: None, stall_count: 0 }
+        Self {
+            class: Class::Background,
+            admitted_at: now,
+            signer_order: now,
+            published_at: None,
+            client,
+            progressed_at: now,
+            used_at: now,
+            completed_at: None,
+            stall_count: 0,
+        }
     }
 
     pub fn get_priority(&self) -> Priority {
-        (self.class, if self.class == Class::Unconfirmed { self.signer_order } else { self.admitted_at })
+        (
+            self.class,
+            if self.class == Class::Unconfirmed { self.signer_order } else { self.admitted_at },
+        )
     }
 
     pub fn is_live(&self) -> bool {
@@ -89,7 +102,12 @@ impl Lifecycle {
         self.stall_count > 0
     }
 
-    pub fn mark_spreading(&mut self, now: Timestamp, published_at: Timestamp, signer_order: Timestamp) {
+    pub fn mark_spreading(
+        &mut self,
+        now: Timestamp,
+        published_at: Timestamp,
+        signer_order: Timestamp,
+    ) {
         (self.published_at, self.client) = (Some(published_at), None);
         (self.admitted_at, self.signer_order) = (now, signer_order);
         self.record_progress(now);
@@ -117,7 +135,11 @@ impl Lifecycle {
     pub fn check_stall(&mut self, now: Timestamp, timeout_us: u64, timing: &Timing) -> bool {
         let doubling_count = self.stall_count.min(4);
         let later_us = u64::from(self.stall_count - doubling_count) * timing.get_idle_us();
-        let is_due = now > self.progressed_at + timeout_us + timing.get_stall_us() * ((1 << doubling_count) - 1) + later_us;
+        let is_due = now
+            > self.progressed_at
+                + timeout_us
+                + timing.get_stall_us() * ((1 << doubling_count) - 1)
+                + later_us;
         self.stall_count += u32::from(is_due);
         is_due
     }
@@ -126,14 +148,18 @@ impl Lifecycle {
     pub fn is_idle(&self, now: Timestamp, is_complete: bool, timing: &Timing) -> bool {
         match is_complete {
             true => !self.is_live() && now > self.used_at + timing.deadline_us,
-            false => self.class != Class::Demanded && now > self.progressed_at + timing.get_idle_us(),
+            false => {
+                self.class != Class::Demanded && now > self.progressed_at + timing.get_idle_us()
+            }
         }
     }
 
     pub fn update_class(&mut self, now: Timestamp, standing: Standing, timing: &Timing) {
         // Whoever lacks the witness this long after this node or most of its peers has missed it.
         let spread_at = standing.majority_completed_at.into_iter().chain(self.completed_at).min();
-        if !standing.is_origin && spread_at.is_some_and(|spread_at| now > spread_at + timing.deadline_us) {
+        if !standing.is_origin
+            && spread_at.is_some_and(|spread_at| now > spread_at + timing.deadline_us)
+        {
             self.published_at = None;
         }
         if standing.is_demanded {

@@ -16,9 +16,15 @@ const REJECT_INDEXES_MAX: usize = 4096;
 pub enum Output<S: ChunkScheme> {
     Send(PeerKey, Message<S::Raw>),
     /// Offers a complete body to the disk cache.
-    StoreBody { commitment: Commitment, chunks: Vec<S::Verified> },
+    StoreBody {
+        commitment: Commitment,
+        chunks: Vec<S::Verified>,
+    },
     /// Must be answered by `Transfers::finish_disk_read`.
-    LoadChunk { id: CommitmentId, index: u32 },
+    LoadChunk {
+        id: CommitmentId,
+        index: u32,
+    },
     DeleteBody(CommitmentId),
     /// The verified prefix of the body has grown.
     ChunksReadable(Commitment),
@@ -63,7 +69,13 @@ impl<S: ChunkScheme> Outbox<S> {
         self.send_message(now, peer, Message::Heartbeat(report));
     }
 
-    pub fn reject_requests(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId, indexes: &[u32]) {
+    pub fn reject_requests(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        id: CommitmentId,
+        indexes: &[u32],
+    ) {
         for indexes in indexes.chunks(REJECT_INDEXES_MAX) {
             self.send_message(now, peer, Message::Reject(Reject { id, indexes: indexes.into() }));
         }

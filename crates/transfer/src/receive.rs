@@ -19,10 +19,23 @@ pub(crate) struct Arrival<R> {
 }
 
 /// Uses up the credit under which a chunk was sent.
-pub(crate) fn check_credit<S: ChunkScheme>(now: Timestamp, arrival: &Arrival<S::Raw>, scheduler: &mut Scheduler, outbox: &mut Outbox<S>) -> Result<(), Box<Offense>> {
-    let (link, request) = (&mut outbox.links[arrival.peer], (arrival.progress.id, S::get_index(&arrival.chunk)));
+pub(crate) fn check_credit<S: ChunkScheme>(
+    now: Timestamp,
+    arrival: &Arrival<S::Raw>,
+    scheduler: &mut Scheduler,
+    outbox: &mut Outbox<S>,
+) -> Result<(), Box<Offense>> {
+    let (link, request) =
+        (&mut outbox.links[arrival.peer], (arrival.progress.id, S::get_index(&arrival.chunk)));
     let has_credit = match arrival.delivery {
-        Delivery::Reply => scheduler.finish_request(now, arrival.peer, request, Ending::Served, link, &outbox.timing),
+        Delivery::Reply => scheduler.finish_request(
+            now,
+            arrival.peer,
+            request,
+            Ending::Served,
+            link,
+            &outbox.timing,
+        ),
         Delivery::Push | Delivery::Scatter => link.receive_push(),
     };
     let byte_count = S::get_encoded_len(&arrival.chunk) as u64;
@@ -58,7 +71,10 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     let Ok(verified) = S::verify_chunk(&commitment, chunk) else {
         transfer.exclude_peer(now, peer, outbox);
-        return Err(Box::new(Offense::InvalidChunk { commitment: *transfer.announcement, chunk_index: index }));
+        return Err(Box::new(Offense::InvalidChunk {
+            commitment: *transfer.announcement,
+            chunk_index: index,
+        }));
     };
     if transfer.lifecycle.is_stalled() {
         outbox.push_output(Output::BodyChanged(id));

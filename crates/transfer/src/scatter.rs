@@ -40,7 +40,8 @@ impl Recipients {
 
     /// Lets the delays fade, so that a peer which has recovered is tried again.
     pub fn decay_delays(&mut self, elapsed_us: u64, timing: &Timing) {
-        let weight = (elapsed_us as f64 / timing.deadline_us as f64 * tune!("SDECAY", 0.25)).min(1.0);
+        let weight =
+            (elapsed_us as f64 / timing.deadline_us as f64 * tune!("SDECAY", 0.25)).min(1.0);
         self.records.values_mut().for_each(|(_, delay_us)| *delay_us *= 1.0 - weight);
     }
 
@@ -59,7 +60,10 @@ pub(crate) struct ScatterContext<'a> {
 
 impl ScatterContext<'_> {
     fn list_targets(&self) -> impl Iterator<Item = (PeerKey, &Link, &Exchange)> {
-        let exchanges = self.availability.list_exchanges().map(|(peer, exchange)| (peer, &self.links[peer], exchange));
+        let exchanges = self
+            .availability
+            .list_exchanges()
+            .map(|(peer, exchange)| (peer, &self.links[peer], exchange));
         exchanges.filter(|(_, link, exchange)| is_target(link) && !exchange.is_excluded())
     }
 
@@ -117,9 +121,16 @@ impl Scatter {
     }
 
     /// Returns true if nothing more can be gained, so that peers should request what they still lack.
-    pub fn is_finished(&self, now: Timestamp, availability: &Availability, timing: &Timing) -> bool {
+    pub fn is_finished(
+        &self,
+        now: Timestamp,
+        availability: &Availability,
+        timing: &Timing,
+    ) -> bool {
         let has_spread = self.unsent.is_empty()
-            && availability.get_majority_completion().is_some_and(|completed_at| now > completed_at.max(self.get_last_send_time()) + timing.deadline_us / 8);
+            && availability.get_majority_completion().is_some_and(|completed_at| {
+                now > completed_at.max(self.get_last_send_time()) + timing.deadline_us / 8
+            });
         has_spread || now > self.active_at + timing.get_stall_us()
     }
 
@@ -129,28 +140,49 @@ impl Scatter {
 
     /// Returns the peers that can take a chunk, each with the time of its turn. A peer's turn comes
     /// later if its chunks spread slowly, or if its distance would delay the end of the witness.
-    fn list_turns(&mut self, now: Timestamp, context: &ScatterContext, recipients: &mut Recipients) -> Vec<(f64, PeerKey)> {
+    fn list_turns(
+        &mut self,
+        now: Timestamp,
+        context: &ScatterContext,
+        recipients: &mut Recipients,
+    ) -> Vec<(f64, PeerKey)> {
         let ScatterContext { availability, links, timing, .. } = *context;
         let chunk_us = witness_commitment::CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         let remaining_us = self.unsent.len() as f64 * chunk_us;
         let mut turns = Vec::new();
         for (peer, link, exchange) in context.list_targets() {
             let (turn_at, delay_us) = recipients.get_record(peer);
-            let get_age_us = |assignment: &Assignment| (now - assignment.sent_at).saturating_sub(link.get_rtt_us()) as f64;
+            let get_age_us = |assignment: &Assignment| {
+                (now - assignment.sent_at).saturating_sub(link.get_rtt_us()) as f64
+            };
             let mut bound_us = 0.0;
             if let Some(assignments) = self.assignments.get_mut(peer) {
-                let has_spread = |it: &mut Assignment| exchange.has_chunk(it.index) && availability.get_holder_count(it.index) >= it.holder_count;
+                let has_spread = |it: &mut Assignment| {
+                    exchange.has_chunk(it.index)
+                        && availability.get_holder_count(it.index) >= it.holder_count
+                };
                 while let Some(assignment) = assignments.pop_front_if(has_spread) {
-                    *delay_us += (get_age_us(&assignment).min(timing.deadline_us as f64) - *delay_us) * 0.4;
+                    *delay_us +=
+                        (get_age_us(&assignment).min(timing.deadline_us as f64) - *delay_us) * 0.4;
                 }
                 // A chunk that its recipient has not even acknowledged counts twice.
                 let unacknowledged = assignments.iter().find(|it| !exchange.has_chunk(it.index));
-                bound_us = assignments.front().map_or(0.0, get_age_us) + unacknowledged.map_or(0.0, get_age_us) * tune!("UNACK", 1);
+                bound_us = assignments.front().map_or(0.0, get_age_us)
+                    + unacknowledged.map_or(0.0, get_age_us) * tune!("UNACK", 1);
             }
-            if !link.is_blocked() && link.is_in_good_standing() | (tune!("STAND", 1) > 0.0) && !exchange.is_complete() {
-                let excess_us = (delay_us.max(bound_us) - tune!("SFREE", 5) * timing.queue_us as f64).max(0.0);
+            if !link.is_blocked()
+                && link.is_in_good_standing() | (tune!("STAND", 1) > 0.0)
+                && !exchange.is_complete()
+            {
+                let excess_us =
+                    (delay_us.max(bound_us) - tune!("SFREE", 5) * timing.queue_us as f64).max(0.0);
                 let distance_us = (link.get_rtt_us() as f64 - remaining_us).max(0.0);
-                turns.push((*turn_at as f64 + tune!("SDELAY", 5) * excess_us + tune!("STAIL", 2) * distance_us, peer));
+                turns.push((
+                    *turn_at as f64
+                        + tune!("SDELAY", 5) * excess_us
+                        + tune!("STAIL", 2) * distance_us,
+                    peer,
+                ));
             }
         }
         turns
@@ -159,12 +191,19 @@ impl Scatter {
     /// Lists the chunks that many peers lack, the rarest and least repeated first.
     fn list_repeats(&self, now: Timestamp, context: &ScatterContext) -> Vec<u32> {
         let peer_count = context.availability.list_exchanges().count() as f64;
-        let get_share = |index: u32| f64::from(context.availability.get_holder_count(index)) / peer_count;
+        let get_share =
+            |index: u32| f64::from(context.availability.get_holder_count(index)) / peer_count;
         let is_candidate = |&(index, chunk): &(u32, &ChunkRecord)| {
-            chunk.send_count > 0 && now > chunk.sent_at + context.timing.offer_us && now > chunk.acknowledged_at + get_margin_us(context) && get_share(index) <= tune!("SSTOP", 0.75)
+            chunk.send_count > 0
+                && now > chunk.sent_at + context.timing.offer_us
+                && now > chunk.acknowledged_at + get_margin_us(context)
+                && get_share(index) <= tune!("SSTOP", 0.75)
         };
-        let get_rank = |(index, chunk): (u32, &ChunkRecord)| (get_share(index) + tune!("SREP", 0.15) * f64::from(chunk.send_count), index);
-        let mut ranked: Vec<_> = (0..).zip(&self.chunks).filter(is_candidate).map(get_rank).collect();
+        let get_rank = |(index, chunk): (u32, &ChunkRecord)| {
+            (get_share(index) + tune!("SREP", 0.15) * f64::from(chunk.send_count), index)
+        };
+        let mut ranked: Vec<_> =
+            (0..).zip(&self.chunks).filter(is_candidate).map(get_rank).collect();
         ranked.sort_by(|first, second| first.0.total_cmp(&second.0));
         ranked.into_iter().map(|(_, index)| index).take(CANDIDATES_MAX).collect()
     }
@@ -180,12 +219,16 @@ impl Scatter {
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, u32, V)> {
         let is_everywhere = |index: &mut u32| {
-            context.list_targets().next().is_some() && context.list_targets().all(|(_, _, it)| it.has_chunk(*index))
+            context.list_targets().next().is_some()
+                && context.list_targets().all(|(_, _, it)| it.has_chunk(*index))
         };
         while self.unsent.pop_front_if(is_everywhere).is_some() {}
         let is_first_pass = !self.unsent.is_empty();
         if !is_first_pass && now >= self.repeats.0 + context.timing.tick_us {
-            self.repeats = (now, if tune!("RESEND", 1) > 0.0 { self.list_repeats(now, context) } else { Vec::new() });
+            self.repeats = (
+                now,
+                if tune!("RESEND", 1) > 0.0 { self.list_repeats(now, context) } else { Vec::new() },
+            );
         }
         if !is_first_pass && self.repeats.1.is_empty() {
             return None;
@@ -193,21 +236,44 @@ impl Scatter {
         let mut turns = self.list_turns(now, context, recipients);
         let lost: Vec<u32> = match is_first_pass || is_uplink_idle {
             true => Vec::new(),
-            false => self.assignments.values().flatten().map(|it| it.index).filter(|index| self.repeats.1.contains(index)).collect(),
+            false => self
+                .assignments
+                .values()
+                .flatten()
+                .map(|it| it.index)
+                .filter(|index| self.repeats.1.contains(index))
+                .collect(),
         };
-        while let Some(position) = (0..turns.len()).min_by(|&a, &b| turns[a].0.total_cmp(&turns[b].0)) {
+        while let Some(position) =
+            (0..turns.len()).min_by(|&a, &b| turns[a].0.total_cmp(&turns[b].0))
+        {
             let peer = turns.swap_remove(position).1;
-            let (link, exchange) = (&context.links[peer], context.availability.find_exchange(peer)?);
+            let (link, exchange) =
+                (&context.links[peer], context.availability.find_exchange(peer)?);
             let is_lacking = |index: &u32| context.is_lacking(peer, exchange, *index);
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
                 let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);
-                due_at + link.get_rtt_us() < link.get_heard_time() && (is_uplink_idle || lost.contains(index))
+                due_at + link.get_rtt_us() < link.get_heard_time()
+                    && (is_uplink_idle || lost.contains(index))
             };
             let mut load_chunk = |index| Some((index, get_chunk(index)?));
             let selected = match is_first_pass {
-                true => self.unsent.iter().copied().take(CANDIDATES_MAX).filter(is_lacking).find_map(&mut load_chunk),
-                false => self.repeats.1.iter().copied().filter(is_lacking).filter(is_overdue).find_map(&mut load_chunk),
+                true => self
+                    .unsent
+                    .iter()
+                    .copied()
+                    .take(CANDIDATES_MAX)
+                    .filter(is_lacking)
+                    .find_map(&mut load_chunk),
+                false => self
+                    .repeats
+                    .1
+                    .iter()
+                    .copied()
+                    .filter(is_lacking)
+                    .filter(is_overdue)
+                    .find_map(&mut load_chunk),
             };
             if let Some((index, chunk)) = selected {
                 self.record_send(now, peer, index, context);
@@ -227,7 +293,8 @@ impl Scatter {
         if chunk.send_count == 0 {
             chunk.acknowledged_at = now + context.links[peer].get_rtt_us();
         }
-        (chunk.send_count, chunk.sent_at, self.active_at) = (chunk.send_count.saturating_add(1), now, now);
+        (chunk.send_count, chunk.sent_at, self.active_at) =
+            (chunk.send_count.saturating_add(1), now, now);
         let lacking = context.list_targets().filter(|(_, _, it)| !it.has_chunk(index));
         let added_count = lacking.take(CONFIRMATION_COUNT).count() as u16;
         let holder_count = context.availability.get_holder_count(index) + added_count;
@@ -238,5 +305,6 @@ impl Scatter {
 
 /// Returns the time that a chunk needs from its recipient to the origin's other peers.
 fn get_margin_us(context: &ScatterContext) -> u64 {
-    (tune!("SMARGIN", 3) * context.timing.queue_us as f64) as u64 + context.links.get_loop_delay_us()
+    (tune!("SMARGIN", 3) * context.timing.queue_us as f64) as u64
+        + context.links.get_loop_delay_us()
 }

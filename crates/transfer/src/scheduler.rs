@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use rand::seq::SliceRandom;
 use rand::Rng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::CommitmentId;
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
@@ -127,7 +127,15 @@ impl Scheduler {
     }
 
     /// Ends one request. Returns false if it was not open.
-    pub fn finish_request(&mut self, now: Timestamp, peer: PeerKey, (id, index): (CommitmentId, u32), ending: Ending, link: &Link, timing: &Timing) -> bool {
+    pub fn finish_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        (id, index): (CommitmentId, u32),
+        ending: Ending,
+        link: &Link,
+        timing: &Timing,
+    ) -> bool {
         let server = &mut self.servers[peer];
         let position = server.requests.iter().position(|it| it.index == index && it.id == id);
         let Some(request) = position.and_then(|position| server.requests.remove(position)) else {
@@ -155,13 +163,17 @@ impl Scheduler {
     /// Pays into the duplicate budget for a new chunk, and from it for one that was already held.
     pub fn record_chunk(&mut self, is_new: bool) {
         let change = if is_new { 1.0 / USEFUL_CHUNKS_PER_DUPLICATE } else { -1.0 };
-        self.duplicate_balance = (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
+        self.duplicate_balance =
+            (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
     }
 
     /// Iterates over the peers that still owe chunk `index` of `id`.
     pub fn list_servers(&self, id: CommitmentId, index: u32) -> impl Iterator<Item = PeerKey> {
         let is_open = move |request: &OpenRequest| request.index == index && request.id == id;
-        self.servers.iter().filter(move |(_, server)| server.requests.iter().any(is_open)).map(|(peer, _)| peer)
+        self.servers
+            .iter()
+            .filter(move |(_, server)| server.requests.iter().any(is_open))
+            .map(|(peer, _)| peer)
     }
 
     /// Moves every estimate toward that of an unknown peer, so that one which has recovered is tried again.
@@ -169,25 +181,41 @@ impl Scheduler {
         let weight = (elapsed_us as f64 / timing.deadline_us as f64 * tune!("DECAY", 0.5)).min(1.0);
         for (peer, server) in &mut self.servers {
             if let Some(service_us) = &mut server.service_us {
-                *service_us += (get_service_us(&links[peer], None, links, timing) - *service_us) * weight;
+                *service_us +=
+                    (get_service_us(&links[peer], None, links, timing) - *service_us) * weight;
             }
         }
     }
 
     /// Returns how long a reply may take beyond its round trip before another peer is asked too.
     fn get_timeout_us(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
-        let timeout_us = tune!("TO", 1.5) * timing.queue_us as f64 + tune!("TOF", 3) * self.reply_delay_us + links.get_loop_delay_us() as f64 + link.get_rtt_us() as f64 * tune!("TORTT", 0.25);
+        let timeout_us = tune!("TO", 1.5) * timing.queue_us as f64
+            + tune!("TOF", 3) * self.reply_delay_us
+            + links.get_loop_delay_us() as f64
+            + link.get_rtt_us() as f64 * tune!("TORTT", 0.25);
         // Without a budget for duplicates, only a request that is as good as lost is repeated.
-        if self.duplicate_balance < 0.0 { timeout_us.max(timing.deadline_us as f64 / 4.0) } else { timeout_us }
+        if self.duplicate_balance < 0.0 {
+            timeout_us.max(timing.deadline_us as f64 / 4.0)
+        } else {
+            timeout_us
+        }
     }
 
     /// Returns the part of the window that one request to `link` takes until its reply is due.
     fn get_load(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
-        links.get_download_chunk_us() / ((link.get_rtt_us() + links.get_loop_delay_us()) as f64 + timing.queue_us as f64 * tune!("WIN", 1))
+        links.get_download_chunk_us()
+            / ((link.get_rtt_us() + links.get_loop_delay_us()) as f64
+                + timing.queue_us as f64 * tune!("WIN", 1))
     }
 
     /// Starts a round. Returns the peers whose oldest request has just become overdue.
-    pub fn expire_requests(&mut self, now: Timestamp, has_live_download: bool, links: &Links, timing: &Timing) -> Vec<(PeerKey, CommitmentId)> {
+    pub fn expire_requests(
+        &mut self,
+        now: Timestamp,
+        has_live_download: bool,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<(PeerKey, CommitmentId)> {
         (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
         let mut overdue_peers = Vec::new();
         for (peer, link) in links.list_links() {
@@ -197,7 +225,9 @@ impl Scheduler {
             let was_overdue = self.is_overdue(peer);
             let load = self.get_load(link, links, timing);
             let lifetime_us = link.get_rtt_us() + self.get_timeout_us(link, links, timing) as u64;
-            for request in self.servers[peer].requests.iter_mut().filter(|request| !request.is_expired) {
+            for request in
+                self.servers[peer].requests.iter_mut().filter(|request| !request.is_expired)
+            {
                 if has_live_download && !request.is_live {
                     request.sent_at = now;
                 }
@@ -225,18 +255,39 @@ impl Scheduler {
     }
 
     /// Returns the chunks of `download` that an open request still covers.
-    fn list_pending(&self, now: Timestamp, download: &Download, links: &Links, timing: &Timing) -> ChunkSet {
+    fn list_pending(
+        &self,
+        now: Timestamp,
+        download: &Download,
+        links: &Links,
+        timing: &Timing,
+    ) -> ChunkSet {
         // For the last chunks the downlink is idle, and every delay adds to the witness's own.
         let window_count = timing.queue_us as f64 / links.get_download_chunk_us();
         let missing_count = f64::from(download.availability.get_missing_count());
-        let urgency = if self.duplicate_balance < 0.0 { 1.0 } else { (missing_count / (window_count * tune!("END", 1.33))).clamp(tune!("ENDMIN", 0.25), 1.0) };
+        let urgency = if self.duplicate_balance < 0.0 {
+            1.0
+        } else {
+            (missing_count / (window_count * tune!("END", 1.33))).clamp(tune!("ENDMIN", 0.25), 1.0)
+        };
         let mut pending = ChunkSet::default();
-        for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty()) {
+        for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty())
+        {
             let link = &links[peer];
-            let rtt_us = link.get_rtt_us() as f64 * if tune!("ENDRTT", 1) > 0.0 && link.get_policy().is_fallback { urgency } else { 1.0 };
+            let rtt_us = link.get_rtt_us() as f64
+                * if tune!("ENDRTT", 1) > 0.0 && link.get_policy().is_fallback {
+                    urgency
+                } else {
+                    1.0
+                };
             let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
-            let is_excluded = download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
-            for request in server.requests.iter().filter(|it| !is_excluded && !it.is_expired && it.id == download.id) {
+            let is_excluded =
+                download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
+            for request in server
+                .requests
+                .iter()
+                .filter(|it| !is_excluded && !it.is_expired && it.id == download.id)
+            {
                 if now <= request.sent_at + lifetime_us {
                     pending.insert(request.index);
                 }
@@ -245,14 +296,29 @@ impl Scheduler {
         pending
     }
 
-    fn list_holders(&mut self, now: Timestamp, download: &Download, pending: &ChunkSet, links: &Links, timing: &Timing) -> Vec<Holder> {
+    fn list_holders(
+        &mut self,
+        now: Timestamp,
+        download: &Download,
+        pending: &ChunkSet,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<Holder> {
         let Download { id, availability, is_live } = *download;
         let chunk_count = availability.get_chunk_count();
-        let first_word = if is_live { 0 } else { (self.background_offset * f64::from(chunk_count / 64)) as usize };
+        let first_word = if is_live {
+            0
+        } else {
+            (self.background_offset * f64::from(chunk_count / 64)) as usize
+        };
         // Rare chunks go first, so that they spread. Among equals the order is that of a streaming read.
         let get_rank = |index: &u32| {
             let position = (index + chunk_count - first_word as u32 * 64) % chunk_count;
-            std::cmp::Reverse(position + u32::from(availability.get_holder_count(*index).min(8)) * tune!("RARE", 20) as u32)
+            std::cmp::Reverse(
+                position
+                    + u32::from(availability.get_holder_count(*index).min(8))
+                        * tune!("RARE", 20) as u32,
+            )
         };
         let mut holders = Vec::new();
         for (peer, exchange) in availability.list_exchanges() {
@@ -260,9 +326,11 @@ impl Scheduler {
             if !link.has_allowance() || self.is_overdue(peer) {
                 continue;
             }
-            let is_unrequested = |index: &u32| server.requests.iter().all(|it| it.index != *index || it.id != id);
+            let is_unrequested =
+                |index: &u32| server.requests.iter().all(|it| it.index != *index || it.id != id);
             let obtainable = availability.list_obtainable(exchange, pending, first_word);
-            let mut candidates: Vec<_> = obtainable.take(CANDIDATES_MAX).filter(is_unrequested).collect();
+            let mut candidates: Vec<_> =
+                obtainable.take(CANDIDATES_MAX).filter(is_unrequested).collect();
             if candidates.is_empty() {
                 continue;
             }
@@ -270,40 +338,82 @@ impl Scheduler {
             let rtt_us = link.get_rtt_us();
             let competing = || server.requests.iter().filter(|request| request.is_live || !is_live);
             // An unanswered request is a lower bound for the next sample.
-            let bound_us = competing().next().map_or(0.0, |it| (now - it.sent_at).saturating_sub(rtt_us) as f64 / f64::from(it.depth));
+            let bound_us = competing().next().map_or(0.0, |it| {
+                (now - it.sent_at).saturating_sub(rtt_us) as f64 / f64::from(it.depth)
+            });
             let service_us = get_service_us(link, server.service_us, links, timing).max(bound_us);
             let open_count = competing().count() as u32;
-            holders.push(Holder { peer, rtt_us: rtt_us as f64, service_us, open_count, candidates, selected: Vec::new() });
+            holders.push(Holder {
+                peer,
+                rtt_us: rtt_us as f64,
+                service_us,
+                open_count,
+                candidates,
+                selected: Vec::new(),
+            });
         }
         holders.shuffle(&mut self.random);
         holders
     }
 
     /// Fills the window with requests for `download`, and returns them by peer.
-    pub fn select_requests(&mut self, now: Timestamp, download: &Download, links: &Links, timing: &Timing) -> Vec<(PeerKey, Vec<u32>)> {
+    pub fn select_requests(
+        &mut self,
+        now: Timestamp,
+        download: &Download,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<(PeerKey, Vec<u32>)> {
         if self.get_room(download.is_live) <= 0.0 {
             return Vec::new();
         }
         let mut pending = self.list_pending(now, download, links, timing);
         let mut holders = self.list_holders(now, download, &pending, links, timing);
-        let queue_us_max = timing.queue_us as f64 * tune!("QMAX", 1.5) + self.reply_delay_us * tune!("QMAXF", 0);
+        let queue_us_max =
+            timing.queue_us as f64 * tune!("QMAX", 1.5) + self.reply_delay_us * tune!("QMAXF", 0);
         while self.get_room(download.is_live) > 0.0 {
-            let is_open = |it: &&mut Holder| !it.candidates.is_empty() && (it.open_count == 0 || it.get_queue_us() <= queue_us_max);
+            let is_open = |it: &&mut Holder| {
+                !it.candidates.is_empty()
+                    && (it.open_count == 0 || it.get_queue_us() <= queue_us_max)
+            };
             // One more request to a peer that has some in this round saves a frame each way.
-            let get_cost = |it: &Holder| it.get_reply_us() - if it.selected.is_empty() { 0.0 } else { tune!("STICK", 0) * timing.queue_us as f64 };
-            let best = holders.iter_mut().filter(is_open).min_by(|a, b| get_cost(a).total_cmp(&get_cost(b)));
+            let get_cost = |it: &Holder| {
+                it.get_reply_us()
+                    - if it.selected.is_empty() {
+                        0.0
+                    } else {
+                        tune!("STICK", 0) * timing.queue_us as f64
+                    }
+            };
+            let best = holders
+                .iter_mut()
+                .filter(is_open)
+                .min_by(|a, b| get_cost(a).total_cmp(&get_cost(b)));
             let Some(holder) = best else { break };
-            let Some(index) = std::iter::from_fn(|| holder.candidates.pop()).find(|index| pending.insert(*index)) else {
+            let Some(index) =
+                std::iter::from_fn(|| holder.candidates.pop()).find(|index| pending.insert(*index))
+            else {
                 continue;
             };
             holder.selected.push(index);
             holder.open_count += 1;
             let Download { id, is_live, .. } = *download;
-            let request = OpenRequest { id, index, sent_at: now, depth: holder.open_count, is_live, is_expired: false };
+            let request = OpenRequest {
+                id,
+                index,
+                sent_at: now,
+                depth: holder.open_count,
+                is_live,
+                is_expired: false,
+            };
             self.servers[holder.peer].requests.push_back(request);
             self.loads[usize::from(!is_live)] += self.get_load(&links[holder.peer], links, timing);
         }
-        holders.into_iter().filter(|it| !it.selected.is_empty()).map(|it| (it.peer, it.selected)).collect()
+        holders
+            .into_iter()
+            .filter(|it| !it.selected.is_empty())
+            .map(|it| (it.peer, it.selected))
+            .collect()
     }
 }
 
@@ -311,8 +421,10 @@ impl Scheduler {
 /// downlink. It never fills more than all of it, and a recent offender is asked last.
 fn get_service_us(link: &Link, measured_us: Option<f64>, links: &Links, timing: &Timing) -> f64 {
     let queue_us = timing.queue_us as f64;
-    let full_rate_us = links.get_download_chunk_us() * queue_us / (queue_us + link.get_rtt_us() as f64);
-    let default_us = (full_rate_us / link.get_policy().downlink_share.max(0.01)).min(queue_us * tune!("INIT", 0.4));
+    let full_rate_us =
+        links.get_download_chunk_us() * queue_us / (queue_us + link.get_rtt_us() as f64);
+    let default_us = (full_rate_us / link.get_policy().downlink_share.max(0.01))
+        .min(queue_us * tune!("INIT", 0.4));
     let penalty_us = if link.is_in_good_standing() { 0.0 } else { timing.deadline_us as f64 / 4.0 };
     measured_us.unwrap_or(default_us).max(full_rate_us) + penalty_us
 }

@@ -52,7 +52,8 @@ impl SendQueue {
     pub fn reset_peer(&mut self, peer: PeerKey) -> Vec<u32> {
         let client = self.clients.remove(peer);
         self.remove_peer(peer);
-        self.get_client(peer).is_repeating = client.as_ref().is_some_and(|it| it.is_repeating || !it.promised.is_empty());
+        self.get_client(peer).is_repeating =
+            client.as_ref().is_some_and(|it| it.is_repeating || !it.promised.is_empty());
         client.map_or(Vec::new(), |client| client.requests.into())
     }
 
@@ -86,7 +87,9 @@ impl SendQueue {
     /// Removes and returns the open requests of `peer` for chunks that it now offers itself.
     pub fn cancel_requests(&mut self, peer: PeerKey, availability: &Availability) -> Vec<u32> {
         let mut cancelled = Vec::new();
-        if let Some((client, exchange)) = self.clients.get_mut(peer).zip(availability.find_exchange(peer)) {
+        if let Some((client, exchange)) =
+            self.clients.get_mut(peer).zip(availability.find_exchange(peer))
+        {
             client.requests.retain(|&index| {
                 cancelled.extend(exchange.has_chunk(index).then_some(index));
                 !exchange.has_chunk(index)
@@ -98,16 +101,26 @@ impl SendQueue {
     /// Queues a chunk for every push target, the farthest first, up to one copy of the witness in all.
     pub fn add_pushes(&mut self, index: u32, availability: &Availability, links: &Links) {
         let is_target = |peer: &PeerKey| links[*peer].get_policy().is_push_target;
-        let lacking = availability.list_exchanges().filter(|(_, it)| !it.has_chunk(index) && !it.is_excluded());
+        let lacking = availability
+            .list_exchanges()
+            .filter(|(_, it)| !it.has_chunk(index) && !it.is_excluded());
         let mut targets: Vec<_> = lacking.map(|(peer, _)| peer).filter(is_target).collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
-        targets.truncate(((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 1)) as u32).max(64).saturating_sub(self.push_count) as usize);
+        targets.truncate(
+            ((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 1)) as u32)
+                .max(64)
+                .saturating_sub(self.push_count) as usize,
+        );
         self.push_count += targets.len() as u32;
         self.pushes.extend(targets.into_iter().map(|peer| (peer, index)));
     }
 
     /// Returns the oldest push that its peer can take and still lacks.
-    pub fn pop_push(&mut self, availability: &Availability, links: &Links) -> Option<(PeerKey, u32)> {
+    pub fn pop_push(
+        &mut self,
+        availability: &Availability,
+        links: &Links,
+    ) -> Option<(PeerKey, u32)> {
         loop {
             let position = self.pushes.iter().position(|(peer, _)| !links[*peer].is_blocked())?;
             let (peer, index) = self.pushes.remove(position)?;
@@ -119,17 +132,32 @@ impl SendQueue {
     }
 
     /// Answers one request, of the first peer in turn for which `get_chunk` has a chunk ready.
-    pub fn pop_reply<V>(&mut self, filter: ReplyFilter, links: &Links, mut get_chunk: impl FnMut(u32) -> Option<V>) -> Option<(PeerKey, V)> {
+    pub fn pop_reply<V>(
+        &mut self,
+        filter: ReplyFilter,
+        links: &Links,
+        mut get_chunk: impl FnMut(u32) -> Option<V>,
+    ) -> Option<(PeerKey, V)> {
         self.turns.retain(|peer| !self.clients[*peer].requests.is_empty());
-        let (turn_position, position, chunk) = self.turns.iter().enumerate().find_map(|(turn_position, &peer)| {
-            let (client, link) = (&self.clients[peer], &links[peer]);
-            let class = if client.is_repeating { ServiceClass::Spare } else { link.get_service_class() };
-            if link.is_blocked() || class > filter.class_max || (client.is_background && !filter.includes_background) {
-                return None;
-            }
-            let mut requests = client.requests.iter().take(REQUEST_LOOKAHEAD).enumerate();
-            requests.find_map(|(position, index)| Some((turn_position, position, get_chunk(*index)?)))
-        })?;
+        let (turn_position, position, chunk) =
+            self.turns.iter().enumerate().find_map(|(turn_position, &peer)| {
+                let (client, link) = (&self.clients[peer], &links[peer]);
+                let class = if client.is_repeating {
+                    ServiceClass::Spare
+                } else {
+                    link.get_service_class()
+                };
+                if link.is_blocked()
+                    || class > filter.class_max
+                    || (client.is_background && !filter.includes_background)
+                {
+                    return None;
+                }
+                let mut requests = client.requests.iter().take(REQUEST_LOOKAHEAD).enumerate();
+                requests.find_map(|(position, index)| {
+                    Some((turn_position, position, get_chunk(*index)?))
+                })
+            })?;
         let peer = self.turns.remove(turn_position)?;
         self.clients[peer].requests.remove(position);
         self.turns.push_back(peer);

@@ -77,16 +77,21 @@ impl<S: ChunkScheme> Table<S> {
         outbox: &mut Outbox<S>,
     ) -> Option<&mut Transfer> {
         if self.find_transfer(&id).is_none() {
-            let is_same_client = |it: &&Transfer| client.is_some() && it.lifecycle.get_client() == client;
-            let is_client_full = self.transfers.iter().filter(is_same_client).count() >= TRANSFERS_PER_CLIENT_MAX;
+            let is_same_client =
+                |it: &&Transfer| client.is_some() && it.lifecycle.get_client() == client;
+            let is_client_full =
+                self.transfers.iter().filter(is_same_client).count() >= TRANSFERS_PER_CLIENT_MAX;
             if is_client_full || self.transfers.len() >= TRANSFERS_MAX {
                 let is_replaceable = |it: &&Transfer| match client {
                     _ if is_client_full => is_same_client(it),
                     Some(_) => it.lifecycle.get_client().is_some(),
                     None => it.lifecycle.get_priority().0 != Class::Current && it.scatter.is_none(),
                 };
-                let get_rank = |it: &&Transfer| (std::cmp::Reverse(it.lifecycle.get_priority().0), it.lifecycle.get_use_time());
-                let replaced_id = self.transfers.iter().filter(is_replaceable).min_by_key(get_rank)?.id;
+                let get_rank = |it: &&Transfer| {
+                    (std::cmp::Reverse(it.lifecycle.get_priority().0), it.lifecycle.get_use_time())
+                };
+                let replaced_id =
+                    self.transfers.iter().filter(is_replaceable).min_by_key(get_rank)?.id;
                 self.close_transfer(now, &replaced_id, outbox);
             }
             let chunk_count = announcement.commitment.get_chunk_count();
@@ -95,7 +100,10 @@ impl<S: ChunkScheme> Table<S> {
                 announcement,
                 servable: store.get_servable(&id),
                 lifecycle: Lifecycle::new(now, client),
-                availability: Availability::new(chunk_count, self.bodies.list_held_indexes(&id, chunk_count)),
+                availability: Availability::new(
+                    chunk_count,
+                    self.bodies.list_held_indexes(&id, chunk_count),
+                ),
                 queue: SendQueue::default(),
                 scatter: None,
                 has_invited_peers: false,
@@ -113,20 +121,38 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     /// Returns the closed transfers that were complete.
-    pub fn close_idle_transfers(&mut self, now: Timestamp, outbox: &mut Outbox<S>) -> Vec<CommitmentId> {
-        let is_idle = |it: &&Transfer| it.scatter.is_none() && it.lifecycle.is_idle(now, it.is_complete(), &outbox.timing);
-        let mut ids: Vec<_> = self.transfers.iter().filter(is_idle).map(|transfer| transfer.id).collect();
+    pub fn close_idle_transfers(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox<S>,
+    ) -> Vec<CommitmentId> {
+        let is_idle = |it: &&Transfer| {
+            it.scatter.is_none() && it.lifecycle.is_idle(now, it.is_complete(), &outbox.timing)
+        };
+        let mut ids: Vec<_> =
+            self.transfers.iter().filter(is_idle).map(|transfer| transfer.id).collect();
         ids.iter().for_each(|id| self.close_transfer(now, id, outbox));
         ids.retain(|id| self.bodies.is_held(id));
         ids
     }
 
-    pub fn set_stored(&mut self, now: Timestamp, id: CommitmentId, is_stored: bool, outbox: &mut Outbox<S>) {
+    pub fn set_stored(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        is_stored: bool,
+        outbox: &mut Outbox<S>,
+    ) {
         self.bodies.set_stored(id, is_stored);
         // A published body that found no room stays in memory only until its write ends.
-        let first_scatter = self.transfers.iter().find(|it| it.scatter.as_ref().is_some_and(|it| it.has_unsent_chunks()));
+        let first_scatter = self
+            .transfers
+            .iter()
+            .find(|it| it.scatter.as_ref().is_some_and(|it| it.has_unsent_chunks()));
         let must_leave = self.bodies.find_body(&id).is_none_or(|body| {
-            is_stored && self.bodies.is_over_capacity(body.get_commitment()) && first_scatter.is_none_or(|it| it.id != id)
+            is_stored
+                && self.bodies.is_over_capacity(body.get_commitment())
+                && first_scatter.is_none_or(|it| it.id != id)
         });
         if must_leave {
             self.remove_body(now, &id, outbox);
@@ -135,15 +161,25 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     /// Reserves the whole body of a download, if that displaces nothing more important.
-    pub fn reserve_memory(&mut self, now: Timestamp, id: &CommitmentId, store: &CommitmentStore, outbox: &mut Outbox<S>) -> bool {
+    pub fn reserve_memory(
+        &mut self,
+        now: Timestamp,
+        id: &CommitmentId,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) -> bool {
         if self.bodies.find_body(id).is_some() {
             return true;
         }
         let Some(transfer) = self.find_transfer(id) else { return false };
-        let (commitment, priority) = (*transfer.get_commitment(), transfer.lifecycle.get_priority());
+        let (commitment, priority) =
+            (*transfer.get_commitment(), transfer.lifecycle.get_priority());
         let is_for_peer = transfer.lifecycle.get_client().is_some();
         let is_ahead = |it: &&Transfer| {
-            it.is_downloading() && !it.lifecycle.is_live() && it.lifecycle.get_priority().0 <= priority.0 && self.bodies.find_body(&it.id).is_some()
+            it.is_downloading()
+                && !it.lifecycle.is_live()
+                && it.lifecycle.get_priority().0 <= priority.0
+                && self.bodies.find_body(&it.id).is_some()
         };
         let is_admitted = self.transfers.iter().filter(is_ahead).count() < BACKGROUND_DOWNLOADS_MAX
             && self.evict_bodies(now, &commitment, priority, store, outbox);
@@ -154,11 +190,27 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     /// Makes room for the body of `commitment`. Evicts nothing and returns false if that is impossible.
-    pub fn evict_bodies(&mut self, now: Timestamp, commitment: &Commitment, priority: Priority, store: &CommitmentStore, outbox: &mut Outbox<S>) -> bool {
+    pub fn evict_bodies(
+        &mut self,
+        now: Timestamp,
+        commitment: &Commitment,
+        priority: Priority,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) -> bool {
         let mut candidates: Vec<_> = (self.bodies.list_bodies())
-            .filter_map(|(id, body)| Some((self.rank_eviction(now, id, body, priority, outbox)?, body.get_use_time(), *id, body.get_cost_bytes())))
+            .filter_map(|(id, body)| {
+                Some((
+                    self.rank_eviction(now, id, body, priority, outbox)?,
+                    body.get_use_time(),
+                    *id,
+                    body.get_cost_bytes(),
+                ))
+            })
             .collect();
-        if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>() < self.bodies.get_excess_bytes(commitment) {
+        if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>()
+            < self.bodies.get_excess_bytes(commitment)
+        {
             return false;
         }
         candidates.sort_unstable();
@@ -166,7 +218,9 @@ impl<S: ChunkScheme> Table<S> {
             if self.bodies.get_excess_bytes(commitment) == 0 {
                 break;
             }
-            if self.stores_unread_bodies && self.bodies.find_body(&id).is_some_and(|body| !body.is_consumed()) {
+            if self.stores_unread_bodies
+                && self.bodies.find_body(&id).is_some_and(|body| !body.is_consumed())
+            {
                 self.store_body(&id, store, outbox);
             }
             outbox.push_output(Output::BodyEvicted);
@@ -176,20 +230,33 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     /// Returns `None` if `body` must not be evicted for a transfer with `priority`.
-    fn rank_eviction(&self, now: Timestamp, id: &CommitmentId, body: &Body<S::Verified>, priority: Priority, outbox: &Outbox<S>) -> Option<EvictionRank> {
+    fn rank_eviction(
+        &self,
+        now: Timestamp,
+        id: &CommitmentId,
+        body: &Body<S::Verified>,
+        priority: Priority,
+        outbox: &Outbox<S>,
+    ) -> Option<EvictionRank> {
         let transfer = self.find_transfer(id);
-        let is_scattering = |it: &&Transfer| it.scatter.as_ref().is_some_and(|scatter| scatter.has_unsent_chunks());
+        let is_scattering =
+            |it: &&Transfer| it.scatter.as_ref().is_some_and(|scatter| scatter.has_unsent_chunks());
         let is_recent = now < body.get_use_time() + outbox.timing.get_stall_us();
         if body.is_pinned() {
             None
-        } else if let Some(transfer) = transfer.filter(|it| it.is_downloading() || is_scattering(it)) {
+        } else if let Some(transfer) =
+            transfer.filter(|it| it.is_downloading() || is_scattering(it))
+        {
             let other = transfer.lifecycle.get_priority();
-            (priority < other && (priority.0.is_live() || priority.0 < other.0)).then_some(EvictionRank::InProgress)
+            (priority < other && (priority.0.is_live() || priority.0 < other.0))
+                .then_some(EvictionRank::InProgress)
         } else if !body.is_complete() {
             Some(EvictionRank::Unneeded)
         } else if is_recent || transfer.is_some_and(|it| it.lifecycle.is_live()) {
-            let other_class = transfer.map_or(Class::Background, |it| it.lifecycle.get_priority().0);
-            (priority.0.is_live() && (priority.0 <= other_class || !is_recent)).then_some(EvictionRank::InUse)
+            let other_class =
+                transfer.map_or(Class::Background, |it| it.lifecycle.get_priority().0);
+            (priority.0.is_live() && (priority.0 <= other_class || !is_recent))
+                .then_some(EvictionRank::InUse)
         } else if body.is_consumed() || self.bodies.is_stored(id) {
             Some(EvictionRank::Unneeded)
         } else {
@@ -200,14 +267,16 @@ impl<S: ChunkScheme> Table<S> {
     /// Removes a body from memory. Its transfer ends unless the disk cache can serve it.
     pub fn remove_body(&mut self, now: Timestamp, id: &CommitmentId, outbox: &mut Outbox<S>) {
         self.bodies.remove_body(id);
-        if !self.bodies.is_stored(id) || self.find_transfer(id).is_some_and(|it| !it.is_complete()) {
+        if !self.bodies.is_stored(id) || self.find_transfer(id).is_some_and(|it| !it.is_complete())
+        {
             self.close_transfer(now, id, outbox);
         }
     }
 
     /// Offers a body to the disk cache, if it is complete and its commitment is accepted.
     pub fn store_body(&self, id: &CommitmentId, store: &CommitmentStore, outbox: &mut Outbox<S>) {
-        let chunks = store.get_servable(id).and_then(|servable| self.bodies.list_chunks_to_store(&servable));
+        let chunks =
+            store.get_servable(id).and_then(|servable| self.bodies.list_chunks_to_store(&servable));
         if let Some((chunks, body)) = chunks.zip(self.bodies.find_body(id)) {
             outbox.push_output(Output::StoreBody { commitment: *body.get_commitment(), chunks });
         }

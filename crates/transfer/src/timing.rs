@@ -29,7 +29,9 @@ impl Timing {
     /// Control traffic is a constant share of a fast link, and a slow link adds little delay.
     pub fn new(deadline_us: u64, uplink_mbit: u32) -> Self {
         let chunk_us = (CHUNK_LEN as f64 / convert_rate(uplink_mbit)) as u64;
-        let batch_us = (tune!("BATCH", 36) as u64 * chunk_us).min(deadline_us / 50).max(tune!("BMIN", 4) as u64 * TICK_US_MIN);
+        let batch_us = (tune!("BATCH", 36) as u64 * chunk_us)
+            .min(deadline_us / 50)
+            .max(tune!("BMIN", 4) as u64 * TICK_US_MIN);
         Self {
             deadline_us,
             queue_us: batch_us.max(3 * chunk_us),

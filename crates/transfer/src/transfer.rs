@@ -28,10 +28,19 @@ pub(crate) struct Transfer {
     pub has_invited_peers: bool,
 }
 
-pub(crate) fn build_announce<R>(now: Timestamp, announcement: &VerifiedAnnouncement, published_at: Option<Timestamp>) -> Message<R> {
-    let age_us = published_at.and_then(|published_at| now.saturating_sub(published_at).try_into().ok());
+pub(crate) fn build_announce<R>(
+    now: Timestamp,
+    announcement: &VerifiedAnnouncement,
+    published_at: Option<Timestamp>,
+) -> Message<R> {
+    let age_us =
+        published_at.and_then(|published_at| now.saturating_sub(published_at).try_into().ok());
     let (announcement, sent_at_us) = (**announcement, now as u32);
-    Message::Announce(Box::new(Announce { announcement, sent_at_us, age_us: age_us.unwrap_or(u32::MAX) }))
+    Message::Announce(Box::new(Announce {
+        announcement,
+        sent_at_us,
+        age_us: age_us.unwrap_or(u32::MAX),
+    }))
 }
 
 impl Transfer {
@@ -56,38 +65,72 @@ impl Transfer {
         self.queue.remove_peer(peer);
     }
 
-    fn build_progress<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, outbox: &mut Outbox<S>) -> Progress {
+    fn build_progress<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        outbox: &mut Outbox<S>,
+    ) -> Progress {
         let link = &mut outbox.links[peer];
         let is_origin = self.is_origin_for(link);
         let chunks = self.availability.take_offer(now, peer, self.servable.is_some(), is_origin);
         Progress { link: link.build_report(now), id: self.id, chunks, is_origin }
     }
 
-    pub fn send_offer<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, is_query: bool, outbox: &mut Outbox<S>) {
-        let (progress, is_stalled) = (self.build_progress(now, peer, outbox), self.lifecycle.is_stalled());
+    pub fn send_offer<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        is_query: bool,
+        outbox: &mut Outbox<S>,
+    ) {
+        let (progress, is_stalled) =
+            (self.build_progress(now, peer, outbox), self.lifecycle.is_stalled());
         outbox.send_message(now, peer, Message::Offer(Offer { progress, is_query, is_stalled }));
     }
 
     pub fn send_due_offers<S: ChunkScheme>(&mut self, now: Timestamp, outbox: &mut Outbox<S>) {
         if self.servable.is_some() {
-            for peer in self.availability.list_offers_due(now, &outbox.links, &outbox.timing, |link| self.is_origin_for(link)) {
+            for peer in
+                self.availability.list_offers_due(now, &outbox.links, &outbox.timing, |link| {
+                    self.is_origin_for(link)
+                })
+            {
                 self.send_offer(now, peer, false, outbox);
             }
         }
     }
 
-    pub fn send_request<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, indexes: Vec<u32>, outbox: &mut Outbox<S>) {
-        let (progress, is_live) = (self.build_progress(now, peer, outbox), self.lifecycle.is_live());
+    pub fn send_request<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        indexes: Vec<u32>,
+        outbox: &mut Outbox<S>,
+    ) {
+        let (progress, is_live) =
+            (self.build_progress(now, peer, outbox), self.lifecycle.is_live());
         outbox.send_message(now, peer, Message::Request(Request { progress, is_live, indexes }));
     }
 
-    pub fn send_chunk<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, delivery: Delivery, chunk: &S::Verified, outbox: &mut Outbox<S>) {
+    pub fn send_chunk<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        delivery: Delivery,
+        chunk: &S::Verified,
+        outbox: &mut Outbox<S>,
+    ) {
         let progress = self.build_progress(now, peer, outbox);
         if delivery != Delivery::Reply {
             outbox.links[peer].record_push();
         }
         self.lifecycle.record_use(now);
-        outbox.send_message(now, peer, Message::Chunk { progress, delivery, chunk: S::to_raw(chunk) });
+        outbox.send_message(
+            now,
+            peer,
+            Message::Chunk { progress, delivery, chunk: S::to_raw(chunk) },
+        );
     }
 
     fn send_announce<S: ChunkScheme>(&self, now: Timestamp, peer: PeerKey, outbox: &mut Outbox<S>) {
@@ -96,7 +139,12 @@ impl Transfer {
     }
 
     /// Starts the exchange with `peer`, if its link is used for this witness and it has none yet.
-    pub fn invite_peer<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, outbox: &mut Outbox<S>) {
+    pub fn invite_peer<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        outbox: &mut Outbox<S>,
+    ) {
         let policy = outbox.links[peer].get_policy();
         let is_used = policy.is_neighbor || (self.scatter.is_some() && policy.is_scatter_target);
         let is_spreading = self.lifecycle.get_publish_time().is_some();
@@ -123,8 +171,15 @@ impl Transfer {
     }
 
     /// Tells every peer that the witness is live. `source` has said so, and needs no answer.
-    pub fn spread_announcement<S: ChunkScheme>(&mut self, now: Timestamp, source: Option<PeerKey>, outbox: &mut Outbox<S>) {
-        for (peer, _) in self.availability.list_exchanges().filter(|(peer, _)| Some(*peer) != source) {
+    pub fn spread_announcement<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        source: Option<PeerKey>,
+        outbox: &mut Outbox<S>,
+    ) {
+        for (peer, _) in
+            self.availability.list_exchanges().filter(|(peer, _)| Some(*peer) != source)
+        {
             self.send_announce(now, peer, outbox);
         }
         source.map(|source| self.availability.add_peer(source));
@@ -132,7 +187,12 @@ impl Transfer {
     }
 
     /// Voids what `peer` has offered, requested and been sent.
-    pub fn reset_peer<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, outbox: &mut Outbox<S>) {
+    pub fn reset_peer<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        outbox: &mut Outbox<S>,
+    ) {
         outbox.reject_requests(now, peer, self.id, &self.queue.reset_peer(peer));
         if !self.availability.find_exchange(peer).is_some_and(|exchange| exchange.is_excluded()) {
             self.availability.remove_peer(peer);
@@ -140,7 +200,12 @@ impl Transfer {
     }
 
     /// Ends the exchange with a peer that has sent an invalid chunk.
-    pub fn exclude_peer<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, outbox: &mut Outbox<S>) {
+    pub fn exclude_peer<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        outbox: &mut Outbox<S>,
+    ) {
         self.reset_peer(now, peer, outbox);
         self.availability.exclude_peer(peer);
         outbox.send_message(now, peer, Message::Withdraw(self.id));
@@ -151,25 +216,50 @@ impl Transfer {
         for peer in self.queue.list_clients() {
             outbox.reject_requests(now, peer, self.id, &self.queue.reset_peer(peer));
         }
-        for (peer, _) in self.availability.list_exchanges().filter(|(_, it)| !is_held && !it.is_excluded()) {
+        for (peer, _) in
+            self.availability.list_exchanges().filter(|(_, it)| !is_held && !it.is_excluded())
+        {
             outbox.send_message(now, peer, Message::Withdraw(self.id));
         }
     }
 
     /// Takes the offers of any frame. Returns true if one was new.
-    pub fn receive_progress<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, progress: &Progress, outbox: &mut Outbox<S>) -> bool {
+    pub fn receive_progress<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        progress: &Progress,
+        outbox: &mut Outbox<S>,
+    ) -> bool {
         let link = &outbox.links[peer];
-        let wait_us = if link.get_policy().is_fallback { (outbox.timing.queue_us as f64 * tune!("WAIT", 4)).min(link.get_rtt_us() as f64 * tune!("WAITRTT", 1)) as u64 } else { 0 };
-        let is_new = self.availability.add_offers(peer, progress, link.get_heard_time(), now + wait_us);
+        let wait_us = if link.get_policy().is_fallback {
+            (outbox.timing.queue_us as f64 * tune!("WAIT", 4))
+                .min(link.get_rtt_us() as f64 * tune!("WAITRTT", 1)) as u64
+        } else {
+            0
+        };
+        let is_new =
+            self.availability.add_offers(peer, progress, link.get_heard_time(), now + wait_us);
         self.lifecycle.record_use(now);
         if is_new {
             self.scatter.iter_mut().for_each(|scatter| scatter.record_activity(now));
-            outbox.reject_requests(now, peer, self.id, &self.queue.cancel_requests(peer, &self.availability));
+            outbox.reject_requests(
+                now,
+                peer,
+                self.id,
+                &self.queue.cancel_requests(peer, &self.availability),
+            );
         }
         is_new
     }
 
-    pub fn receive_offer<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer, outbox: &mut Outbox<S>) -> FrameClass {
+    pub fn receive_offer<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        offer: &Offer,
+        outbox: &mut Outbox<S>,
+    ) -> FrameClass {
         if offer.is_query {
             self.reset_peer(now, peer, outbox);
             if self.lifecycle.get_publish_time().is_some() {
@@ -178,32 +268,58 @@ impl Transfer {
         }
         let is_new = self.receive_progress(now, peer, &offer.progress, outbox);
         // A peer that resets its exchange could repeat the same offers without end.
-        if is_new && !offer.is_query && self.lifecycle.is_live() { FrameClass::Useful } else { FrameClass::Control }
+        if is_new && !offer.is_query && self.lifecycle.is_live() {
+            FrameClass::Useful
+        } else {
+            FrameClass::Control
+        }
     }
 
-    pub fn receive_request<S: ChunkScheme>(&mut self, now: Timestamp, peer: PeerKey, request: &Request, outbox: &mut Outbox<S>) -> FrameClass {
+    pub fn receive_request<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        request: &Request,
+        outbox: &mut Outbox<S>,
+    ) -> FrameClass {
         self.receive_progress(now, peer, &request.progress, outbox);
         let is_excluded = self.availability.find_exchange(peer).is_some_and(|it| it.is_excluded());
         let is_accepted = |index: &u32| {
-            self.availability.is_held(*index) && !is_excluded && self.queue.add_request(peer, *index, request.is_live)
+            self.availability.is_held(*index)
+                && !is_excluded
+                && self.queue.add_request(peer, *index, request.is_live)
         };
-        let (accepted, rejected): (Vec<u32>, Vec<u32>) = request.indexes.iter().copied().partition(is_accepted);
+        let (accepted, rejected): (Vec<u32>, Vec<u32>) =
+            request.indexes.iter().copied().partition(is_accepted);
         outbox.reject_requests(now, peer, self.id, &rejected);
         if accepted.len() > rejected.len() { FrameClass::Useful } else { FrameClass::Control }
     }
 
     /// Passes on a chunk that an origin has scattered to this node. A sentry scatters what its
     /// private peer gives it, and any other node pushes it.
-    pub fn forward_chunk<S: ChunkScheme>(&mut self, now: Timestamp, source: PeerKey, index: u32, outbox: &mut Outbox<S>) {
+    pub fn forward_chunk<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        source: PeerKey,
+        index: u32,
+        outbox: &mut Outbox<S>,
+    ) {
         if outbox.links[source].get_policy().service_class != ServiceClass::Preferred {
             return self.queue.add_pushes(index, &self.availability, &outbox.links);
         }
         self.start_scatter(now, index..index + 1, outbox);
     }
 
-    pub fn start_scatter<S: ChunkScheme>(&mut self, now: Timestamp, indexes: std::ops::Range<u32>, outbox: &mut Outbox<S>) {
+    pub fn start_scatter<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        indexes: std::ops::Range<u32>,
+        outbox: &mut Outbox<S>,
+    ) {
         let is_new = self.scatter.is_none();
-        let scatter = self.scatter.get_or_insert_with(|| Scatter::new(now, self.availability.get_chunk_count()));
+        let scatter = self
+            .scatter
+            .get_or_insert_with(|| Scatter::new(now, self.availability.get_chunk_count()));
         indexes.for_each(|index| scatter.add_chunk(now, index));
         if is_new {
             self.invite_peers(now, outbox);

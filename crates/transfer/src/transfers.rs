@@ -4,9 +4,13 @@ use std::collections::BTreeSet;
 
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
-use witness_commitment_store::{BlockId, BodyState, CommitmentStore, Deliverable, Offense, Relevance};
+use witness_commitment_store::{
+    BlockId, BodyState, CommitmentStore, Deliverable, Offense, Relevance,
+};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
-use witness_wire::{Announce, ChunkScheme, Extensions, LinkReport, Message, Offer, Reject, Request, get_frame_len};
+use witness_wire::{
+    Announce, ChunkScheme, Extensions, LinkReport, Message, Offer, Reject, Request, get_frame_len,
+};
 
 use crate::admission::Admission;
 use crate::bodies::Bodies;
@@ -51,7 +55,13 @@ pub struct Transfers<S: ChunkScheme> {
 impl<S: ChunkScheme> Transfers<S> {
     /// `stored` lists the bodies in the disk cache. Unless `has_validator`, an unread body goes to
     /// disk on eviction only once some client has read a witness.
-    pub fn new(config: TransferConfig, memory_cache_bytes: u64, stored: BTreeSet<CommitmentId>, has_validator: bool, random: ChaCha8Rng) -> Self {
+    pub fn new(
+        config: TransferConfig,
+        memory_cache_bytes: u64,
+        stored: BTreeSet<CommitmentId>,
+        has_validator: bool,
+        random: ChaCha8Rng,
+    ) -> Self {
         let default_config = TransferConfig { uplink_mbit: None, scatter_mbit: None, ..config };
         let mut transfers = Self {
             config: default_config,
@@ -68,10 +78,13 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn set_config(&mut self, config: TransferConfig) {
-        if let Some(uplink_mbit) = config.uplink_mbit.filter(|mbit| Some(*mbit) != self.config.uplink_mbit) {
+        if let Some(uplink_mbit) =
+            config.uplink_mbit.filter(|mbit| Some(*mbit) != self.config.uplink_mbit)
+        {
             self.outbox.links.configure_rate(uplink_mbit);
         }
-        self.outbox.timing = Timing::new(config.deadline_us, config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT));
+        self.outbox.timing =
+            Timing::new(config.deadline_us, config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT));
         self.uplink.set_scatter_rate(config.scatter_mbit.map(convert_rate));
         self.config = config;
     }
@@ -82,7 +95,11 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn remove_peer(&mut self, now: Timestamp, peer: PeerKey) {
-        self.table.list_transfers_mut().0.iter_mut().for_each(|transfer| transfer.remove_peer(peer));
+        self.table
+            .list_transfers_mut()
+            .0
+            .iter_mut()
+            .for_each(|transfer| transfer.remove_peer(peer));
         self.scheduler.remove_peer(peer);
         self.uplink.get_recipients_mut().remove_peer(peer);
         self.outbox.links.remove_link(now, peer);
@@ -116,12 +133,20 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     /// Takes a frame about chunks or the link. Frames of other components count as control traffic.
-    pub fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>, store: &CommitmentStore) -> Result<FrameClass, Box<Offense>> {
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        message: Message<S::Raw>,
+        store: &CommitmentStore,
+    ) -> Result<FrameClass, Box<Offense>> {
         self.outbox.links.record_receive(get_frame_len::<S>(&message));
         match message {
             Message::Heartbeat(report) => self.receive_report(now, peer, &report),
             Message::Offer(offer) => return Ok(self.receive_offer(now, peer, &offer, store)),
-            Message::Request(request) => return Ok(self.receive_request(now, peer, &request, store)),
+            Message::Request(request) => {
+                return Ok(self.receive_request(now, peer, &request, store));
+            }
             Message::Reject(reject) => return Ok(self.receive_reject(now, peer, &reject)),
             Message::Withdraw(id) => {
                 if let Some(transfer) = self.table.find_transfer_mut(&id) {
@@ -133,7 +158,14 @@ impl<S: ChunkScheme> Transfers<S> {
                 self.activate(now);
                 let arrival = Arrival { peer, progress, delivery, chunk };
                 receive::check_credit(now, &arrival, &mut self.scheduler, &mut self.outbox)?;
-                return receive::keep_chunk(now, arrival, &mut self.table, &mut self.scheduler, store, &mut self.outbox);
+                return receive::keep_chunk(
+                    now,
+                    arrival,
+                    &mut self.table,
+                    &mut self.scheduler,
+                    store,
+                    &mut self.outbox,
+                );
             }
             Message::PaddingRequest(len) => {
                 self.outbox.links[peer].receive_padding_request(len);
@@ -144,7 +176,9 @@ impl<S: ChunkScheme> Transfers<S> {
                 // Padding in tiny frames would cost far more than its bytes.
                 return Ok(if len >= 1024 { FrameClass::Useful } else { FrameClass::Control });
             }
-            Message::Padding { len } => return Err(Box::new(Offense::UnrequestedBytes { byte_count: len.into() })),
+            Message::Padding { len } => {
+                return Err(Box::new(Offense::UnrequestedBytes { byte_count: len.into() }));
+            }
             _ => {}
         }
         Ok(FrameClass::Control)
@@ -161,16 +195,27 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     fn request_padding(&mut self, now: Timestamp, peer: PeerKey) {
-        let is_busy = self.table.list_transfers().iter().any(|it| it.is_downloading() && it.lifecycle.is_live());
+        let is_busy = self
+            .table
+            .list_transfers()
+            .iter()
+            .any(|it| it.is_downloading() && it.lifecycle.is_live());
         if !is_busy && let Some(len) = self.outbox.links.take_padding_request(now, peer) {
             self.outbox.send_message(now, peer, Message::PaddingRequest(len));
         }
     }
 
-    fn receive_offer(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer, store: &CommitmentStore) -> FrameClass {
+    fn receive_offer(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        offer: &Offer,
+        store: &CommitmentStore,
+    ) -> FrameClass {
         self.receive_report(now, peer, &offer.progress.link);
         let id = offer.progress.id;
-        if self.table.find_transfer(&id).is_none() && !self.open_for_offer(now, peer, offer, store) {
+        if self.table.find_transfer(&id).is_none() && !self.open_for_offer(now, peer, offer, store)
+        {
             return FrameClass::Control;
         }
         self.activate(now);
@@ -185,32 +230,62 @@ impl<S: ChunkScheme> Transfers<S> {
 
     /// Opens a transfer to serve the sender of `offer`, to fetch the body for it, or to take what it
     /// offers of a witness that this node has missed.
-    fn open_for_offer(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer, store: &CommitmentStore) -> bool {
+    fn open_for_offer(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        offer: &Offer,
+        store: &CommitmentStore,
+    ) -> bool {
         let id = offer.progress.id;
         let Some(announcement) = store.find_announcement(&id) else { return false };
         let (commitment, links) = (&announcement.commitment, &self.outbox.links);
         let class = links[peer].get_service_class();
-        let is_asked = (offer.is_stalled && class != ServiceClass::Spare) || (offer.is_query && class == ServiceClass::Preferred);
+        let is_asked = (offer.is_stalled && class != ServiceClass::Spare)
+            || (offer.is_query && class == ServiceClass::Preferred);
         let is_missed = !offer.progress.chunks.is_empty() && self.admission.is_recent(&id);
         let is_needed = match self.table.bodies.is_held(&id) {
             true => offer.is_query || offer.is_stalled,
             false => {
                 let is_trusted = class == ServiceClass::Preferred && !offer.is_stalled;
                 (is_asked && is_trusted)
-                    || ((is_asked || is_missed) && self.admission.admit_proxy(now, id, commitment, links.get_uplink_bytes_per_us(), &self.outbox.timing))
+                    || ((is_asked || is_missed)
+                        && self.admission.admit_proxy(
+                            now,
+                            id,
+                            commitment,
+                            links.get_uplink_bytes_per_us(),
+                            &self.outbox.timing,
+                        ))
             }
         };
         let client = Some(peer).filter(|_| !is_missed);
-        is_needed && self.table.open_transfer(now, (id, announcement), client, store, &mut self.outbox).is_some()
+        is_needed
+            && self
+                .table
+                .open_transfer(now, (id, announcement), client, store, &mut self.outbox)
+                .is_some()
     }
 
-    fn receive_request(&mut self, now: Timestamp, peer: PeerKey, request: &Request, store: &CommitmentStore) -> FrameClass {
+    fn receive_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        request: &Request,
+        store: &CommitmentStore,
+    ) -> FrameClass {
         self.receive_report(now, peer, &request.progress.link);
         self.activate(now);
         let id = request.progress.id;
         let announcement = store.find_announcement(&id).filter(|_| self.table.bodies.is_held(&id));
         let transfer = match announcement {
-            Some(announcement) => self.table.open_transfer(now, (id, announcement), Some(peer), store, &mut self.outbox),
+            Some(announcement) => self.table.open_transfer(
+                now,
+                (id, announcement),
+                Some(peer),
+                store,
+                &mut self.outbox,
+            ),
             None => self.table.find_transfer_mut(&id),
         };
         let Some(transfer) = transfer else {
@@ -221,7 +296,12 @@ impl<S: ChunkScheme> Transfers<S> {
         transfer.receive_request(now, peer, request, &mut self.outbox)
     }
 
-    fn receive_reject(&mut self, now: Timestamp, peer: PeerKey, Reject { id, indexes }: &Reject) -> FrameClass {
+    fn receive_reject(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        Reject { id, indexes }: &Reject,
+    ) -> FrameClass {
         let mut transfer = self.table.find_transfer_mut(id);
         let (link, timing) = (&self.outbox.links[peer], &self.outbox.timing);
         let mut is_expected = !indexes.is_empty();
@@ -229,7 +309,8 @@ impl<S: ChunkScheme> Transfers<S> {
             let lacking = transfer.as_mut().filter(|it| !it.availability.is_held(index));
             let ending = if lacking.is_some() { Ending::Refused } else { Ending::Cancelled };
             lacking.into_iter().for_each(|it| it.availability.remove_offer(peer, index));
-            is_expected &= self.scheduler.finish_request(now, peer, (*id, index), ending, link, timing);
+            is_expected &=
+                self.scheduler.finish_request(now, peer, (*id, index), ending, link, timing);
         }
         if is_expected { FrameClass::Useful } else { FrameClass::Useless }
     }
@@ -241,21 +322,47 @@ impl<S: ChunkScheme> Transfers<S> {
 
     /// Starts the download of an announced witness if it is live, and then announces it to all
     /// neighbors. Returns true if it has done so.
-    pub fn receive_announce(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId, announce: &Announce, store: &CommitmentStore) -> bool {
+    pub fn receive_announce(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        id: CommitmentId,
+        announce: &Announce,
+        store: &CommitmentStore,
+    ) -> bool {
         let Outbox { links, timing, .. } = &self.outbox;
         let age_us = u64::from(announce.age_us) + links[peer].get_wait_us(now, announce.sent_at_us);
         let transfer = self.table.find_transfer_mut(&id);
-        let is_spreading = transfer.as_ref().is_some_and(|it| it.lifecycle.get_publish_time().is_some());
+        let is_spreading =
+            transfer.as_ref().is_some_and(|it| it.lifecycle.get_publish_time().is_some());
         transfer.into_iter().for_each(|transfer| transfer.availability.repeat_offers(peer));
-        if is_spreading || age_us > timing.deadline_us || !self.admission.is_recent(&id) || self.table.bodies.is_held(&id) {
+        if is_spreading
+            || age_us > timing.deadline_us
+            || !self.admission.is_recent(&id)
+            || self.table.bodies.is_held(&id)
+        {
             return false;
         }
         let Some(announcement) = store.find_announcement(&id) else { return false };
         let commitment = &announcement.commitment;
         let is_speculative = store.get_relevance(commitment) == Relevance::Old
-            || store.get_header_height().is_some_and(|height| commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT));
-        let Some(order) = self.admission.admit_live(now, commitment, is_speculative, links.get_uplink_bytes_per_us(), timing) else { return false };
-        let Some(transfer) = self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox) else { return false };
+            || store.get_header_height().is_some_and(|height| {
+                commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT)
+            });
+        let Some(order) = self.admission.admit_live(
+            now,
+            commitment,
+            is_speculative,
+            links.get_uplink_bytes_per_us(),
+            timing,
+        ) else {
+            return false;
+        };
+        let Some(transfer) =
+            self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
+        else {
+            return false;
+        };
         transfer.lifecycle.mark_spreading(now, now.saturating_sub(age_us), order);
         transfer.spread_announcement(now, Some(peer), &mut self.outbox);
         self.update_priorities(now, store);
@@ -263,15 +370,30 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     /// Announces a commitment that is not live to all neighbors other than `source`.
-    pub fn forward_announcement(&mut self, now: Timestamp, announcement: &VerifiedAnnouncement, source: Option<PeerKey>) {
-        let neighbors = self.outbox.links.list_links().filter(|(peer, link)| link.get_policy().is_neighbor && Some(*peer) != source);
+    pub fn forward_announcement(
+        &mut self,
+        now: Timestamp,
+        announcement: &VerifiedAnnouncement,
+        source: Option<PeerKey>,
+    ) {
+        let neighbors = self
+            .outbox
+            .links
+            .list_links()
+            .filter(|(peer, link)| link.get_policy().is_neighbor && Some(*peer) != source);
         for peer in neighbors.map(|(peer, _)| peer).collect::<Vec<_>>() {
             self.outbox.send_message(now, peer, build_announce(now, announcement, None));
         }
     }
 
     /// Takes the whole body that this node's producer has signed, and scatters it.
-    pub fn publish_body(&mut self, now: Timestamp, announcement: VerifiedAnnouncement, chunks: Vec<S::Verified>, store: &CommitmentStore) {
+    pub fn publish_body(
+        &mut self,
+        now: Timestamp,
+        announcement: VerifiedAnnouncement,
+        chunks: Vec<S::Verified>,
+        store: &CommitmentStore,
+    ) {
         let (commitment, id) = (announcement.commitment, announcement.commitment.compute_id());
         if self.table.bodies.find_body(&id).is_some_and(|body| body.is_complete()) {
             return;
@@ -283,7 +405,9 @@ impl<S: ChunkScheme> Transfers<S> {
         self.table.bodies.insert_published(now, id, commitment, chunks);
         self.outbox.push_output(Output::ChunksReadable(commitment));
         self.outbox.push_output(Output::BodyCompleted(commitment));
-        let Some(transfer) = self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox) else {
+        let Some(transfer) =
+            self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
+        else {
             return self.forward_announcement(now, &announcement, None);
         };
         transfer.lifecycle.mark_spreading(now, now, now);
@@ -307,7 +431,9 @@ impl<S: ChunkScheme> Transfers<S> {
             transfer.lifecycle.update_class(now, standing, &self.outbox.timing);
         }
         let is_void = |transfer: &&Transfer| store.find_announcement(&transfer.id).is_none();
-        for id in self.table.list_transfers().iter().filter(is_void).map(|it| it.id).collect::<Vec<_>>() {
+        for id in
+            self.table.list_transfers().iter().filter(is_void).map(|it| it.id).collect::<Vec<_>>()
+        {
             self.table.close_transfer(now, &id, &mut self.outbox);
         }
         self.table.sort_transfers();
@@ -327,7 +453,8 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Fetches a witness of one of the latest headers that this node has only just learned of.
     pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
         let is_missed = |(id, announcement): (CommitmentId, VerifiedAnnouncement)| {
-            self.admission.is_recent(&id) && store.get_relevance(&announcement.commitment) == Relevance::Current
+            self.admission.is_recent(&id)
+                && store.get_relevance(&announcement.commitment) == Relevance::Current
         };
         if store.has_header(block) && store.find_choice(block).is_some_and(is_missed) {
             self.admission.add_demand(now, block);
@@ -340,9 +467,17 @@ impl<S: ChunkScheme> Transfers<S> {
             self.table.bodies.record_use(now, &id);
             return self.admission.remove_demand(&block);
         }
-        let is_active = |it: &&Transfer| it.is_downloading() && !it.lifecycle.is_live() && self.admission.is_demanded(it.get_commitment());
-        let has_room = self.table.list_transfers().iter().filter(is_active).count() < DEMANDED_TRANSFERS_MAX;
-        if has_room && let Some(transfer) = self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox) {
+        let is_active = |it: &&Transfer| {
+            it.is_downloading()
+                && !it.lifecycle.is_live()
+                && self.admission.is_demanded(it.get_commitment())
+        };
+        let has_room =
+            self.table.list_transfers().iter().filter(is_active).count() < DEMANDED_TRANSFERS_MAX;
+        if has_room
+            && let Some(transfer) =
+                self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
+        {
             transfer.invite_peers_once(now, &mut self.outbox);
         }
     }
@@ -357,7 +492,11 @@ impl<S: ChunkScheme> Transfers<S> {
 
     /// Offers a complete body to the disk cache, unless only a peer has needed it.
     pub fn store_body(&mut self, id: &CommitmentId, store: &CommitmentStore) {
-        if self.table.find_transfer(id).is_none_or(|transfer| transfer.lifecycle.get_client().is_none()) {
+        if self
+            .table
+            .find_transfer(id)
+            .is_none_or(|transfer| transfer.lifecycle.get_client().is_none())
+        {
             self.table.store_body(id, store, &mut self.outbox);
         }
     }
@@ -366,7 +505,13 @@ impl<S: ChunkScheme> Transfers<S> {
         self.table.set_stored(now, id, is_stored, &mut self.outbox);
     }
 
-    pub fn finish_disk_read(&mut self, now: Timestamp, id: CommitmentId, index: u32, chunk: Option<S::Raw>) {
+    pub fn finish_disk_read(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        index: u32,
+        chunk: Option<S::Raw>,
+    ) {
         let commitment = self.table.find_transfer(&id).map(|transfer| *transfer.get_commitment());
         if !self.table.bodies.finish_disk_read(now, (id, index), commitment.as_ref(), chunk) {
             self.outbox.push_output(Output::DeleteBody(id));
@@ -381,8 +526,13 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     fn is_active(&self, now: Timestamp) -> bool {
-        let is_recent = |transfer: &Transfer| now < transfer.lifecycle.get_use_time() + 4 * self.outbox.timing.queue_us;
-        self.table.list_transfers().iter().any(|it| it.is_downloading() || it.scatter.is_some() || is_recent(it))
+        let is_recent = |transfer: &Transfer| {
+            now < transfer.lifecycle.get_use_time() + 4 * self.outbox.timing.queue_us
+        };
+        self.table
+            .list_transfers()
+            .iter()
+            .any(|it| it.is_downloading() || it.scatter.is_some() || is_recent(it))
     }
 
     /// Runs the request scheduler and sends offers, if their time has come.
@@ -394,12 +544,19 @@ impl<S: ChunkScheme> Transfers<S> {
 
     fn run_round(&mut self, now: Timestamp, store: &CommitmentStore) {
         self.outbox.links.adjust_rates(now, &self.outbox.timing);
-        crate::download::request_chunks(now, &mut self.table, &mut self.scheduler, store, &mut self.outbox);
+        crate::download::request_chunks(
+            now,
+            &mut self.table,
+            &mut self.scheduler,
+            store,
+            &mut self.outbox,
+        );
         let transfers = self.table.list_transfers_mut().0;
         crate::uplink::finish_scatters(now, transfers, &self.outbox);
         transfers.iter_mut().for_each(|transfer| transfer.send_due_offers(now, &mut self.outbox));
         self.uplink.wake(now);
-        let tick_us = self.outbox.timing.tick_us + (self.outbox.links.get_loop_delay_us() as f64 * tune!("LOOPTICK", 0.5)) as u64;
+        let tick_us = self.outbox.timing.tick_us
+            + (self.outbox.links.get_loop_delay_us() as f64 * tune!("LOOPTICK", 0.5)) as u64;
         self.next_tick_at = self.is_active(now).then_some(now + tick_us);
     }
 
@@ -461,7 +618,12 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     /// Returns up to `count_max` consecutive chunks from memory, also during the download.
-    pub fn read_chunks(&self, deliverable: &Deliverable, first_index: u32, count_max: usize) -> Vec<S::Verified> {
+    pub fn read_chunks(
+        &self,
+        deliverable: &Deliverable,
+        first_index: u32,
+        count_max: usize,
+    ) -> Vec<S::Verified> {
         self.table.bodies.read_chunks(deliverable, first_index, count_max)
     }
 

@@ -33,7 +33,8 @@ const LIVE_WORK: &[Work] = &[
     build_reply(ServiceClass::Preferred, false),
     build_reply(ServiceClass::Normal, false),
 ];
-const BACKGROUND_WORK: &[Work] = &[Work::Push, Work::Scatter { is_uplink_idle: false }, build_reply(ServiceClass::Normal, true)];
+const BACKGROUND_WORK: &[Work] =
+    &[Work::Push, Work::Scatter { is_uplink_idle: false }, build_reply(ServiceClass::Normal, true)];
 const IDLE_WORK: &[Work] = &[Work::Scatter { is_uplink_idle: true }];
 const SPARE_WORK: &[Work] = &[build_reply(ServiceClass::Spare, true)];
 
@@ -67,7 +68,13 @@ impl Uplink {
     }
 
     /// Sends one chunk or padding frame, if the pacer allows it and one is waiting.
-    pub fn send_next<S: ChunkScheme>(&mut self, now: Timestamp, transfers: &mut [Transfer], bodies: &mut Bodies<S>, outbox: &mut Outbox<S>) {
+    pub fn send_next<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        transfers: &mut [Transfer],
+        bodies: &mut Bodies<S>,
+        outbox: &mut Outbox<S>,
+    ) {
         if self.wake_at.is_none_or(|wake_at| wake_at > now) {
             return;
         }
@@ -78,7 +85,10 @@ impl Uplink {
         let live_count = transfers.iter().take_while(|it| it.lifecycle.is_live()).count();
         let is_background_due = self.sent_count.is_multiple_of(BACKGROUND_PERIOD);
         let stages = [
-            (live_count..if is_background_due { transfers.len() } else { live_count }, BACKGROUND_WORK),
+            (
+                live_count..if is_background_due { transfers.len() } else { live_count },
+                BACKGROUND_WORK,
+            ),
             (0..live_count, LIVE_WORK),
             (0..live_count, IDLE_WORK),
             (0..transfers.len(), BACKGROUND_WORK),
@@ -89,8 +99,13 @@ impl Uplink {
             for position in positions {
                 let is_held_back = is_held_back(&transfers[..=position], outbox);
                 let transfer = &mut transfers[position];
-                for work in works.iter().filter(|work| !(is_held_back && matches!(work, Work::Scatter { .. }))) {
-                    if let Some((peer, delivery, chunk)) = self.select_chunk(now, *work, transfer, bodies, outbox) {
+                for work in works
+                    .iter()
+                    .filter(|work| !(is_held_back && matches!(work, Work::Scatter { .. })))
+                {
+                    if let Some((peer, delivery, chunk)) =
+                        self.select_chunk(now, *work, transfer, bodies, outbox)
+                    {
                         transfer.send_chunk(now, peer, delivery, &chunk, outbox);
                         (self.sent_count, self.wake_at) = (self.sent_count + 1, Some(now));
                         return;
@@ -112,7 +127,10 @@ impl Uplink {
         bodies: &mut Bodies<S>,
         outbox: &mut Outbox<S>,
     ) -> Option<(PeerKey, Delivery, S::Verified)> {
-        let Transfer { id, servable: Some(servable), availability, queue, scatter, .. } = transfer else { return None };
+        let Transfer { id, servable: Some(servable), availability, queue, scatter, .. } = transfer
+        else {
+            return None;
+        };
         let mut loads = Vec::new();
         let mut get_chunk = |index| match bodies.get_chunk(servable, index) {
             ChunkLookup::Ready(chunk) => Some(chunk),
@@ -124,8 +142,12 @@ impl Uplink {
         };
         let (links, timing) = (&outbox.links, &outbox.timing);
         let selected = match work {
-            Work::Push => queue.pop_push(availability, links).and_then(|(peer, index)| Some((peer, Delivery::Push, get_chunk(index)?))),
-            Work::Reply(filter) => queue.pop_reply(filter, links, get_chunk).map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
+            Work::Push => queue
+                .pop_push(availability, links)
+                .and_then(|(peer, index)| Some((peer, Delivery::Push, get_chunk(index)?))),
+            Work::Reply(filter) => queue
+                .pop_reply(filter, links, get_chunk)
+                .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
             Work::Scatter { is_uplink_idle } => {
                 let scatter = scatter.as_mut()?;
                 if self.scatter_pacer.get_idle_time() > now {
@@ -133,31 +155,51 @@ impl Uplink {
                     return None;
                 }
                 let context = ScatterContext { availability, queue, links, timing };
-                scatter.select_chunk(now, &context, &mut self.recipients, is_uplink_idle, get_chunk).map(|(peer, index, chunk)| {
-                    queue.promise_chunk(peer, index);
-                    if let Some(bytes_per_us) = self.scatter_bytes_per_us {
-                        self.scatter_pacer.record_send(now, CHUNK_LEN, bytes_per_us, timing.queue_us);
-                    }
-                    (peer, Delivery::Scatter, chunk)
-                })
+                scatter
+                    .select_chunk(now, &context, &mut self.recipients, is_uplink_idle, get_chunk)
+                    .map(|(peer, index, chunk)| {
+                        queue.promise_chunk(peer, index);
+                        if let Some(bytes_per_us) = self.scatter_bytes_per_us {
+                            self.scatter_pacer.record_send(
+                                now,
+                                CHUNK_LEN,
+                                bytes_per_us,
+                                timing.queue_us,
+                            );
+                        }
+                        (peer, Delivery::Scatter, chunk)
+                    })
             }
         };
-        loads.into_iter().for_each(|index| outbox.push_output(Output::LoadChunk { id: *id, index }));
+        loads
+            .into_iter()
+            .for_each(|index| outbox.push_output(Output::LoadChunk { id: *id, index }));
         selected
     }
 }
 
-    /// Returns true if the last of `transfers` must wait, because most peers are far behind with the
-    /// earlier ones that this node scatters. That bounds the memory which they need for a backlog.
+/// Returns true if the last of `transfers` must wait, because most peers are far behind with the
+/// earlier ones that this node scatters. That bounds the memory which they need for a backlog.
 fn is_held_back<S: ChunkScheme>(transfers: &[Transfer], outbox: &Outbox<S>) -> bool {
-        let Some((_, earlier)) = transfers.split_last().filter(|(last, _)| last.scatter.is_some()) else { return false };
-        let is_unfinished = |it: &&Transfer| it.scatter.is_some() && it.availability.get_majority_completion().is_none();
-        let unfinished_bytes: u64 = earlier.iter().filter(is_unfinished).map(|it| it.get_commitment().witness_len).sum();
-        unfinished_bytes as f64 > outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64 / 2.0
-    }
+    let Some((_, earlier)) = transfers.split_last().filter(|(last, _)| last.scatter.is_some())
+    else {
+        return false;
+    };
+    let is_unfinished = |it: &&Transfer| {
+        it.scatter.is_some() && it.availability.get_majority_completion().is_none()
+    };
+    let unfinished_bytes: u64 =
+        earlier.iter().filter(is_unfinished).map(|it| it.get_commitment().witness_len).sum();
+    unfinished_bytes as f64
+        > outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64 / 2.0
+}
 
 /// Ends each scatter that can gain nothing more. The timer of one that waits its turn does not run.
-pub(crate) fn finish_scatters<S: ChunkScheme>(now: Timestamp, transfers: &mut [Transfer], outbox: &Outbox<S>) {
+pub(crate) fn finish_scatters<S: ChunkScheme>(
+    now: Timestamp,
+    transfers: &mut [Transfer],
+    outbox: &Outbox<S>,
+) {
     let mut is_behind_another = false;
     for position in 0..transfers.len() {
         let is_waiting = is_behind_another || is_held_back(&transfers[..=position], outbox);

@@ -65,13 +65,20 @@ impl<S: ChunkScheme> Node<S> {
         };
         let deadline_us = u64::from(config.deadline_ms) * MILLISECOND_US;
         let transfer_config = TransferConfig { deadline_us, uplink_mbit: None, scatter_mbit: None };
-        let (has_validator, random) = (config.private_peers.is_empty(), ChaCha8Rng::from_seed(config.seed));
+        let (has_validator, random) =
+            (config.private_peers.is_empty(), ChaCha8Rng::from_seed(config.seed));
         let mut store = CommitmentStore::new(now, store_config, stored.store);
         stored.bodies.iter().for_each(|id| store.set_body_held(*id, true));
         let mut node = Self {
             store,
             peers: Peers::new(now, peers_config, stored.rosters),
-            transfers: Transfers::new(transfer_config, config.memory_cache_bytes, stored.bodies, has_validator, random),
+            transfers: Transfers::new(
+                transfer_config,
+                config.memory_cache_bytes,
+                stored.bodies,
+                has_validator,
+                random,
+            ),
             topology: Topology::new(),
             timelines: Timelines::default(),
             counters: Counters::default(),
@@ -82,7 +89,10 @@ impl<S: ChunkScheme> Node<S> {
             next_maintenance_at: now,
             config,
         };
-        node.store.get_finalized_height().into_iter().for_each(|height| node.peers.set_height(now, height));
+        node.store
+            .get_finalized_height()
+            .into_iter()
+            .for_each(|height| node.peers.set_height(now, height));
         node.apply_rosters(now);
         node.route_outputs(now);
         node
@@ -91,20 +101,30 @@ impl<S: ChunkScheme> Node<S> {
     fn apply_rosters(&mut self, now: Timestamp) {
         let rosters = self.peers.get_rosters();
         let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
-        let mut heights: Vec<_> = rosters.iter_rosters().map(|roster| roster.effective_height).collect();
+        let mut heights: Vec<_> =
+            rosters.iter_rosters().map(|roster| roster.effective_height).collect();
         heights.sort_unstable();
-        heights.into_iter().for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
+        heights
+            .into_iter()
+            .for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
         self.store.set_known_peer_count(now, self.topology.count_neighbors(&self.config));
     }
 
-    fn add_connection(&mut self, now: Timestamp, connection: ConnectionId, identity: PublicKey, is_outbound: bool) {
+    fn add_connection(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        identity: PublicKey,
+        is_outbound: bool,
+    ) {
         let peer = self.peers.add_connection(now, connection, identity, is_outbound);
         // A connection that this one replaces ends first.
         self.route_peer_outputs(now);
         let Some(peer) = peer else { return };
-        let hello = Hello { extensions: self.config.extensions, release: self.config.release.clone() };
+        let hello =
+            Hello { extensions: self.config.extensions, release: self.config.release.clone() };
         self.send_message(peer, Message::Hello(Box::new(hello)));
         self.transfers.add_peer(peer, identity);
         self.topology.add_peer(now, peer, is_outbound);
@@ -114,7 +134,8 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn update_standing(&mut self, now: Timestamp, peer: PeerKey) {
-        let (credit_bytes, is_good) = (self.peers.get_credit_bytes(now, peer), self.peers.is_in_good_standing(now, peer));
+        let (credit_bytes, is_good) =
+            (self.peers.get_credit_bytes(now, peer), self.peers.is_in_good_standing(now, peer));
         self.transfers.set_standing(peer, credit_bytes, is_good);
     }
 
@@ -123,7 +144,10 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.record_frame(now, peer);
         let outcome = match message {
             Message::Hello(hello) => {
-                self.transfers.set_extensions(peer, self.topology.receive_hello(peer, &hello, self.config.extensions));
+                self.transfers.set_extensions(
+                    peer,
+                    self.topology.receive_hello(peer, &hello, self.config.extensions),
+                );
                 Ok(FrameClass::Control)
             }
             Message::LinkUse(link_use) if self.config.extensions.contains(Extensions::PUSH) => {
@@ -150,10 +174,19 @@ impl<S: ChunkScheme> Node<S> {
         self.charge_frame(now, peer, len, outcome);
     }
 
-    fn receive_announce(&mut self, now: Timestamp, peer: PeerKey, announce: &Announce) -> Result<FrameClass, Box<Offense>> {
+    fn receive_announce(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        announce: &Announce,
+    ) -> Result<FrameClass, Box<Offense>> {
         let class = self.store.handle_announcement(now, peer, &announce.announcement)?;
         let commitment = &announce.announcement.commitment;
-        let Some((id, _)) = self.store.find_choice(commitment.into()).filter(|(_, it)| it.commitment == *commitment) else {
+        let Some((id, _)) = self
+            .store
+            .find_choice(commitment.into())
+            .filter(|(_, it)| it.commitment == *commitment)
+        else {
             return Ok(class);
         };
         if class == FrameClass::Useful {
@@ -168,8 +201,15 @@ impl<S: ChunkScheme> Node<S> {
         Ok(class)
     }
 
-    fn count_received_chunk(&mut self, now: Timestamp, peer: PeerKey, (id, index): (CommitmentId, u32), class: Option<&FrameClass>) {
-        let chunk_len = self.store.find_announcement(&id).and_then(|it| it.commitment.get_chunk_len(index));
+    fn count_received_chunk(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        (id, index): (CommitmentId, u32),
+        class: Option<&FrameClass>,
+    ) {
+        let chunk_len =
+            self.store.find_announcement(&id).and_then(|it| it.commitment.get_chunk_len(index));
         let Some((class, len)) = class.zip(chunk_len.map(|len| len as u64)) else { return };
         self.counters.chunk_bytes_received += len;
         if *class == FrameClass::Useful {
@@ -181,12 +221,23 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Every frame ends here. Only an offense can lead to a penalty.
-    fn charge_frame(&mut self, now: Timestamp, peer: PeerKey, len: usize, outcome: Result<FrameClass, Box<Offense>>) {
+    fn charge_frame(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        len: usize,
+        outcome: Result<FrameClass, Box<Offense>>,
+    ) {
         let len = (len + RECORD_OVERHEAD_LEN) as u64;
         match outcome {
             Ok(class) => self.peers.charge_frame(now, peer, len, class),
             Err(offense) => {
-                self.peers.record_offense(now, peer, len, matches!(*offense, Offense::InvalidChunk { .. }));
+                self.peers.record_offense(
+                    now,
+                    peer,
+                    len,
+                    matches!(*offense, Offense::InvalidChunk { .. }),
+                );
                 self.store.record_evidence(self.peers.get_identity(peer), *offense);
             }
         }
@@ -213,7 +264,8 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn apply_plan(&mut self, now: Timestamp) {
-        for (peer, link_use) in self.topology.apply_plan(now, &mut self.peers, &mut self.transfers) {
+        for (peer, link_use) in self.topology.apply_plan(now, &mut self.peers, &mut self.transfers)
+        {
             if self.config.extensions.contains(Extensions::PUSH) {
                 self.send_message(peer, Message::LinkUse(link_use));
             }
@@ -221,9 +273,12 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn is_producing_soon(&self, now: Timestamp) -> bool {
-        let height = self.store.get_header_height().max(self.store.get_finalized_height()).unwrap_or(0);
-        let mut turns = self.store.get_schedule().list_turns_from(height).take(PREPARATION_TURN_COUNT);
-        now < self.publishing_until || turns.any(|turn| self.config.producers.contains(&turn.producer))
+        let height =
+            self.store.get_header_height().max(self.store.get_finalized_height()).unwrap_or(0);
+        let mut turns =
+            self.store.get_schedule().list_turns_from(height).take(PREPARATION_TURN_COUNT);
+        now < self.publishing_until
+            || turns.any(|turn| self.config.producers.contains(&turn.producer))
     }
 }
 
@@ -231,7 +286,9 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
     fn handle_event(&mut self, now: Timestamp, event: Event<S>) {
         match event {
             Event::Timeout => self.handle_timeout(now),
-            Event::Connected { connection, identity, is_outbound } => self.add_connection(now, connection, identity, is_outbound),
+            Event::Connected { connection, identity, is_outbound } => {
+                self.add_connection(now, connection, identity, is_outbound)
+            }
             Event::DialFailed { identity } => self.peers.handle_dial_failure(now, identity),
             Event::Disconnected { connection } => self.peers.remove_connection(connection),
             Event::Message { connection, message } => {
@@ -241,27 +298,43 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             }
             Event::MalformedFrame { connection, len, reason } => {
                 if let Some(peer) = self.peers.find_connection(connection) {
-                    self.charge_frame(now, peer, len, Err(Box::new(Offense::MalformedFrame { reason })));
+                    self.charge_frame(
+                        now,
+                        peer,
+                        len,
+                        Err(Box::new(Offense::MalformedFrame { reason })),
+                    );
                 }
             }
-            Event::BytesDiscarded { identity, len } => self.peers.charge_discarded(now, &identity, len as u64),
+            Event::BytesDiscarded { identity, len } => {
+                self.peers.charge_discarded(now, &identity, len as u64)
+            }
             Event::SendBlocked { connection } | Event::SendUnblocked { connection } => {
                 if let Some(peer) = self.peers.find_connection(connection) {
-                    self.transfers.set_blocked(now, peer, matches!(event, Event::SendBlocked { .. }));
+                    self.transfers.set_blocked(
+                        now,
+                        peer,
+                        matches!(event, Event::SendBlocked { .. }),
+                    );
                 }
             }
             Event::CommitmentPersisted(id) => self.store.handle_persisted(id),
             Event::Publish { announcement, chunks } => {
                 if let Some(id) = self.store.add_own_announcement(now, announcement) {
-                    (self.publishing_until, self.witness_height) = (now + PUBLISHING_US, Some(id.height));
+                    (self.publishing_until, self.witness_height) =
+                        (now + PUBLISHING_US, Some(id.height));
                     self.transfers.publish_body(now, announcement, chunks, &self.store);
                     self.route_store_outputs(now, Some(id));
                 }
             }
-            Event::BodyStored(id) if !self.store.contains_id(&id) => self.actions.push_back(Action::DeleteBody(id)),
+            Event::BodyStored(id) if !self.store.contains_id(&id) => {
+                self.actions.push_back(Action::DeleteBody(id))
+            }
             Event::BodyStored(id) => self.transfers.set_body_stored(now, id, true),
             Event::BodyLost(id) => self.transfers.set_body_stored(now, id, false),
-            Event::ChunkLoaded { id, index, chunk } => self.transfers.finish_disk_read(now, id, index, chunk),
+            Event::ChunkLoaded { id, index, chunk } => {
+                self.transfers.finish_disk_read(now, id, index, chunk)
+            }
         }
         self.route_outputs(now);
     }

@@ -23,11 +23,21 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn route_peer_outputs(&mut self, now: Timestamp) {
         while let Some(output) = self.peers.poll_output() {
             match output {
-                PeersOutput::Dial { identity, address } => self.actions.push_back(Action::Dial { identity, address }),
-                PeersOutput::Close { connection, reason } => self.actions.push_back(Action::Close { connection, reason }),
-                PeersOutput::PauseReads { connection, until } => self.actions.push_back(Action::PauseReads { connection, until }),
-                PeersOutput::Persist(rosters) => self.actions.push_back(Action::Persist(Record::Rosters(rosters))),
-                PeersOutput::TargetUnreachable(identity) => self.topology.report_shortfall(now, Shortfall::Peer(identity)),
+                PeersOutput::Dial { identity, address } => {
+                    self.actions.push_back(Action::Dial { identity, address })
+                }
+                PeersOutput::Close { connection, reason } => {
+                    self.actions.push_back(Action::Close { connection, reason })
+                }
+                PeersOutput::PauseReads { connection, until } => {
+                    self.actions.push_back(Action::PauseReads { connection, until })
+                }
+                PeersOutput::Persist(rosters) => {
+                    self.actions.push_back(Action::Persist(Record::Rosters(rosters)))
+                }
+                PeersOutput::TargetUnreachable(identity) => {
+                    self.topology.report_shortfall(now, Shortfall::Peer(identity))
+                }
                 PeersOutput::RosterChanged => self.apply_rosters(now),
                 PeersOutput::Removed(peer) => {
                     self.store.remove_peer(peer);
@@ -40,23 +50,35 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// `announced_id` is a commitment that its transfer has announced already.
-    pub(super) fn route_store_outputs(&mut self, now: Timestamp, announced_id: Option<CommitmentId>) {
+    pub(super) fn route_store_outputs(
+        &mut self,
+        now: Timestamp,
+        announced_id: Option<CommitmentId>,
+    ) {
         while let Some(output) = self.store.poll_output() {
             match output {
                 StoreOutput::Send(peer, message) => self.send_message(peer, message.into()),
-                StoreOutput::Persist(record) => self.actions.push_back(Action::Persist(Record::Store(record))),
+                StoreOutput::Persist(record) => {
+                    self.actions.push_back(Action::Persist(Record::Store(record)))
+                }
                 StoreOutput::Reserved { id, announcement, source, should_forward } => {
                     let announced_by = source.map(|peer| self.peers.get_identity(peer));
                     self.timelines.start_timeline(now, id, &announcement.commitment, announced_by);
-                    self.store.set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
+                    self.store
+                        .set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
                     self.transfers.add_commitment(now, id);
-                    self.transfers.fetch_if_missed(now, (&announcement.commitment).into(), &self.store);
+                    self.transfers.fetch_if_missed(
+                        now,
+                        (&announcement.commitment).into(),
+                        &self.store,
+                    );
                     if should_forward && announced_id != Some(id) {
                         self.transfers.forward_announcement(now, &announcement, source);
                     }
                 }
                 StoreOutput::Accepted(servable) => {
-                    self.actions.push_back(Action::CommitmentAccepted(*servable.get_announcement()));
+                    self.actions
+                        .push_back(Action::CommitmentAccepted(*servable.get_announcement()));
                     self.timelines.record_acceptance(now, servable.get_id());
                     self.transfers.update_priorities(now, &self.store);
                     self.store_body(servable.get_id());
@@ -65,7 +87,9 @@ impl<S: ChunkScheme> Node<S> {
                     self.timelines.remove_timeline(&id);
                     self.transfers.discard_body(now, id);
                 }
-                StoreOutput::Descheduled(_) | StoreOutput::Rescheduled(_) => self.transfers.update_priorities(now, &self.store),
+                StoreOutput::Descheduled(_) | StoreOutput::Rescheduled(_) => {
+                    self.transfers.update_priorities(now, &self.store)
+                }
                 StoreOutput::BlockChanged(block) => {
                     self.report_state(block);
                     self.actions.push_back(Action::ChunksReadable(block));
@@ -73,12 +97,21 @@ impl<S: ChunkScheme> Node<S> {
                 StoreOutput::Ready => {
                     self.actions.push_back(Action::Ready);
                     // Catch-up has found no commitment for these.
-                    for id in self.transfers.list_stored().into_iter().filter(|id| !self.store.contains_id(id)) {
+                    for id in self
+                        .transfers
+                        .list_stored()
+                        .into_iter()
+                        .filter(|id| !self.store.contains_id(id))
+                    {
                         self.transfers.discard_body(now, id);
                     }
                 }
-                StoreOutput::EvidenceRecorded(evidence) => self.actions.push_back(Action::EvidenceRecorded(evidence)),
-                StoreOutput::CommitmentOverdue => self.topology.report_shortfall(now, Shortfall::Commitment),
+                StoreOutput::EvidenceRecorded(evidence) => {
+                    self.actions.push_back(Action::EvidenceRecorded(evidence))
+                }
+                StoreOutput::CommitmentOverdue => {
+                    self.topology.report_shortfall(now, Shortfall::Commitment)
+                }
             }
         }
     }
@@ -87,10 +120,16 @@ impl<S: ChunkScheme> Node<S> {
         while let Some(output) = self.transfers.pop_output() {
             match output {
                 TransferOutput::Send(peer, message) => self.send_message(peer, message),
-                TransferOutput::StoreBody { commitment, chunks } => self.actions.push_back(Action::StoreBody { commitment, chunks }),
-                TransferOutput::LoadChunk { id, index } => self.actions.push_back(Action::LoadChunk { id, index }),
+                TransferOutput::StoreBody { commitment, chunks } => {
+                    self.actions.push_back(Action::StoreBody { commitment, chunks })
+                }
+                TransferOutput::LoadChunk { id, index } => {
+                    self.actions.push_back(Action::LoadChunk { id, index })
+                }
                 TransferOutput::DeleteBody(id) => self.actions.push_back(Action::DeleteBody(id)),
-                TransferOutput::ChunksReadable(commitment) => self.actions.push_back(Action::ChunksReadable((&commitment).into())),
+                TransferOutput::ChunksReadable(commitment) => {
+                    self.actions.push_back(Action::ChunksReadable((&commitment).into()))
+                }
                 TransferOutput::BodyCompleted(commitment) => {
                     let id = commitment.compute_id();
                     self.counters.bodies_completed += 1;
@@ -108,7 +147,10 @@ impl<S: ChunkScheme> Node<S> {
                     self.topology.report_shortfall(now, Shortfall::Peer(identity));
                 }
                 TransferOutput::DownloadStalled(commitment) => {
-                    let shortfall = Shortfall::Witness { producer: commitment.producer, height: commitment.height };
+                    let shortfall = Shortfall::Witness {
+                        producer: commitment.producer,
+                        height: commitment.height,
+                    };
                     self.topology.report_shortfall(now, shortfall);
                 }
             }
@@ -119,16 +161,21 @@ impl<S: ChunkScheme> Node<S> {
         match &message {
             Message::Chunk { progress, chunk, .. } => {
                 let announcement = self.store.find_announcement(&progress.id);
-                let len = announcement.and_then(|it| it.commitment.get_chunk_len(S::get_index(chunk))).unwrap_or(0) as u64;
+                let len = announcement
+                    .and_then(|it| it.commitment.get_chunk_len(S::get_index(chunk)))
+                    .unwrap_or(0) as u64;
                 self.counters.chunk_bytes_sent += len;
                 self.peers.record_sent_chunk(peer, len);
             }
             Message::Padding { len } => self.counters.padding_bytes_sent += u64::from(*len),
-            Message::Request(request) => self.counters.chunks_requested += request.indexes.len() as u64,
+            Message::Request(request) => {
+                self.counters.chunks_requested += request.indexes.len() as u64
+            }
             _ => {}
         }
         self.counters.control_messages_sent += u64::from(!message.is_bulk());
-        self.actions.push_back(Action::Send { connection: self.peers.get_connection(peer), message });
+        self.actions
+            .push_back(Action::Send { connection: self.peers.get_connection(peer), message });
     }
 
     fn store_body(&mut self, id: CommitmentId) {

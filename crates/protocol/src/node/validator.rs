@@ -10,7 +10,11 @@ use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
     /// Merges `update` into the schedule. Returns the turns that stay in force against it.
-    pub fn update_schedule(&mut self, now: Timestamp, update: &ScheduleUpdate) -> Result<Vec<VersionedTurn>, ScheduleError> {
+    pub fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ScheduleError> {
         let result = self.store.update_schedule(now, update);
         self.topology.set_producer(now, self.is_producing_soon(now));
         self.route_outputs(now);
@@ -18,7 +22,11 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Applies a roster. A lower version is ignored.
-    pub fn update_roster(&mut self, now: Timestamp, roster: Arc<Roster>) -> Result<(), RosterError> {
+    pub fn update_roster(
+        &mut self,
+        now: Timestamp,
+        roster: Arc<Roster>,
+    ) -> Result<(), RosterError> {
         let result = self.peers.update_roster(roster);
         self.route_outputs(now);
         result
@@ -28,7 +36,11 @@ impl<S: ChunkScheme> Node<S> {
         self.store.add_header(now, header);
         self.peers.set_height(now, header.height);
         self.timelines.record_header(now, header);
-        self.transfers.fetch_if_missed(now, BlockId { height: header.height, block_hash: header.block_hash }, &self.store);
+        self.transfers.fetch_if_missed(
+            now,
+            BlockId { height: header.height, block_hash: header.block_hash },
+            &self.store,
+        );
         self.transfers.update_priorities(now, &self.store);
         self.route_outputs(now);
     }
@@ -41,14 +53,24 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Chooses one side of an equivocation, where this node has accepted neither.
-    pub fn pin_commitment(&mut self, now: Timestamp, block: BlockId, pin: Pin) -> Result<(), PinError> {
+    pub fn pin_commitment(
+        &mut self,
+        now: Timestamp,
+        block: BlockId,
+        pin: Pin,
+    ) -> Result<(), PinError> {
         self.store.pin_commitment(now, block, pin)?;
         self.demand_witness(now, block);
         Ok(())
     }
 
     /// Records the result of executing a witness. A later verdict replaces an earlier one.
-    pub fn submit_verdict(&mut self, now: Timestamp, block: BlockId, verdict: Verdict) -> Result<(), VerdictError> {
+    pub fn submit_verdict(
+        &mut self,
+        now: Timestamp,
+        block: BlockId,
+        verdict: Verdict,
+    ) -> Result<(), VerdictError> {
         let result = self.store.submit_verdict(block, verdict);
         self.route_outputs(now);
         result
@@ -68,7 +90,12 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns up to `count_max` consecutive chunks, also during the download.
-    pub fn read_chunks(&self, block: BlockId, first_index: u32, count_max: usize) -> ReadResult<S::Verified> {
+    pub fn read_chunks(
+        &self,
+        block: BlockId,
+        first_index: u32,
+        count_max: usize,
+    ) -> ReadResult<S::Verified> {
         if let Some(deliverable) = self.store.get_deliverable(block) {
             let chunks = self.transfers.read_chunks(&deliverable, first_index, count_max);
             if !chunks.is_empty() {
@@ -128,7 +155,11 @@ impl<S: ChunkScheme> Node<S> {
             waiting_for: self.store.get_waiting_for(),
             finalized_height: self.store.get_finalized_height(),
             header_height: self.store.get_header_height(),
-            tip_height: self.store.get_header_height().or(self.witness_height).max(self.store.get_finalized_height()),
+            tip_height: self
+                .store
+                .get_header_height()
+                .or(self.witness_height)
+                .max(self.store.get_finalized_height()),
             schedule_last_height: self.get_schedule().get_last_height(),
             roster_version: self.get_roster().map(|roster| roster.version),
             connected_peer_count: self.peers.count_connections(),
@@ -150,9 +181,14 @@ impl<S: ChunkScheme> Node<S> {
                 ban_count: counters.ban_count,
                 rtt_us: peer.and_then(|peer| self.transfers.get_rtt_us(peer)),
                 release: hello.map(|hello| hello.release.clone()),
-                extensions: hello.iter().flat_map(|it| it.extensions.list_names()).map(String::from).collect(),
+                extensions: hello
+                    .iter()
+                    .flat_map(|it| it.extensions.list_names())
+                    .map(String::from)
+                    .collect(),
                 demoted: peer.is_some_and(|peer| self.transfers.is_overdue(peer)),
-                chunk_bytes_received: counters.useful_bytes_received + counters.wasted_bytes_received,
+                chunk_bytes_received: counters.useful_bytes_received
+                    + counters.wasted_bytes_received,
                 chunk_bytes_sent: counters.chunk_bytes_sent,
                 invalid_bytes_received: counters.invalid_bytes_received,
                 useless_bytes_received: counters.useless_bytes_received,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use witness_commitment::ChainId;
-use witness_protocol::Record;
+use witness_protocol::{Record, StoreRecord};
 
 use super::database::{Database, FINALIZED_KEY, inspect_rows};
 use super::{RecordPaths, record_store};
@@ -19,9 +19,11 @@ impl Config {
         self.read_files()?;
         let path = self.data_directory.join(record_store::FILE_NAME);
         let is_above = |value: &str| {
-            Ok(matches!(serde_json::from_str(value)?, Record::Finalized(stored) if stored > height))
+            Ok(
+                matches!(serde_json::from_str(value)?, Record::Store(StoreRecord::Finalized(stored)) if stored > height),
+            )
         };
-        let new_value = serde_json::to_string(&Record::Finalized(height))?;
+        let new_value = serde_json::to_string(&Record::Store(StoreRecord::Finalized(height)))?;
         let mut changed_paths = Vec::from_iter(lower_finality(path, is_above, new_value)?);
         let directory = self.signing_record_directory.as_deref();
         changed_paths.extend(reset_keys(

@@ -58,7 +58,11 @@ impl RecordQueue {
                 }
                 StoreRecord::Equivocation(proof) => vec![format_key("equivocation", proof.into())],
                 &StoreRecord::Prune(key) => {
-                    vec![format_key("commitment", key), format_key("equivocation", key), format_key("pin", key)]
+                    vec![
+                        format_key("commitment", key),
+                        format_key("equivocation", key),
+                        format_key("pin", key),
+                    ]
                 }
                 &StoreRecord::Pin { key, .. } => vec![format_key("pin", key)],
                 StoreRecord::Schedule(_) => vec!["schedule".to_owned()],
@@ -70,7 +74,8 @@ impl RecordQueue {
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },
         };
-        let is_removal = matches!(record, Record::Store(StoreRecord::Prune(_) | StoreRecord::RemoveEvidence(_)));
+        let is_removal =
+            matches!(record, Record::Store(StoreRecord::Prune(_) | StoreRecord::RemoveEvidence(_)));
         let value = (!is_removal).then_some(record);
         self.update_state(|state| {
             merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));
@@ -121,7 +126,9 @@ pub(super) fn merge_records(
     newer: impl IntoIterator<Item = (String, Option<Record>)>,
 ) {
     for (key, record) in newer {
-        if record.is_none() && matches!(records.get(&key), Some(Some(Record::Store(StoreRecord::Evidence(_))))) {
+        if record.is_none()
+            && matches!(records.get(&key), Some(Some(Record::Store(StoreRecord::Evidence(_)))))
+        {
             records.remove(&key);
         } else {
             records.insert(key, record);
@@ -143,7 +150,9 @@ mod tests {
         let (chain_id, offender) = ("test".parse().unwrap(), PublicKey([1; 32]));
         let evidence = Evidence { id: 2, chain_id, offender, is_proof: false, offense };
         queue.queue_record(Record::Store(StoreRecord::Evidence(evidence)));
-        [1, 2].into_iter().for_each(|id| queue.queue_record(Record::Store(StoreRecord::RemoveEvidence(id))));
+        [1, 2]
+            .into_iter()
+            .for_each(|id| queue.queue_record(Record::Store(StoreRecord::RemoveEvidence(id))));
         let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
         assert_eq!(queue.take_batch(false).records, expected);
     }

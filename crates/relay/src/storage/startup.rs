@@ -35,7 +35,9 @@ impl Storage {
             config.signing_record_directory.as_deref(),
             &config.chain_id,
         )?;
-        let records = RecordQueue::new(stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max));
+        let records = RecordQueue::new(
+            stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
+        );
         let signed = signing_records.values().flat_map(|record| record.list_announcements());
         // A crash before these are written is harmless: the next start restores the same ones.
         for record in restore_own_commitments(&mut stored, &body_cache, &config.chain_id, signed) {

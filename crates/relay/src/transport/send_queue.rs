@@ -81,6 +81,9 @@ mod tests {
         let frames = std::iter::from_fn(|| reader.read_frame(&mut input));
         let messages: Vec<_> =
             frames.map(|frame| decode_message(frame.unwrap()).unwrap()).collect();
-        assert_eq!(messages, [Message::PaddingRequest(1), first, Message::PaddingRequest(2), second]);
+        assert_eq!(
+            messages,
+            [Message::PaddingRequest(1), first, Message::PaddingRequest(2), second]
+        );
     }
 }

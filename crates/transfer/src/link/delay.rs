@@ -24,7 +24,8 @@ impl BaseDelay {
     /// Adds a sample to `base`, and returns by how much it exceeds the minimum.
     fn add_sample(base: &mut Option<Self>, now: Timestamp, delay_us: u32) -> u64 {
         let rotates_at = now + WINDOW_US;
-        let base = base.get_or_insert(Self { previous_us: delay_us, current_us: delay_us, rotates_at });
+        let base =
+            base.get_or_insert(Self { previous_us: delay_us, current_us: delay_us, rotates_at });
         if now >= base.rotates_at {
             *base = Self { previous_us: base.current_us, current_us: delay_us, rotates_at };
         }
@@ -62,7 +63,9 @@ impl DelayMeter {
         self.unreported_delay_us = Some(delay_us);
         QueueDelays {
             inbound_us: BaseDelay::add_sample(&mut self.inbound, now, delay_us),
-            outbound_us: report.delay_us.map(|it| BaseDelay::add_sample(&mut self.outbound, now, it)),
+            outbound_us: report
+                .delay_us
+                .map(|it| BaseDelay::add_sample(&mut self.outbound, now, it)),
         }
     }
 

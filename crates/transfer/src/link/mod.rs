@@ -83,7 +83,8 @@ impl Links {
     }
 
     pub fn record_send(&mut self, now: Timestamp, len: usize, timing: &Timing) {
-        let credit_us = (timing.tick_us as f64 * tune!("BURST", 1)) as u64 + (2 * self.loop_delay_us).min(4 * timing.queue_us);
+        let credit_us = (timing.tick_us as f64 * tune!("BURST", 1)) as u64
+            + (2 * self.loop_delay_us).min(4 * timing.queue_us);
         self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
         self.uplink.record_bytes(len);
     }
@@ -132,7 +133,8 @@ impl Links {
         }
         let period_us = (3 * timing.queue_us).max(timing.deadline_us / 25);
         self.next_adjustment_at = now + period_us;
-        let votes: Vec<_> = self.links.values_mut().map(|link| link.take_queue_votes(period_us / 2)).collect();
+        let votes: Vec<_> =
+            self.links.values_mut().map(|link| link.take_queue_votes(period_us / 2)).collect();
         self.downlink.adjust_rate(now, votes.iter().filter_map(|[inbound, _]| *inbound));
         self.uplink.adjust_rate(now, votes.iter().filter_map(|[_, outbound]| *outbound));
     }

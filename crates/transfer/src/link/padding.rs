@@ -21,9 +21,11 @@ pub(super) struct Padding {
 impl Padding {
     /// Returns the next step toward a window of `window_bytes`, if the last one has arrived.
     pub fn get_next_step(&self, window_bytes: u64) -> Option<u32> {
-        let remaining_bytes = window_bytes.min(PADDING_BYTES_MAX).saturating_sub(self.requested_bytes);
+        let remaining_bytes =
+            window_bytes.min(PADDING_BYTES_MAX).saturating_sub(self.requested_bytes);
         let step_bytes = (self.requested_bytes + FIRST_STEP_BYTES).min(remaining_bytes);
-        (self.received_bytes == self.requested_bytes && step_bytes >= FIRST_STEP_BYTES).then_some(step_bytes as u32)
+        (self.received_bytes == self.requested_bytes && step_bytes >= FIRST_STEP_BYTES)
+            .then_some(step_bytes as u32)
     }
 
     pub fn record_request(&mut self, len: u32) {

@@ -197,10 +197,12 @@ impl Link {
     }
 
     pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {
-        let rtt_us = self.get_measured_rtt_us().filter(|_| self.extensions.contains(Extensions::PADDING))?;
+        let rtt_us =
+            self.get_measured_rtt_us().filter(|_| self.extensions.contains(Extensions::PADDING))?;
         let path_bytes = rtt_us as f64 * link_bytes_per_us;
         // Even a small share arrives in whole chunks.
-        let share_bytes = (path_bytes * self.policy.downlink_share * tune!("PAD", 1)).max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64));
+        let share_bytes = (path_bytes * self.policy.downlink_share * tune!("PAD", 1))
+            .max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64));
         self.padding.get_next_step(share_bytes as u64).filter(|_| self.policy.downlink_share > 0.0)
     }
 

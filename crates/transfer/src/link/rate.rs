@@ -50,23 +50,25 @@ impl RateEstimate {
     /// Ends the period. `votes` has one item for each peer with a sample in it: whether even the
     /// lowest of that peer's samples showed a queue.
     pub fn adjust_rate(&mut self, now: Timestamp, votes: impl Iterator<Item = bool>) {
-        let mut period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
+        let mut period =
+            std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
         for is_queued in votes {
             period.peer_count += 1;
             period.queued_peer_count += u32::from(is_queued);
         }
         let throughput = period.byte_count as f64 / (now - period.started_at).max(1) as f64;
         let rate = self.bytes_per_us;
-        let adjusted = if 4 * period.queued_peer_count > 3 * period.peer_count && tune!("RATE", 1) > 0.0 {
-            // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
-            (rate.min(throughput) * 0.9).max(rate / 2.0)
-        } else if 2 * period.queued_peer_count > period.peer_count {
-            rate
-        } else if period.was_limiting {
-            rate * 1.25
-        } else {
-            (rate * 1.125).min(self.configured_bytes_per_us).max(rate)
-        };
+        let adjusted =
+            if 4 * period.queued_peer_count > 3 * period.peer_count && tune!("RATE", 1) > 0.0 {
+                // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
+                (rate.min(throughput) * 0.9).max(rate / 2.0)
+            } else if 2 * period.queued_peer_count > period.peer_count {
+                rate
+            } else if period.was_limiting {
+                rate * 1.25
+            } else {
+                (rate * 1.125).min(self.configured_bytes_per_us).max(rate)
+            };
         self.bytes_per_us = adjusted.min(self.bytes_per_us_max).max(BYTES_PER_US_MIN);
     }
 }
