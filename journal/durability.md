@@ -17,7 +17,8 @@ pages that the disk never got.
 
 The old file is read through a copy in memory, because redb writes to whatever it opens. That gave three things for free:
 `config check` can verify a record without changing it, a record on a read-only mount can be imported, and a removed
-directory is rebuilt from the open descriptor. The price is room for a second copy at the start.
+directory is rebuilt from the open descriptor. The price is room for a second copy, and time: with 30,000 commitments and
+bodies the API answered after 2.06, 2.21 and 2.33 s, against 1.71, 1.75 and 1.86 s in alternating starts of `d7c1c22`.
 
 A failed commit may still be in the old file, so its undo is applied to the copy. Without it, a verdict that failed and was
 then withdrawn would return: the queue cancels a write against its removal.
@@ -43,6 +44,7 @@ crash a newer cached copy replaced the own one, and a body that was fetched agai
 The cap of 4 GiB evicted confirmed witnesses. Any fixed cap that refuses instead would stop a producer whose disk has room, so
 the default limit is the disk, and `unfinalized_limit_mib` is for disks that are shared. The check precedes the signature. On a
 `tmpfs` of 200 MiB with witnesses of 10 MiB, the warning came at the 9th, the 18th was refused, and all 17 were readable after SIGKILL.
+Of 75 witnesses of 60 MiB with a cache of 256 MiB, `d7c1c22` kept 67, and this design all.
 Pinned bodies have their own index, because the search for a victim walked over all of them at each write.
 
 A file system that reports 0 blocks counted as full. It now counts as unknown; on `ramfs` 22 of 22 bodies were cached.
