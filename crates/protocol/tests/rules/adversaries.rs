@@ -48,10 +48,10 @@ fn corrupt_chunks_are_blamed_on_their_servers() {
 #[test]
 fn withholder_claims_everything_and_is_not_blamed() {
     let network = run_adversary(Adversary::Withhold);
-    let count_offers = |is_counted: fn(u64) -> bool| {
+    let count_offers = |is_counted: fn(u32) -> bool| {
         network.hosts[3].count_sent(|sent| {
-            matches!(sent, Message::Status(Status { have: Some(have), .. })
-                if have.id.height > 1 && is_counted(have.chunks.count_chunks()))
+            matches!(sent, Message::Offer(Offer { progress, .. }) if progress.id.height > 1
+                && is_counted(progress.chunks.list_words(64).map(|(_, word)| word.count_ones()).sum()))
         })
     };
     assert!(count_offers(|chunk_count| chunk_count == 64) > 0);

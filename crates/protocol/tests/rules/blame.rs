@@ -119,7 +119,7 @@ fn chunks_in_flight_at_a_failover_are_no_offense() {
     let bytes_at_cancel = count_read_bytes(&network);
     network.advance_time(1000);
     // Node 1 has cancelled the transfer, and whole chunks arrived afterwards.
-    assert!(network.hosts[1].count_sent(|sent| matches!(sent, Message::Decline { .. })) > 0);
+    assert!(network.hosts[1].count_sent(|sent| matches!(sent, Message::Withdraw(_))) > 0);
     assert!(count_read_bytes(&network) >= bytes_at_cancel + 128 * KIB as u64);
     network.schedule_producer([0, 2], 2, 1..=10, 2);
     network.assert_on_time(&Block::new(2, 1, 20 * MIB));
@@ -200,7 +200,7 @@ fn paused_node_blames_no_node_and_catches_up() {
 fn malformed_frame_is_blamed_on_its_sender() {
     let mut network = Network::start_line(3);
     network.hosts[2].is_faulty = true;
-    network.inject_frame(2, 1, vec![255, 1, 2].into());
+    network.inject_frame(2, 1, vec![3, 1].into());
     network.advance_time(100);
     assert_eq!(network.list_offenses(1), [("malformed_frame", 2)]);
 }

@@ -57,38 +57,31 @@ fn request_flood_is_capped_without_a_penalty() {
 fn flood_of_any_well_formed_message_is_capped() {
     let block = Block::new(PRODUCER, 1, 100 * KIB);
     let (id, unknown_id) = (block.get_commitment_id(), CommitmentId { height: 7, digest: [7; 24] });
-    let build_status = |id, word_count| {
-        let chunks = ChunkSummary { full_word_count: 0, words: vec![0; word_count].into() }.into();
-        let have = Have { id, chunks, tree: None, is_stalled: false, inactive_members: 0 };
-        Message::Status(Status { have: Some(have), ..Status::default() })
-    };
+    let build_bitmap = |word_count| ChunkSummary { full_word_count: 0, words: vec![0; word_count].into() };
     let equivocation =
         Equivocation { first: *block.announcement, second: *block.build_conflict().announcement };
-    let producer = block.get_commitment().producer;
+    let roster_request = wire::RosterRequest { version: 1, offset: 0 };
     let messages = [
-        Message::Subscribe,
-        Message::Unsubscribe,
-        Message::UnsubscribeAck,
+        Message::Hello(Box::new(wire::Hello { extensions: wire::Extensions::SUPPORTED, release: "a".repeat(1000) })),
+        Message::Heartbeat(LinkReport::default()),
         block.build_announce(),
         Message::Equivocation(Box::new(equivocation)),
-        Message::SyncRequest { first_height: 0, last_height: u64::MAX },
+        build_sync_request(0, u64::MAX),
         Message::SyncReply(Box::default()),
-        Message::Status(Status::default()),
-        build_status(id, 1),
-        build_status(unknown_id, 8000),
-        Message::Request { id, indexes: vec![0; 16_000] },
-        Message::Request { id: unknown_id, indexes: vec![] },
+        Message::Offer(build_offer(id, build_bitmap(1))),
+        Message::Offer(Offer { is_query: true, is_stalled: true, ..build_offer(id, build_bitmap(8000)) }),
+        Message::Offer(build_offer(unknown_id, build_bitmap(8000))),
+        build_request(id, vec![0; 16_000]),
+        build_request(unknown_id, vec![]),
+        Message::Reject(Reject { id, indexes: vec![0; 16_000] }),
+        Message::Withdraw(id),
         block.build_chunk_message(0),
-        Message::Decline { id },
-        Message::Routes(Box::new(Routes {
-            producer,
-            stripe_ms: 0,
-            other_count: 0,
-            changes: vec![(0, Route::Subscribed { height_ms: 1 }); 100],
-        })),
-        Message::CloseRoutes { producer },
-        Message::PaddingRequest { len: u32::MAX },
+        Message::LinkUse(wire::LinkUse::default()),
+        Message::PaddingRequest(u32::MAX),
         Message::Padding { len: CHUNK_LEN as u32 },
+        Message::Roster(Box::new(wire::RosterMessage::Request(roster_request))),
+        Message::Roster(Box::new(wire::RosterMessage::Page(wire::RosterPage { request: roster_request, bytes: vec![0; 60_000].into() }))),
+        Message::Unknown { frame_type: 200, len: CHUNK_LEN as u32 },
     ];
     for (index, message) in messages.chunks(1).enumerate() {
         let mut network = Network::start_line(3);
@@ -107,7 +100,7 @@ fn flood_of_any_well_formed_message_is_capped() {
 fn ban_expires() {
     let mut network = Network::start_line(2);
     network.hosts[1].is_faulty = true;
-    (0..400).for_each(|_| network.inject_frame(1, 0, vec![255; CHUNK_LEN].into()));
+    (0..400).for_each(|_| network.inject_frame(1, 0, [&[2][..], &[255; CHUNK_LEN]].concat().into()));
     network.advance_time(1000);
     assert_eq!(network.get_peer(0, 1).ban_count, 1);
     assert!(!network.get_peer(0, 1).connected);
@@ -130,8 +123,8 @@ fn memory_cache_stays_within_its_limit_under_many_requesters() {
     // Each peer asks for another body, most of which are only on disk.
     for (peer, block) in (2..12).zip(&blocks) {
         network.hosts[peer].is_faulty = true;
-        network.set_filter(peer, |_, message| !matches!(message, Message::Decline { .. }));
-        network.inject_message(peer, 1, &Message::Decline { id: block.get_commitment_id() });
+        network.set_filter(peer, |_, message| !matches!(message, Message::Withdraw(_)));
+        network.inject_message(peer, 1, &Message::Withdraw(block.get_commitment_id()));
         network.inject_message(peer, 1, &block.build_request());
     }
     for _ in 0..200 {
@@ -185,20 +178,17 @@ fn assert_cycle_capped(
 /// Returns offers of ever more chunks of `block`, and never of all.
 fn list_growing_offers(block: &Block) -> impl Iterator<Item = RawMessage> {
     let id = block.get_commitment_id();
-    (1..block.chunks.len() as u32).map(move |chunk_count| {
-        let chunks = ChunkSummary::build_full(chunk_count).into();
-        let have = Some(Have { id, chunks, tree: None, is_stalled: false, inactive_members: 0 });
-        Message::Status(Status { have, ..Status::default() })
-    })
+    let chunk_counts = 1..block.chunks.len() as u32;
+    chunk_counts.map(move |count| Message::Offer(build_offer(id, ChunkSummary::build_full(count))))
 }
 
 #[test]
-fn offers_that_restart_after_each_decline_are_capped() {
+fn offers_that_restart_after_each_withdrawal_are_capped() {
     let mut network = Network::start_line(3);
     let block = Block::new(PRODUCER, 1, 4 * MIB);
     network.assert_on_time(&block);
-    let decline = Message::Decline { id: block.get_commitment_id() };
-    let messages: Vec<_> = list_growing_offers(&block).chain([decline]).collect();
+    let withdrawal = Message::Withdraw(block.get_commitment_id());
+    let messages: Vec<_> = list_growing_offers(&block).chain([withdrawal]).collect();
     assert_cycle_capped(network, &messages, |_| {});
 }
 
@@ -221,7 +211,7 @@ fn requests_that_cycle_through_stored_bodies_are_capped() {
     network.advance_time(1000);
     let ids = blocks.iter().map(Block::get_commitment_id);
     let messages: Vec<_> = ids
-        .flat_map(|id| (0..64).map(move |index| Message::Request { id, indexes: vec![index] }))
+        .flat_map(|id| (0..64).map(move |index| build_request(id, vec![index])))
         .collect();
     assert_cycle_capped(network, &messages, |_| {});
 }
@@ -234,7 +224,7 @@ fn sync_replies_that_repeat_after_each_reconnect_are_capped() {
         network.advance_time(50);
     }
     // Its own requests would exhaust another budget first.
-    network.set_filter(2, |_, message| !matches!(message, Message::SyncRequest { .. }));
+    network.set_filter(2, |_, message| !matches!(message, Message::SyncRequest(_)));
     assert_cycle_capped(network, &[], |network| {
         network.crash_node(2);
         network.start_node(2);
@@ -242,7 +232,7 @@ fn sync_replies_that_repeat_after_each_reconnect_are_capped() {
 }
 
 #[test]
-fn requests_that_are_declined_at_once_do_not_accumulate_disk_reads() {
+fn requests_that_are_withdrawn_at_once_do_not_accumulate_disk_reads() {
     let mut network = Network::start_line(3);
     let block = Block::new(PRODUCER, 1, 32 * MIB);
     network.assert_on_time(&block);
@@ -253,7 +243,7 @@ fn requests_that_are_declined_at_once_do_not_accumulate_disk_reads() {
     let read_count = network.call_node(1, |node, now| {
         let mut read_count = 0;
         for index in 0..512 {
-            for message in [Message::Decline { id }, Message::Request { id, indexes: vec![index] }]
+            for message in [Message::Withdraw(id), build_request(id, vec![index])]
             {
                 node.handle_event(now, Event::Message { connection, message });
             }
@@ -262,7 +252,7 @@ fn requests_that_are_declined_at_once_do_not_accumulate_disk_reads() {
         }
         read_count
     });
-    assert!((1..=limits::DISK_READS_MAX).contains(&read_count), "{read_count} reads");
+    assert!((1..=64).contains(&read_count), "{read_count} reads");
 }
 
 /// Returns a star around node 1, which stores `stored_count` bodies of 1 KiB and has no transfer.
@@ -283,16 +273,14 @@ fn requests_for_stored_bodies_do_not_close_a_live_transfer() {
     while !network.is_held(1, &block) {
         network.advance_time(1);
     }
-    // Node 1 has pushes queued for ten peers, and sends none while they seem silent.
     (2..12).for_each(|node| network.pause_node(node, 400));
     network.advance_time(300);
     for (index, id) in ids.into_iter().enumerate() {
-        network.inject_message(3 + index / 6, 1, &Message::Request { id, indexes: vec![0] });
+        network.inject_message(3 + index / 6, 1, &build_request(id, vec![0]));
     }
     network.record_messages(1);
-    network.inject_message(2, 1, &Message::SyncRequest { first_height: 55, last_height: 55 });
-    network.advance_time(20);
-    let is_live =
-        |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.announcements[0].1);
-    assert_eq!(network.hosts[1].count_sent(is_live), 1);
+    network.advance_time(DEADLINE_MS - 400);
+    network.assert_delivered(&block);
+    let withdrawal = Message::Withdraw(block.get_commitment_id());
+    assert_eq!(network.hosts[1].count_sent(|sent| *sent == withdrawal), 0);
 }

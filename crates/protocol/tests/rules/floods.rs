@@ -46,7 +46,7 @@ fn peer_that_sends_one_oversized_request_is_served_again_after_5_s() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);
     network.assert_on_time(&block);
-    let request = Message::Request { id: block.get_commitment_id(), indexes: vec![0; 300] };
+    let request = build_request(block.get_commitment_id(), vec![0; 300]);
     network.inject_message(1, 0, &request);
     network.advance_time(5100);
     let block = Block::new(PRODUCER, 2, 20 * MIB);
@@ -60,7 +60,7 @@ fn peer_that_repeats_a_parked_request_once_is_no_flooder() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, 20 * MIB);
     network.publish_block(&block);
-    let request = Message::Request { id: block.get_commitment_id(), indexes: vec![319] };
+    let request = build_request(block.get_commitment_id(), vec![319]);
     (0..2).for_each(|_| network.inject_message(1, 0, &request));
     network.advance_time(400);
     network.assert_delivered(&block);
@@ -76,20 +76,15 @@ fn stalled_flooder_makes_no_node_search_for_an_evicted_body() {
     blocks.iter().for_each(|block| network.assert_on_time(block));
     let count_fetched_bytes = |network: &mut Network, block: &Block| {
         let received_bytes = network.get_node(1).get_counters().chunk_bytes_received;
-        let id = block.get_commitment_id();
-        let have = Some(Have {
-            id,
-            chunks: Default::default(),
-            tree: None,
-            is_stalled: true,
-            inactive_members: 0,
-        });
-        network.inject_message(2, 1, &Message::Status(Status { have, ..Status::default() }));
+        let offer = build_offer(block.get_commitment_id(), ChunkSummary::default());
+        network.inject_message(2, 1, &Message::Offer(Offer { is_stalled: true, ..offer }));
         network.advance_time(3000);
         network.get_node(1).get_counters().chunk_bytes_received - received_bytes
     };
-    assert_eq!(count_fetched_bytes(&mut network, &blocks[0]), 64 * KIB as u64);
-    network.inject_message(2, 1, &Message::SyncReply(Box::default()));
+    assert_eq!(count_fetched_bytes(&mut network, &blocks[0]), MIB as u64);
+    let unknown = Message::Unknown { frame_type: 200, len: 64 * KIB as u32 };
+    (0..16).for_each(|_| network.inject_message(2, 1, &unknown));
+    network.advance_time(100);
     assert_eq!(count_fetched_bytes(&mut network, &blocks[1]), 0);
 }
 
@@ -110,20 +105,15 @@ fn catch_up_at_link_rate_is_not_useless() {
     assert_eq!(sum_counter(&network, |counters| counters.useless_bytes_received), useless_bytes);
 }
 
-/// One member attaches a duty that cannot be delegated to every chunk that it sends.
+/// One node asks the receiver of every chunk that it sends to push it on.
 #[test]
-fn duty_given_to_every_member_multiplies_few_duplicates() {
-    const CELL_SIZE: usize = 24;
-    let mut network = Network::start_managed(CELL_SIZE);
+fn scatter_flag_on_every_chunk_multiplies_few_duplicates() {
+    const NODE_COUNT: usize = 24;
+    let mut network = Network::start_managed(NODE_COUNT);
     network.hosts[FLOODER].is_faulty = true;
     network.set_filter(FLOODER, |_, message| {
-        if let Message::Chunk { duty, .. } = message {
-            *duty = Some(Duty {
-                tree: Some(TreeId { root_cell: 0, leaf_cell: 0 }),
-                delegation_count: 2,
-                is_exported: true,
-                is_handover: false,
-            });
+        if let Message::Chunk { delivery: delivery @ Delivery::Push, .. } = message {
+            *delivery = Delivery::Scatter;
         }
         true
     });
@@ -132,7 +122,7 @@ fn duty_given_to_every_member_multiplies_few_duplicates() {
         let before = sum_counter(&network, |counters| counters.duplicate_bytes_received);
         network.assert_on_time(&Block::new(PRODUCER, height, 20 * MIB));
         let after = sum_counter(&network, |counters| counters.duplicate_bytes_received);
-        ratios.push((after - before) as f64 / (20 * MIB * (CELL_SIZE - 2)) as f64);
+        ratios.push((after - before) as f64 / (20 * MIB * (NODE_COUNT - 2)) as f64);
     }
     assert!(ratios[0] < 0.25, "duplicates per byte: {ratios:?}");
     assert!(ratios[1..].iter().all(|ratio| *ratio < 0.02), "duplicates per byte: {ratios:?}");

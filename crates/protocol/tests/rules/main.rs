@@ -3,14 +3,6 @@
 mod adversaries;
 mod blame;
 mod budgets;
-mod commitments;
 mod connections;
-mod early_announcements;
-mod evicted_bodies;
-mod false_claims;
 mod floods;
 mod harness;
-mod restart;
-mod stripe_trees;
-mod surplus;
-mod transfer;

@@ -8,7 +8,7 @@ use witness_commitment::{
     VerifiedAnnouncement, VerifiedChunk, split_witness,
 };
 
-use super::{BlockId, Header, Message, RawMessage};
+use super::*;
 
 pub fn get_chain_id() -> ChainId {
     "test-chain".parse().unwrap()
@@ -30,7 +30,25 @@ pub fn get_producer_key(node: usize) -> SecretKey {
 }
 
 pub fn build_announce(announcement: Announcement) -> RawMessage {
-    Message::Announce { announcement: Box::new(announcement), is_live: true }
+    Message::Announce(Box::new(wire::Announce { announcement, sent_at_us: 0, age_us: 0 }))
+}
+
+fn build_progress(id: CommitmentId, chunks: ChunkSummary) -> Progress {
+    Progress { link: LinkReport::default(), id, chunks, is_origin: false }
+}
+
+pub fn build_offer(id: CommitmentId, chunks: ChunkSummary) -> Offer {
+    Offer { progress: build_progress(id, chunks), is_query: false, is_stalled: false }
+}
+
+pub fn build_request(id: CommitmentId, indexes: Vec<u32>) -> RawMessage {
+    let progress = build_progress(id, ChunkSummary::default());
+    Message::Request(Request { progress, is_live: true, indexes })
+}
+
+pub fn build_sync_request(first_height: u64, last_height: u64) -> RawMessage {
+    let last_block = BlockId::build_last(last_height);
+    Message::SyncRequest(SyncRequest { first_height, last_block, digests: Vec::new() })
 }
 
 /// A signed witness. Creating one does not publish it.
@@ -107,17 +125,17 @@ impl Block {
         build_announce(*self.announcement)
     }
 
+    /// Returns a push, which needs the receiver's credit.
     pub fn build_chunk_message(&self, index: usize) -> RawMessage {
         Message::Chunk {
-            id: self.get_commitment_id(),
-            duty: None,
+            progress: build_progress(self.get_commitment_id(), ChunkSummary::default()),
+            delivery: Delivery::Push,
             chunk: self.chunks[index].to_raw(),
         }
     }
 
     /// Returns a request for every chunk.
     pub fn build_request(&self) -> RawMessage {
-        let indexes = (0..self.chunks.len() as u32).collect();
-        Message::Request { id: self.get_commitment_id(), indexes }
+        build_request(self.get_commitment_id(), (0..self.chunks.len() as u32).collect())
     }
 }

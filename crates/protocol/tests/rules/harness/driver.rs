@@ -95,7 +95,7 @@ impl Network {
             Task::WriteRecords => {
                 for record in std::mem::take(&mut self.hosts[node].unwritten_records) {
                     self.hosts[node].stored.apply_record(record.clone());
-                    if let Record::Commitment(announcement) = record {
+                    if let Record::Store(StoreRecord::Commitment(announcement)) = record {
                         let id = announcement.commitment.compute_id();
                         self.handle_event(node, Event::CommitmentPersisted(id));
                     }
@@ -156,7 +156,7 @@ impl Network {
             }
             Action::CommitmentAccepted(announcement) => {
                 let key = CommitmentKey::from(&announcement.commitment);
-                let stored = host.stored.commitments.get(&key).map(|stored| stored.commitment);
+                let stored = host.stored.store.commitments.get(&key).map(|stored| stored.commitment);
                 assert_eq!(
                     stored,
                     Some(announcement.commitment),
@@ -220,13 +220,14 @@ impl Network {
     fn send_from_engine(&mut self, connection: ConnectionId, mut message: RawMessage) {
         let Some(&Endpoint { node, peer, .. }) = self.endpoints.get(&connection) else { return };
         let host = &mut self.hosts[node];
-        if let Message::Announce { announcement, .. } = &message {
-            self.commitments.insert(announcement.commitment.compute_id(), announcement.commitment);
+        if let Message::Announce(announce) = &message {
+            let commitment = announce.announcement.commitment;
+            self.commitments.insert(commitment.compute_id(), commitment);
         }
-        if let Message::Chunk { id, chunk, .. } = &message
+        if let Message::Chunk { progress, chunk, .. } = &message
             && !host.is_faulty
         {
-            let result = verify_chunk(&self.commitments[id], chunk.clone());
+            let result = verify_chunk(&self.commitments[&progress.id], chunk.clone());
             assert!(result.is_ok(), "honest node {node} served {result:?}");
         }
         if host.filter.as_mut().is_none_or(|filter| filter(peer, &mut message)) {
@@ -237,7 +238,21 @@ impl Network {
         }
     }
 
-    pub(super) fn write_message(&mut self, connection: ConnectionId, message: &RawMessage) {
+    /// Writes a message that a test has built, with the current time in it.
+    pub(super) fn write_injected(&mut self, connection: ConnectionId, message: &RawMessage) {
+        let mut message = message.clone();
+        match &mut message {
+            Message::Announce(announce) => announce.sent_at_us = self.now as u32,
+            Message::Heartbeat(link)
+            | Message::Offer(Offer { progress: Progress { link, .. }, .. })
+            | Message::Request(Request { progress: Progress { link, .. }, .. })
+            | Message::Chunk { progress: Progress { link, .. }, .. } => link.sent_at_us = self.now as u32,
+            _ => {}
+        }
+        self.write_message(connection, &message);
+    }
+
+    fn write_message(&mut self, connection: ConnectionId, message: &RawMessage) {
         let mut frame = BytesMut::with_capacity(wire::get_frame_len::<Blake3Chunks>(message));
         let payload = wire::encode_message(message, &mut frame);
         frame.extend_from_slice(&payload);

@@ -55,6 +55,10 @@ impl Host {
                 uplink_mbit: None,
                 memory_cache_bytes: 256 * MIB as u64,
                 max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
+                deadline_ms: limits::DEFAULT_DEADLINE_MS,
+                observer_slot_count: 0,
+                extensions: wire::Extensions::SUPPORTED,
+                release: "test".to_owned(),
                 seed: get_identity(node).0,
             },
             fault_config: FaultConfig {

@@ -103,7 +103,7 @@ impl Network {
     pub fn advance_time(&mut self, duration_ms: u64) {
         self.run_until(self.now + duration_ms * 1000);
         for node in self.list_honest_nodes() {
-            for info in self.get_node(node).list_peers(self.now) {
+            for info in self.get_node(node).list_peers() {
                 let is_faulty =
                     |host: &Host| host.is_faulty && host.config.identity == info.identity;
                 assert!(
@@ -174,7 +174,7 @@ impl Network {
 
     /// Sends `message` on the connection of `sender`, whose node does not learn of it.
     pub fn inject_message(&mut self, sender: usize, target: usize, message: &RawMessage) {
-        self.write_message(self.list_connections(sender, target)[0], message);
+        self.write_injected(self.list_connections(sender, target)[0], message);
     }
 
     /// Injects `messages` in a cycle, as fast as `target` reads, until it has read `byte_count_max`
@@ -196,7 +196,7 @@ impl Network {
                 && let [outbound] = self.list_connections(sender, target)[..]
                 && self.endpoints[&inbound].inbound_len < MIB / 4
             {
-                messages.iter().for_each(|message| self.write_message(outbound, message));
+                messages.iter().for_each(|message| self.write_injected(outbound, message));
             }
             self.advance_time(50);
         }
@@ -288,7 +288,7 @@ impl Network {
     }
 
     pub fn get_peer(&self, node: usize, peer: usize) -> PeerInfo {
-        let mut peers = self.get_node(node).list_peers(self.now).into_iter();
+        let mut peers = self.get_node(node).list_peers().into_iter();
         peers.find(|info| info.identity == get_identity(peer)).expect("the peer is unknown")
     }
 
