@@ -7,13 +7,14 @@ use peak_alloc::PeakAlloc;
 use witness_commitment::{
     Commitment, CommitmentId, Hash, PublicKey, SecretKey, VerifiedChunk, split_witness,
 };
+use witness_protocol::wire::{ChunkSummary, Extensions, LinkReport, Progress, Request};
 use witness_protocol::*;
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-/// More than the planned and the unplanned connections together.
-const PEER_COUNT: u8 = 200;
+/// As many as a node of a very small region has.
+const PEER_COUNT: u8 = 250;
 const STORED_BODY_COUNT: u64 = 64;
 const WITNESS_LEN: usize = 60 << 20;
 /// What the default memory cache and the daemon's buffers leave of 512 MiB.
@@ -24,13 +25,11 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
     let (chain_id, secret_key) = ("test-chain".parse().unwrap(), SecretKey::from_bytes([1; 32]));
     let producer = secret_key.get_public_key();
     let turns = vec![Turn { first_height: 1, last_height: 1000, producer }];
-    let schedule =
-        Schedule::default().merge_update(&ScheduleUpdate { version: 1, turns }, 0).unwrap();
-    let mut stored = StoredState { schedule, ..StoredState::default() };
+    let mut stored = StoredState::default();
     for height in 1..=STORED_BODY_COUNT {
         let (block_hash, witness_len) = (Hash([0; 32]), WITNESS_LEN as u64);
         let commitment = Commitment { height, block_hash, witness_len, witness_root, producer };
-        stored.apply_record(Record::Commitment(*commitment.sign(&chain_id, &secret_key)));
+        stored.apply_record(Record::Store(StoreRecord::Commitment(*commitment.sign(&chain_id, &secret_key))));
         stored.bodies.insert(commitment.compute_id());
     }
     let nodes = (0..=PEER_COUNT).map(|index| RosterNode {
@@ -51,10 +50,16 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         uplink_mbit: None,
         memory_cache_bytes: 256 << 20,
         max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
+        deadline_ms: limits::DEFAULT_DEADLINE_MS,
+        observer_slot_count: 0,
+        extensions: Extensions::SUPPORTED,
+        release: String::new(),
         seed: [0; 32],
     };
     let ids = stored.bodies.iter().copied().collect();
-    (Node::new(0, config, stored), ids)
+    let mut node = Node::new(0, config, stored);
+    node.update_schedule(0, &ScheduleUpdate { version: 1, turns }).unwrap();
+    (node, ids)
 }
 
 /// Answers each load with a copy, as a disk does. A peer stops reading after its first chunk.
@@ -92,7 +97,9 @@ fn heap_is_bounded_when_every_peer_requests_every_body() {
             connections().cycle().skip(id.height as usize).take(PEER_COUNT.into())
         {
             for window in indexes.chunks(256) {
-                let message = Message::Request { id, indexes: window.to_vec() };
+                let (link, chunks) = (LinkReport::default(), ChunkSummary::default());
+                let progress = Progress { link, id, chunks, is_origin: false };
+                let message = Message::Request(Request { progress, is_live: true, indexes: window.to_vec() });
                 node.handle_event(now, Event::Message { connection, message });
             }
         }
@@ -104,7 +111,7 @@ fn heap_is_bounded_when_every_peer_requests_every_body() {
     assert_eq!((counters.useless_bytes_received, counters.penalties), (0, 0));
     assert!(counters.chunk_bytes_sent > 0);
     let peer_count = node.get_status().connected_peer_count;
-    assert!((limits::UNPLANNED_CONNECTIONS_MAX..PEER_COUNT.into()).contains(&peer_count));
+    assert_eq!(peer_count, usize::from(PEER_COUNT));
     let heap_bytes = ALLOCATOR.peak_usage() - baseline_bytes;
     println!("peak heap with {peer_count} peers: {} MiB", heap_bytes >> 20);
     assert!(heap_bytes <= HEAP_BYTES_MAX);

@@ -122,7 +122,7 @@ fn memory_cache_stays_within_its_limit_under_many_requesters() {
 
     // Each peer asks for another body, most of which are only on disk.
     for (peer, block) in (2..12).zip(&blocks) {
-        network.hosts[peer].is_faulty = true;
+        network.hosts[peer].ignored_ids.insert(block.get_commitment_id());
         network.set_filter(peer, |_, message| !matches!(message, Message::Withdraw(_)));
         network.inject_message(peer, 1, &Message::Withdraw(block.get_commitment_id()));
         network.inject_message(peer, 1, &block.build_request());
@@ -192,6 +192,32 @@ fn offers_that_restart_after_each_withdrawal_are_capped() {
     assert_cycle_capped(network, &messages, |_| {});
 }
 
+/// In a running chain some witness is always live, and the first offers for it are free.
+#[test]
+fn offers_and_requests_that_restart_while_their_witness_is_live_are_capped() {
+    for is_request in [false, true] {
+        let mut network = Network::start_line(3);
+        network.hosts[2].is_faulty = true;
+        network.set_filter(2, |_, message| matches!(message, Message::Heartbeat(_)));
+        network.hosts[1].read_byte_counts.clear();
+        for height in 1..=30 {
+            let block = Block::new(PRODUCER, height, 4 * MIB);
+            let id = block.get_commitment_id();
+            let mut messages: Vec<_> = match is_request {
+                true => (0..64).map(|index| build_request(id, vec![index])).collect(),
+                false => list_growing_offers(&block).collect(),
+            };
+            messages.push(Message::Withdraw(id));
+            network.hosts[2].ignored_ids.insert(id);
+            network.publish_block(&block);
+            network.advance_time(100);
+            network.repeat_messages(2, 1, &messages, FIRST_MINUTE_BYTES_MAX, 1900);
+        }
+        let read_bytes = network.hosts[1].read_byte_counts[&2];
+        assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "is_request {is_request}: {read_bytes} bytes");
+    }
+}
+
 #[test]
 fn offers_that_cycle_through_stored_bodies_are_capped() {
     let mut network = Network::start_line(3);
@@ -206,10 +232,8 @@ fn requests_that_cycle_through_stored_bodies_are_capped() {
     let mut network = Network::start_line(3);
     let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, 4 * MIB)).collect();
     blocks.iter().for_each(|block| network.assert_on_time(block));
-    // Without heartbeats the peer is never served, so no request is worth its bytes.
-    network.set_filter(2, |_, _| false);
-    network.advance_time(1000);
     let ids = blocks.iter().map(Block::get_commitment_id);
+    network.hosts[2].ignored_ids.extend(ids.clone());
     let messages: Vec<_> = ids
         .flat_map(|id| (0..64).map(move |index| build_request(id, vec![index])))
         .collect();
@@ -229,6 +253,27 @@ fn sync_replies_that_repeat_after_each_reconnect_are_capped() {
         network.crash_node(2);
         network.start_node(2);
     });
+}
+
+#[test]
+fn padding_that_repeats_after_each_reconnect_is_capped() {
+    let mut network = Network::start_line(3);
+    // A peer can claim any round trip, and padding grows with it.
+    network.set_filter(2, |_, message| {
+        if let Message::Heartbeat(LinkReport { delay_us: Some(delay_us), .. }) = message {
+            *delay_us = delay_us.wrapping_add(500_000);
+        }
+        true
+    });
+    let count_padding_bytes = |network: &mut Network, restart_count| {
+        let before = network.get_node(1).get_counters();
+        (0..restart_count).for_each(|_| network.restart_node(2));
+        let after = network.get_node(1).get_counters();
+        (after.padding_bytes_received - before.padding_bytes_received)
+            + (after.padding_bytes_sent - before.padding_bytes_sent)
+    };
+    assert!((8 * MIB as u64..=64 * MIB as u64).contains(&count_padding_bytes(&mut network, 30)));
+    assert_eq!(count_padding_bytes(&mut network, 30), 0);
 }
 
 #[test]
@@ -273,6 +318,7 @@ fn requests_for_stored_bodies_do_not_close_a_live_transfer() {
     while !network.is_held(1, &block) {
         network.advance_time(1);
     }
+    (3..12).for_each(|node| network.hosts[node].ignored_ids.extend(&ids));
     (2..12).for_each(|node| network.pause_node(node, 400));
     network.advance_time(300);
     for (index, id) in ids.into_iter().enumerate() {

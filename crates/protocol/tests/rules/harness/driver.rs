@@ -51,8 +51,12 @@ impl Network {
             let task_at = self.tasks.first_key_value().map_or(Timestamp::MAX, |(key, _)| key.0);
             self.now = timeout_at.min(task_at).clamp(self.now, end);
             if timeout_at <= self.now {
-                self.handle_event(node, Event::Timeout);
-                assert!(self.hosts[node].timeout_at > self.now, "the timer of node {node} spins");
+                // One timeout can start work that is due at once, such as a download.
+                let is_settled = (0..3).any(|_| {
+                    self.handle_event(node, Event::Timeout);
+                    self.hosts[node].timeout_at > self.now
+                });
+                assert!(is_settled, "the timer of node {node} spins");
             } else if task_at <= self.now {
                 let (_, (node, start_count, task)) = self.tasks.pop_first().unwrap();
                 if self.hosts[node].start_count == start_count {
@@ -332,6 +336,7 @@ impl Network {
             *self.hosts[node].read_byte_counts.entry(peer).or_default() +=
                 (len + wire::RECORD_OVERHEAD_LEN) as u64;
             let event = match wire::decode_message(body) {
+                Ok(Message::Chunk { progress, .. }) if self.hosts[node].ignored_ids.contains(&progress.id) => continue,
                 Ok(message) => Event::Message { connection, message },
                 Err(error) => Event::MalformedFrame { connection, len, reason: error.to_string() },
             };

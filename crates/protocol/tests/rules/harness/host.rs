@@ -1,6 +1,6 @@
 //! One node with its disk, and what was observed of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use witness_adversary::{FaultConfig, FaultHandle, FaultyEngine};
 use witness_commitment::{CommitmentId, RawChunk};
@@ -30,6 +30,9 @@ pub struct Host {
     pub completion_times: BTreeMap<CommitmentId, Timestamp>,
     /// Bytes by sender, as if each frame had a TLS record of its own.
     pub read_byte_counts: BTreeMap<usize, u64>,
+    /// Chunks of these witnesses are read and dropped. The node would blame the server of a reply
+    /// to an injected request.
+    pub ignored_ids: BTreeSet<CommitmentId>,
     pub(super) filter: Option<MessageFilter>,
     /// `None` while the node is down.
     pub(super) engine: Option<FaultyEngine<Blake3Chunks>>,
@@ -76,6 +79,7 @@ impl Host {
             closes: Vec::new(),
             completion_times: BTreeMap::new(),
             read_byte_counts: BTreeMap::new(),
+            ignored_ids: BTreeSet::new(),
             filter: None,
             engine: None,
             start_count: 0,

@@ -13,7 +13,7 @@ pub use block::{Block, build_announce, build_offer, build_request, build_sync_re
 pub use host::Host;
 pub use network::Network;
 pub use witness_protocol::wire::{
- ChunkSummary, Delivery, LinkReport, Offer, Progress, Reject, Request, SyncReply, SyncRequest,};
+ ChunkSummary, Delivery, LinkReport, Offer, Progress, Reject, Request, SyncRequest,};
 pub use witness_protocol::*;
 pub use witness_scenario::{Adversary, ProducerFault};
 
