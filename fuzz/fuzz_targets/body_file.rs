@@ -21,13 +21,19 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Option<u64>, u32, Vec<Edit>)| {
     let witness = FIXTURE.get_witness(selector % 3);
     let commitment = witness.announcement.commitment;
     let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
-    body_file::write_body(file.path(), &witness.chunks, Instant::now()).unwrap();
+    let written = body_file::write_body(file.path(), &witness.chunks, Instant::now()).unwrap();
+    body_file::append_announcement(&written, &witness.announcement).unwrap();
     fs::write(&file, apply_edits(&fs::read(&file).unwrap(), &edits)).unwrap();
 
     let is_intact = edits.is_empty() && witness_len.is_none();
     let reader =
         body_file::BodyReader::open(file.path(), witness_len.unwrap_or(commitment.witness_len))
             .unwrap();
+    let announcement = reader.read_announcement().ok();
+    let verified = announcement.and_then(|it| it.verify(&FIXTURE.chain_id).ok());
+    if is_intact || verified.is_some() {
+        assert_eq!(verified, Some(witness.announcement));
+    }
     for index in (0..commitment.get_chunk_count()).chain([extra_index]) {
         let verified =
             reader.read_chunk(index).ok().and_then(|chunk| verify_chunk(&commitment, chunk).ok());

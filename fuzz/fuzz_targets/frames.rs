@@ -8,23 +8,23 @@ mod buffer_pool;
 mod frame;
 
 use bytes::{Bytes, BytesMut};
-use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message, encode_message};
+use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, decode_message, encode_message};
 
 fn check_round_trip(body: Bytes) {
     let Ok(message) = decode_message(body.clone()) else { return };
-    let mut frame = BytesMut::new();
-    let payload = encode_message(&message, &mut frame);
-    frame.extend_from_slice(&payload);
-    // The encoder limits padding to one chunk; the decoder takes a full frame of it.
-    if !matches!(message, witness_protocol::Message::Padding { .. }) {
-        assert_eq!(frame.len(), FRAME_PREFIX_LEN + body.len());
+    // An unknown frame keeps only its length.
+    if !matches!(message, witness_protocol::Message::Unknown { .. }) {
+        let mut frame = BytesMut::new();
+        let payload = encode_message(&message, &mut frame);
+        frame.extend_from_slice(&payload);
+        assert!(frame.len() <= FRAME_PREFIX_LEN + body.len());
         assert_eq!(decode_message(frame.freeze().slice(FRAME_PREFIX_LEN..)), Ok(message));
     }
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u16, &[u8])| {
     let (piece_len, stream) = input;
-    check_round_trip(Bytes::copy_from_slice(stream));
+    check_round_trip(Bytes::copy_from_slice(&stream[..stream.len().min(FRAME_LEN_MAX)]));
     let mut reader = frame::FrameReader::default();
     let mut offset = 0;
     for mut piece in stream.chunks(usize::from(piece_len).max(1)) {

@@ -2,11 +2,10 @@
 //! `NodeDriver` checks what the node sends, accepts and delivers.
 #![no_main]
 
-use std::sync::Arc;
-
 use arbitrary::Arbitrary;
 use witness_commitment::{PublicKey, RawChunk};
-use witness_fuzz::{FIXTURE, NodeDriver};
+use witness_fuzz::{Edit, FIXTURE, NodeDriver, apply_edits};
+use witness_protocol::wire::*;
 use witness_protocol::*;
 
 /// Fields of type `u8` select a witness of the fixture, a chunk, a peer or a connection.
@@ -33,46 +32,66 @@ enum Step {
     Restart { has_roster: bool },
 }
 
-/// The tree, `delegation_count` and `is_exported`.
-type DutyFields = (Option<(u8, u8)>, u8, bool);
-
 #[derive(Arbitrary, Debug)]
 enum PeerMessage {
-    Subscribe,
-    Unsubscribe,
-    UnsubscribeAck,
-    Announce(u8, bool),
+    Hello(u8),
+    Heartbeat(LinkFields),
+    LinkUse { is_origin: bool, is_neighbor: bool },
+    Announce { witness: u8, age_us: Option<u32> },
     Equivocation(u8, u8),
-    SyncRequest(Height, Height),
-    SyncReply(Vec<(u8, bool)>, Option<Height>, bool),
-    Status(u64, Option<i64>, [u32; 5]),
-    Have {
-        witness: u8,
-        full_word_count: u8,
-        words: Vec<u64>,
-        tree: Option<(u8, u8)>,
-        is_stalled: bool,
-        inactive_members: u64,
-    },
-    Request(u8, Vec<u8>, Option<u32>),
-    Chunk {
-        witness: u8,
-        chunk: u8,
-        index: Option<u32>,
-        duty: Option<DutyFields>,
-    },
-    Decline(u8),
+    SyncRequest(Height, Height, Vec<(Height, [u8; 24])>),
+    SyncReply { witnesses: Vec<u8>, next_height: Option<Height>, stage: u8 },
+    Offer { progress: ProgressFields, is_query: bool, is_stalled: bool },
+    Request { progress: ProgressFields, is_live: bool, indexes: Indexes },
+    Reject(u8, Indexes),
+    Withdraw(u8),
+    Chunk { progress: ProgressFields, chunk: u8, index: Option<u32>, delivery: u8 },
     PaddingRequest(u32),
     Padding(u16),
-    /// Each change is a stripe, a duration, and the path of an offer or `None` for a subscription.
-    Routes {
-        is_second_producer: bool,
-        loads: [u16; 2],
-        changes: Vec<(u8, u16, Option<RoutePath>)>,
-    },
-    CloseRoutes {
-        is_second_producer: bool,
-    },
+    /// Offers the fixture's signed roster, under its own version unless another is given.
+    RosterStatus(Option<u8>),
+    RosterRequest(u8, u32),
+    RosterPage(Vec<Edit>),
+}
+
+/// `sent_at_us` if it is not the present, `delay_us` and `push_limit`.
+#[derive(Arbitrary, Debug)]
+struct LinkFields(Option<u32>, Option<u32>, u32);
+
+impl LinkFields {
+    fn build_report(self, now: Timestamp) -> LinkReport {
+        LinkReport { sent_at_us: self.0.unwrap_or(now as u32), delay_us: self.1, push_limit: self.2 }
+    }
+}
+
+#[derive(Arbitrary, Debug)]
+struct ProgressFields {
+    link: LinkFields,
+    witness: u8,
+    full_word_count: i8,
+    words: Vec<u64>,
+    is_origin: bool,
+}
+
+impl ProgressFields {
+    fn build_progress(self, now: Timestamp) -> Progress {
+        Progress {
+            link: self.link.build_report(now),
+            id: FIXTURE.get_witness(self.witness).id,
+            chunks: ChunkSummary { full_word_count: self.full_word_count as u32, words: self.words.into() },
+            is_origin: self.is_origin,
+        }
+    }
+}
+
+/// Small chunk indexes, and at most one of any size.
+#[derive(Arbitrary, Debug)]
+struct Indexes(Vec<u8>, Option<u32>);
+
+impl Indexes {
+    fn list_values(self) -> Vec<u32> {
+        self.0.into_iter().map(u32::from).chain(self.1).collect()
+    }
 }
 
 /// Small values and those near `u64::MAX`.
@@ -88,108 +107,58 @@ impl Height {
 fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChunk>> {
     let get_id = |witness| FIXTURE.get_witness(witness).id;
     let get_announcement = |witness| *FIXTURE.get_witness(witness).announcement;
+    let wrap = |message| Message::Roster(Box::new(message));
+    let (roster_content, content_hash) = FIXTURE.signed_roster.get_content();
     Some(match message {
-        PeerMessage::Subscribe => Message::Subscribe,
-        PeerMessage::Unsubscribe => Message::Unsubscribe,
-        PeerMessage::UnsubscribeAck => Message::UnsubscribeAck,
-        PeerMessage::Announce(witness, is_live) => {
-            Message::Announce { announcement: Box::new(get_announcement(witness)), is_live }
-        }
+        PeerMessage::Hello(bits) => Message::Hello(Box::new(Hello { extensions: Extensions(bits.into()), release: String::new() })),
+        PeerMessage::Heartbeat(link) => Message::Heartbeat(link.build_report(now)),
+        PeerMessage::LinkUse { is_origin, is_neighbor } => Message::LinkUse(LinkUse { is_origin, is_neighbor }),
+        PeerMessage::Announce { witness, age_us } => Message::Announce(Box::new(Announce {
+            announcement: get_announcement(witness),
+            sent_at_us: now as u32,
+            age_us: age_us.unwrap_or(0),
+        })),
         PeerMessage::Equivocation(first, second) => Message::Equivocation(Box::new(Equivocation {
             first: get_announcement(first),
             second: get_announcement(second),
         })),
-        PeerMessage::SyncRequest(first, last) => {
-            Message::SyncRequest { first_height: first.get_value(), last_height: last.get_value() }
-        }
-        PeerMessage::SyncReply(items, next, is_catching_up) => {
-            Message::SyncReply(Box::new(SyncReply {
-                is_catching_up,
-                equivocations: Vec::new(),
-                announcements: items
-                    .into_iter()
-                    .map(|(item, is_live)| (get_announcement(item), is_live))
-                    .collect(),
-                next_last_height: next.map(Height::get_value),
-            }))
-        }
-        PeerMessage::Status(
-            sent_at,
-            min_delay_us,
-            [interval_us, queue_delay_us, queue_age_us, backlog_us, duty_cost_us],
-        ) => Message::Status(Status {
-            sent_at,
-            interval_us,
-            min_delay_us,
-            queue_delay_us,
-            queue_age_us,
-            backlog_us,
-            duty_cost_us,
-            is_sentry: backlog_us % 2 == 1,
-            private_percent: (duty_cost_us >> 8) as u16,
-            bypass: [Bypass::None, Bypass::EvenWords, Bypass::OddWords][queue_age_us as usize % 3],
-            have: None,
+        PeerMessage::SyncRequest(first, last, digests) => Message::SyncRequest(SyncRequest {
+            first_height: first.get_value(),
+            last_block: BlockId::build_last(last.get_value()),
+            digests: digests.into_iter().map(|(index, digest)| BucketDigest { index: index.get_value(), digest }).collect(),
         }),
-        PeerMessage::Have {
-            witness,
-            full_word_count,
-            words,
-            tree,
-            is_stalled,
-            inactive_members,
-        } => {
-            let full_word_count = full_word_count as i8 as u32;
-            let chunks = Arc::new(ChunkSummary { full_word_count, words: words.into() });
-            let have = Have {
-                id: get_id(witness),
-                chunks,
-                tree: tree.map(build_tree),
-                is_stalled,
-                inactive_members,
-            };
-            Message::Status(Status {
-                sent_at: now,
-                min_delay_us: Some(0),
-                interval_us: 400_000,
-                have: Some(have),
-                ..Status::default()
-            })
-        }
-        PeerMessage::Request(witness, indexes, extra_index) => Message::Request {
-            id: get_id(witness),
-            indexes: indexes.into_iter().map(u32::from).chain(extra_index).collect(),
-        },
-        PeerMessage::Chunk { witness, chunk, index, duty } => {
-            let chunks = &FIXTURE.get_witness(witness).chunks;
+        PeerMessage::SyncReply { witnesses, next_height, stage } => Message::SyncReply(Box::new(SyncReply {
+            stage: [SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready][usize::from(stage % 3)],
+            equivocations: Vec::new(),
+            announcements: witnesses.into_iter().map(get_announcement).collect(),
+            next_block: next_height.map(|height| BlockId::build_last(height.get_value())),
+        })),
+        PeerMessage::Offer { progress, is_query, is_stalled } => Message::Offer(Offer { progress: progress.build_progress(now), is_query, is_stalled }),
+        PeerMessage::Request { progress, is_live, indexes } => Message::Request(Request { progress: progress.build_progress(now), is_live, indexes: indexes.list_values() }),
+        PeerMessage::Reject(witness, indexes) => Message::Reject(Reject { id: get_id(witness), indexes: indexes.list_values() }),
+        PeerMessage::Withdraw(witness) => Message::Withdraw(get_id(witness)),
+        PeerMessage::Chunk { progress, chunk, index, delivery } => {
+            let chunks = &FIXTURE.get_witness(progress.witness).chunks;
             let chunk = chunks[usize::from(chunk).checked_rem(chunks.len())?].to_raw();
-            let duty = duty.map(|(tree, delegation_count, is_exported)| Duty {
-                is_exported,
-                is_handover: delegation_count % 3 == 1,
-                tree: tree.map(build_tree),
-                delegation_count,
-            });
-            let chunk = RawChunk { index: index.unwrap_or(chunk.index), ..chunk };
-            Message::Chunk { id: get_id(witness), duty, chunk }
+            Message::Chunk {
+                progress: progress.build_progress(now),
+                delivery: [Delivery::Reply, Delivery::Push, Delivery::Scatter][usize::from(delivery % 3)],
+                chunk: RawChunk { index: index.unwrap_or(chunk.index), ..chunk },
+            }
         }
-        PeerMessage::Routes { is_second_producer, loads: [stripe_ms, other_count], changes } => {
-            let build_route = |duration_ms, path| match path {
-                Some(path) => Route::Offered { delay_ms: duration_ms, path },
-                None if duration_ms == 0 => Route::Absent,
-                None => Route::Subscribed { height_ms: duration_ms },
-            };
-            let changes = changes
-                .into_iter()
-                .map(|(stripe, ms, path)| (stripe / 7, build_route(ms, path)))
-                .collect();
-            let producer = FIXTURE.producers[usize::from(is_second_producer)];
-            Message::Routes(Box::new(Routes { producer, stripe_ms, other_count, changes }))
-        }
-        PeerMessage::CloseRoutes { is_second_producer } => {
-            Message::CloseRoutes { producer: FIXTURE.producers[usize::from(is_second_producer)] }
-        }
-        PeerMessage::Decline(witness) => Message::Decline { id: get_id(witness) },
-        PeerMessage::PaddingRequest(len) => Message::PaddingRequest { len },
+        PeerMessage::PaddingRequest(len) => Message::PaddingRequest(len),
         PeerMessage::Padding(len) => Message::Padding { len: len.into() },
+        PeerMessage::RosterStatus(version) => {
+            let version = version.map_or(FIXTURE.signed_roster.version, u64::from);
+            let digest = RosterDigest { version, content_len: roster_content.len() as u32, content_hash };
+            let offers = vec![RosterOffer { digest, signatures: FIXTURE.signed_roster.signatures.clone() }];
+            wrap(RosterMessage::Status(RosterStatus { offers, address_digest: content_hash }))
+        }
+        PeerMessage::RosterRequest(version, offset) => wrap(RosterMessage::Request(RosterRequest { version: version.into(), offset })),
+        PeerMessage::RosterPage(edits) => wrap(RosterMessage::Page(RosterPage {
+            request: RosterRequest { version: FIXTURE.signed_roster.version, offset: 0 },
+            bytes: apply_edits(roster_content, &edits).into(),
+        })),
     })
 }
 
@@ -214,9 +183,11 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
             });
         }
         Step::ReceiveBody { connection, witness } => {
-            let witness = FIXTURE.get_witness(witness);
-            for chunk in &witness.chunks {
-                let message = Message::Chunk { id: witness.id, duty: None, chunk: chunk.to_raw() };
+            for chunk in &FIXTURE.get_witness(witness).chunks {
+                let link = LinkFields(None, None, 0);
+                let fields = ProgressFields { link, witness, full_word_count: 0, words: Vec::new(), is_origin: true };
+                let (progress, delivery) = (fields.build_progress(now), Delivery::Scatter);
+                let message = Message::Chunk { progress, delivery, chunk: chunk.to_raw() };
                 driver.handle_event(Event::Message { connection: select(connection), message });
             }
         }
@@ -266,8 +237,9 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
         Step::Demand(witness) => driver.node.demand_witness(now, get_block(witness)),
         // The calls below may be refused; they must not panic.
         Step::Pin(witness) => {
-            let _ =
-                driver.node.pin_root(now, get_block(witness), get_commitment(witness).witness_root);
+            let commitment = get_commitment(witness);
+            let pin = Pin { witness_root: commitment.witness_root, witness_len: Some(commitment.witness_len) };
+            let _ = driver.node.pin_commitment(now, get_block(witness), pin);
         }
         Step::SubmitVerdict(witness, is_valid) => {
             let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
@@ -318,7 +290,3 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
     steps.into_iter().for_each(|step| apply_step(&mut driver, &mut connections, step));
     driver.check_queries();
 });
-
-fn build_tree((root_cell, leaf_cell): (u8, u8)) -> TreeId {
-    TreeId { root_cell: root_cell.into(), leaf_cell: leaf_cell.into() }
-}

@@ -11,26 +11,32 @@ fn build_records() -> Vec<Record> {
     let turn = Turn { first_height: 1, last_height: 9, producer: FIXTURE.producers[0] };
     let turns =
         vec![turn, Turn { first_height: 10, last_height: 19, producer: FIXTURE.producers[1] }];
-    vec![
-        Record::Commitment(get_announcement(0)),
-        Record::Commitment(get_announcement(3)),
-        Record::Equivocation(equivocation),
-        Record::Schedule(
-            Schedule::default().merge_update(&ScheduleUpdate { version: 2, turns }, 0).unwrap(),
-        ),
-        Record::Roster(Roster { version: 2, ..Roster::clone(&FIXTURE.roster) }.into()),
-        Record::Finalized(1),
-        Record::Evidence(Evidence {
-            id: 1,
-            chain_id: FIXTURE.chain_id.clone(),
-            offender: PublicKey([1; 32]),
-            is_proof: true,
-            offense: Offense::Equivocation(equivocation),
-        }),
-    ]
+    let mut driver = NodeDriver::start(0, StoredState::default(), true);
+    driver.node.update_schedule(0, &ScheduleUpdate { version: 2, turns }).unwrap();
+    let pending = Roster { effective_height: 5, ..FIXTURE.signed_roster.clone() };
+    driver.node.update_roster(0, Roster { signatures: Vec::new(), ..pending }.into()).unwrap();
+    driver.check_actions();
+    let evidence = Evidence {
+        id: 1,
+        chain_id: FIXTURE.chain_id.clone(),
+        offender: PublicKey([1; 32]),
+        is_proof: true,
+        offense: Offense::Equivocation(equivocation),
+    };
+    let records = [
+        StoreRecord::Commitment(get_announcement(0)),
+        StoreRecord::Commitment(get_announcement(3)),
+        StoreRecord::Equivocation(equivocation),
+        StoreRecord::Schedule(driver.stored.store.schedule),
+        StoreRecord::Finalized(1),
+        StoreRecord::Evidence(evidence),
+        StoreRecord::LastEvidenceId(1),
+        StoreRecord::Expired { producer: FIXTURE.producers[1], height: 0 },
+    ];
+    records.into_iter().map(Record::Store).chain([Record::Rosters(driver.stored.rosters)]).collect()
 }
 
-libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 7]| {
+libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 9]| {
     let mut stored = StoredState::default();
     stored.bodies.insert(FIXTURE.get_witness(0).id);
     for (record, edits) in build_records().iter().zip(&edits) {

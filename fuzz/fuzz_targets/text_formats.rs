@@ -14,11 +14,15 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     }
     let _ = (text.parse::<ChainId>(), text.parse::<PeerAddress>(), is_valid_address(text));
     let _ = toml::from_str::<Config>(text);
+    let _ = serde_json::from_str::<Roster>(text).map(|roster| roster.validate());
     if let Ok(roster) = toml::from_str::<Roster>(text)
         && roster.validate().is_ok()
     {
         let identity: PublicKey = roster.nodes[0].identity;
         assert_eq!(roster.find_node(&identity), Some(&roster.nodes[0]));
+        // Peers download the content, and accept it only if it encodes to the same bytes again.
+        let decoded: Roster = serde_json::from_slice(roster.get_content().0).unwrap();
+        assert_eq!(decoded.get_hash(), roster.get_hash());
     }
     if let Ok(update) = serde_json::from_str::<ScheduleUpdate>(text)
         && let Ok(schedule) = Schedule::default().merge_update(&update, 0)

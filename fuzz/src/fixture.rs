@@ -7,7 +7,7 @@ use witness_commitment::{
     CHUNK_LEN, ChainId, Commitment, CommitmentId, Hash, PublicKey, SecretKey, VerifiedAnnouncement,
     VerifiedChunk, split_witness,
 };
-use witness_protocol::{Roster, RosterNode};
+use witness_protocol::{Roster, RosterNode, sign_roster};
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::new);
 
@@ -16,8 +16,10 @@ pub struct Fixture {
     pub producers: [PublicKey; 2],
     /// Siblings, conflicts, both signers and extreme heights.
     pub witnesses: Vec<Witness>,
-    /// Two cells. Node `index` has the identity `[index; 32]`.
+    /// Two regions. Node `index` has the identity `[index; 32]`.
     pub roster: Arc<Roster>,
+    /// The next version, signed by the first producer as the authority.
+    pub signed_roster: Roster,
 }
 
 pub struct Witness {
@@ -65,8 +67,11 @@ impl Fixture {
             private_peer_count: 0,
         });
         let roster = Arc::new(Roster { version: 1, nodes: nodes.collect(), ..Roster::default() });
+        let mut signed_roster = Roster { version: 2, ..Roster::clone(&roster) };
+        signed_roster.nodes.drain(2..4);
+        sign_roster(&mut signed_roster, &chain_id, &secret_keys[0]);
         let producers = secret_keys.each_ref().map(SecretKey::get_public_key);
-        Self { chain_id, producers, witnesses, roster }
+        Self { chain_id, producers, witnesses, roster, signed_roster }
     }
 
     pub fn get_witness(&self, selector: u8) -> &Witness {

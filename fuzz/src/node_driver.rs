@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use witness_commitment::{CommitmentId, PublicKey, RawChunk};
-use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, get_frame_len};
+use witness_protocol::wire::{Extensions, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Hello, SyncReply, SyncStage, get_frame_len};
 use witness_protocol::*;
 
 use crate::FIXTURE;
@@ -27,7 +27,7 @@ fn find_chunk(id: CommitmentId, index: u32) -> Option<RawChunk> {
 }
 
 impl NodeDriver {
-    /// The node has identity 0. Identity 16 is a configured peer; 3, 4 and 17 are private ones.
+    /// The node has identity 0. Identity 16 is a configured peer; 3, 4 and 17 are private ones. 18 is an observer.
     pub fn start(now: Timestamp, stored: StoredState, has_roster: bool) -> Self {
         let config = NodeConfig {
             chain_id: FIXTURE.chain_id.clone(),
@@ -39,6 +39,14 @@ impl NodeDriver {
             uplink_mbit: None,
             memory_cache_bytes: MEMORY_CACHE_BYTES,
             max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
+            deadline_ms: limits::DEFAULT_DEADLINE_MS,
+            observer_slot_count: 1,
+            extensions: Extensions::SUPPORTED,
+            release: String::new(),
+            roster_exchange: ExchangeConfig {
+                authorities: Authorities::new(&FIXTURE.producers[..1], None).unwrap(),
+                ..ExchangeConfig::default()
+            },
             seed: [0; 32],
         };
         let node = Node::new(now, config, stored.clone());
@@ -54,7 +62,10 @@ impl NodeDriver {
         for peer in [1, 2, 3, 4, 16, 17] {
             let (connection, identity) = (ConnectionId(peer.into()), PublicKey([peer; 32]));
             self.handle_event(Event::Connected { connection, identity, is_outbound: false });
-            for message in [Message::Subscribe, Message::SyncReply(Box::default())] {
+            let hello = Hello { extensions: Extensions::SUPPORTED, release: String::new() };
+            let reply = SyncReply { stage: SyncStage::Ready, ..SyncReply::default() };
+            let messages = [Message::Hello(Box::new(hello)), Message::Heartbeat(Default::default()), Message::SyncReply(Box::new(reply))];
+            for message in messages {
                 self.handle_event(Event::Message { connection, message });
             }
         }
@@ -67,8 +78,12 @@ impl NodeDriver {
 
     pub fn advance_time(&mut self, duration_us: u64) {
         self.now += duration_us;
-        self.handle_event(Event::Timeout);
-        assert!(self.node.poll_timeout() > self.now, "the timer spins");
+        // One timeout can start work that is due at once, such as a download.
+        let is_settled = (0..3).any(|_| {
+            self.handle_event(Event::Timeout);
+            self.node.poll_timeout() > self.now
+        });
+        assert!(is_settled, "the timer spins");
     }
 
     pub fn complete_disk_io(&mut self) {
@@ -89,7 +104,7 @@ impl NodeDriver {
 
     /// Calls every query. A readable chunk must be one of the accepted commitment.
     pub fn check_queries(&self) {
-        self.node.list_peers(self.now);
+        self.node.list_peers();
         self.node.list_evidence(0, 100);
         self.node.get_status();
         for witness in &FIXTURE.witnesses {
@@ -119,15 +134,15 @@ impl NodeDriver {
                 assert!(
                     get_frame_len::<Blake3Chunks>(&message) <= FRAME_PREFIX_LEN + FRAME_LEN_MAX
                 );
-                if let Message::Chunk { id, chunk, .. } = message {
-                    assert_eq!(find_chunk(id, chunk.index), Some(chunk), "served a wrong chunk");
+                if let Message::Chunk { progress, chunk, .. } = message {
+                    assert_eq!(find_chunk(progress.id, chunk.index), Some(chunk), "served a wrong chunk");
                 }
             }
             Action::Persist(record) => {
-                if let Record::Commitment(announcement) = &record {
+                if let Record::Store(StoreRecord::Commitment(announcement)) = &record {
                     self.disk_events
                         .push(Event::CommitmentPersisted(announcement.commitment.compute_id()));
-                } else if let Record::Prune(key) = &record {
+                } else if let Record::Store(StoreRecord::Prune(key)) = &record {
                     self.accepted.remove(key);
                 }
                 self.stored.apply_record(record);
