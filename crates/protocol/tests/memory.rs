@@ -29,7 +29,9 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
     for height in 1..=STORED_BODY_COUNT {
         let (block_hash, witness_len) = (Hash([0; 32]), WITNESS_LEN as u64);
         let commitment = Commitment { height, block_hash, witness_len, witness_root, producer };
-        stored.apply_record(Record::Store(StoreRecord::Commitment(*commitment.sign(&chain_id, &secret_key))));
+        stored.apply_record(Record::Store(StoreRecord::Commitment(
+            *commitment.sign(&chain_id, &secret_key),
+        )));
         stored.bodies.insert(commitment.compute_id());
     }
     let nodes = (0..=PEER_COUNT).map(|index| RosterNode {
@@ -99,7 +101,8 @@ fn heap_is_bounded_when_every_peer_requests_every_body() {
             for window in indexes.chunks(256) {
                 let (link, chunks) = (LinkReport::default(), ChunkSummary::default());
                 let progress = Progress { link, id, chunks, is_origin: false };
-                let message = Message::Request(Request { progress, is_live: true, indexes: window.to_vec() });
+                let message =
+                    Message::Request(Request { progress, is_live: true, indexes: window.to_vec() });
                 node.handle_event(now, Event::Message { connection, message });
             }
         }

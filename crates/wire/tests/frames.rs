@@ -48,8 +48,11 @@ fn generate_block() -> impl Strategy<Value = BlockId> {
 }
 
 fn generate_link() -> impl Strategy<Value = LinkReport> {
-    any::<(u32, Option<u32>, u32)>()
-        .prop_map(|(sent_at_us, delay_us, push_limit)| LinkReport { sent_at_us, delay_us, push_limit })
+    any::<(u32, Option<u32>, u32)>().prop_map(|(sent_at_us, delay_us, push_limit)| LinkReport {
+        sent_at_us,
+        delay_us,
+        push_limit,
+    })
 }
 
 fn generate_progress() -> impl Strategy<Value = Progress> {
@@ -60,14 +63,27 @@ fn generate_progress() -> impl Strategy<Value = Progress> {
 }
 
 fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
-    let announce = (generate_announcement(), any::<u32>(), any::<u32>())
-        .prop_map(|(announcement, sent_at_us, age_us)| Announce { announcement, sent_at_us, age_us });
-    let digest = any::<(u64, [u8; 24])>().prop_map(|(index, digest)| BucketDigest { index, digest });
-    let request = (any::<u64>(), generate_block(), vec(digest, 0..4))
-        .prop_map(|(first_height, last_block, digests)| SyncRequest { first_height, last_block, digests });
+    let announce = (generate_announcement(), any::<u32>(), any::<u32>()).prop_map(
+        |(announcement, sent_at_us, age_us)| Announce { announcement, sent_at_us, age_us },
+    );
+    let digest =
+        any::<(u64, [u8; 24])>().prop_map(|(index, digest)| BucketDigest { index, digest });
+    let request = (any::<u64>(), generate_block(), vec(digest, 0..4)).prop_map(
+        |(first_height, last_block, digests)| SyncRequest { first_height, last_block, digests },
+    );
     let stage = select(&[SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]);
-    let reply = (stage, vec(generate_equivocation(), 0..3), vec(generate_announcement(), 0..4), option::of(generate_block()))
-        .prop_map(|(stage, equivocations, announcements, next_block)| SyncReply { stage, equivocations, announcements, next_block });
+    let reply = (
+        stage,
+        vec(generate_equivocation(), 0..3),
+        vec(generate_announcement(), 0..4),
+        option::of(generate_block()),
+    )
+        .prop_map(|(stage, equivocations, announcements, next_block)| SyncReply {
+            stage,
+            equivocations,
+            announcements,
+            next_block,
+        });
     prop_oneof![
         announce.prop_map(Box::new).prop_map(Message::Announce),
         generate_equivocation().prop_map(Box::new).prop_map(Message::Equivocation),
@@ -83,38 +99,56 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
     let request = (generate_progress(), any::<bool>(), generate_indexes())
         .prop_map(|(progress, is_live, indexes)| Request { progress, is_live, indexes });
     let delivery = select(&[Delivery::Reply, Delivery::Push, Delivery::Scatter]);
-    let chunk = (any::<u32>(), generate_bytes(), generate_bytes()).prop_map(|(index, path, bytes)| RawChunk { index, path, bytes });
+    let chunk = (any::<u32>(), generate_bytes(), generate_bytes())
+        .prop_map(|(index, path, bytes)| RawChunk { index, path, bytes });
     prop_oneof![
         offer.prop_map(Message::Offer),
         request.prop_map(Message::Request),
-        (generate_id(), generate_indexes()).prop_map(|(id, indexes)| Message::Reject(Reject { id, indexes })),
+        (generate_id(), generate_indexes())
+            .prop_map(|(id, indexes)| Message::Reject(Reject { id, indexes })),
         generate_id().prop_map(Message::Withdraw),
-        (generate_progress(), delivery, chunk).prop_map(|(progress, delivery, chunk)| Message::Chunk { progress, delivery, chunk }),
+        (generate_progress(), delivery, chunk)
+            .prop_map(|(progress, delivery, chunk)| Message::Chunk { progress, delivery, chunk }),
     ]
 }
 
 fn generate_signature() -> impl Strategy<Value = DocumentSignature> {
-    any::<([u8; 32], [u8; 64])>().prop_map(|(key, bytes)| DocumentSignature { signer: PublicKey(key), signature: Signature(bytes) })
+    any::<([u8; 32], [u8; 64])>().prop_map(|(key, bytes)| DocumentSignature {
+        signer: PublicKey(key),
+        signature: Signature(bytes),
+    })
 }
 
 fn generate_roster_message() -> impl Strategy<Value = RosterMessage> {
-    let digest = any::<(u64, u32, [u8; 32])>().prop_map(|(version, content_len, hash)| RosterDigest { version, content_len, content_hash: Hash(hash) });
-    let offer = (digest, vec(generate_signature(), 0..3)).prop_map(|(digest, signatures)| RosterOffer { digest, signatures });
-    let status = (vec(offer, 0..3), any::<[u8; 32]>()).prop_map(|(offers, hash)| RosterStatus { offers, address_digest: Hash(hash) });
-    let generate_request = || any::<(u64, u32)>().prop_map(|(version, offset)| RosterRequest { version, offset });
-    let change = any::<(u64, String, String)>().prop_map(|(sequence_number, listed_address, address)| AddressChange { sequence_number, listed_address, address });
-    let address = (change, generate_signature()).prop_map(|(change, signature)| AddressAnnouncement { change, signature });
+    let digest = any::<(u64, u32, [u8; 32])>().prop_map(|(version, content_len, hash)| {
+        RosterDigest { version, content_len, content_hash: Hash(hash) }
+    });
+    let offer = (digest, vec(generate_signature(), 0..3))
+        .prop_map(|(digest, signatures)| RosterOffer { digest, signatures });
+    let status = (vec(offer, 0..3), any::<[u8; 32]>())
+        .prop_map(|(offers, hash)| RosterStatus { offers, address_digest: Hash(hash) });
+    let generate_request =
+        || any::<(u64, u32)>().prop_map(|(version, offset)| RosterRequest { version, offset });
+    let change =
+        any::<(u64, String, String)>().prop_map(|(sequence_number, listed_address, address)| {
+            AddressChange { sequence_number, listed_address, address }
+        });
+    let address = (change, generate_signature())
+        .prop_map(|(change, signature)| AddressAnnouncement { change, signature });
     prop_oneof![
         status.prop_map(RosterMessage::Status),
         generate_request().prop_map(RosterMessage::Request),
-        (generate_request(), generate_bytes()).prop_map(|(request, bytes)| RosterMessage::Page(RosterPage { request, bytes })),
+        (generate_request(), generate_bytes())
+            .prop_map(|(request, bytes)| RosterMessage::Page(RosterPage { request, bytes })),
         vec(address, 0..3).prop_map(RosterMessage::Addresses),
     ]
 }
 
 fn generate_message() -> impl Strategy<Value = RawMessage> {
-    let hello = any::<(u64, String)>().prop_map(|(bits, release)| Hello { extensions: Extensions(bits), release });
-    let link_use = any::<(bool, bool)>().prop_map(|(is_origin, is_neighbor)| LinkUse { is_origin, is_neighbor });
+    let hello = any::<(u64, String)>()
+        .prop_map(|(bits, release)| Hello { extensions: Extensions(bits), release });
+    let link_use = any::<(bool, bool)>()
+        .prop_map(|(is_origin, is_neighbor)| LinkUse { is_origin, is_neighbor });
     prop_oneof![
         4 => generate_commitment_message(),
         5 => generate_transfer_message(),
@@ -224,7 +258,9 @@ fn names_the_cause_of_a_malformed_frame() {
 #[test]
 fn rejects_count_that_exceeds_the_frame() {
     // Both frames end with a 16-bit count: of indexes, and of text bytes.
-    for message in [Message::Reject(Reject { id: ID, indexes: vec![] }), Message::Hello(Box::default())] {
+    for message in
+        [Message::Reject(Reject { id: ID, indexes: vec![] }), Message::Hello(Box::default())]
+    {
         let mut body = encode_body(&message);
         *body.last_chunk_mut().unwrap() = u16::MAX.to_be_bytes();
         assert_eq!(decode_message(body.into()), Err(DecodeError::Truncated));
@@ -233,16 +269,24 @@ fn rejects_count_that_exceeds_the_frame() {
 
 #[test]
 fn commitment_of_an_unknown_version_is_skipped() {
-    let [first, second] = [1, 2].map(|byte| Announcement::decode(&[byte; Announcement::ENCODED_LEN]));
+    let [first, second] =
+        [1, 2].map(|byte| Announcement::decode(&[byte; Announcement::ENCODED_LEN]));
     let decode_with_later_version = |message: RawMessage| {
         let mut body = encode_body(&message);
-        let offset = body.windows(Announcement::ENCODED_LEN).position(|it| it == first.encode()).unwrap();
+        let offset =
+            body.windows(Announcement::ENCODED_LEN).position(|it| it == first.encode()).unwrap();
         // The version and a 16-bit length precede the encoding.
         body[offset - 3] += 1;
         decode_message(body.into()).unwrap()
     };
-    let build_reply = |announcements| Message::SyncReply(Box::new(SyncReply { announcements, ..SyncReply::default() }));
-    assert_eq!(decode_with_later_version(build_reply(vec![first, second])), build_reply(vec![second]));
-    let announce = Message::Announce(Box::new(Announce { announcement: first, sent_at_us: 0, age_us: 0 }));
+    let build_reply = |announcements| {
+        Message::SyncReply(Box::new(SyncReply { announcements, ..SyncReply::default() }))
+    };
+    assert_eq!(
+        decode_with_later_version(build_reply(vec![first, second])),
+        build_reply(vec![second])
+    );
+    let announce =
+        Message::Announce(Box::new(Announce { announcement: first, sent_at_us: 0, age_us: 0 }));
     assert!(matches!(decode_with_later_version(announce), Message::Unknown { .. }));
 }

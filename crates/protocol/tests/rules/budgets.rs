@@ -57,19 +57,27 @@ fn request_flood_is_capped_without_a_penalty() {
 fn flood_of_any_well_formed_message_is_capped() {
     let block = Block::new(PRODUCER, 1, 100 * KIB);
     let (id, unknown_id) = (block.get_commitment_id(), CommitmentId { height: 7, digest: [7; 24] });
-    let build_bitmap = |word_count| ChunkSummary { full_word_count: 0, words: vec![0; word_count].into() };
+    let build_bitmap =
+        |word_count| ChunkSummary { full_word_count: 0, words: vec![0; word_count].into() };
     let equivocation =
         Equivocation { first: *block.announcement, second: *block.build_conflict().announcement };
     let roster_request = wire::RosterRequest { version: 1, offset: 0 };
     let messages = [
-        Message::Hello(Box::new(wire::Hello { extensions: wire::Extensions::SUPPORTED, release: "a".repeat(1000) })),
+        Message::Hello(Box::new(wire::Hello {
+            extensions: wire::Extensions::SUPPORTED,
+            release: "a".repeat(1000),
+        })),
         Message::Heartbeat(LinkReport::default()),
         block.build_announce(),
         Message::Equivocation(Box::new(equivocation)),
         build_sync_request(0, u64::MAX),
         Message::SyncReply(Box::default()),
         Message::Offer(build_offer(id, build_bitmap(1))),
-        Message::Offer(Offer { is_query: true, is_stalled: true, ..build_offer(id, build_bitmap(8000)) }),
+        Message::Offer(Offer {
+            is_query: true,
+            is_stalled: true,
+            ..build_offer(id, build_bitmap(8000))
+        }),
         Message::Offer(build_offer(unknown_id, build_bitmap(8000))),
         build_request(id, vec![0; 16_000]),
         build_request(unknown_id, vec![]),
@@ -80,7 +88,10 @@ fn flood_of_any_well_formed_message_is_capped() {
         Message::PaddingRequest(u32::MAX),
         Message::Padding { len: CHUNK_LEN as u32 },
         Message::Roster(Box::new(wire::RosterMessage::Request(roster_request))),
-        Message::Roster(Box::new(wire::RosterMessage::Page(wire::RosterPage { request: roster_request, bytes: vec![0; 60_000].into() }))),
+        Message::Roster(Box::new(wire::RosterMessage::Page(wire::RosterPage {
+            request: roster_request,
+            bytes: vec![0; 60_000].into(),
+        }))),
         Message::Unknown { frame_type: 200, len: CHUNK_LEN as u32 },
     ];
     for (index, message) in messages.chunks(1).enumerate() {
@@ -100,7 +111,8 @@ fn flood_of_any_well_formed_message_is_capped() {
 fn ban_expires() {
     let mut network = Network::start_line(2);
     network.hosts[1].is_faulty = true;
-    (0..400).for_each(|_| network.inject_frame(1, 0, [&[2][..], &[255; CHUNK_LEN]].concat().into()));
+    (0..400)
+        .for_each(|_| network.inject_frame(1, 0, [&[2][..], &[255; CHUNK_LEN]].concat().into()));
     network.advance_time(1000);
     assert_eq!(network.get_peer(0, 1).ban_count, 1);
     assert!(!network.get_peer(0, 1).connected);
@@ -214,7 +226,10 @@ fn offers_and_requests_that_restart_while_their_witness_is_live_are_capped() {
             network.repeat_messages(2, 1, &messages, FIRST_MINUTE_BYTES_MAX, 1900);
         }
         let read_bytes = network.hosts[1].read_byte_counts[&2];
-        assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "is_request {is_request}: {read_bytes} bytes");
+        assert!(
+            read_bytes <= FIRST_MINUTE_BYTES_MAX,
+            "is_request {is_request}: {read_bytes} bytes"
+        );
     }
 }
 
@@ -234,9 +249,8 @@ fn requests_that_cycle_through_stored_bodies_are_capped() {
     blocks.iter().for_each(|block| network.assert_on_time(block));
     let ids = blocks.iter().map(Block::get_commitment_id);
     network.hosts[2].ignored_ids.extend(ids.clone());
-    let messages: Vec<_> = ids
-        .flat_map(|id| (0..64).map(move |index| build_request(id, vec![index])))
-        .collect();
+    let messages: Vec<_> =
+        ids.flat_map(|id| (0..64).map(move |index| build_request(id, vec![index]))).collect();
     assert_cycle_capped(network, &messages, |_| {});
 }
 
@@ -288,8 +302,7 @@ fn requests_that_are_withdrawn_at_once_do_not_accumulate_disk_reads() {
     let read_count = network.call_node(1, |node, now| {
         let mut read_count = 0;
         for index in 0..512 {
-            for message in [Message::Withdraw(id), build_request(id, vec![index])]
-            {
+            for message in [Message::Withdraw(id), build_request(id, vec![index])] {
                 node.handle_event(now, Event::Message { connection, message });
             }
             let actions = std::iter::from_fn(|| node.poll_action(now));

@@ -160,7 +160,8 @@ impl Network {
             }
             Action::CommitmentAccepted(announcement) => {
                 let key = CommitmentKey::from(&announcement.commitment);
-                let stored = host.stored.store.commitments.get(&key).map(|stored| stored.commitment);
+                let stored =
+                    host.stored.store.commitments.get(&key).map(|stored| stored.commitment);
                 assert_eq!(
                     stored,
                     Some(announcement.commitment),
@@ -250,7 +251,9 @@ impl Network {
             Message::Heartbeat(link)
             | Message::Offer(Offer { progress: Progress { link, .. }, .. })
             | Message::Request(Request { progress: Progress { link, .. }, .. })
-            | Message::Chunk { progress: Progress { link, .. }, .. } => link.sent_at_us = self.now as u32,
+            | Message::Chunk { progress: Progress { link, .. }, .. } => {
+                link.sent_at_us = self.now as u32
+            }
             _ => {}
         }
         self.write_message(connection, &message);
@@ -336,7 +339,11 @@ impl Network {
             *self.hosts[node].read_byte_counts.entry(peer).or_default() +=
                 (len + wire::RECORD_OVERHEAD_LEN) as u64;
             let event = match wire::decode_message(body) {
-                Ok(Message::Chunk { progress, .. }) if self.hosts[node].ignored_ids.contains(&progress.id) => continue,
+                Ok(Message::Chunk { progress, .. })
+                    if self.hosts[node].ignored_ids.contains(&progress.id) =>
+                {
+                    continue;
+                }
                 Ok(message) => Event::Message { connection, message },
                 Err(error) => Event::MalformedFrame { connection, len, reason: error.to_string() },
             };

@@ -9,11 +9,15 @@ mod driver;
 mod host;
 mod network;
 
-pub use block::{Block, build_announce, build_offer, build_request, build_sync_request, get_chain_id, get_identity, get_producer_key};
+pub use block::{
+    Block, build_announce, build_offer, build_request, build_sync_request, get_chain_id,
+    get_identity, get_producer_key,
+};
 pub use host::Host;
 pub use network::Network;
 pub use witness_protocol::wire::{
- ChunkSummary, Delivery, LinkReport, Offer, Progress, Reject, Request, SyncRequest,};
+    ChunkSummary, Delivery, LinkReport, Offer, Progress, Reject, Request, SyncRequest,
+};
 pub use witness_protocol::*;
 pub use witness_scenario::{Adversary, ProducerFault};
 
