@@ -175,23 +175,3 @@ fn scaled_down_examples_keep_the_promises() {
         assert_eq!(violations, [], "{}", path.display());
     }
 }
-
-/// Each block takes 1.19 s at 30 Mbit/s. A node that requests the late chunks again falls behind
-/// without limit.
-#[test]
-fn cell_member_on_a_slow_link_keeps_up() {
-    let scenario = r#"
-        seed = 1
-        chain = { block_count = 6, witness_kib = [4096] }
-        groups = [
-            { region = "eu", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 },
-            { region = "us", node_count = 16, uplink_mbit = 1000, downlink_mbit = 1000 },
-        ]
-        links = [{ between = ["eu", "us"], rtt_ms = 90 }, { between = ["eu", "eu"], rtt_ms = 16 }]
-        faults = [{ kind = "throttle", mbit = 30, at_ms = 1000, nodes.fraction = 0.1 }]
-    "#;
-    let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
-    for block in check_history(&history).unwrap().blocks {
-        assert!(block.last_node_ms.is_some_and(|time_ms| time_ms < 4000.0), "{block:?}");
-    }
-}

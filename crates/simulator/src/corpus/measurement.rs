@@ -20,6 +20,7 @@ pub struct CaseResult {
     pub violations: Vec<String>,
 }
 
+#[derive(Default)]
 pub struct Measurement {
     /// Without the blocks whose producer was connected to no running honest node.
     pub blocks: Vec<BlockResult>,

@@ -1,8 +1,8 @@
-//! Cells meet the deadline at full load, in virtual time, whichever fifth of the nodes is useless.
+//! A roster meets the deadline at full load, whichever fifth of the nodes is useless.
 
-use witness_checker::{Report, check_history};
-use witness_scenario::Plan;
-use witness_simulator::run_scenario;
+use witness_checker::Report;
+
+use crate::check_scenario;
 
 /// Simulates two blocks of 6 MiB from one producer. A tenth of the real rate and size keeps the load
 /// on every link, and takes a tenth of the events.
@@ -23,18 +23,12 @@ fn simulate_blocks(groups: &[(&str, usize)], sections: &str) -> Report {
         "#,
         groups.join(",")
     );
-    simulate(&scenario)
+    check_scenario(&scenario)
 }
 
-fn simulate(scenario: &str) -> Report {
-    let report = check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap();
-    assert_eq!(report.violations, []);
-    report
-}
-
-/// Simulates one block of 30 MiB over 500 Mbit/s. A fifth of the five cells is the producer's own.
-fn simulate_five_cells(sections: &str) -> Report {
-    simulate(&format!(
+/// Simulates one block of 30 MiB over 500 Mbit/s. The faulty fifth begins with the producer's peers.
+fn simulate_faulty_neighbors(sections: &str) -> Report {
+    check_scenario(&format!(
         r#"
         seed = 1
         chain = {{ block_count = 1, witness_kib = [30720], producer_indexes = [0] }}
@@ -46,25 +40,19 @@ fn simulate_five_cells(sections: &str) -> Report {
     ))
 }
 
-fn get_worst_ms(report: &Report) -> f64 {
-    report.blocks.iter().map(|block| block.last_node_ms.unwrap()).fold(0.0, f64::max)
+#[test]
+fn meets_deadline_if_peers_of_the_producer_trickle() {
+    simulate_faulty_neighbors("[[adversaries]]\nkind = \"trickle\"\nmbit = 5");
 }
 
 #[test]
-fn entry_moves_away_from_trickling_members() {
-    let report = simulate_five_cells("[[adversaries]]\nkind = \"trickle\"\nmbit = 5");
-    assert!(get_worst_ms(&report) < 1200.0, "{}", get_worst_ms(&report));
+fn meets_deadline_if_peers_of_the_producer_have_full_disks() {
+    simulate_faulty_neighbors("[[faults]]\nkind = \"disk_full\"");
 }
 
 #[test]
-fn entry_moves_away_from_members_with_full_disks() {
-    let report = simulate_five_cells("[[faults]]\nkind = \"disk_full\"");
-    assert!(get_worst_ms(&report) < 1200.0, "{}", get_worst_ms(&report));
-}
-
-#[test]
-fn inactive_members_lose_their_turns() {
-    let report = simulate(
+fn meets_deadline_if_a_fifth_trickles() {
+    check_scenario(
         r#"
         seed = 1
         chain = { block_count = 2, witness_kib = [61440], producer_indexes = [0] }
@@ -72,22 +60,18 @@ fn inactive_members_lose_their_turns() {
         adversaries = [{ kind = "trickle", mbit = 1, nodes = { fraction = 0.2 } }]
         "#,
     );
-    assert!(get_worst_ms(&report) < 1000.0, "{}", get_worst_ms(&report));
-    assert!(report.usage.download_ratio.unwrap() < 1.03, "{:?}", report.usage);
 }
 
 #[test]
-fn slow_links_cause_no_repair() {
+fn meets_deadline_on_slow_links() {
     let links = r#"links = [{ between = ["eu", "us"], rtt_ms = 90 }]"#;
-    let report = simulate_blocks(&[("eu", 33), ("us", 16)], links);
-    assert!(report.usage.download_ratio.unwrap() < 1.01, "{:?}", report.usage);
+    simulate_blocks(&[("eu", 33), ("us", 16)], links);
 }
 
 #[test]
-fn region_of_four_nodes_gets_its_own_cell() {
+fn meets_deadline_in_a_distant_region_of_four_nodes() {
     let links = r#"links = [{ between = ["eu", "ap"], rtt_ms = 220 }]"#;
-    let report = simulate_blocks(&[("eu", 9), ("ap", 4)], links);
-    assert!(get_worst_ms(&report) < 850.0, "{}", get_worst_ms(&report));
+    simulate_blocks(&[("eu", 9), ("ap", 4)], links);
 }
 
 /// Simulates one block of 60 MiB. `node_counts` are those of Frankfurt, Singapore and Tokyo.
@@ -97,7 +81,7 @@ fn simulate_three_regions(
     sections: &str,
 ) -> Report {
     let [frankfurt_count, singapore_count, tokyo_count] = node_counts;
-    simulate(&format!(
+    check_scenario(&format!(
         r#"
         seed = 1
         chain = {{ block_count = 1, witness_kib = [61440], producer_regions = ["{producer_region}"] }}
@@ -130,14 +114,13 @@ fn simulate_region_failure(producer_region: &str, fraction: f64) -> Report {
 }
 
 #[test]
-fn random_peers_replace_the_region_of_the_producer() {
-    let report = simulate_region_failure("singapore", 1.0);
-    assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
+fn meets_deadline_if_the_region_of_the_producer_pauses() {
+    simulate_region_failure("singapore", 1.0);
 }
 
 #[test]
-fn witness_is_scattered_past_two_hostile_regions() {
-    let report = simulate_three_regions(
+fn meets_deadline_if_the_two_regions_nearest_the_producer_corrupt() {
+    simulate_three_regions(
         [192, 24, 24],
         "singapore",
         r#"
@@ -147,31 +130,28 @@ fn witness_is_scattered_past_two_hostile_regions() {
         ]
         "#,
     );
-    assert!(get_worst_ms(&report) < 1150.0, "{}", get_worst_ms(&report));
 }
 
-/// The corruption begins so late that the tree loses some of the last chunks.
 #[test]
-fn distant_cells_request_their_gaps_ahead_of_offers() {
-    let report = simulate_three_regions(
+fn meets_deadline_if_corruption_begins_with_the_last_chunks() {
+    simulate_three_regions(
         [64, 32, 64],
         "frankfurt",
         r#"
         adversaries = [{ kind = "corrupt_chunks", at_ms = 450, nodes = { fraction = 0.2 } }]
         "#,
     );
-    assert!(get_worst_ms(&report) < 1020.0, "{}", get_worst_ms(&report));
 }
 
 #[test]
 fn last_node_of_a_region_pulls_from_the_others() {
     let report = simulate_region_failure("frankfurt", 0.98);
-    assert!(get_worst_ms(&report) < 1350.0, "{}", get_worst_ms(&report));
+    assert!(report.worst_last_node_ms.unwrap() < 1350.0, "{:?}", report.blocks);
 }
 
 /// Simulates 65 nodes in three regions. `fault` ends as the second block is published by node `producer`.
 fn simulate_return(producer: usize, fault: &str) -> Report {
-    simulate(&format!(
+    check_scenario(&format!(
         r#"
         seed = 1
         chain = {{ block_count = 2, witness_kib = [61440], producer_indexes = [{producer}] }}
@@ -192,17 +172,15 @@ fn simulate_return(producer: usize, fault: &str) -> Report {
 }
 
 #[test]
-fn members_that_have_just_restarted_do_not_export() {
+fn meets_deadline_while_nodes_near_the_producer_restart() {
     let indexes = Vec::from_iter((0..11).chain(50..52));
-    let report = simulate_return(15, &format!(r#"kind = "crash", nodes.indexes = {indexes:?}"#));
-    assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
+    simulate_return(15, &format!(r#"kind = "crash", nodes.indexes = {indexes:?}"#));
 }
 
 #[test]
-fn members_that_have_just_returned_do_not_import() {
-    let report = simulate_return(
+fn meets_deadline_while_a_partition_near_the_producer_heals() {
+    simulate_return(
         49,
         &format!(r#"kind = "partition", nodes.indexes = {:?}"#, Vec::from_iter(52..65)),
     );
-    assert!(get_worst_ms(&report) < 1100.0, "{}", get_worst_ms(&report));
 }

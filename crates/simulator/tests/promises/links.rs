@@ -4,6 +4,8 @@ use witness_checker::{Report, check_history};
 use witness_scenario::Plan;
 use witness_simulator::run_scenario;
 
+use crate::check_scenario;
+
 /// Simulates blocks of 60 MiB from node 0 in one region, and asserts that every promise is kept.
 /// Each group is the part of a `groups` entry that follows its region.
 fn simulate_region(block_count: usize, groups: &[&str], sections: &str) -> Report {
@@ -19,14 +21,12 @@ fn simulate_region(block_count: usize, groups: &[&str], sections: &str) -> Repor
         "#,
         groups.join(",")
     );
-    let report = check_history(&run_scenario(&Plan::parse(&scenario).unwrap()).unwrap()).unwrap();
-    assert_eq!(report.violations, []);
-    report
+    check_scenario(&scenario)
 }
 
 /// Their downlinks are full throughout, so each duplicate delays them. The bytes alone take 880 ms.
 #[test]
-fn slower_members_request_no_duplicates() {
+fn slower_nodes_request_no_duplicates() {
     let groups = [
         "node_count = 44, uplink_mbit = 1000, downlink_mbit = 1000",
         "node_count = 20, uplink_mbit = 600, downlink_mbit = 600",
@@ -35,9 +35,8 @@ fn slower_members_request_no_duplicates() {
     assert!(report.usage.download_ratio.unwrap() < 1.02, "{:?}", report.usage);
 }
 
-/// The delays that the throttled members report are those of their own downlinks.
 #[test]
-fn throttled_majority_does_not_lower_the_rate_of_other_members() {
+fn throttled_majority_does_not_delay_the_other_nodes() {
     let fault =
         r#"faults = [{ kind = "throttle", at_ms = -100, mbit = 200, nodes.fraction = 0.7 }]"#;
     let report =
@@ -45,9 +44,8 @@ fn throttled_majority_does_not_lower_the_rate_of_other_members() {
     assert!(report.blocks.iter().all(|block| block.due_node_count >= 8), "{:?}", report.blocks);
 }
 
-/// At this rate they stay subscribed, and until their pacers follow they claim to be idle.
 #[test]
-fn duties_avoid_members_that_are_throttled_in_mid_block() {
+fn majority_that_is_throttled_in_mid_block_does_not_delay_the_other_nodes() {
     let fault =
         r#"faults = [{ kind = "throttle", at_ms = 100, mbit = 250, nodes.fraction = 0.7 }]"#;
     let report =
@@ -56,7 +54,7 @@ fn duties_avoid_members_that_are_throttled_in_mid_block() {
 }
 
 #[test]
-fn member_measures_an_uplink_that_is_slower_than_configured() {
+fn overstated_uplinks_do_not_delay_the_second_block() {
     let groups = [
         "node_count = 28, uplink_mbit = 1000, downlink_mbit = 1000",
         "node_count = 4, uplink_mbit = 1000, downlink_mbit = 1000, claimed_uplink_mbit = 10000",
@@ -75,9 +73,8 @@ fn fast_producer_causes_no_duplicates() {
     assert!(report.usage.download_ratio.unwrap() < 1.01, "{:?}", report.usage);
 }
 
-/// They miss their turns like members that withhold, but are due.
 #[test]
-fn members_with_weak_uplinks_are_not_served_last() {
+fn nodes_with_weak_uplinks_are_served_on_time() {
     let groups = [
         "node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000",
         "node_count = 8, uplink_mbit = 100, downlink_mbit = 1000",
@@ -86,16 +83,34 @@ fn members_with_weak_uplinks_are_not_served_last() {
     assert!(report.worst_last_node_ms.unwrap() < 950.0, "{:?}", report.blocks);
 }
 
-/// Its link is below the limit for pushes only while it is throttled, and as fast as all others afterwards.
 #[test]
-fn node_subscribes_again_among_equally_slow_links() {
+fn node_recovers_from_a_throttle_among_equally_slow_links() {
     let scenario = r#"
         seed = 1
         chain = { block_count = 5, witness_kib = [12288], producer_indexes = [0] }
         groups = [{ region = "eu", node_count = 20, uplink_mbit = 200, downlink_mbit = 200 }]
         faults = [{ kind = "throttle", at_ms = 100, duration_ms = 3000, mbit = 5, nodes.fraction = 0.2 }]
         "#;
-    let report = check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap();
-    assert_eq!(report.violations, []);
+    let report = check_scenario(scenario);
     assert!(report.blocks[4].last_node_ms.unwrap() < 900.0, "{:?}", report.blocks);
+}
+
+/// Each block takes 1.19 s at 30 Mbit/s. A node that requests the late chunks again falls behind
+/// without limit.
+#[test]
+fn node_on_a_slow_link_keeps_up() {
+    let scenario = r#"
+        seed = 1
+        chain = { block_count = 6, witness_kib = [4096] }
+        groups = [
+            { region = "eu", node_count = 32, uplink_mbit = 1000, downlink_mbit = 1000 },
+            { region = "us", node_count = 16, uplink_mbit = 1000, downlink_mbit = 1000 },
+        ]
+        links = [{ between = ["eu", "us"], rtt_ms = 90 }, { between = ["eu", "eu"], rtt_ms = 16 }]
+        faults = [{ kind = "throttle", mbit = 30, at_ms = 1000, nodes.fraction = 0.1 }]
+    "#;
+    let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
+    for block in check_history(&history).unwrap().blocks {
+        assert!(block.last_node_ms.is_some_and(|time_ms| time_ms < 4000.0), "{block:?}");
+    }
 }

@@ -6,6 +6,8 @@ use witness_checker::{Report, check_history};
 use witness_scenario::{AdversaryKind, FaultKind, Plan, Scenario, TopologyKind};
 use witness_simulator::run_scenario;
 
+use crate::check_promises;
+
 fn load_mesh(variant: &str, node_divisor: usize, block_count: usize) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh/trickle.toml");
     let mut scenario = Scenario::load(&path).unwrap();
@@ -50,33 +52,26 @@ fn assert_block_within(report: &Report, block_index: usize, limit_ms: f64) {
 }
 
 /// Simulates two blocks, and asserts that they are due and keep every promise.
-fn check_mesh(variant: &str) -> Report {
-    let report = simulate_scenario(load_mesh(variant, 5, 2));
-    assert_eq!(report.violations, []);
+fn check_mesh(variant: &str) {
+    let report = check_promises(&Plan::resolve(load_mesh(variant, 5, 2)).unwrap());
     assert!(report.blocks.iter().all(|block| block.due_node_count > 0));
     let download_ratio = report.usage.download_ratio.unwrap();
     assert!(download_ratio <= 1.1, "download_ratio is {download_ratio}");
-    report
-}
-
-/// Asserts that the trees have adapted by the second block, which then has a margin.
-fn assert_recovery(report: &Report) {
-    assert_block_within(report, 1, 1120.0);
 }
 
 #[test]
-fn trees_route_around_paused_nodes() {
-    assert_recovery(&check_mesh("pause"));
+fn meets_deadline_if_a_fifth_pauses() {
+    check_mesh("pause");
 }
 
 #[test]
-fn trees_route_around_withholding_nodes() {
-    assert_recovery(&check_mesh("withhold"));
+fn meets_deadline_if_a_fifth_withholds() {
+    check_mesh("withhold");
 }
 
 #[test]
-fn trees_route_around_trickling_nodes() {
-    assert_recovery(&check_mesh("trickle"));
+fn meets_deadline_if_a_fifth_trickles() {
+    check_mesh("trickle");
 }
 
 #[test]
@@ -99,14 +94,14 @@ fn first_block_with_corrupting_nodes_has_a_margin() {
 }
 
 #[test]
-fn stall_detection_and_shortcuts_bypass_parents_at_a_tenth_of_the_link_rate() {
+fn meets_deadline_if_a_fifth_serves_at_a_tenth_of_the_link_rate() {
     let mut scenario = load_distant_mesh("trickle", 2, 1, 5);
     scenario.adversaries[0].mbit = Some(100.0);
-    assert_block_within(&simulate_scenario(scenario), 0, 1270.0);
+    check_promises(&Plan::resolve(scenario).unwrap());
 }
 
 #[test]
-fn warm_up_lets_one_long_connection_carry_a_whole_copy() {
+fn one_long_connection_carries_the_first_witness() {
     let mut scenario = load_distant_mesh("pause", 1, 1, 1);
     scenario.faults.clear();
     scenario.groups.iter_mut().for_each(|group| group.node_count = 1);

@@ -2,23 +2,23 @@
 
 use std::path::Path;
 
-use witness_checker::{Event, check_history};
+use witness_checker::Event;
 use witness_scenario::{Plan, Scenario};
 use witness_simulator::run_scenario;
+
+use crate::check_promises;
 
 /// The readers alone need about 1.3. If their peers fetched the bodies too, it would be 1.55 or more.
 #[test]
 fn only_the_reader_fetches_an_evicted_body_that_a_neighbor_holds() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let scenario = Scenario::load(&root.join("scenarios/processes/evicting-readers.toml"));
-    let history = run_scenario(&Plan::resolve(scenario.unwrap()).unwrap()).unwrap();
-    let report = check_history(&history).unwrap();
-    assert_eq!(report.violations, []);
+    let report = check_promises(&Plan::resolve(scenario.unwrap()).unwrap());
     let download_ratio = report.usage.download_ratio.unwrap();
     assert!(download_ratio < 1.45, "download_ratio is {download_ratio}");
 }
 
-/// Each member requests another part, so the only holder uploads little more than one copy.
+/// Each node requests another part, so the only holder uploads little more than one copy.
 #[test]
 fn witness_that_only_its_producer_holds_spreads_after_all_nodes_restart() {
     let indexes: Vec<usize> = (0..47).collect();

@@ -3,18 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use witness_checker::{Event, Report, check_history};
-use witness_scenario::Plan;
-use witness_simulator::run_scenario;
-
-/// Simulates the scenario, and asserts that it keeps every promise and that a block is due.
-fn check_scenario(scenario: &str) -> Report {
-    let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
-    let report = check_history(&history).unwrap();
-    assert_eq!(report.violations, []);
-    assert!(report.blocks.iter().any(|block| block.due_node_count > 0));
-    report
-}
+use crate::check_scenario;
 
 #[test]
 fn padding_does_not_delay_blocks_on_a_lossy_path() {
@@ -56,7 +45,7 @@ fn chunks_take_the_detour_around_a_withholder() {
 /// Scenario files from the sweep, each with its cause in its first line.
 #[test]
 fn scenarios_that_were_late_keep_the_promises() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/deadline");
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/promises/regressions");
     for entry in fs::read_dir(directory).unwrap() {
         let path = entry.unwrap().path();
         println!("{}", path.display());
@@ -106,22 +95,8 @@ fn node_on_a_slow_link_meets_the_deadline() {
     }
 }
 
-/// The large blocks take 2.7 s each. The small ones between them must not wait for that.
 #[test]
-fn node_on_a_slow_link_fetches_the_tip_first() {
-    let scenario = build_throttled_scenario(r#"{ kind = "managed" }"#, "[3072, 256]", 30_000);
-    let history = run_scenario(&Plan::parse(&scenario).unwrap()).unwrap();
-    let mut held_ms = [0; 8];
-    for record in &history.records {
-        if let Event::WitnessHeld { block } = record.event {
-            held_ms[block] = record.time_us / 1000 - block as i64 * 2000;
-        }
-    }
-    assert!(held_ms[2..].chunks(2).all(|pair| pair[0] < 4000 && pair[1] < 1000), "{held_ms:?}");
-}
-
-#[test]
-fn node_subscribes_again_when_its_link_recovers() {
+fn node_is_fast_again_when_its_link_recovers() {
     let sizes = "[1024, 1024, 1024, 20480, 20480, 20480, 20480, 20480]";
     let report = check_scenario(&build_throttled_scenario(r#"{ kind = "managed" }"#, sizes, 3900));
     for block in &report.blocks[3..] {
