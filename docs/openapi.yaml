@@ -514,11 +514,13 @@ components:
       properties:
         identity: { $ref: "#/components/schemas/Hex32" }
         connected: { type: boolean }
-        role: { enum: [cell, link, configured, private, random] }
+        role: { enum: [roster, configured, private, observer] }
         penalty_count: { type: integer, description: Offenses since the relay started. }
         ban_count: { type: integer, description: Disconnections as a penalty. }
         rtt_us: { $ref: "#/components/schemas/OptionalUnsigned" }
-        demoted: { type: boolean, description: "Ranked last for slowness, which is no penalty." }
+        demoted: { type: boolean, description: "It has an overdue request, which is no penalty." }
+        release: { type: [string, "null"], description: "The release and commit that a connected peer names, in its own text." }
+        extensions: { type: array, items: { type: string }, description: The wire extensions that the connection uses. }
         chunk_bytes_received: { $ref: "#/components/schemas/Unsigned" }
         chunk_bytes_sent: { $ref: "#/components/schemas/Unsigned" }
         invalid_bytes_received: { $ref: "#/components/schemas/Unsigned" }

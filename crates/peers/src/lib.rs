@@ -28,8 +28,8 @@ pub use interface::{
     CloseReason, Output, PeerAddress, PeerCounters, PeerRole, PeerSummary, PeersConfig,
 };
 pub use limits::{
-    DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, INBOUND_CONNECTIONS_MAX, PENDING_ROSTERS_MAX,
-    ROSTER_NODES_MAX, ROSTER_SIGNATURES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
+    DEADLINE_MS_RANGE, DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, INBOUND_CONNECTIONS_MAX,
+    PENDING_ROSTERS_MAX, ROSTER_NODES_MAX, ROSTER_SIGNATURES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
 };
 pub use peers::Peers;
 pub use roster::{IndexCache, Roster, RosterError, RosterNode, is_valid_address};

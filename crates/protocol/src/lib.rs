@@ -40,7 +40,7 @@ pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 pub mod limits {
     pub use witness_commitment_store::limits::*;
     pub use witness_peers::{
-        DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, ROSTER_NODES_MAX, UPLINK_MBIT_MAX,
-        WITNESS_MIB_MAX,
+        DEADLINE_MS_RANGE, DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, ROSTER_NODES_MAX,
+        UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
     };
 }

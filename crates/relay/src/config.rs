@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 use witness_protocol::Roster;
-use witness_protocol::limits::WITNESS_MIB_MAX;
+use witness_protocol::limits::{DEADLINE_MS_RANGE, WITNESS_MIB_MAX};
 
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
@@ -65,6 +65,8 @@ pub struct NetworkConfig {
     pub congestion_control: Option<String>,
     /// The witness size limit of a network without a roster. `None`: 128.
     pub max_witness_mib: Option<u32>,
+    /// The delivery deadline, unless the roster sets one. `None`: 1500.
+    pub deadline_ms: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,6 +220,13 @@ impl Config {
             self.signer.as_ref().is_none_or(|signer| !signer.producers.is_empty()),
             "signer.producers is empty"
         );
+        if let Some(deadline_ms) = network.deadline_ms {
+            let (min, max) = DEADLINE_MS_RANGE.into_inner();
+            ensure!(
+                DEADLINE_MS_RANGE.contains(&deadline_ms),
+                "network.deadline_ms is {deadline_ms}: expected {min} to {max}"
+            );
+        }
         let identities = network.peers.iter().map(|peer| &peer.identity);
         if let Some(identity) = find_duplicate(identities.chain(&network.private_peers)) {
             bail!("identity {identity} appears twice in network.peers and network.private_peers");

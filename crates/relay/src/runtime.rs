@@ -300,7 +300,7 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
         max_witness_bytes: network
             .max_witness_mib
             .map_or(DEFAULT_MAX_WITNESS_BYTES, |limit_mib| u64::from(limit_mib) << 20),
-        deadline_ms: DEFAULT_DEADLINE_MS,
+        deadline_ms: network.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
         observer_slot_count: 0,
         extensions: Extensions::SUPPORTED,
         release: crate::RELEASE.to_owned(),

@@ -126,6 +126,17 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.get_rosters().get_latest()
     }
 
+    /// Iterates over the admitted rosters by ascending version.
+    pub fn iter_rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
+        self.peers.get_rosters().iter_rosters()
+    }
+
+    /// Returns the delivery deadline of the active roster, or else the configured one.
+    pub fn get_deadline_ms(&self) -> u32 {
+        let roster = self.peers.get_rosters().get_active();
+        roster.and_then(|roster| roster.deadline_ms).unwrap_or(self.get_config().deadline_ms)
+    }
+
     pub fn get_max_witness_len(&self, height: u64) -> u64 {
         self.store.get_witness_limits().get_limit(height)
     }

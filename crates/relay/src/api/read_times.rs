@@ -11,9 +11,6 @@ use witness_protocol::{BlockId, Timestamp};
 use super::Api;
 use crate::delay_cause::list_delay_causes;
 
-/// The delivery deadline. A longer read is logged with its cause.
-const SLOW_READ_DURATION: Duration = Duration::from_millis(1500);
-
 /// Blocks whose first read is remembered: more than an hour of them.
 const READ_TIMES_MAX: usize = 2048;
 
@@ -65,7 +62,8 @@ impl Api {
         };
         let duration = Duration::from_micros(now.saturating_sub(started_at.max(header_at)));
         self.relay.metrics.record_read(duration);
-        if duration > SLOW_READ_DURATION {
+        let deadline_ms = self.relay.engine.query_node(|node| node.get_deadline_ms());
+        if duration > Duration::from_millis(deadline_ms.into()) {
             let (BlockId { height, block_hash }, read_ms) = (block, duration.as_millis());
             let cause = list_delay_causes(body).join(" ");
             warn!(height, %block_hash, read_ms, cause, "slow read");

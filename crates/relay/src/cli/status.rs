@@ -19,7 +19,18 @@ pub async fn show_peers(arguments: ConnectionArguments) -> Result<()> {
 }
 
 fn format_peers(peers: &[PeerInfo]) -> String {
-    let header = ["IDENTITY", "ADDRESS", "ROLE", "STATE", "RTT", "RECEIVED", "SENT", "PENALTIES"];
+    let header = [
+        "IDENTITY",
+        "ADDRESS",
+        "ROLE",
+        "STATE",
+        "RTT",
+        "RECEIVED",
+        "SENT",
+        "PENALTIES",
+        "RELEASE",
+        "EXTENSIONS",
+    ];
     let table = format_table(&header, peers.iter().map(format_peer));
     let errors: Vec<_> = (peers.iter())
         .filter_map(|peer| Some([format!("{:.16}", peer.identity), peer.dial_error.clone()?]))
@@ -56,7 +67,7 @@ fn format_status(status: &Status) -> String {
     format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }
 
-fn format_peer(peer: &PeerInfo) -> [String; 8] {
+fn format_peer(peer: &PeerInfo) -> [String; 10] {
     let state = match (peer.connected, peer.demoted) {
         (false, _) => "disconnected",
         (true, true) => "slow",
@@ -71,5 +82,8 @@ fn format_peer(peer: &PeerInfo) -> [String; 8] {
         format_bytes(peer.chunk_bytes_received),
         format_bytes(peer.chunk_bytes_sent),
         peer.penalty_count.to_string(),
+        // The peer chooses this text, and must not widen the table at will.
+        format_optional(peer.release.as_ref().map(|release| format!("{release:.32}"))),
+        format_optional((!peer.extensions.is_empty()).then(|| peer.extensions.join(","))),
     ]
 }

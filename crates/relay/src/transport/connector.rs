@@ -116,7 +116,7 @@ impl Connector {
     fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
         self.engine.query_node(|node| {
             let config = node.get_config();
-            let roster_nodes = node.get_roster().into_iter().flat_map(|roster| &roster.nodes);
+            let roster_nodes = node.iter_rosters().flat_map(|roster| &roster.nodes);
             (roster_nodes.map(|node| (node.identity, Some(node.address.clone()))))
                 .chain(config.peers.iter().map(|peer| (peer.identity, Some(peer.address.clone()))))
                 .chain(config.private_peers.iter().map(|identity| (*identity, None)))

@@ -107,6 +107,7 @@ fn config_check_names_the_cause_of_each_error() {
         ("[storage]\ndisk_cache_mib = -1", "line 5"),
         ("[network]\nlisten_address = '::1:7400'", "is not HOST:PORT"),
         ("[network]\nmax_witness_mib = 5000", "network.max_witness_mib is 5000"),
+        ("[network]\ndeadline_ms = 2", "network.deadline_ms is 2: expected 100 to"),
         ("[network]\npeers = ['host:7400']", "is not IDENTITY@HOST:PORT"),
         (&format!("[network]\npeers = ['{peer}@a:1', '{peer}@b:1']"), "appears twice"),
         (&format!("[network]\nprivate_peers = ['{peer}']"), "needs network.listen_address"),

@@ -194,12 +194,14 @@ async fn idle_sockets_on_every_port_leave_file_descriptors_for_peers_and_clients
 
 #[tokio::test]
 async fn logs_a_slow_read_as_a_warning_with_its_cause() {
-    let network = Network::start_line(2).await;
+    let mut network = Network::create_line(2);
+    network[1].config.network.deadline_ms = Some(600);
+    network.start_all().await;
     let block = Block::generate(1, 10);
     network[1].post_header(&block).await;
     let publish_late = async {
         // The wait is counted from the relay's receipt of the request, which a timeout proves.
-        network[1].read_witness(&block, Duration::from_millis(1600)).await.unwrap_err();
+        network[1].read_witness(&block, Duration::from_millis(1000)).await.unwrap_err();
         network[0].publish_witness(&block).await.unwrap();
     };
     tokio::join!(publish_late, network[1].assert_delivers(&block));
@@ -210,13 +212,16 @@ async fn logs_a_slow_read_as_a_warning_with_its_cause() {
 }
 
 #[tokio::test]
-async fn shows_the_release_and_the_address_of_each_connected_peer() {
+async fn shows_its_release_and_the_address_release_and_extensions_of_each_peer() {
     let mut network = Network::create(2);
     let (peer, identity) = (network[1].get_peer_address(), network[0].identity);
     network[0].config.network.peers.push(peer.clone());
     network[1].config.network.private_peers.push(identity);
     network.start_all().await;
-    assert!(run_command(&network[0], "peers").1.contains(peer.address.as_str()));
+    let (_, peers) = run_command(&network[0], "peers");
+    for expected in [peer.address.as_str(), witness_relay::RELEASE, "push,padding"] {
+        assert!(peers.contains(expected), "{expected:?} is not in {peers}");
+    }
     assert!(run_command(&network[0], "status").1.contains(witness_relay::COMMIT));
     let metrics = network[0].client.get_metrics().await.unwrap();
     assert!(metrics.contains(&format!("build_info{{commit=\"{}\"", witness_relay::COMMIT)));
