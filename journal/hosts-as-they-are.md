@@ -36,7 +36,8 @@ another server that accepts. Whole handshakes race instead, 250 ms apart, and th
 ## Warnings or errors in `config check`
 
 A world-readable key, `0.0.0.0` as a peer and an absurd `uplink_mbit` are warnings, and `--strict` makes them fail. As errors
-they would stop running nodes at an upgrade: secret mounts are often mode 0644, and one operator's roster entry would stop all.
+they would stop running nodes at an upgrade: secret mounts are often mode 0644. In a roster the same mistakes mislead every
+other node, so there they are errors.
 
 ## SIGHUP
 

@@ -64,7 +64,9 @@ fn format_item(item: &Evidence) -> [String; 5] {
         Offense::InvalidSignature { commitment } | Offense::InvalidWitness { commitment } => {
             format!("height {}", commitment.commitment.height)
         }
-        Offense::Equivocation(equivocation) => format!("height {}", witness_protocol::CommitmentKey::from(equivocation).height),
+        Offense::Equivocation(equivocation) => {
+            format!("height {}", witness_protocol::CommitmentKey::from(equivocation).height)
+        }
         Offense::MalformedFrame { reason } => reason.clone(),
         Offense::UnrequestedBytes { byte_count } => format_bytes(*byte_count),
     };

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use witness_relay::Config;
 use witness_relay::config::{Address, LogFormat};
-use witness_relay::config_warnings::{list_config_warnings, list_roster_warnings};
+use witness_relay::config_warnings::list_config_warnings;
 use witness_relay::keys::read_token_file;
 use witness_relay::logging::initialize_logging;
 
@@ -129,9 +129,7 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     } else if network.peers.is_empty() && network.private_peers.is_empty() {
         rows.push(("warning", "no peer is known: set network.roster_file or network.peers".into()));
     }
-    let roster_warnings = files.roster.iter().flat_map(list_roster_warnings);
-    let warnings = list_config_warnings(config).into_iter().chain(roster_warnings);
-    rows.extend(warnings.map(|warning| ("warning", warning)));
+    rows.extend(list_config_warnings(config).into_iter().map(|warning| ("warning", warning)));
     let has_warnings = rows.iter().any(|(name, _)| *name == "warning");
     print_line(format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value])))?;
     if !has_warnings {

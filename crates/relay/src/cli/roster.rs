@@ -1,12 +1,10 @@
 //! `roster show` and `roster apply`.
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use witness_client::types::Roster;
 use witness_relay::config::read_roster_file;
-use witness_relay::config_warnings::list_roster_warnings;
 
 use super::connection::ConnectionArguments;
 use super::output::format_table;
@@ -38,9 +36,6 @@ pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
                 "roster version {} is ignored: the relay has version {current_version}",
                 roster.version
             );
-            for warning in list_roster_warnings(&roster) {
-                writeln!(io::stderr(), "warning: {warning}")?;
-            }
             connection.print_result(&roster, format_summary)
         }
     }

@@ -136,14 +136,10 @@ fn config_check_names_each_likely_mistake_and_fails_only_if_strict() {
     for (added_text, expected_message) in [
         (with_peer.replace("a:1", "0.0.0.0:7400"), "has the address 0.0.0.0:7400"),
         (with_peer.replace("a:1'", &format!("a:1', '{other}@A:1'")), "the same address A:1"),
-        (format!("{with_peer}uplink_mbit = 1000000000"), "this node is 1000000000"),
-        (format!("{with_peer}roster_file = 'roster.toml'"), "has the address [::]:7400"),
-        (format!("{with_peer}roster_file = 'roster.toml'"), "is 1000000: expected Mbit/s"),
+        (format!("{with_peer}uplink_mbit = 1000000000"), "uplink_mbit is 1000000000"),
         (format!("producer_key_files = ['open.key']\n{with_peer}"), "open.key is world-readable"),
     ] {
         let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
-        let roster = format_roster(&peer).replace("2001:db8::1", "::").replace("1000", "1000000");
-        fs::write(directory.path().join("roster.toml"), roster).unwrap();
         expect_success(&mut build_command(&directory, "key generate open.key"));
         let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o644);
         fs::set_permissions(directory.path().join("open.key"), permissions).unwrap();
