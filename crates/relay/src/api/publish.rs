@@ -128,9 +128,8 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
         }
         PublishError::Finalized { .. } => ApiError::conflict("finalized", error),
         PublishError::Equivocated => ApiError::conflict("equivocated", error),
-        PublishError::TooManyBlocks { .. } | PublishError::StoreFull { .. } => {
-            ApiError::conflict("too_many_blocks", error)
-        }
+        PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
+        PublishError::StoreFull { .. } => ApiError::storage_failed(error),
     })?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(

@@ -18,10 +18,9 @@ impl Config {
     pub fn reset_finality(&self, height: u64) -> Result<Vec<PathBuf>> {
         self.read_files()?;
         let path = self.data_directory.join(record_store::FILE_NAME);
-        let is_above = |value: &str| {
-            Ok(
-                matches!(serde_json::from_str(value)?, Record::Store(StoreRecord::Finalized(stored)) if stored > height),
-            )
+        let is_above = |value: &str| match serde_json::from_str(value)? {
+            Record::Store(StoreRecord::Finalized(stored_height)) => Ok(stored_height > height),
+            _ => Ok(false),
         };
         let new_value = serde_json::to_string(&Record::Store(StoreRecord::Finalized(height)))?;
         let mut changed_paths = Vec::from_iter(lower_finality(path, is_above, new_value)?);
