@@ -62,6 +62,7 @@ pub fn mark_faulty_nodes(plan: &Plan) -> Vec<bool> {
             | ProducerFault::FloodCommitments { .. } => true,
             ProducerFault::InvalidWitness
             | ProducerFault::FutureHeight { .. }
+            | ProducerFault::SkipPublish
             | ProducerFault::Failover { .. }
             | ProducerFault::CrashAfterPublish { .. } => false,
         });

@@ -34,6 +34,11 @@ pub struct Block {
 }
 
 impl Block {
+    /// Whether the producer makes the publish call.
+    pub fn is_published(&self) -> bool {
+        self.fault != Some(ProducerFault::SkipPublish)
+    }
+
     /// Whether the block joins the chain, so that validators get its header.
     pub fn has_header(&self) -> bool {
         !matches!(self.fault, Some(ProducerFault::FutureHeight { .. }))

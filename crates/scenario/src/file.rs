@@ -292,6 +292,7 @@ pub enum ProducerFaultKind {
     Failover,
     CrashAfterPublish,
     FutureHeight,
+    SkipPublish,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,7 @@ pub enum ProducerFault {
     Failover { after_ms: i64 },
     CrashAfterPublish { after_ms: i64 },
     FutureHeight { height: u64 },
+    SkipPublish,
 }
 
 impl ProducerFault {
@@ -38,6 +39,7 @@ impl ProducerFault {
             Self::Failover { .. } => "failover",
             Self::CrashAfterPublish { .. } => "crash_after_publish",
             Self::FutureHeight { .. } => "future_height",
+            Self::SkipPublish => "skip_publish",
         }
     }
 }
@@ -79,6 +81,7 @@ pub(crate) fn resolve_producer_faults(
             ProducerFaultKind::CrashAfterPublish => ProducerFault::CrashAfterPublish {
                 after_ms: parameters.take_value("after_ms", after_ms, check_duration)?,
             },
+            ProducerFaultKind::SkipPublish => ProducerFault::SkipPublish,
             ProducerFaultKind::FutureHeight => {
                 let distance = parameters.take_value("count", count, check_count)?;
                 let height = scenario.chain.block_count as u64 + u64::from(distance);

@@ -141,7 +141,7 @@ fn random_scenarios_cover_every_kind() {
     let kinds: std::collections::BTreeSet<_> =
         text.lines().filter(|line| line.starts_with("kind = ")).collect();
     // Topologies, faults, adversaries and producer faults.
-    assert_eq!(kinds.len(), 3 + 11 + 8 + 8, "{kinds:?}");
+    assert_eq!(kinds.len(), 3 + 11 + 8 + 9, "{kinds:?}");
 }
 
 fn list_scenario_files(directory: &Path) -> Vec<PathBuf> {

@@ -77,6 +77,7 @@ fn is_blame_justified(
         ProducerFault::WithholdWitness { .. }
         | ProducerFault::FloodCommitments { .. }
         | ProducerFault::FutureHeight { .. }
+        | ProducerFault::SkipPublish
         | ProducerFault::Failover { .. }
         | ProducerFault::CrashAfterPublish { .. } => false,
     })

@@ -19,7 +19,7 @@ pub(crate) fn check_completeness(run: &Run, violations: &mut Violations) {
         }
     }
     for (sequence, timeline) in run.blocks.iter().enumerate() {
-        if timeline.publish_us.is_none() {
+        if timeline.publish_us.is_none() && run.plan.blocks[sequence].is_published() {
             add_gap(format!("{} has no publish call", run.describe_block(sequence)));
         }
     }

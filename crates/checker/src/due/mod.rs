@@ -308,6 +308,7 @@ fn is_exempting_fault(fault: Option<ProducerFault>) -> bool {
         ProducerFault::Equivocate
         | ProducerFault::FloodCommitments { .. }
         | ProducerFault::FutureHeight { .. }
+        | ProducerFault::SkipPublish
         | ProducerFault::BogusCommitment => true,
         ProducerFault::WithholdWitness { served_fraction } => served_fraction < 1.0,
         ProducerFault::InvalidWitness

@@ -269,6 +269,7 @@ impl Generator {
             Failover,
             CrashAfterPublish,
             FutureHeight,
+            SkipPublish,
         ]);
         ProducerFaultSection {
             kind,

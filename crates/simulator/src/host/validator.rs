@@ -88,7 +88,7 @@ impl Host {
                 let event = ValidatorEvent::InputPlanned(Input::Header(block.sequence));
                 context.schedule_event(header_at, event);
             }
-            if block.producer == node {
+            if block.producer == node && block.is_published() {
                 let event = ValidatorEvent::PublishStarted(block.sequence);
                 context.schedule_event(setup.to_virtual_time(block.publish_ms), event);
             }

@@ -33,7 +33,10 @@ pub async fn publish_if_producer(
     block: &Block,
 ) -> Result<()> {
     let acknowledgment = Event::PublishFinished { block: block.sequence, error: None };
-    if block.producer != relay.index || run.has_previous_record(relay, |it| *it == acknowledgment) {
+    if block.producer != relay.index
+        || !block.is_published()
+        || run.has_previous_record(relay, |it| *it == acknowledgment)
+    {
         return Ok(());
     }
     let lead_ms = GENERATION_LEAD_MS + (block.witness_len / GENERATION_BYTES_PER_MS) as i64;
