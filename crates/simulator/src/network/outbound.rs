@@ -50,6 +50,9 @@ impl<M> Stack<M> {
             self.transmit(socket, false, context);
         } else if is_first {
             self.unflushed.push_back(socket);
+        } else if connection.update_send_blocked() == Some(true) {
+            // Behind a closed window, no acknowledgment causes another write.
+            self.notifications.push_back(Notification::SendBlocked(socket));
         }
     }
 
