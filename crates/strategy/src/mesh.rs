@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use witness_commitment::PublicKey;
 use witness_primitives::Timestamp;
-use witness_transfer::LinkPolicy;
+use witness_transfer::{LinkPolicy, PushGroup};
 
 use crate::{Shortfall, Strategy, View, plan_client_link};
 
@@ -25,7 +25,10 @@ impl Strategy for Mesh {
         let policy = LinkPolicy {
             is_neighbor: true,
             is_scatter_target: true,
-            is_push_target: true,
+            push_group: Some(PushGroup {
+                index: 0,
+                push_count: witness_transfer::tune!("MPUSH", 5) as usize,
+            }),
             // Only about half of the peers are ahead of this node.
             downlink_share: (witness_transfer::tune!("MSHARE", 2) / peer_count as f64).min(1.0),
             ..LinkPolicy::default()

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use witness_commitment::PublicKey;
 use witness_peers::{PeerRole, Roster};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
-use witness_transfer::{LinkPolicy, tune};
+use witness_transfer::{LinkPolicy, PushGroup, tune};
 
 use crate::regions::Regions;
 use crate::{Shortfall, Strategy, View, plan_client_link};
@@ -199,6 +199,10 @@ impl Strategy for Swarm {
         let mut inbound_counts = vec![0.0; self.regions.count_regions()];
         let sample_share =
             (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 30), 1.0);
+        // Pushes take this part of each sampled node's uplink, beside what its own region needs.
+        let push_count = (self.get_sample_len() as f64 * tune!("PUSHLOAD", 0.15)
+            / self.regions.count_regions() as f64)
+            .max(tune!("PUSHMIN", 2)) as usize;
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
@@ -215,7 +219,8 @@ impl Strategy for Swarm {
             let policy = LinkPolicy {
                 is_neighbor,
                 is_scatter_target: is_expected || self.sample.contains(&link.identity),
-                is_push_target: is_expected && (region != own_region || tune!("PUSHNEAR", 0) > 0.0),
+                push_group: (is_expected && (region != own_region || tune!("PUSHNEAR", 0) > 0.0))
+                    .then_some(PushGroup { index: region, push_count }),
                 is_fallback: !is_near,
                 downlink_share: match is_neighbor || link.remote_use.is_origin {
                     true if is_near => sample_share.max(1.0 / 12.0),

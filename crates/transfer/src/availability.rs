@@ -46,6 +46,10 @@ impl Exchange {
         self.completed_at.is_some()
     }
 
+    pub fn is_origin(&self) -> bool {
+        self.is_origin
+    }
+
     pub fn is_excluded(&self) -> bool {
         self.is_excluded
     }

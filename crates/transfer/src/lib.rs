@@ -33,6 +33,6 @@ mod transfer;
 mod transfers;
 mod uplink;
 
-pub use link::{LinkPolicy, ServiceClass};
+pub use link::{LinkPolicy, PushGroup, ServiceClass};
 pub use outbox::Output;
 pub use transfers::{TransferConfig, Transfers};

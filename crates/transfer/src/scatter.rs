@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 
+use witness_wire::Delivery;
+
 use crate::availability::{Availability, Exchange};
 use crate::link::{Link, Links};
 use crate::send_queue::SendQueue;
@@ -180,7 +182,11 @@ impl Scatter {
                 turns.push((
                     *turn_at as f64
                         + tune!("SDELAY", 5) * excess_us
-                        + tune!("STAIL", 2) * distance_us,
+                        + tune!("STAIL", 2) * distance_us
+                        + tune!("SSPACE", 0)
+                            * (tune!("SSPACEQ", 1) * timing.queue_us as f64
+                                - (now - *turn_at) as f64)
+                                .max(0.0),
                     peer,
                 ));
             }
@@ -217,7 +223,7 @@ impl Scatter {
         recipients: &mut Recipients,
         is_uplink_idle: bool,
         mut get_chunk: impl FnMut(u32) -> Option<V>,
-    ) -> Option<(PeerKey, u32, V)> {
+    ) -> Option<(PeerKey, u32, Delivery, V)> {
         let is_everywhere = |index: &mut u32| {
             context.list_targets().next().is_some()
                 && context.list_targets().all(|(_, _, it)| it.has_chunk(*index))
@@ -234,7 +240,7 @@ impl Scatter {
             return None;
         }
         let mut turns = self.list_turns(now, context, recipients);
-        let lost: Vec<u32> = match is_first_pass || is_uplink_idle {
+        let lost: Vec<u32> = match is_first_pass {
             true => Vec::new(),
             false => self
                 .assignments
@@ -278,7 +284,14 @@ impl Scatter {
             if let Some((index, chunk)) = selected {
                 self.record_send(now, peer, index, context);
                 recipients.get_record(peer).0 = now;
-                return Some((peer, index, chunk));
+                // A chunk that has spread is missing only around this peer.
+                let is_lost = is_first_pass || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
+                return Some((
+                    peer,
+                    index,
+                    if is_lost { Delivery::Scatter } else { Delivery::Push },
+                    chunk,
+                ));
             }
         }
         None

@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 
-use witness_primitives::{PeerKey, PeerMap};
+use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
 use crate::link::{Links, ServiceClass};
+use crate::timing::Timing;
 
 #[derive(Debug, Default)]
 struct Client {
@@ -14,6 +15,7 @@ struct Client {
     requests: VecDeque<u32>,
     /// Every chunk that the peer has requested or was sent. None is sent twice.
     promised: ChunkSet,
+    push_count: u32,
     /// The peer's latest request was not for a live witness.
     is_background: bool,
     /// The peer has started over, so it may be asking for the same chunks again and again.
@@ -98,13 +100,42 @@ impl SendQueue {
         cancelled
     }
 
-    /// Queues a chunk for every push target, the farthest first, up to one copy of the witness in all.
-    pub fn add_pushes(&mut self, index: u32, availability: &Availability, links: &Links) {
-        let is_target = |peer: &PeerKey| links[*peer].get_policy().is_push_target;
-        let lacking = availability
-            .list_exchanges()
-            .filter(|(_, it)| !it.has_chunk(index) && !it.is_excluded());
-        let mut targets: Vec<_> = lacking.map(|(peer, _)| peer).filter(is_target).collect();
+    /// Queues a chunk for some peers of each push group, the farthest first, up to one copy of the
+    /// witness in all. Peers take turns, and those whose offers have fallen behind are passed over.
+    pub fn add_pushes(
+        &mut self,
+        now: Timestamp,
+        index: u32,
+        availability: &Availability,
+        links: &Links,
+        timing: &Timing,
+    ) {
+        let mut candidates = Vec::new();
+        for (peer, exchange) in availability.list_exchanges() {
+            let link = &links[peer];
+            let can_take = !exchange.has_chunk(index)
+                && !exchange.is_excluded()
+                && !exchange.is_origin()
+                && link.has_push_credit();
+            if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
+                let silent_us = now - link.get_heard_time();
+                let is_behind = link.is_blocked()
+                    || !link.is_in_good_standing()
+                    || silent_us > (tune!("SILENT", 5) * timing.queue_us as f64) as u64;
+                candidates.push((
+                    group,
+                    is_behind,
+                    self.clients.get(peer).map_or(0, |it| it.push_count),
+                    peer,
+                ));
+            }
+        }
+        candidates.sort_unstable();
+        let groups = candidates.chunk_by(|first, second| first.0 == second.0);
+        let mut targets: Vec<_> = groups
+            .flat_map(|group| group.iter().take(group[0].0.push_count))
+            .map(|(.., peer)| *peer)
+            .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
         targets.truncate(
             ((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 1)) as u32)
@@ -112,6 +143,7 @@ impl SendQueue {
                 .saturating_sub(self.push_count) as usize,
         );
         self.push_count += targets.len() as u32;
+        targets.iter().for_each(|peer| self.get_client(*peer).push_count += 1);
         self.pushes.extend(targets.into_iter().map(|peer| (peer, index)));
     }
 

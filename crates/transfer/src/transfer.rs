@@ -305,7 +305,13 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) {
         if outbox.links[source].get_policy().service_class != ServiceClass::Preferred {
-            return self.queue.add_pushes(index, &self.availability, &outbox.links);
+            return self.queue.add_pushes(
+                now,
+                index,
+                &self.availability,
+                &outbox.links,
+                &outbox.timing,
+            );
         }
         self.start_scatter(now, index..index + 1, outbox);
     }

@@ -157,7 +157,7 @@ impl Uplink {
                 let context = ScatterContext { availability, queue, links, timing };
                 scatter
                     .select_chunk(now, &context, &mut self.recipients, is_uplink_idle, get_chunk)
-                    .map(|(peer, index, chunk)| {
+                    .map(|(peer, index, delivery, chunk)| {
                         queue.promise_chunk(peer, index);
                         if let Some(bytes_per_us) = self.scatter_bytes_per_us {
                             self.scatter_pacer.record_send(
@@ -167,7 +167,7 @@ impl Uplink {
                                 timing.queue_us,
                             );
                         }
-                        (peer, Delivery::Scatter, chunk)
+                        (peer, delivery, chunk)
                     })
             }
         };

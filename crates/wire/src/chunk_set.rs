@@ -14,6 +14,7 @@ pub struct ChunkSet {
 }
 
 impl ChunkSet {
+    #[inline]
     pub fn contains(&self, index: u32) -> bool {
         self.get_word(index as usize / 64) >> (index % 64) & 1 == 1
     }
@@ -23,11 +24,13 @@ impl ChunkSet {
     }
 
     /// Returns true if `index` was absent. The caller has checked it against the chunk count.
+    #[inline]
     pub fn insert(&mut self, index: u32) -> bool {
         self.insert_word(index as usize / 64, 1 << (index % 64)) != 0
     }
 
     /// Adds `bits` to the word at `word_index`, and returns those that were absent.
+    #[inline]
     pub fn insert_word(&mut self, word_index: usize, bits: u64) -> u64 {
         let added_bits = bits & !self.get_word(word_index);
         if added_bits != 0 {
@@ -48,6 +51,7 @@ impl ChunkSet {
         was_present
     }
 
+    #[inline]
     pub fn get_word(&self, word_index: usize) -> u64 {
         self.words.get(word_index).copied().unwrap_or(0)
     }
@@ -89,6 +93,7 @@ impl ChunkSummary {
         Self { full_word_count: chunk_count / 64, words }
     }
 
+    #[inline]
     pub fn get_word(&self, word_index: usize) -> u64 {
         match word_index.checked_sub(self.full_word_count as usize) {
             None => u64::MAX,
@@ -112,6 +117,7 @@ impl ChunkSummary {
 }
 
 /// Iterates over the chunk indexes in word `word_index` of a set.
+#[inline]
 pub fn iterate_word(word_index: usize, mut bits: u64) -> impl Iterator<Item = u32> {
     std::iter::from_fn(move || {
         let offset = (bits != 0).then(|| bits.trailing_zeros())?;

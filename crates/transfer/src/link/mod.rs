@@ -13,7 +13,7 @@ use witness_primitives::{KIB, MIB, PeerKey, PeerMap, SECOND_US, Timestamp, Token
 
 pub(crate) use self::pacer::Pacer;
 pub(crate) use self::peer::Link;
-pub use self::peer::{LinkPolicy, ServiceClass};
+pub use self::peer::{LinkPolicy, PushGroup, ServiceClass};
 use self::rate::RateEstimate;
 use crate::timing::{Timing, convert_rate};
 

@@ -21,6 +21,14 @@ pub enum ServiceClass {
     Spare,
 }
 
+/// Peers that pass chunks on to each other, so that a push to some of them reaches all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PushGroup {
+    pub index: usize,
+    /// How many of them get each chunk.
+    pub push_count: usize,
+}
+
 /// How a strategy uses one connection. It is all that the transfer rules know of the topology.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LinkPolicy {
@@ -28,8 +36,8 @@ pub struct LinkPolicy {
     pub is_neighbor: bool,
     /// The peer gets a share of the witnesses that this node scatters.
     pub is_scatter_target: bool,
-    /// The peer gets every chunk that is scattered to this node.
-    pub is_push_target: bool,
+    /// The group in which the peer takes turns to get the chunks that are scattered to this node.
+    pub push_group: Option<PushGroup>,
     /// The peer's offers count only after a wait, in which nearer peers may supply the same chunks.
     pub is_fallback: bool,
     pub service_class: ServiceClass,
