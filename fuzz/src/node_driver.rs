@@ -35,6 +35,7 @@ impl NodeDriver {
             producers: vec![FIXTURE.producers[1]],
             roster: has_roster.then(|| FIXTURE.roster.clone()),
             peers: vec![PeerAddress { identity: PublicKey([16; 32]), address: "peer:1".into() }],
+            trusted_peers: Vec::new(),
             private_peers: [3, 4, 17].map(|peer| PublicKey([peer; 32])).to_vec(),
             uplink_mbit: None,
             memory_cache_bytes: MEMORY_CACHE_BYTES,

@@ -48,6 +48,17 @@ impl Client {
         self.send_json(Method::PUT, "/v1/schedule", schedule).await
     }
 
+    /// Like [`Client::put_schedule`], and returns the merged schedule with its `not_applied`.
+    pub async fn apply_schedule(&self, schedule: &ScheduleUpdate) -> Result<ScheduleBody> {
+        read_json(self.send_body(Method::PUT, "/v1/schedule", schedule).await?).await
+    }
+
+    /// Ends catch-up without waiting for more peers. After a lost or restored disk, the relay may
+    /// then accept or sign another witness for a block than it did before.
+    pub async fn force_readiness(&self) -> Result<()> {
+        self.send_json(Method::POST, "/v1/ready", &()).await
+    }
+
     pub async fn get_schedule(&self) -> Result<ScheduleBody> {
         self.get_json("/v1/schedule").await
     }
@@ -132,8 +143,12 @@ impl Client {
         block_hash: Hash,
         witness_root: Hash,
     ) -> Result<()> {
-        let path = format!("/v1/commitments/{height}/{block_hash}");
-        self.send_json(Method::PUT, &path, &PinBody { witness_root }).await
+        self.put_pin(height, block_hash, PinBody { witness_root, witness_len: None }).await
+    }
+
+    /// Like [`Client::pin_commitment`], also where both sides have the same root.
+    pub async fn put_pin(&self, height: u64, block_hash: Hash, pin: PinBody) -> Result<()> {
+        self.send_json(Method::PUT, &format!("/v1/commitments/{height}/{block_hash}"), &pin).await
     }
 
     pub async fn post_verdict(&self, height: u64, block_hash: Hash, result: Verdict) -> Result<()> {
@@ -219,11 +234,19 @@ impl Client {
     }
 
     async fn send_json(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
+        // A connection returns to the pool only after its body is read.
+        read_body(self.send_body(method, path, body).await?).await.map(drop)
+    }
+
+    async fn send_body(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<Response<Incoming>> {
         let request = self.connection.build_request(method, path);
         let request = request.header(CONTENT_TYPE, "application/json");
         let body = create_body(serde_json::to_vec(body).expect("API types serialize to JSON"));
-        let response = self.connection.send_request(request, body, RESPONSE_TIMEOUT).await?;
-        // A connection returns to the pool only after its body is read.
-        read_body(response).await.map(drop)
+        self.connection.send_request(request, body, RESPONSE_TIMEOUT).await
     }
 }

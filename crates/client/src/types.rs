@@ -48,6 +48,10 @@ pub struct ScheduleBody {
     /// The highest version among `turns`, or 0 if there is none.
     pub version: u64,
     pub turns: Vec<VersionedTurn>,
+    /// After a `PUT`: the turns that stay in force against it, because they have a higher version
+    /// and another producer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub not_applied: Vec<VersionedTurn>,
 }
 
 /// One item of `GET /v1/timeline/{height}`. Every time is in microseconds since the Unix epoch.
@@ -79,11 +83,7 @@ pub struct FinalizedBody {
 }
 
 /// The body of `PUT /v1/commitments/{block}`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PinBody {
-    pub witness_root: Hash,
-}
+pub type PinBody = witness_protocol::Pin;
 
 /// The body of `POST /v1/witnesses/{block}/verdict`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ pub struct Status {
     /// What the relay lacks while it is not ready.
     pub waiting_for: Option<WaitingFor>,
     pub finalized_height: Option<u64>,
-    /// The highest header that the validator has posted since the start.
+    /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
     /// The chain's height, from headers or, where none are posted, from completed witnesses.
     pub tip_height: Option<u64>,

@@ -154,15 +154,6 @@ pub enum Relevance {
     Old,
 }
 
-/// A header that the validator has authenticated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Header {
-    pub height: u64,
-    pub block_hash: Hash,
-    pub producer: PublicKey,
-}
-
 /// The result of the validator's execution of a block with its witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

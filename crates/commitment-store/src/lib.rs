@@ -33,6 +33,6 @@ mod table;
 pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
 pub use interface::*;
 pub use record::{CommitmentKey, Restored, StoreRecord};
-pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn, VersionedTurn};
+pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn};
 pub use store::CommitmentStore;
-pub use witness_wire::{BlockId, Equivocation};
+pub use witness_wire::{BlockId, Equivocation, Header, VersionedTurn};

@@ -1,8 +1,11 @@
 //! Which producer may sign at each height.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 
+use crate::VersionedTurn;
 use crate::heights::Heights;
 use crate::limits::SCHEDULE_TURNS_MAX;
 
@@ -22,13 +25,19 @@ pub struct ScheduleUpdate {
     pub turns: Vec<Turn>,
 }
 
-/// A range of heights with the highest version that covers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionedTurn {
-    pub first_height: u64,
-    pub last_height: u64,
-    pub producer: PublicKey,
-    pub version: u64,
+impl ScheduleUpdate {
+    /// Returns one update for each version among `turns`.
+    pub fn group_turns(turns: impl IntoIterator<Item = VersionedTurn>) -> Vec<Self> {
+        let mut by_version = BTreeMap::<_, Vec<_>>::new();
+        for VersionedTurn { first_height, last_height, producer, version } in turns {
+            by_version.entry(version).or_default().push(Turn {
+                first_height,
+                last_height,
+                producer,
+            });
+        }
+        by_version.into_iter().map(|(version, turns)| Self { version, turns }).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -36,6 +36,8 @@ pub struct NodeConfig {
     pub roster: Option<Arc<Roster>>,
     pub peers: Vec<PeerAddress>,
     pub private_peers: Vec<PublicKey>,
+    /// The private peers whose schedule, headers and finality this node takes as its validator's.
+    pub trusted_peers: Vec<PublicKey>,
     /// The node sends no faster. `None` takes the roster's value, or else measures the link.
     pub uplink_mbit: Option<u32>,
     pub memory_cache_bytes: u64,
@@ -169,6 +171,8 @@ pub enum Action<S: ChunkScheme> {
     /// Every chunk is verified and in memory, with or without a header.
     BodyCompleted(Commitment),
     EvidenceRecorded(Evidence),
+    /// No peer has reacted to this node's own witness at this height for several seconds.
+    PublishUnreached(u64),
 }
 
 /// The result of [`Node::read_chunks`].

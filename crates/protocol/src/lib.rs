@@ -13,8 +13,10 @@
 
 #![forbid(unsafe_code)]
 
+mod chain_feed;
 mod interface;
 mod node;
+mod publish_watch;
 mod record;
 mod report;
 mod timelines;

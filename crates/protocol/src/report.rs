@@ -25,6 +25,8 @@ pub struct Counters {
     pub bans: u64,
     pub bodies_completed: u64,
     pub bodies_evicted: u64,
+    /// Own witnesses that reached no peer.
+    pub publishes_unreached: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +34,7 @@ pub struct NodeStatus {
     /// `None` once the node is ready.
     pub waiting_for: Option<WaitingFor>,
     pub finalized_height: Option<u64>,
-    /// The highest header that the validator has supplied since the start.
+    /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
     /// For display only: the latest header's height or, without headers, the latest live witness's.
     pub tip_height: Option<u64>,

@@ -48,6 +48,7 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         producers: Vec::new(),
         roster: Some(Arc::new(Roster { version: 1, nodes: nodes.collect(), ..Roster::default() })),
         peers: Vec::new(),
+        trusted_peers: Vec::new(),
         private_peers: Vec::new(),
         uplink_mbit: None,
         memory_cache_bytes: 256 << 20,

@@ -59,6 +59,8 @@ pub struct NetworkConfig {
     pub peers: Vec<PeerAddress>,
     /// Admitted and served first; never dialed or disclosed.
     pub private_peers: Vec<PublicKey>,
+    /// The private peers from which this sentry takes the schedule, headers and finality.
+    pub trusted_peers: Vec<PublicKey>,
     /// The rate to which uploads are paced. `None`: the roster's value, or the default.
     pub uplink_mbit: Option<u32>,
     /// The TCP congestion control algorithm of peer connections. `None`: the relay's choice.
@@ -235,6 +237,13 @@ impl Config {
             network.private_peers.is_empty() || network.listen_address.is_some(),
             "network.private_peers needs network.listen_address: private peers are never dialed"
         );
+        if let Some(identity) =
+            network.trusted_peers.iter().find(|it| !network.private_peers.contains(it))
+        {
+            bail!(
+                "identity {identity} is in network.trusted_peers, but not in network.private_peers"
+            );
+        }
         let listeners = [
             network.listen_address.as_ref(),
             Some(&self.api.listen_address),

@@ -178,7 +178,7 @@ impl Snapshot {
             ("warnings", "Warnings in the status.", Some(self.warning_count as u64)),
             ("connected_peers", "Connected peers.", Some(status.connected_peer_count as u64)),
             ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),
-            ("header_height", "Highest header that the validator has posted.", status.header_height),
+            ("header_height", "Height of the latest new header.", status.header_height),
             ("tip_height", "Height of the chain, from headers or, without them, from completed witnesses.", status.tip_height),
             ("finalized_height", "Finalized height.", status.finalized_height),
             ("schedule_last_height", "Last height that the schedule covers.", status.schedule_last_height),
@@ -206,6 +206,7 @@ impl Snapshot {
             ("requests_expired_total", "Chunk requests that a peer did not answer in time.", counters.requests_expired),
             ("peer_penalties_total", "Offenses charged to peers.", counters.penalties),
             ("peer_bans_total", "Peers disconnected as a penalty.", counters.bans),
+            ("publishes_unreached_total", "Published witnesses that reached no peer.", counters.publishes_unreached),
             ("witnesses_completed_total", "Witnesses held in full.", counters.bodies_completed),
             ("witnesses_evicted_total", "Witnesses evicted from memory.", counters.bodies_evicted),
         ]

@@ -295,6 +295,7 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
             .map(|peer| PeerAddress { identity: peer.identity, address: peer.address.to_string() })
             .collect(),
         private_peers: network.private_peers.clone(),
+        trusted_peers: network.trusted_peers.clone(),
         uplink_mbit: network.uplink_mbit,
         memory_cache_bytes: u64::from(config.storage.memory_cache_mib) << 20,
         max_witness_bytes: network

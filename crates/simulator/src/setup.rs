@@ -142,6 +142,7 @@ impl Setup {
             uplink_mbit: roster.is_none().then_some(node.roster_uplink_mbit),
             roster,
             peers: node.peers.iter().map(build_peer).collect(),
+            trusted_peers: Vec::new(),
             private_peers: (node.private_peers.iter().map(|&peer| self.keys.identities[peer]))
                 .chain([self.probe_identity])
                 .collect(),

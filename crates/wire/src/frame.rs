@@ -57,6 +57,8 @@ define_frames! {
     64 => LinkUse,
     65 => PaddingRequest,
     72 => Roster,
+    80 => ChainRequest,
+    81 => ChainUpdate,
 }
 
 /// Returns the length of the encoded frame, prefix included.

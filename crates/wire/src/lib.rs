@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod chain;
 mod chunk_set;
 mod field;
 mod frame;
@@ -16,6 +17,7 @@ mod sync;
 
 use witness_commitment::CHUNK_LEN;
 
+pub use chain::*;
 pub use chunk_set::{ChunkSet, ChunkSummary, iterate_word};
 pub use field::DecodeError;
 pub use frame::{decode_frame_len, decode_message, encode_message, get_frame_len};

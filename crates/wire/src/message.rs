@@ -33,6 +33,9 @@ pub enum Message<R> {
     },
     /// Of [`Extensions::ROSTER`].
     Roster(Box<crate::RosterMessage>),
+    /// Of [`Extensions::CHAIN`].
+    ChainRequest(crate::ChainRequest),
+    ChainUpdate(Box<crate::ChainUpdate>),
     /// A frame of a later release. `len` counts the bytes after `frame_type`.
     Unknown {
         frame_type: u8,
@@ -59,8 +62,14 @@ impl Extensions {
     pub const PADDING: Self = Self(1 << 1);
     /// Signed rosters and signed addresses.
     pub const ROSTER: Self = Self(1 << 2);
-    const NAMES: &[(Self, &str)] =
-        &[(Self::PUSH, "push"), (Self::PADDING, "padding"), (Self::ROSTER, "roster")];
+    /// The schedule, headers and finality, from a private peer to its sentry.
+    pub const CHAIN: Self = Self(1 << 3);
+    const NAMES: &[(Self, &str)] = &[
+        (Self::PUSH, "push"),
+        (Self::PADDING, "padding"),
+        (Self::ROSTER, "roster"),
+        (Self::CHAIN, "chain"),
+    ];
     /// Every extension of this release.
     pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);
 

@@ -56,11 +56,13 @@ impl CommitmentStore {
         self.reconcile_heights(now, heights);
     }
 
-    /// A repeat has no effect.
-    pub fn add_header(&mut self, now: Timestamp, header: Header) {
-        if self.chain.add_header(now, header.into()) {
+    /// Returns false for a repeat, which has no effect.
+    pub fn add_header(&mut self, now: Timestamp, header: Header) -> bool {
+        let is_new = self.chain.add_header(now, header.into());
+        if is_new {
             self.query_block(now, header.into());
         }
+        is_new
     }
 
     /// Asks peers for the commitment that a header names, if it is missing.

@@ -1,6 +1,7 @@
 //! One relay node: it passes each event to the component that owns the rule, and each component's
 //! outputs to the others and to the driver. It has no rule of its own.
 
+mod chain;
 mod outputs;
 mod validator;
 
@@ -14,8 +15,12 @@ use witness_commitment_store::{CommitmentStore, StoreConfig, WitnessLimits};
 use witness_peers::{Peers, PeersConfig};
 use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
 use witness_transfer::{TransferConfig, Transfers};
-use witness_wire::{Announce, Extensions, Hello, RECORD_OVERHEAD_LEN, get_frame_len};
+use witness_wire::{
+    Announce, Extensions, Hello, Offer, RECORD_OVERHEAD_LEN, Request, get_frame_len,
+};
 
+use crate::chain_feed::ChainFeed;
+use crate::publish_watch::PublishWatch;
 use crate::timelines::Timelines;
 use crate::topology::Topology;
 use crate::*;
@@ -34,6 +39,10 @@ pub struct Node<S: ChunkScheme> {
     peers: Peers,
     transfers: Transfers<S>,
     topology: Topology,
+    chain_feed: ChainFeed,
+    /// Why the latest schedule of a trusted peer was refused.
+    trusted_schedule_error: Option<(PublicKey, ScheduleError)>,
+    publish_watch: PublishWatch,
     timelines: Timelines,
     counters: Counters,
     actions: VecDeque<Action<S>>,
@@ -80,6 +89,9 @@ impl<S: ChunkScheme> Node<S> {
                 random,
             ),
             topology: Topology::new(),
+            chain_feed: ChainFeed::default(),
+            trusted_schedule_error: None,
+            publish_watch: PublishWatch::default(),
             timelines: Timelines::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -142,12 +154,18 @@ impl<S: ChunkScheme> Node<S> {
     fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
         let len = get_frame_len::<S>(&message);
         self.peers.record_frame(now, peer);
+        if let Message::Offer(Offer { progress, .. }) | Message::Request(Request { progress, .. }) =
+            &message
+        {
+            self.publish_watch.record_reference(progress.id);
+        }
         let outcome = match message {
             Message::Hello(hello) => {
                 self.transfers.set_extensions(
                     peer,
                     self.topology.receive_hello(peer, &hello, self.config.extensions),
                 );
+                self.request_chain_update(peer);
                 Ok(FrameClass::Control)
             }
             Message::LinkUse(link_use) if self.config.extensions.contains(Extensions::PUSH) => {
@@ -155,6 +173,8 @@ impl<S: ChunkScheme> Node<S> {
                 Ok(FrameClass::Control)
             }
             Message::Announce(announce) => self.receive_announce(now, peer, &announce),
+            Message::ChainRequest(request) => Ok(self.receive_chain_request(peer, request)),
+            Message::ChainUpdate(update) => Ok(self.receive_chain_update(now, peer, &update)),
             Message::Equivocation(proof) => self.store.handle_equivocation(now, peer, &proof),
             Message::SyncRequest(request) => self.store.handle_sync_request(now, peer, &request),
             Message::SyncReply(reply) => self.store.handle_sync_reply(now, peer, &reply),
@@ -251,6 +271,10 @@ impl<S: ChunkScheme> Node<S> {
             self.peers.set_congested(self.transfers.is_downlink_congested());
             self.peers.handle_timeout(now);
             self.store.handle_timeout(now);
+            while let Some(id) = self.publish_watch.pop_unreached(now) {
+                self.counters.publishes_unreached += 1;
+                self.actions.push_back(Action::PublishUnreached(id.height));
+            }
             self.route_outputs(now);
             for peer in self.peers.iter_peers().collect::<Vec<_>>() {
                 self.update_standing(now, peer);
@@ -320,7 +344,11 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             }
             Event::CommitmentPersisted(id) => self.store.handle_persisted(id),
             Event::Publish { announcement, chunks } => {
+                let is_new = self.store.find_choice((&announcement.commitment).into()).is_none();
                 if let Some(id) = self.store.add_own_announcement(now, announcement) {
+                    if is_new {
+                        self.publish_watch.add_publish(now, id);
+                    }
                     (self.publishing_until, self.witness_height) =
                         (now + PUBLISHING_US, Some(id.height));
                     self.transfers.publish_body(now, announcement, chunks, &self.store);

@@ -41,6 +41,7 @@ impl<S: ChunkScheme> Node<S> {
                 PeersOutput::RosterChanged => self.apply_rosters(now),
                 PeersOutput::Removed(peer) => {
                     self.store.remove_peer(peer);
+                    self.chain_feed.remove_peer(peer);
                     self.transfers.remove_peer(now, peer);
                     self.topology.remove_peer(peer);
                 }
@@ -58,6 +59,11 @@ impl<S: ChunkScheme> Node<S> {
         while let Some(output) = self.store.poll_output() {
             match output {
                 StoreOutput::Send(peer, message) => self.send_message(peer, message.into()),
+                StoreOutput::Persist(record @ StoreRecord::Schedule(_)) => {
+                    self.chain_feed.queue_schedule();
+                    self.send_chain_updates();
+                    self.actions.push_back(Action::Persist(Record::Store(record)));
+                }
                 StoreOutput::Persist(record) => {
                     self.actions.push_back(Action::Persist(Record::Store(record)))
                 }

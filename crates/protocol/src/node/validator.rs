@@ -33,7 +33,11 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub fn add_header(&mut self, now: Timestamp, header: Header) {
-        self.store.add_header(now, header);
+        if !self.store.add_header(now, header) {
+            return;
+        }
+        self.chain_feed.queue_header(header);
+        self.send_chain_updates();
         self.peers.set_height(now, header.height);
         self.timelines.record_header(now, header);
         self.transfers.fetch_if_missed(
@@ -48,8 +52,26 @@ impl<S: ChunkScheme> Node<S> {
     /// A lower height is ignored.
     pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
         self.store.set_finalized_height(now, height);
+        self.send_chain_updates();
         self.peers.set_height(now, height);
         self.route_outputs(now);
+    }
+
+    /// Ends catch-up on the operator's command. It needs a schedule.
+    pub fn force_readiness(&mut self, now: Timestamp) -> Result<(), WaitingFor> {
+        self.store.force_readiness()?;
+        self.route_outputs(now);
+        Ok(())
+    }
+
+    /// Returns what keeps the node from delivering at `height`. Catch-up covers the highest first.
+    pub fn get_waiting_for(&self, height: u64) -> Option<WaitingFor> {
+        self.store.get_waiting_for().filter(|_| !self.store.is_caught_up(height))
+    }
+
+    /// Returns the height of the latest own witness that reached no peer, until a later one does.
+    pub fn get_unreached_height(&self) -> Option<u64> {
+        self.publish_watch.get_unreached_height()
     }
 
     /// Chooses one side of an equivocation, where this node has accepted neither.

@@ -18,7 +18,11 @@ const HEADERS_PER_UPDATE: usize = 256;
 
 pub(super) async fn get_schedule(State(api): ApiState) -> Json<ScheduleBody> {
     let turns = api.relay.engine.query_node(|node| node.get_schedule().get_turns().to_vec());
-    Json(ScheduleBody { version: turns.iter().map(|turn| turn.version).max().unwrap_or(0), turns })
+    Json(ScheduleBody {
+        version: turns.iter().map(|turn| turn.version).max().unwrap_or(0),
+        turns,
+        not_applied: Vec::new(),
+    })
 }
 
 pub(super) async fn put_schedule(
@@ -26,13 +30,13 @@ pub(super) async fn put_schedule(
     JsonBody(update): JsonBody<ScheduleUpdate>,
 ) -> Result<Json<ScheduleBody>, ApiError> {
     let result = api.relay.engine.update_node(|node, now| node.update_schedule(now, &update));
-    result.map_err(|error| match error {
+    let not_applied = result.map_err(|error| match error {
         ScheduleError::Conflict { .. } => ApiError::conflict("schedule_conflict", error),
         _ => ApiError::invalid_request(error),
     })?;
     api.relay.waiters.wake_all();
     api.sync_records().await?;
-    Ok(get_schedule(State(api)).await)
+    Ok(Json(ScheduleBody { not_applied, ..get_schedule(State(api)).await.0 }))
 }
 
 pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>, ApiError> {
@@ -84,4 +88,14 @@ pub(super) async fn put_finalized(
     api.relay.waiters.wake_all();
     api.sync_records().await?;
     Ok(Json(FinalizedBody { height }))
+}
+
+pub(super) async fn force_readiness(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+    api.relay
+        .engine
+        .update_node(|node, now| node.force_readiness(now))
+        .map_err(ApiError::not_ready)?;
+    tracing::warn!("catch-up was ended by POST /v1/ready");
+    api.sync_records().await?;
+    Ok(Json(json!({ "ready": true })))
 }

@@ -44,7 +44,10 @@ impl ApiError {
     pub(super) fn not_ready(waiting_for: WaitingFor) -> Self {
         let message = match waiting_for {
             WaitingFor::Schedule => "the relay is not ready: it needs PUT /v1/schedule",
-            WaitingFor::Peers => "the relay is not ready: it has not caught up with its peers",
+            WaitingFor::Peers => {
+                "the relay is not ready: it needs a reply from a ready peer, or from a majority of its \
+                 peers; if they cannot be started, see `witness-relay force-ready`"
+            }
         };
         let mut error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message);
         error.body.waiting_for = Some(waiting_for);

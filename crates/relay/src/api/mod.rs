@@ -141,6 +141,7 @@ fn build_api_routes() -> Router<Arc<Api>> {
         .route("/v1/roster", get(chain::get_roster).put(chain::put_roster))
         .route("/v1/headers", post(chain::post_headers))
         .route("/v1/finalized", put(chain::put_finalized))
+        .route("/v1/ready", post(chain::force_readiness))
         .route(
             "/v1/witnesses/{height}/{block_hash}",
             get(read::get_witness).put(publish::put_witness),

@@ -10,11 +10,13 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use witness_client::types::{Status, TimelineBody};
+use witness_protocol::limits::COMMITMENTS_MAX;
 use witness_protocol::{Evidence, NodeStatus, PeerInfo};
 
 use super::extract::{Path, Query};
 use super::{Api, ApiError, ApiState, run_blocking};
 use crate::driver::Command;
+use crate::engine_handle::RelayNode;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
 
 const EVIDENCE_PER_PAGE_MAX: usize = 1000;
@@ -95,6 +97,7 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     );
     warnings.extend(api.relay.body_queue.get_space_warning());
     warnings.extend(api.relay.signers.get_warning());
+    warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));
     if status.connected_peer_count == 0 {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
@@ -104,6 +107,27 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
         warnings.push(format!(
             "the schedule ends at height {last_height}, and the chain has reached height \
              {tip_height}: send the next turns with PUT /v1/schedule"
+        ));
+    }
+    warnings
+}
+
+fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
+    let mut warnings = Vec::new();
+    warnings.extend(node.get_unreached_height().map(|height| format!(
+        "the witness that was published at height {height} has reached no peer: check that the \
+         peers are connected and have the schedule; a sentry can take it through network.trusted_peers"
+    )));
+    warnings.extend(node.get_trusted_schedule_error().map(|(identity, error)| {
+        format!("the schedule of the trusted peer {identity} is refused: {error}")
+    }));
+    let unfinalized_count =
+        status.header_height.unwrap_or(0).saturating_sub(status.finalized_height.unwrap_or(0));
+    if unfinalized_count.min(status.commitment_count as u64) >= COMMITMENTS_MAX as u64 / 4 {
+        warnings.push(format!(
+            "{} commitments are on record, and at {COMMITMENTS_MAX} that are not final, new blocks \
+             are refused: send PUT /v1/finalized",
+            status.commitment_count
         ));
     }
     warnings

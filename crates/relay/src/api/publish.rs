@@ -14,6 +14,7 @@ use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
 use super::extract::{Path, Query, WaitQuery};
 use super::upload::{Upload, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
+use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
 use crate::storage::SignError;
 
@@ -46,7 +47,12 @@ async fn receive_upload(
     if let Some(witness_len) = body.size_hint().exact() {
         check_witness_len(witness_len, len_max)?;
     }
-    api.wait_until_ready(block, query.compute_deadline()).await?;
+    // A ready node catches up again on a height at which it had to drop a commitment.
+    let get_waiting_for = |node: &RelayNode| {
+        let is_waiting = matches!(node.check_publish(block), Err(PublishError::NotReady));
+        is_waiting.then(|| node.get_waiting_for(block.height).unwrap_or(WaitingFor::Peers))
+    };
+    api.wait_for_catch_up(block, query.compute_deadline(), get_waiting_for).await?;
     find_signer(api, block)?;
     receive_witness(body, len_max, &api.upload_budget).await
 }
@@ -128,8 +134,10 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
         }
         PublishError::Finalized { .. } => ApiError::conflict("finalized", error),
         PublishError::Equivocated => ApiError::conflict("equivocated", error),
+        PublishError::StoreFull { .. } => {
+            ApiError::storage_failed(format!("{error}: send PUT /v1/finalized"))
+        }
         PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
-        PublishError::StoreFull { .. } => ApiError::storage_failed(error),
     })?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(

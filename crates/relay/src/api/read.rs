@@ -134,13 +134,7 @@ pub(super) async fn pin_commitment(
     JsonBody(pin): JsonBody<PinBody>,
 ) -> Result<Json<PinBody>, ApiError> {
     api.wait_until_ready(block, query.compute_deadline()).await?;
-    let result = api.relay.engine.update_node(|node, now| {
-        node.pin_commitment(
-            now,
-            block,
-            witness_protocol::Pin { witness_root: pin.witness_root, witness_len: None },
-        )
-    });
+    let result = api.relay.engine.update_node(|node, now| node.pin_commitment(now, block, pin));
     result.map_err(|error| match error {
         PinError::OtherAccepted { .. } => ApiError::conflict("commitment_conflict", error),
         PinError::AmbiguousLength { .. } => ApiError::invalid_request(error),

@@ -6,13 +6,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
-use witness_protocol::{BlockId, WitnessState};
+use witness_protocol::{BlockId, WaitingFor, WitnessState};
 
 use super::{Api, ApiError};
 use crate::engine_handle::RelayNode;
 
 /// A wait looks at the core at least this often, and a read then renews its demand.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// No action reports that catch-up has covered one more height.
+const CATCH_UP_RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Interest {
@@ -60,19 +62,29 @@ impl Drop for Subscription<'_> {
 }
 
 impl Api {
-    /// Waits until the node has caught up. The error is the 503.
+    /// Waits until the node has caught up on the height of `block`. The error is the 503.
     pub(super) async fn wait_until_ready(
         &self,
         block: BlockId,
         deadline: Instant,
     ) -> Result<(), ApiError> {
+        self.wait_for_catch_up(block, deadline, |node| node.get_waiting_for(block.height)).await
+    }
+
+    /// Waits until `get_waiting_for` returns `None`. The error is the 503.
+    pub(super) async fn wait_for_catch_up(
+        &self,
+        block: BlockId,
+        deadline: Instant,
+        get_waiting_for: impl Fn(&RelayNode) -> Option<WaitingFor>,
+    ) -> Result<(), ApiError> {
         let mut subscription = self.relay.waiters.subscribe((block, Interest::State));
-        while let Some(waiting_for) =
-            self.relay.engine.query_node(|node| node.get_status().waiting_for)
-        {
-            if timeout_at(deadline, subscription.receiver.changed()).await.is_err() {
+        while let Some(waiting_for) = self.relay.engine.query_node(&get_waiting_for) {
+            if Instant::now() >= deadline {
                 return Err(ApiError::not_ready(waiting_for));
             }
+            let recheck_at = deadline.min(Instant::now() + CATCH_UP_RECHECK_INTERVAL);
+            let _ = timeout_at(recheck_at, subscription.receiver.changed()).await;
         }
         Ok(())
     }

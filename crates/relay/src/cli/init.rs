@@ -45,6 +45,9 @@ pub struct InitArguments {
     /// On a sentry, a node behind it. Repeat it for each node
     #[arg(long = "private-peer", value_name = "IDENTITY")]
     private_peers: Vec<PublicKey>,
+    /// Take the schedule, headers and finality from the private peers
+    #[arg(long, requires = "private_peers")]
+    trust_private_peers: bool,
 }
 
 pub fn create_node_directory(arguments: InitArguments) -> Result<()> {
@@ -84,6 +87,9 @@ fn fill_template(arguments: &InitArguments) -> Result<String> {
     }
     if !arguments.private_peers.is_empty() {
         set_key(&mut text, "[network]", "private_peers", &arguments.private_peers)?;
+    }
+    if arguments.trust_private_peers {
+        set_key(&mut text, "[network]", "trusted_peers", &arguments.private_peers)?;
     }
     Ok(text)
 }

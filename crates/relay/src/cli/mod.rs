@@ -57,6 +57,9 @@ enum Command {
     Get(transfer::GetArguments),
     /// Show the relay's state and its warnings
     Status(ConnectionArguments),
+    /// End catch-up without waiting for more peers. After a lost or restored disk, the relay may
+    /// then accept or sign another witness for a block than it did before
+    ForceReady(ConnectionArguments),
     /// List the relay's peers
     Peers(ConnectionArguments),
     /// Show when each step of a block happened at this relay
@@ -115,6 +118,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Publish(arguments) => block_on(transfer::publish_witness(arguments)),
         Command::Get(arguments) => block_on(transfer::get_witness(arguments)),
         Command::Status(arguments) => block_on(status::show_status(arguments)),
+        Command::ForceReady(arguments) => block_on(status::force_readiness(arguments)),
         Command::Peers(arguments) => block_on(status::show_peers(arguments)),
         Command::Timeline(arguments) => block_on(timeline::show_timelines(arguments)),
         Command::Evidence(command) => block_on(evidence::run_evidence_command(command)),

@@ -1,10 +1,9 @@
 //! `schedule show` and `schedule apply`.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use witness_client::types::{ScheduleBody, ScheduleUpdate, Turn, VersionedTurn};
+use anyhow::{Context, Result, ensure};
+use witness_client::types::{ScheduleBody, ScheduleUpdate, VersionedTurn};
 use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
@@ -24,17 +23,30 @@ pub enum ScheduleCommand {
 }
 
 pub async fn run_schedule_command(command: ScheduleCommand) -> Result<()> {
+    let mut not_applied = Vec::new();
     let connection = match command {
         ScheduleCommand::Show(connection) => connection,
         ScheduleCommand::Apply { file, connection } => {
             let client = connection.create_client()?;
             for update in read_schedule_file(&file)? {
-                client.put_schedule(&update).await?;
+                not_applied.extend(client.apply_schedule(&update).await?.not_applied);
             }
             connection
         }
     };
-    connection.print_result(&connection.create_client()?.get_schedule().await?, format_schedule)
+    connection.print_result(&connection.create_client()?.get_schedule().await?, format_schedule)?;
+    let ranges: Vec<_> = not_applied.iter().map(describe_kept_turn).collect();
+    ensure!(
+        ranges.is_empty(),
+        "not applied where the stored version is higher: {}",
+        ranges.join("; ")
+    );
+    Ok(())
+}
+
+fn describe_kept_turn(turn: &VersionedTurn) -> String {
+    let VersionedTurn { first_height, last_height, producer, version } = turn;
+    format!("heights {first_height} to {last_height} keep producer {producer} of version {version}")
 }
 
 /// Returns the update in the file, or one update for each version of a merged schedule.
@@ -45,16 +57,7 @@ fn read_schedule_file(path: &Path) -> Result<Vec<ScheduleUpdate>> {
         let describe_failure = || format!("{} is not a schedule", path.display());
         return Ok(vec![serde_json::from_str(&text).with_context(describe_failure)?]);
     };
-    let mut turns_by_version = BTreeMap::<_, Vec<_>>::new();
-    for VersionedTurn { first_height, last_height, producer, version } in merged.turns {
-        turns_by_version.entry(version).or_default().push(Turn {
-            first_height,
-            last_height,
-            producer,
-        });
-    }
-    let updates = turns_by_version.into_iter();
-    Ok(updates.map(|(version, turns)| ScheduleUpdate { version, turns }).collect())
+    Ok(ScheduleUpdate::group_turns(merged.turns))
 }
 
 fn format_schedule(schedule: &ScheduleBody) -> String {

@@ -13,6 +13,11 @@ pub async fn show_status(arguments: ConnectionArguments) -> Result<()> {
     arguments.print_result(&arguments.create_client()?.get_status().await?, format_status)
 }
 
+pub async fn force_readiness(arguments: ConnectionArguments) -> Result<()> {
+    arguments.create_client()?.force_readiness().await?;
+    show_status(arguments).await
+}
+
 pub async fn show_peers(arguments: ConnectionArguments) -> Result<()> {
     let peers = arguments.create_client()?.list_peers().await?;
     arguments.print_result(&peers, |peers| format_peers(peers))

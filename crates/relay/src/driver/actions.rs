@@ -78,6 +78,9 @@ impl Driver {
             }
             Action::ChunksReadable(block) => relay.waiters.wake_block(block, Interest::Chunks),
             Action::BodyCompleted(commitment) => self.record_completion(&commitment),
+            Action::PublishUnreached(height) => {
+                tracing::warn!(height, "the published witness has reached no peer")
+            }
             Action::EvidenceRecorded(evidence) => {
                 let (id, kind, offender) =
                     (evidence.id, evidence.offense.get_kind(), evidence.offender);

@@ -23,7 +23,7 @@ async fn wait_for_output(node: &TestNode, arguments: &str, expected: &str) {
     wait_until(&description, async || run_command(node, arguments).1.contains(expected)).await;
 }
 
-async fn wait_for_metric(node: &TestNode, expected: &str) {
+pub async fn wait_for_metric(node: &TestNode, expected: &str) {
     let line = format!("\nwitness_relay_{expected}\n");
     wait_until(expected, async || node.client.get_metrics().await.unwrap().contains(&line)).await;
 }

@@ -1,6 +1,7 @@
 //! Tests of `witness-relay run` with real processes, sockets and files.
 
 mod api;
+mod chain;
 mod connections;
 mod diagnosis;
 mod durability;

@@ -54,6 +54,7 @@ impl Host {
                 producers: vec![get_producer_key(node).get_public_key()],
                 roster: None,
                 peers: Vec::new(),
+                trusted_peers: Vec::new(),
                 private_peers: Vec::new(),
                 uplink_mbit: None,
                 memory_cache_bytes: 256 * MIB as u64,

@@ -1,0 +1,112 @@
+//! The schedule, headers and finality that a node passes on to its sentries.
+//!
+//! A sentry keeps one `ChainRequest` open at each private peer that it trusts. That peer answers it
+//! as soon as it has news, so a header costs one one-way delay, and a backlog fills no send queue.
+
+use std::collections::VecDeque;
+
+use witness_commitment_store::CommitmentStore;
+use witness_primitives::{PeerKey, PeerMap};
+use witness_wire::{ChainRequest, ChainUpdate};
+
+use crate::{Header, Schedule, ScheduleUpdate, VersionedTurn};
+
+/// An update with this many turns and this many headers fills half a frame.
+pub(crate) const CHAIN_REQUEST: ChainRequest = ChainRequest { item_count_max: 256 };
+/// Unsent headers for one sentry. Beyond it the oldest is dropped: a sentry delivers no witness
+/// for them, and needs headers only to tell which blocks are live.
+const QUEUED_HEADERS_MAX: usize = 4096;
+
+#[derive(Debug)]
+struct Follower {
+    request: Option<ChainRequest>,
+    /// The turns that end at this height or later are unsent.
+    next_turn_height: Option<u64>,
+    headers: VecDeque<Header>,
+    finalized_height: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ChainFeed {
+    followers: PeerMap<Follower>,
+}
+
+impl ChainFeed {
+    /// Returns false if `peer` already has an open request.
+    pub fn add_request(
+        &mut self,
+        peer: PeerKey,
+        request: ChainRequest,
+        store: &CommitmentStore,
+    ) -> bool {
+        if !self.followers.contains_key(peer) {
+            let first_height = store.get_finalized_height().map_or(0, |it| it.saturating_add(1));
+            let mut headers: Vec<_> = store.list_headers(first_height).collect();
+            // The header that arrived last must be the latest at the sentry too.
+            headers
+                .sort_by_cached_key(|it| (Some(it.height) == store.get_header_height(), it.height));
+            let headers =
+                headers.split_off(headers.len().saturating_sub(QUEUED_HEADERS_MAX)).into();
+            let follower = Follower {
+                request: None,
+                next_turn_height: Some(0),
+                headers,
+                finalized_height: None,
+            };
+            self.followers.insert(peer, follower);
+        }
+        self.followers[peer].request.replace(request).is_none()
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.followers.remove(peer);
+    }
+
+    pub fn queue_schedule(&mut self) {
+        self.followers.values_mut().for_each(|follower| follower.next_turn_height = Some(0));
+    }
+
+    pub fn queue_header(&mut self, header: Header) {
+        for follower in self.followers.values_mut() {
+            follower.headers.push_back(header);
+            follower.headers.drain(..follower.headers.len().saturating_sub(QUEUED_HEADERS_MAX));
+        }
+    }
+
+    /// Returns an update for each open request for which there is news.
+    pub fn take_updates(&mut self, store: &CommitmentStore) -> Vec<(PeerKey, ChainUpdate)> {
+        let followers = self.followers.iter_mut();
+        followers
+            .filter_map(|(peer, follower)| Some((peer, follower.take_update(store)?)))
+            .collect()
+    }
+}
+
+impl Follower {
+    fn take_update(&mut self, store: &CommitmentStore) -> Option<ChainUpdate> {
+        let count_max = self.request?.item_count_max.clamp(1, CHAIN_REQUEST.item_count_max).into();
+        let mut update = ChainUpdate::default();
+        if let Some(height) = self.next_turn_height {
+            let mut turns = store.get_schedule().list_turns_from(height);
+            update.turns = turns.by_ref().take(count_max).copied().collect();
+            self.next_turn_height = turns.next().map(|turn| turn.first_height);
+        }
+        update.headers = self.headers.drain(..self.headers.len().min(count_max)).collect();
+        if self.finalized_height != store.get_finalized_height() {
+            self.finalized_height = store.get_finalized_height();
+            update.finalized_height = self.finalized_height;
+        }
+        let has_news = update != ChainUpdate::default();
+        self.request.take_if(|_| has_news).map(|_| update)
+    }
+}
+
+/// Returns one update for each version among the `turns` that `schedule` does not have yet.
+pub(crate) fn list_schedule_updates(
+    schedule: &Schedule,
+    turns: &[VersionedTurn],
+) -> Vec<ScheduleUpdate> {
+    let is_new =
+        |turn: &&VersionedTurn| schedule.list_turns_from(turn.first_height).next() != Some(turn);
+    ScheduleUpdate::group_turns(turns.iter().filter(is_new).copied())
+}

@@ -1,0 +1,136 @@
+//! Catch-up, pins and schedule versions, and a sentry that follows its validator.
+
+use std::fs;
+
+use witness_client::types::{Commitment, PinBody, ScheduleUpdate, WaitingFor, WitnessState};
+
+use crate::diagnosis::{run_command, wait_for_metric};
+use crate::support::peer::TestPeer;
+use crate::support::*;
+
+/// Node 0 is a private producer, node 1 its sentry, and node 2 a public node.
+fn create_with_sentry() -> Network {
+    let mut network = Network::create(3);
+    network.link_nodes(1, 2);
+    let (sentry, producer) = (network[1].get_peer_address(), network[0].identity);
+    network[0].config.network.listen_address = None;
+    network[0].config.network.peers.push(sentry);
+    network[1].config.network.private_peers.push(producer);
+    network
+}
+
+async fn has_warning(node: &TestNode, expected: &str) -> bool {
+    node.client
+        .get_status()
+        .await
+        .unwrap()
+        .warnings
+        .iter()
+        .any(|warning| warning.contains(expected))
+}
+
+#[tokio::test]
+async fn sentry_takes_the_schedule_headers_and_finality_from_its_trusted_peer() {
+    let mut network = create_with_sentry();
+    network[1].config.network.trusted_peers = vec![network[0].identity];
+    network[1].start().await;
+    let [producer, _, public] = &mut network.nodes[..] else { unreachable!() };
+    tokio::join!(producer.start_ready(), public.start_ready());
+    for height in 1..=2 {
+        let block = Block::generate(height, 200_000);
+        network[0].post_header(&block).await;
+        network[0].publish_witness(&block).await.unwrap();
+        network[0].client.put_finalized(height - 1).await.unwrap();
+        network[2].assert_delivers(&block).await;
+        wait_until("the sentry has the header and finality", async || {
+            let status = network[1].client.get_status().await.unwrap();
+            (status.header_height, status.finalized_height) == (Some(height), Some(height - 1))
+        })
+        .await;
+        network[1].kill().await;
+        fs::remove_dir_all(network[1].get_data_directory()).unwrap();
+        network[1].start().await;
+    }
+
+    let mut conflicting = ScheduleUpdate { version: 2, ..build_schedule() };
+    network[1].client.put_schedule(&conflicting).await.unwrap();
+    conflicting.turns[0].producer = network[2].identity;
+    network[0].client.put_schedule(&conflicting).await.unwrap();
+    wait_until("the sentry warns", async || has_warning(&network[1], "names two producers").await)
+        .await;
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arrives() {
+    let mut network = create_with_sentry();
+    for node in &mut network.nodes {
+        node.start().await;
+    }
+    assert_eq!(run_command(&network[0], "force-ready").0, 4, "it needs a schedule");
+    network[0].client.put_schedule(&build_schedule()).await.unwrap();
+    assert_eq!(network[0].client.get_status().await.unwrap().waiting_for, Some(WaitingFor::Peers));
+    assert_eq!(run_command(&network[0], "force-ready").0, 0);
+
+    let block = Block::generate(1, 200_000);
+    network[0].publish_witness(&block).await.unwrap();
+    wait_for_metric(&network[0], "publishes_unreached_total 1").await;
+    network[0].wait_for_log("the published witness has reached no peer").await;
+    assert!(has_warning(&network[0], "height 1 has reached no peer").await);
+    assert_eq!(
+        network[1].client.get_schedule().await.unwrap().turns,
+        [],
+        "the peer is not trusted"
+    );
+
+    for index in [1, 2] {
+        network[index].client.put_schedule(&build_schedule()).await.unwrap();
+    }
+    network[2].assert_delivers(&block).await;
+    assert!(!has_warning(&network[0], "reached no peer").await);
+}
+
+#[tokio::test]
+async fn schedule_apply_fails_and_names_the_heights_that_keep_a_higher_version() {
+    let mut network = Network::start_line(1).await;
+    let mut failover = ScheduleUpdate { version: 7, ..build_schedule() };
+    (failover.turns[0].first_height, failover.turns[0].last_height) = (50, 60);
+    failover.turns[0].producer = network[0].identity;
+    let node = &mut network[0];
+    node.client.put_schedule(&failover).await.unwrap();
+    let older = ScheduleUpdate { version: 6, ..build_schedule() };
+    fs::write(node.directory.join("schedule.json"), serde_json::to_string(&older).unwrap())
+        .unwrap();
+    let (exit_code, output) = run_command(node, "schedule apply schedule.json");
+    assert_eq!(exit_code, 1);
+    assert!(
+        output.contains("heights 50 to 60 keep producer") && output.contains("version 7"),
+        "{output}"
+    );
+    let turns = node.client.get_schedule().await.unwrap().turns;
+    assert_eq!(turns.iter().map(|turn| turn.version).collect::<Vec<_>>(), [6, 7, 6]);
+}
+
+#[tokio::test]
+async fn pin_needs_the_length_where_both_sides_have_its_root() {
+    let mut network = Network::create_line(2);
+    let peer = TestPeer::admitted_by(&mut network[0]);
+    network.start_all().await;
+    let block = Block::generate(1, 200_000);
+    let real = network[0].publish_witness(&block).await.unwrap().announcement.commitment;
+    let false_length = Commitment { witness_len: real.witness_len + 1, ..real };
+    let mut connection = peer.join_node(&network[0]).await;
+    connection.send_announcement(&false_length.sign(&get_chain_id(), &get_producer_key())).await;
+    wait_until("the proof is known", async || !network[0].list_offenses().await.is_empty()).await;
+    network[1].kill().await;
+    fs::remove_dir_all(network[1].get_data_directory()).unwrap();
+    network[1].start_ready().await;
+
+    let node = &network[1];
+    let error = node.client.pin_commitment(1, block.hash, real.witness_root).await.unwrap_err();
+    assert!(error.to_string().contains("add witness_len, 200000 or 200001"), "{error}");
+    assert_eq!(node.get_state(&block).await, Some(WitnessState::Equivocated));
+    let pin = PinBody { witness_root: real.witness_root, witness_len: Some(real.witness_len) };
+    node.client.put_pin(1, block.hash, pin).await.unwrap();
+    node.assert_delivers(&block).await;
+}
