@@ -7,9 +7,9 @@ use crate::harness::*;
 
 fn is_announce_of(sent: &RawMessage, expected: &Commitment) -> bool {
     match sent {
-        Message::Announce { announcement, .. } => announcement.commitment == *expected,
+        Message::Announce(announce) => announce.announcement.commitment == *expected,
         Message::SyncReply(reply) => {
-            reply.announcements.iter().any(|(item, _)| item.commitment == *expected)
+            reply.announcements.iter().any(|item| item.commitment == *expected)
         }
         _ => false,
     }
@@ -21,7 +21,7 @@ fn assert_rejected(network: &mut Network, announcement: Announcement) {
     network.inject_message(0, 1, &build_announce(announcement));
     network.advance_time(500);
     let host = &network.hosts[1];
-    assert!(host.stored.commitments.values().all(|stored| *stored != announcement));
+    assert!(host.stored.store.commitments.values().all(|stored| *stored != announcement));
     assert_eq!(host.count_sent(|sent| is_announce_of(sent, &announcement.commitment)), 0);
 }
 
@@ -42,7 +42,7 @@ fn assert_conflict_rejected(network: &mut Network, block: &Block) {
         assert_eq!(network.get_accepted(node, block), Some(block.get_commitment()));
         assert_eq!(network.list_offenses(node), [("equivocation", PRODUCER)]);
         network.get_node(node).list_evidence(0, 1)[0].verify().unwrap();
-        assert_eq!(network.hosts[node].stored.equivocations.len(), 1);
+        assert_eq!(network.hosts[node].stored.store.equivocations.len(), 1);
     }
 }
 
@@ -78,7 +78,7 @@ fn rejects_signature_replayed_on_another_chain_height_or_sibling() {
 #[test]
 fn refuses_witness_length_out_of_range() {
     let mut network = Network::start_line(3);
-    let limit = network.get_node(1).get_max_witness_len();
+    let limit = network.get_node(1).get_max_witness_len(1);
     for (height, witness_len) in [(1, 0), (2, limit + 1), (3, u64::MAX)] {
         let block = Block::new(PRODUCER, height, KIB)
             .sign_edited(PRODUCER, |commitment| commitment.witness_len = witness_len);
@@ -112,7 +112,7 @@ fn other_signature_bytes_are_no_conflict_and_are_not_forwarded() {
     let mut malleated = *block.announcement;
     malleated.signature.0[63] |= 0x10;
     assert_rejected(&mut network, malleated);
-    assert!(network.hosts[1].stored.equivocations.is_empty());
+    assert!(network.hosts[1].stored.store.equivocations.is_empty());
     network.assert_delivered(&block);
 }
 
@@ -144,8 +144,8 @@ fn single_leaf_that_no_bytes_match_is_never_delivered_and_blames_no_relay() {
     let mut network = Network::start_line(4);
     network.hosts[PRODUCER].is_faulty = true;
     network.set_filter(PRODUCER, |_, message| {
-        if let Message::Chunk { id, chunk, .. } = message
-            && (id.height, chunk.index) == (1, 5)
+        if let Message::Chunk { progress, chunk, .. } = message
+            && (progress.id.height, chunk.index) == (1, 5)
         {
             *chunk = Blake3Chunks::corrupt_chunk(chunk.clone());
         }
@@ -197,8 +197,8 @@ fn node_without_a_record_accepts_neither_side_until_pinned() {
     assert_eq!(network.get_accepted(3, &block), None);
 
     let pin_root = |network: &mut Network, side: &Block| {
-        let witness_root = side.get_commitment().witness_root;
-        network.call_node(3, |node, now| node.pin_root(now, side.get_block_id(), witness_root))
+        let pin = Pin { witness_root: side.get_commitment().witness_root, witness_len: None };
+        network.call_node(3, |node, now| node.pin_commitment(now, side.get_block_id(), pin))
     };
     pin_root(&mut network, &block).unwrap();
     network.demand_witness(3, &block);
@@ -229,7 +229,7 @@ fn failover_delivers_the_new_block_and_blames_no_node() {
     network.assert_no_evidence();
 
     network.record_messages(1);
-    network.inject_message(2, 1, &Message::Decline { id: replaced.get_commitment_id() });
+    network.inject_message(2, 1, &Message::Withdraw(replaced.get_commitment_id()));
     network.inject_message(2, 1, &replaced.build_request());
     network.advance_time(500);
     assert_eq!(network.hosts[1].count_sent(|sent| matches!(sent, Message::Chunk { .. })), 0);

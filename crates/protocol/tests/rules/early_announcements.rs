@@ -141,7 +141,7 @@ fn header_admits_its_announcement_among_ten_thousand_surplus_ones() {
     network.assert_delivered(&block);
     for node in 1..4 {
         assert!(network.get_node(node).get_status().commitment_count <= 16);
-        assert!(network.hosts[node].stored.commitments.len() <= 16);
+        assert!(network.hosts[node].stored.store.commitments.len() <= 16);
     }
     network.assert_on_time(&Block::new(PRODUCER, 2, MIB));
 }

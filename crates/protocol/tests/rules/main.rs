@@ -3,6 +3,10 @@
 mod adversaries;
 mod blame;
 mod budgets;
+mod commitments;
 mod connections;
+mod early_announcements;
 mod floods;
 mod harness;
+mod restart;
+mod surplus;

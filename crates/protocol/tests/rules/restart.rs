@@ -66,7 +66,7 @@ fn stored_commitment_with_a_bad_signature_is_not_trusted() {
     let block = Block::new(PRODUCER, 1, MIB);
     network.assert_on_time(&block);
     network.crash_node(1);
-    let stored = network.hosts[1].stored.commitments.values_mut().next().unwrap();
+    let stored = network.hosts[1].stored.store.commitments.values_mut().next().unwrap();
     stored.commitment.witness_root.0[0] ^= 1;
     network.restart_node(1);
     network.submit_header(1, &block);
@@ -136,7 +136,7 @@ fn one_false_reply_does_not_end_catch_up() {
     network.hosts[3].is_faulty = true;
     network.set_filter(3, |_, message| {
         if let Message::SyncReply(reply) = message {
-            **reply = SyncReply::default();
+            **reply = build_empty_reply();
         }
         !matches!(message, Message::Announce { .. })
     });
@@ -325,7 +325,7 @@ fn stored_body_of_a_choice_that_catch_up_discards_is_deleted() {
     for side in [&block, &block.build_conflict()] {
         network.inject_message(0, 1, &side.build_announce());
     }
-    network.inject_message(0, 1, &Message::SyncReply(Box::default()));
+    network.inject_message(0, 1, &Message::SyncReply(Box::new(build_empty_reply())));
     network.advance_time(2000);
     assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
     assert_eq!(network.hosts[1].stored_bodies.len(), 0);

@@ -72,7 +72,7 @@ fn future_commitments_that_one_node_holds_do_not_spread_by_reconciliation() {
     let mut network = start_with_later_signer();
     network.crash_node(1);
     for announcement in sign_announcements(SIGNER, 100..5000) {
-        network.hosts[1].stored.apply_record(Record::Commitment(announcement));
+        network.hosts[1].stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
     }
     network.restart_node(1);
     network.advance_time(5000);
@@ -98,13 +98,13 @@ fn empty_reply_does_not_end_catch_up_while_an_honest_one_makes_progress() {
     network.advance_time(5000);
     (0..2).for_each(|node| network.crash_node(node));
     for announcement in sign_announcements(PRODUCER, 100..6000) {
-        network.hosts[0].stored.apply_record(Record::Commitment(announcement));
+        network.hosts[0].stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
     }
     network.hosts[1].wipe_disk();
     network.hosts[2].is_faulty = true;
     network.set_filter(2, |_, message| {
         if let Message::SyncReply(reply) = message {
-            **reply = SyncReply::default();
+            **reply = build_empty_reply();
         }
         true
     });
@@ -191,10 +191,10 @@ fn page_of_a_sync_reply_visits_few_descheduled_commitments() {
     network.schedule_producer(0..2, 2, 1..=400, 1);
     network.advance_time(1000);
     network.record_messages(1);
-    network.inject_message(0, 1, &Message::SyncRequest { first_height: 0, last_height: 400 });
+    network.inject_message(0, 1, &build_sync_request(0, 400));
     network.advance_time(15);
     let is_paged =
-        |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.next_last_height.is_some());
+        |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.next_block.is_some());
     assert_eq!(network.hosts[1].count_sent(is_paged), 1);
 }
 

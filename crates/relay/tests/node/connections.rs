@@ -7,11 +7,10 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use witness_commitment::{PublicKey, SecretKey};
-use witness_protocol::Message;
 use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_relay::transport::{Endpoint, HandshakeError};
 
-use crate::support::peer::TestPeer;
+use crate::support::peer::{TestPeer, build_request};
 use crate::support::*;
 
 async fn assert_relays(network: &Network, height: u64, receiver_index: usize) {
@@ -176,11 +175,11 @@ async fn peer_that_never_reads_delays_no_other_peer() {
     let peer = TestPeer::admitted_by(&mut network[0]);
     network.start_all().await;
     let mut connection = peer.join_node(&network[0]).await;
-    connection.send_message(Message::Subscribe).await;
     // Together these are more than the socket buffers of both sides hold.
     for height in 1..=4 {
         let block = Block::generate(height, 8 << 20);
-        network[0].publish_witness(&block).await.unwrap();
+        let commitment = network[0].publish_witness(&block).await.unwrap().announcement.commitment;
+        connection.send_message(build_request(commitment.compute_id(), (0..128).collect())).await;
         network[1].assert_delivers(&block).await;
     }
     network.assert_no_blame().await;

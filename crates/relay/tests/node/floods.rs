@@ -10,7 +10,7 @@ use witness_commitment::RawChunk;
 use witness_protocol::Message;
 use witness_protocol::wire::encode_message;
 
-use crate::support::peer::{PeerConnection, TestPeer};
+use crate::support::peer::{PeerConnection, TestPeer, build_sync_request};
 use crate::support::*;
 
 const FLOOD_BYTES: usize = 64 << 20;
@@ -53,12 +53,12 @@ async fn holds_no_replies_beyond_the_sync_budget() {
     }
     // The node doubles the size of its reads with each one.
     for _ in 0..16 {
-        connection.send_message(Message::SyncRequest { first_height: 0, last_height: 0 }).await;
+        connection.send_message(build_sync_request(0)).await;
         let is_reply = |message| matches!(message, Message::SyncReply(_)).then_some(());
         connection.receive_until(is_reply).await.unwrap();
     }
     let initial_kib = read_peak_rss_kib(&network[0]);
-    send_flood(connection, &Message::SyncRequest { first_height: 0, last_height: 100 }).await;
+    send_flood(connection, &build_sync_request(100)).await;
     let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
     assert!(growth_kib < 48 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }

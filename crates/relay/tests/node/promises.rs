@@ -8,10 +8,9 @@ use rustix::process::Signal;
 use tokio::io::AsyncWriteExt;
 use witness_client::types::WitnessState;
 use witness_commitment::{CHUNK_LEN, CommitmentId, RawChunk, SecretKey};
-use witness_protocol::Message;
 use witness_protocol::wire::encode_message;
 
-use crate::support::peer::TestPeer;
+use crate::support::peer::{TestPeer, build_chunk_reply, build_request};
 use crate::support::*;
 
 const WITNESS_LEN: usize = 20 * CHUNK_LEN;
@@ -94,7 +93,8 @@ async fn p2_blames_exactly_the_server_of_a_corrupt_chunk() {
     let (announcement, chunks) = block.sign(&get_producer_key());
     let mut connection = peer.join_node(&network[1]).await;
     connection.send_announcement(&announcement).await;
-    let corrupt = RawChunk { bytes: vec![0; CHUNK_LEN].into(), ..chunks[3].to_raw() };
+    let index = connection.offer_witness(&announcement).await as usize;
+    let corrupt = RawChunk { bytes: vec![0; CHUNK_LEN].into(), ..chunks[index].to_raw() };
     connection.send_chunk(&announcement, corrupt).await;
     wait_until("the peer is blamed", async || !network[1].list_offenses().await.is_empty()).await;
 
@@ -158,7 +158,7 @@ async fn p5_caps_a_flooder_across_reconnects_from_other_ports_and_addresses() {
     let block = Block::generate(1, WITNESS_LEN);
     let (announcement, chunks) = block.sign(&get_producer_key());
     let chunk = RawChunk { bytes: vec![0; CHUNK_LEN].into(), ..chunks[0].to_raw() };
-    let message = Message::Chunk { id: announcement.commitment.compute_id(), duty: None, chunk };
+    let message = build_chunk_reply(announcement.commitment.compute_id(), chunk);
     network[0].publish_witness(&block).await.unwrap();
     network[1].assert_delivers(&block).await;
 
@@ -207,7 +207,7 @@ async fn p5_caps_tiny_requests_that_each_get_a_reply() {
     let id = CommitmentId { height: 1, digest: [7; 24] };
     let mut frames = BytesMut::new();
     for _ in 0..10_000 {
-        encode_message(&Message::Request { id, indexes: vec![0] }, &mut frames);
+        encode_message(&build_request(id, vec![0]), &mut frames);
     }
     let (mut reader, mut writer) = tokio::io::split(peer.join_node(&network[1]).await.0.stream);
     let flood = async {

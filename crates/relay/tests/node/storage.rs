@@ -7,9 +7,10 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 use witness_client::types::{Roster, RosterNode, Verdict, WitnessState};
 use witness_commitment::{CHUNK_LEN, RawChunk, verify_chunk};
-use witness_protocol::{Message, Status};
+use witness_protocol::Message;
+use witness_protocol::wire::LinkReport;
 
-use crate::support::peer::{PeerConnection, TestPeer};
+use crate::support::peer::{PeerConnection, TestPeer, build_request};
 use crate::support::*;
 
 const WITNESS_LEN: usize = 5 * CHUNK_LEN + 100;
@@ -145,14 +146,14 @@ async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
     let mut received: Vec<RawChunk> = Vec::new();
     let request_chunks = async {
         loop {
-            connection.send_message(Message::Request { id, indexes: (0..6).collect() }).await;
+            connection.send_message(build_request(id, (0..6).collect())).await;
             let receive = connection.receive_until(|message| match message {
                 Message::Chunk { chunk, .. } => {
                     received.push(chunk);
                     None
                 }
                 message => {
-                    matches!(message, Message::Status(_) | Message::Decline { .. }).then_some(())
+                    matches!(message, Message::Heartbeat(_) | Message::Reject(_)).then_some(())
                 }
             });
             receive.await.unwrap();
@@ -281,15 +282,15 @@ async fn keeps_a_body_that_a_peer_requests_while_no_descriptor_is_free() {
     let (pid, limit) = (Some(network[0].get_pid()), getrlimit(Resource::Nofile));
     let limit = prlimit(pid, Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
     let id = block.sign(&get_producer_key()).0.commitment.compute_id();
-    connection.send_message(Message::Request { id, indexes: vec![0] }).await;
+    connection.send_message(build_request(id, vec![0])).await;
     network[0].wait_for_log("cannot load a chunk").await;
     prlimit(pid, Resource::Nofile, limit).unwrap();
 
     let is_served = loop {
-        connection.send_message(Message::Status(Status::default())).await;
+        connection.send_message(Message::Heartbeat(LinkReport::default())).await;
         match connection.0.receive_message().await.unwrap() {
             Message::Chunk { .. } => break true,
-            Message::Decline { .. } => break false,
+            Message::Reject(_) => break false,
             _ => {}
         }
     };

@@ -51,6 +51,11 @@ pub fn build_sync_request(first_height: u64, last_height: u64) -> RawMessage {
     Message::SyncRequest(SyncRequest { first_height, last_block, digests: Vec::new() })
 }
 
+/// Returns the reply of a peer that claims to be ready and to have no commitment.
+pub fn build_empty_reply() -> wire::SyncReply {
+    wire::SyncReply { stage: wire::SyncStage::Ready, ..wire::SyncReply::default() }
+}
+
 /// A signed witness. Creating one does not publish it.
 #[derive(Clone)]
 pub struct Block {

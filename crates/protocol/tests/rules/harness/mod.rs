@@ -10,8 +10,8 @@ mod host;
 mod network;
 
 pub use block::{
-    Block, build_announce, build_offer, build_request, build_sync_request, get_chain_id,
-    get_identity, get_producer_key,
+    Block, build_announce, build_empty_reply, build_offer, build_request, build_sync_request,
+    get_chain_id, get_identity, get_producer_key,
 };
 pub use host::Host;
 pub use network::Network;

@@ -4,9 +4,12 @@ use std::net::Ipv4Addr;
 
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpSocket};
-use witness_commitment::{Announcement, PublicKey, RawChunk, SecretKey};
-use witness_protocol::Message;
-use witness_protocol::wire::PROTOCOL_VERSION;
+use witness_commitment::{Announcement, CommitmentId, PublicKey, RawChunk, SecretKey};
+use witness_protocol::wire::{
+    Announce, ChunkSummary, Delivery, LinkReport, Offer, PROTOCOL_VERSION, Progress, Request,
+    SyncRequest,
+};
+use witness_protocol::{BlockId, Message};
 use witness_relay::transport::{Endpoint, Session};
 
 use super::{TIMEOUT, TestNode, get_chain_id};
@@ -17,6 +20,26 @@ pub struct TestPeer {
 }
 
 pub struct PeerConnection(pub Session);
+
+fn build_progress(id: CommitmentId, chunks: ChunkSummary) -> Progress {
+    Progress { link: LinkReport::default(), id, chunks, is_origin: false }
+}
+
+pub fn build_request(id: CommitmentId, indexes: Vec<u32>) -> Message<RawChunk> {
+    let progress = build_progress(id, ChunkSummary::default());
+    Message::Request(Request { progress, is_live: true, indexes })
+}
+
+/// Returns a reply, which is within credit only if the node has requested the chunk.
+pub fn build_chunk_reply(id: CommitmentId, chunk: RawChunk) -> Message<RawChunk> {
+    let progress = build_progress(id, ChunkSummary::default());
+    Message::Chunk { progress, delivery: Delivery::Reply, chunk }
+}
+
+pub fn build_sync_request(last_height: u64) -> Message<RawChunk> {
+    let last_block = BlockId::build_last(last_height);
+    Message::SyncRequest(SyncRequest { first_height: 0, last_block, digests: Vec::new() })
+}
 
 impl TestPeer {
     pub fn generate() -> Self {
@@ -53,11 +76,11 @@ impl TestPeer {
         PeerConnection(self.endpoint.dial(&proxy_address, node.identity).await.unwrap())
     }
 
-    /// Connects, and waits until the node accepts pushed chunks.
+    /// Connects, and waits until the node has admitted the connection.
     pub async fn join_node(&self, node: &TestNode) -> PeerConnection {
         let mut connection = self.dial_node(node).await;
         connection
-            .receive_until(|message| matches!(message, Message::Subscribe).then_some(()))
+            .receive_until(|message| matches!(message, Message::Hello(_)).then_some(()))
             .await
             .unwrap();
         connection
@@ -70,16 +93,26 @@ impl PeerConnection {
     }
 
     pub async fn send_announcement(&mut self, announcement: &Announcement) {
-        self.send_message(Message::Announce {
-            announcement: Box::new(*announcement),
-            is_live: true,
-        })
-        .await;
+        let announce = Announce { announcement: *announcement, sent_at_us: 0, age_us: 0 };
+        self.send_message(Message::Announce(Box::new(announce))).await;
     }
 
     pub async fn send_chunk(&mut self, announcement: &Announcement, chunk: RawChunk) {
-        let id = announcement.commitment.compute_id();
-        self.send_message(Message::Chunk { id, duty: None, chunk }).await;
+        self.send_message(build_chunk_reply(announcement.commitment.compute_id(), chunk)).await;
+    }
+
+    /// Offers every chunk, and returns the first index that the node requests.
+    pub async fn offer_witness(&mut self, announcement: &Announcement) -> u32 {
+        let commitment = announcement.commitment;
+        let chunks = ChunkSummary::build_full(commitment.get_chunk_count());
+        let progress = build_progress(commitment.compute_id(), chunks);
+        self.send_message(Message::Offer(Offer { progress, is_query: false, is_stalled: false }))
+            .await;
+        let select_index = |message| match message {
+            Message::Request(request) => request.indexes.first().copied(),
+            _ => None,
+        };
+        self.receive_until(select_index).await.unwrap()
     }
 
     /// Reads until `select` returns a value, or returns `None` when the node closes the connection.
