@@ -219,7 +219,7 @@ impl Strategy for Swarm {
             let policy = LinkPolicy {
                 is_neighbor,
                 is_scatter_target: is_expected || self.sample.contains(&link.identity),
-                push_group: (is_expected && (region != own_region || tune!("PUSHNEAR", 0) > 0.0))
+                push_group: (is_expected && (region != own_region || tune!("PUSHNEAR", 1) > 0.0))
                     .then_some(PushGroup { index: region, push_count }),
                 is_fallback: !is_near,
                 downlink_share: match is_neighbor || link.remote_use.is_origin {

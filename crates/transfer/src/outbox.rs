@@ -60,7 +60,7 @@ impl<S: ChunkScheme> Outbox<S> {
 
     /// Sends at once. Every frame counts against the pacer, but only chunks and padding wait for it.
     pub fn send_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
-        self.links.record_send(now, get_frame_len::<S>(&message), &self.timing);
+        self.links.record_send(now, peer, get_frame_len::<S>(&message), &self.timing);
         self.outputs.push_back(Output::Send(peer, message));
     }
 

@@ -178,15 +178,16 @@ impl Scatter {
             {
                 let excess_us =
                     (delay_us.max(bound_us) - tune!("SFREE", 5) * timing.queue_us as f64).max(0.0);
-                let distance_us = (link.get_rtt_us() as f64 - remaining_us).max(0.0);
+                let distance_us =
+                    (link.get_rtt_us() as f64 * tune!("STAILR", 1) - remaining_us).max(0.0);
+                // A peer that has just connected may have just started, with all its connections in slow start.
+                let startup_us =
+                    (link.get_open_time() + timing.deadline_us).saturating_sub(now) as f64;
                 turns.push((
                     *turn_at as f64
                         + tune!("SDELAY", 5) * excess_us
-                        + tune!("STAIL", 2) * distance_us
-                        + tune!("SSPACE", 0)
-                            * (tune!("SSPACEQ", 1) * timing.queue_us as f64
-                                - (now - *turn_at) as f64)
-                                .max(0.0),
+                        + tune!("STAIL", 1) * distance_us
+                        + tune!("SNEW", 1) * startup_us,
                     peer,
                 ));
             }
@@ -283,7 +284,10 @@ impl Scatter {
             };
             if let Some((index, chunk)) = selected {
                 self.record_send(now, peer, index, context);
-                recipients.get_record(peer).0 = now;
+                let turn_at = &mut recipients.get_record(peer).0;
+                *turn_at = ((*turn_at).max(now)
+                    + (tune!("SCOST", 1) * context.timing.queue_us as f64) as u64)
+                    .min(now + context.timing.deadline_us / 4);
                 // A chunk that has spread is missing only around this peer.
                 let is_lost = is_first_pass || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
                 return Some((

@@ -13,7 +13,7 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
-use crate::link::{Link, Links};
+use crate::link::{INBOUND, Link, Links};
 use crate::timing::Timing;
 
 /// Duplicates that can be saved up, and how many useful chunks pay for one.
@@ -51,12 +51,14 @@ struct Server {
     requests: VecDeque<OpenRequest>,
     /// The delay of a reply beyond the round trip, for each open request.
     service_us: Option<f64>,
+    /// The oldest request is as good as lost.
+    is_failing: bool,
 }
 
 /// A peer that has chunks to give, during one round.
-struct Holder {
+struct Holder<'a> {
     peer: PeerKey,
-    rtt_us: f64,
+    link: &'a Link,
     service_us: f64,
     open_count: u32,
     /// The best last.
@@ -64,13 +66,14 @@ struct Holder {
     selected: Vec<u32>,
 }
 
-impl Holder {
+impl Holder<'_> {
     fn get_queue_us(&self) -> f64 {
         self.service_us * f64::from(self.open_count + 1)
+            + tune!("COLD", 1) * self.link.get_slow_start_us(INBOUND, self.open_count + 1)
     }
 
     fn get_reply_us(&self) -> f64 {
-        self.rtt_us + self.get_queue_us()
+        self.link.get_rtt_us() as f64 + self.get_queue_us()
     }
 }
 
@@ -197,7 +200,9 @@ impl Scheduler {
         if self.duplicate_balance < 0.0 {
             timeout_us.max(timing.deadline_us as f64 / 4.0)
         } else {
-            timeout_us
+            timeout_us.min(
+                timing.deadline_us as f64 * tune!("TOCAP", 0.25) + 2.0 * timing.queue_us as f64,
+            )
         }
     }
 
@@ -222,7 +227,7 @@ impl Scheduler {
             if self.servers[peer].requests.is_empty() {
                 continue;
             }
-            let was_overdue = self.is_overdue(peer);
+
             let load = self.get_load(link, links, timing);
             let lifetime_us = link.get_rtt_us() + self.get_timeout_us(link, links, timing) as u64;
             for request in
@@ -234,8 +239,15 @@ impl Scheduler {
                 request.is_expired = now > request.sent_at + lifetime_us;
                 self.loads[usize::from(!request.is_live)] += load;
             }
-            let id = self.servers[peer].requests[0].id;
-            overdue_peers.extend((!was_overdue && self.is_overdue(peer)).then_some((peer, id)));
+            let server = &mut self.servers[peer];
+            let oldest = server.requests[0];
+            let is_failing = oldest.is_expired
+                && now
+                    > oldest.sent_at
+                        + link.get_rtt_us()
+                        + (timing.deadline_us as f64 * tune!("OVERDUE", 0.25)) as u64;
+            overdue_peers.extend((is_failing && !server.is_failing).then_some((peer, oldest.id)));
+            server.is_failing = is_failing;
         }
         overdue_peers
     }
@@ -296,14 +308,14 @@ impl Scheduler {
         pending
     }
 
-    fn list_holders(
+    fn list_holders<'a>(
         &mut self,
         now: Timestamp,
         download: &Download,
         pending: &ChunkSet,
-        links: &Links,
+        links: &'a Links,
         timing: &Timing,
-    ) -> Vec<Holder> {
+    ) -> Vec<Holder<'a>> {
         let Download { id, availability, is_live } = *download;
         let chunk_count = availability.get_chunk_count();
         let first_word = if is_live {
@@ -345,7 +357,7 @@ impl Scheduler {
             let open_count = competing().count() as u32;
             holders.push(Holder {
                 peer,
-                rtt_us: rtt_us as f64,
+                link,
                 service_us,
                 open_count,
                 candidates,

@@ -6,7 +6,7 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
-use crate::link::{Links, ServiceClass};
+use crate::link::{Links, OUTBOUND, ServiceClass};
 use crate::timing::Timing;
 
 #[derive(Debug, Default)]
@@ -120,6 +120,7 @@ impl SendQueue {
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
                 let silent_us = now - link.get_heard_time();
                 let is_behind = link.is_blocked()
+                    || link.get_slow_start_us(OUTBOUND, 1) * tune!("PCOLD", 1) > 0.0
                     || !link.is_in_good_standing()
                     || silent_us > (tune!("SILENT", 5) * timing.queue_us as f64) as u64;
                 candidates.push((

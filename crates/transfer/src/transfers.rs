@@ -89,8 +89,8 @@ impl<S: ChunkScheme> Transfers<S> {
         self.config = config;
     }
 
-    pub fn add_peer(&mut self, peer: PeerKey, identity: PublicKey) {
-        self.outbox.links.add_link(peer, identity);
+    pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
+        self.outbox.links.add_link(now, peer, identity);
         self.scheduler.add_peer(peer);
     }
 
@@ -140,7 +140,12 @@ impl<S: ChunkScheme> Transfers<S> {
         message: Message<S::Raw>,
         store: &CommitmentStore,
     ) -> Result<FrameClass, Box<Offense>> {
-        self.outbox.links.record_receive(get_frame_len::<S>(&message));
+        self.outbox.links.record_receive(
+            now,
+            peer,
+            get_frame_len::<S>(&message),
+            &self.outbox.timing,
+        );
         match message {
             Message::Heartbeat(report) => self.receive_report(now, peer, &report),
             Message::Offer(offer) => return Ok(self.receive_offer(now, peer, &offer, store)),

@@ -138,7 +138,7 @@ impl<S: ChunkScheme> Node<S> {
         let hello =
             Hello { extensions: self.config.extensions, release: self.config.release.clone() };
         self.send_message(peer, Message::Hello(Box::new(hello)));
-        self.transfers.add_peer(peer, identity);
+        self.transfers.add_peer(now, peer, identity);
         self.topology.add_peer(now, peer, is_outbound);
         self.update_standing(now, peer);
         self.transfers.send_heartbeat(now, peer);

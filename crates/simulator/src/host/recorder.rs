@@ -18,7 +18,7 @@ use crate::setup::Setup;
 use crate::symbolic::{Chunk, SymbolicChunks};
 use crate::time::Nanos;
 
-const TRACE_LINE_LEN_MAX: usize = 600;
+const TRACE_LINE_LEN_MAX: usize = 1200;
 
 /// The core's timeline of one block, for diagnostics.
 pub struct BlockTimeline {

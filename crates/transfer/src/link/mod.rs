@@ -17,6 +17,9 @@ pub use self::peer::{LinkPolicy, PushGroup, ServiceClass};
 use self::rate::RateEstimate;
 use crate::timing::{Timing, convert_rate};
 
+/// The directions of a connection, as indexes.
+pub(crate) const INBOUND: usize = 0;
+pub(crate) const OUTBOUND: usize = 1;
 /// The first estimate where no rate is configured.
 pub(crate) const DEFAULT_UPLINK_MBIT: u32 = 1000;
 /// Half of the time after which a peer counts a connection as silent.
@@ -60,8 +63,8 @@ impl Links {
         self.downlink = RateEstimate::new(rate, rate * tune!("DOWNMAX", 1e9));
     }
 
-    pub fn add_link(&mut self, peer: PeerKey, identity: PublicKey) {
-        self.links.insert(peer, Link::new(identity));
+    pub fn add_link(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
+        self.links.insert(peer, Link::new(now, identity));
     }
 
     pub fn remove_link(&mut self, now: Timestamp, peer: PeerKey) {
@@ -82,15 +85,22 @@ impl Links {
         self.links.iter().filter(is_due).map(|(peer, _)| peer).collect()
     }
 
-    pub fn record_send(&mut self, now: Timestamp, len: usize, timing: &Timing) {
+    pub fn record_send(&mut self, now: Timestamp, peer: PeerKey, len: usize, timing: &Timing) {
+        self.links[peer].record_bytes(OUTBOUND, len);
+        self.charge_uplink(now, len, timing);
+    }
+
+    pub fn record_receive(&mut self, now: Timestamp, peer: PeerKey, len: usize, timing: &Timing) {
+        self.links[peer].record_bytes(INBOUND, len);
+        self.downlink.record_bytes(len);
+        self.charge_uplink(now, (len as f64 * tune!("ACK", 0.02)) as usize, timing);
+    }
+
+    fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
         let credit_us = (timing.tick_us as f64 * tune!("BURST", 1)) as u64
             + (2 * self.loop_delay_us).min(4 * timing.queue_us);
         self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
         self.uplink.record_bytes(len);
-    }
-
-    pub fn record_receive(&mut self, len: usize) {
-        self.downlink.record_bytes(len);
     }
 
     /// Returns when the next chunk may be sent, if that is after `now`.
@@ -133,8 +143,11 @@ impl Links {
         }
         let period_us = (3 * timing.queue_us).max(timing.deadline_us / 25);
         self.next_adjustment_at = now + period_us;
-        let votes: Vec<_> =
-            self.links.values_mut().map(|link| link.take_queue_votes(period_us / 2)).collect();
+        let votes: Vec<_> = self
+            .links
+            .values_mut()
+            .map(|link| link.take_queue_votes(period_us / 2, self.configured_bytes_per_us))
+            .collect();
         self.downlink.adjust_rate(now, votes.iter().filter_map(|[inbound, _]| *inbound));
         self.uplink.adjust_rate(now, votes.iter().filter_map(|[_, outbound]| *outbound));
     }

@@ -6,7 +6,7 @@ use witness_commitment::CHUNK_LEN;
 use witness_primitives::{KIB, MIB};
 
 /// TCP's initial window.
-const FIRST_STEP_BYTES: u64 = 14 * KIB;
+pub(super) const INITIAL_WINDOW_BYTES: u64 = 14 * KIB;
 /// The most that one connection carries in each direction.
 const PADDING_BYTES_MAX: u64 = 12 * MIB;
 
@@ -23,8 +23,8 @@ impl Padding {
     pub fn get_next_step(&self, window_bytes: u64) -> Option<u32> {
         let remaining_bytes =
             window_bytes.min(PADDING_BYTES_MAX).saturating_sub(self.requested_bytes);
-        let step_bytes = (self.requested_bytes + FIRST_STEP_BYTES).min(remaining_bytes);
-        (self.received_bytes == self.requested_bytes && step_bytes >= FIRST_STEP_BYTES)
+        let step_bytes = (self.requested_bytes + INITIAL_WINDOW_BYTES).min(remaining_bytes);
+        (self.received_bytes == self.requested_bytes && step_bytes >= INITIAL_WINDOW_BYTES)
             .then_some(step_bytes as u32)
     }
 

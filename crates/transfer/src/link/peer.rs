@@ -5,7 +5,8 @@ use witness_primitives::{MILLISECOND_US, Timestamp};
 use witness_wire::{Extensions, LinkReport};
 
 use super::delay::DelayMeter;
-use super::padding::Padding;
+use super::padding::{INITIAL_WINDOW_BYTES, Padding};
+use super::{INBOUND, OUTBOUND};
 
 /// The round trip that is assumed until one is measured.
 const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
@@ -59,6 +60,10 @@ pub(crate) struct Link {
     /// When the peer's latest report would have arrived without any queue.
     heard_at: Timestamp,
     padding: Padding,
+    /// When the connection opened.
+    opened_at: Timestamp,
+    /// The bytes received and sent. TCP's slow start keeps each window below that.
+    carried_bytes: [u64; 2],
     /// The chunks that the peer may still waste within its budget.
     allowance_count: u32,
     /// Chunks pushed in each direction and their limits, all modulo 2^32.
@@ -69,7 +74,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(identity: PublicKey) -> Self {
+    pub(super) fn new(now: Timestamp, identity: PublicKey) -> Self {
         Self {
             identity,
             policy: LinkPolicy::default(),
@@ -81,6 +86,8 @@ impl Link {
             reported_at: 0,
             heard_at: 0,
             padding: Padding::default(),
+            opened_at: now,
+            carried_bytes: [0; 2],
             allowance_count: 0,
             sent_push_count: 0,
             sent_push_limit: 0,
@@ -182,11 +189,39 @@ impl Link {
         }
     }
 
-    /// Returns for the inbound and the outbound direction whether it had a standing queue.
-    pub(super) fn take_queue_votes(&mut self, queue_us_max: u64) -> [Option<bool>; 2] {
+    /// Returns for the inbound and the outbound direction whether it had a standing queue. A direction
+    /// in slow start has a queue of its own, and no vote.
+    pub(super) fn take_queue_votes(
+        &mut self,
+        queue_us_max: u64,
+        link_bytes_per_us: f64,
+    ) -> [Option<bool>; 2] {
         // Up to one round trip is spent in the connection's own congestion window.
         let threshold_us = queue_us_max + self.get_rtt_us() / 2;
-        std::mem::take(&mut self.queue_delays_us).map(|delay_us| Some(delay_us? > threshold_us))
+        let window_bytes =
+            (self.get_window_bytes(link_bytes_per_us) as f64 * tune!("WARM", 1)) as u64;
+        let delays_us = std::mem::take(&mut self.queue_delays_us);
+        [INBOUND, OUTBOUND].map(|direction| {
+            let delay_us = delays_us[direction]
+                .filter(|_| self.carried_bytes[direction] + INITIAL_WINDOW_BYTES >= window_bytes);
+            Some(delay_us? > threshold_us)
+        })
+    }
+
+    pub(super) fn record_bytes(&mut self, direction: usize, len: usize) {
+        self.carried_bytes[direction] += len as u64;
+    }
+
+    pub fn get_open_time(&self) -> Timestamp {
+        self.opened_at
+    }
+
+    /// Returns the round trips that slow start adds to the next `chunk_count` chunks in `direction`.
+    pub fn get_slow_start_us(&self, direction: usize, chunk_count: u32) -> f64 {
+        let window_bytes = self.carried_bytes[direction] + INITIAL_WINDOW_BYTES;
+        let window_count = (u64::from(chunk_count) * CHUNK_LEN as u64).div_ceil(window_bytes);
+        let round_count = (window_count + 1).next_power_of_two().ilog2() - 1;
+        f64::from(round_count) * self.get_rtt_us() as f64
     }
 
     pub fn has_push_credit(&self) -> bool {
@@ -204,14 +239,19 @@ impl Link {
         has_credit
     }
 
-    pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {
-        let rtt_us =
-            self.get_measured_rtt_us().filter(|_| self.extensions.contains(Extensions::PADDING))?;
-        let path_bytes = rtt_us as f64 * link_bytes_per_us;
+    /// Returns the congestion window that the peer's share of the link needs.
+    fn get_window_bytes(&self, link_bytes_per_us: f64) -> u64 {
+        let path_bytes = self.get_rtt_us() as f64 * link_bytes_per_us;
         // Even a small share arrives in whole chunks.
-        let share_bytes = (path_bytes * self.policy.downlink_share * tune!("PAD", 1))
-            .max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64));
-        self.padding.get_next_step(share_bytes as u64).filter(|_| self.policy.downlink_share > 0.0)
+        (path_bytes * self.policy.downlink_share * tune!("PAD", 1))
+            .max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64)) as u64
+    }
+
+    pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {
+        let is_padded = self.extensions.contains(Extensions::PADDING)
+            && self.get_measured_rtt_us().is_some()
+            && self.policy.downlink_share > 0.0;
+        self.padding.get_next_step(self.get_window_bytes(link_bytes_per_us)).filter(|_| is_padded)
     }
 
     pub(super) fn record_padding_request(&mut self, len: u32) {
