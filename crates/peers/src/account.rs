@@ -33,6 +33,7 @@ pub(crate) struct Account {
     useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     wasted: TokenBucket<WASTED_BURST_BYTES, WASTED_BYTES_PER_S>,
     invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
+    padding: TokenBucket<PADDING_BURST_BYTES, PADDING_BYTES_PER_S>,
     /// Pays for wasted bytes before `wasted` does.
     earned_bytes: u64,
     in_good_standing_from: Timestamp,
@@ -80,6 +81,15 @@ impl Account {
     pub fn record_useful_chunk(&mut self, len: u64) {
         self.counters.useful_bytes_received += len;
         self.earned_bytes = (self.earned_bytes + len / 2).min(EARNED_BYTES_MAX);
+        self.padding.refund(len);
+    }
+
+    pub fn charge_padding(&mut self, now: Timestamp, len: u64) {
+        self.padding.charge(now, len);
+    }
+
+    pub fn has_padding_budget(&self, now: Timestamp) -> bool {
+        self.padding.get_debt_end() <= now
     }
 
     pub fn record_sent_chunk(&mut self, len: u64) {

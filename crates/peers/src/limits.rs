@@ -40,6 +40,10 @@ pub const WASTED_BURST_BYTES: u64 = 10 * MIB;
 pub const WASTED_BYTES_PER_S: u64 = 24 * KIB;
 /// What useful chunks can add to the wasted budget, at half of their length.
 pub const EARNED_BYTES_MAX: u64 = 8 * MIB;
+/// Padding in both directions, which each new connection would otherwise repeat. Useful chunks
+/// refill it. At zero, new connections carry none.
+pub const PADDING_BURST_BYTES: u64 = 24 * MIB;
+pub const PADDING_BYTES_PER_S: u64 = 4 * KIB;
 /// An offense costs at least one chunk. At zero, the peer is disconnected and banned.
 pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
 pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;

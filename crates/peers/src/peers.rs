@@ -481,6 +481,16 @@ impl Peers {
         }
     }
 
+    /// Counts `len` bytes of padding that were sent to the peer or received from it.
+    pub fn charge_padding(&mut self, now: Timestamp, peer: PeerKey, len: u64) {
+        self.charge_account(now, peer, |account| account.charge_padding(now, len));
+    }
+
+    /// Returns false if the earlier connections of this identity have carried too much padding.
+    pub fn has_padding_budget(&self, now: Timestamp, peer: PeerKey) -> bool {
+        self.get_account(peer).is_some_and(|account| account.has_padding_budget(now))
+    }
+
     /// Penalizes the sender of a frame of `len` bytes that no honest node sends, and disconnects it
     /// once its invalid budget is exhausted. No other function penalizes.
     ///
@@ -531,14 +541,13 @@ impl Peers {
         self.accounts.sum_counters()
     }
 
-    /// Counts the other identities in the configuration and the active roster, up to `count_max`.
-    pub fn count_known_peers(&self, count_max: usize) -> usize {
-        let roster = self.rosters.get_active().filter(|_| !self.is_omitted_from_rosters());
-        let nodes = roster.into_iter().flat_map(|it| &it.nodes).take(count_max.saturating_add(1));
-        let mut identities: BTreeSet<_> = nodes.map(|node| node.identity).collect();
-        identities.extend(self.admission.iter_configured().chain(self.admission.iter_private()));
-        identities.remove(&self.identity);
-        identities.len().min(count_max)
+    /// Returns the identities that are configured or in a roster, each with its address.
+    pub fn list_admitted(&self) -> BTreeMap<PublicKey, Option<String>> {
+        let nodes = self.rosters.iter_rosters().flat_map(|roster| &roster.nodes);
+        let identities: BTreeSet<_> = (nodes.map(|node| node.identity))
+            .chain(self.admission.iter_configured().chain(self.admission.iter_private()))
+            .collect();
+        identities.into_iter().map(|it| (it, self.find_address(&it).map(str::to_owned))).collect()
     }
 
     /// Lists the identities that are connected, targets or private peers, and the admitted ones

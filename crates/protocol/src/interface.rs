@@ -51,6 +51,8 @@ pub struct NodeConfig {
     pub extensions: Extensions,
     /// The release and commit that peers display.
     pub release: String,
+    /// Who may sign rosters, and the address that this node announces.
+    pub roster_exchange: crate::ExchangeConfig,
     /// Seeds the private choice of peers. It must be unpredictable in production.
     pub seed: [u8; 32],
 }

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `witness-commitment-store` | which commitments are accepted, served and delivered |
 //! | `witness-peers` | who is admitted, what each peer may cost, and who is penalized |
+//! | `witness-roster-exchange` | which signed rosters and addresses are taken from peers |
 //! | `witness-transfer` | which chunk is requested from whom, and which is sent next |
 //! | `witness-strategy` | whom to connect to, and what each connection is used for |
 
@@ -36,6 +37,7 @@ pub use witness_peers::{
     is_valid_address,
 };
 pub use witness_primitives::{ConnectionId, Timestamp};
+pub use witness_roster_exchange::{Authorities, ExchangeConfig, RosterAgreement, sign_roster};
 pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 
 /// The bounds that drivers need.

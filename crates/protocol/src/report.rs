@@ -47,6 +47,16 @@ pub struct NodeStatus {
     pub uplink_estimate_mbit: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RosterReport {
+    /// The roster that applies to the next block. A higher version may be pending.
+    pub active_version: Option<u64>,
+    pub latest_hash: Option<Hash>,
+    /// The latest roster does not list this node, which has no configured peer either.
+    pub is_omitted: bool,
+    pub agreement: crate::RosterAgreement,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerInfo {
     pub identity: PublicKey,
@@ -61,6 +71,9 @@ pub struct PeerInfo {
     pub release: Option<String>,
     /// The wire extensions that the connection uses.
     pub extensions: Vec<String>,
+    /// The latest roster that a connected peer claims to have.
+    pub roster_version: Option<u64>,
+    pub roster_hash: Option<Hash>,
     /// It has an overdue request, and gets no further one until it answers. That is no penalty.
     pub demoted: bool,
     pub chunk_bytes_received: u64,

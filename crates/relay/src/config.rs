@@ -6,13 +6,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
-use witness_protocol::Roster;
 use witness_protocol::limits::{DEADLINE_MS_RANGE, WITNESS_MIB_MAX};
+use witness_protocol::{Authorities, Roster, StoredRosters, is_valid_address};
 
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
 use crate::files::{get_parent_directory, parse_toml, read_text, read_toml};
 use crate::keys::{read_identity_key_file, read_producer_key_files};
+
+/// Each connection has buffers, and all of them must fit beside the memory cache.
+const OBSERVER_SLOTS_MAX: usize = 256;
 
 /// The content of the configuration file. [`Config::load`] makes every path absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,14 @@ pub struct NetworkConfig {
     /// `None` on a private node, which only dials.
     pub listen_address: Option<Address>,
     pub roster_file: Option<PathBuf>,
+    /// The keys whose signatures make a roster from a peer valid.
+    pub roster_authorities: Vec<PublicKey>,
+    /// How many of `roster_authorities` must sign. `None`: more than half.
+    pub roster_threshold: Option<usize>,
+    /// Announced to all nodes if it differs from the address in this node's roster entry.
+    pub advertised_address: Option<Address>,
+    /// How many unknown identities may be connected, and fetch witnesses from spare capacity.
+    pub observer_slots: usize,
     /// Always connected and admitted.
     pub peers: Vec<PeerAddress>,
     /// Admitted and served first; never dialed or disclosed.
@@ -136,6 +147,15 @@ pub struct ConfigFiles {
     /// In the order of [`Config::producer_key_files`].
     pub producer_keys: Vec<SecretKey>,
     pub roster: Option<Roster>,
+    pub roster_authorities: Authorities,
+}
+
+impl ConfigFiles {
+    /// Fails if the roster file cannot be applied to the `stored` rosters.
+    pub(crate) fn check_roster(&self, stored: &StoredRosters) -> Result<()> {
+        let result = self.roster.clone().map_or(Ok(()), |it| stored.check_roster(&it.into()));
+        result.context("network.roster_file: restore the file, or give it a higher version")
+    }
 }
 
 impl Config {
@@ -201,7 +221,14 @@ impl Config {
         }
         let roster = self.network.roster_file.as_deref().map(read_roster_file);
         let roster = roster.transpose().context("network.roster_file")?;
-        Ok(ConfigFiles { identity_key, producer_keys, roster })
+        let NetworkConfig { roster_authorities, roster_threshold, .. } = &self.network;
+        let roster_authorities = Authorities::new(roster_authorities, *roster_threshold)?;
+        if let Some(roster) = &roster {
+            roster_authorities
+                .check_local_roster(&self.chain_id, roster)
+                .context("network.roster_file")?;
+        }
+        Ok(ConfigFiles { identity_key, producer_keys, roster, roster_authorities })
     }
 
     fn validate(&self) -> Result<()> {
@@ -242,6 +269,29 @@ impl Config {
         {
             bail!(
                 "identity {identity} is in network.trusted_peers, but not in network.private_peers"
+            );
+        }
+        ensure!(
+            network.observer_slots <= OBSERVER_SLOTS_MAX,
+            "network.observer_slots is {}: expected at most {OBSERVER_SLOTS_MAX}",
+            network.observer_slots
+        );
+        ensure!(
+            network.listen_address.is_some()
+                || (network.observer_slots == 0 && network.advertised_address.is_none()),
+            "network.observer_slots and network.advertised_address need network.listen_address"
+        );
+        if let Some(address) =
+            network.advertised_address.as_ref().filter(|it| !is_valid_address(it.as_str()))
+        {
+            bail!(
+                "network.advertised_address is {address}: expected one that other hosts can dial"
+            );
+        }
+        if let Some(key) = network.roster_authorities.iter().find(|key| key.get_address().is_some())
+        {
+            bail!(
+                "network.roster_authorities has the secp256k1 address {key}: expected Ed25519 keys"
             );
         }
         let listeners = [

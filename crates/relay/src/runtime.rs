@@ -27,7 +27,8 @@ use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
 use witness_protocol::wire::Extensions;
 use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_protocol::{
-    Blake3Chunks, Engine, Event, Node, NodeConfig, PeerAddress, Record, StoreRecord, WaitingFor,
+    Blake3Chunks, Engine, Event, ExchangeConfig, Node, NodeConfig, PeerAddress, Record,
+    StoreRecord, WaitingFor,
 };
 
 use crate::api::{self, EventLog, Waiters};
@@ -302,7 +303,12 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
             .max_witness_mib
             .map_or(DEFAULT_MAX_WITNESS_BYTES, |limit_mib| u64::from(limit_mib) << 20),
         deadline_ms: network.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
-        observer_slot_count: 0,
+        observer_slot_count: network.observer_slots,
+        roster_exchange: ExchangeConfig {
+            authorities: files.roster_authorities,
+            identity_key: Some(files.identity_key),
+            advertised_address: network.advertised_address.as_ref().map(ToString::to_string),
+        },
         extensions: Extensions::SUPPORTED,
         release: crate::RELEASE.to_owned(),
         seed: rand::random(),

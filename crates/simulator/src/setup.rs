@@ -152,6 +152,7 @@ impl Setup {
                 .map_or(DEFAULT_MAX_WITNESS_BYTES, |mib| mib << 20),
             deadline_ms: DEFAULT_DEADLINE_MS,
             observer_slot_count: 0,
+            roster_exchange: Default::default(),
             extensions: Extensions::SUPPORTED,
             release: String::new(),
             seed: self.plan.derive_seed("relay", &[index, start_count]),

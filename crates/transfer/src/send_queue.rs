@@ -20,6 +20,8 @@ struct Client {
     is_background: bool,
     /// The peer has started over, so it may be asking for the same chunks again and again.
     is_repeating: bool,
+    /// The peer has voided its offers, so it may be repeating them.
+    was_reset: bool,
 }
 
 /// Which requests a call of [`SendQueue::pop_reply`] answers.
@@ -56,7 +58,16 @@ impl SendQueue {
         self.remove_peer(peer);
         self.get_client(peer).is_repeating =
             client.as_ref().is_some_and(|it| it.is_repeating || !it.promised.is_empty());
+        self.get_client(peer).was_reset = true;
         client.map_or(Vec::new(), |client| client.requests.into())
+    }
+
+    pub fn was_reset(&self, peer: PeerKey) -> bool {
+        self.clients.get(peer).is_some_and(|client| client.was_reset)
+    }
+
+    pub fn is_repeating(&self, peer: PeerKey) -> bool {
+        self.clients.get(peer).is_some_and(|client| client.is_repeating)
     }
 
     pub fn list_clients(&self) -> Vec<PeerKey> {

@@ -268,7 +268,7 @@ impl Transfer {
         }
         let is_new = self.receive_progress(now, peer, &offer.progress, outbox);
         // A peer that resets its exchange could repeat the same offers without end.
-        if is_new && !offer.is_query && self.lifecycle.is_live() {
+        if is_new && !self.queue.was_reset(peer) && self.lifecycle.is_live() {
             FrameClass::Useful
         } else {
             FrameClass::Control
@@ -292,7 +292,8 @@ impl Transfer {
         let (accepted, rejected): (Vec<u32>, Vec<u32>) =
             request.indexes.iter().copied().partition(is_accepted);
         outbox.reject_requests(now, peer, self.id, &rejected);
-        if accepted.len() > rejected.len() { FrameClass::Useful } else { FrameClass::Control }
+        let is_new = !self.queue.is_repeating(peer) && outbox.links[peer].is_in_good_standing();
+        if is_new && accepted.len() > rejected.len() { FrameClass::Useful } else { FrameClass::Control }
     }
 
     /// Passes on a chunk that an origin has scattered to this node. A sentry scatters what its

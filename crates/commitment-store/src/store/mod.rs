@@ -8,7 +8,7 @@ mod validator;
 use std::collections::VecDeque;
 
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
-use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
 use witness_wire::SyncRequest;
 
 use crate::chain::Chain;
@@ -36,6 +36,7 @@ pub struct CommitmentStore {
     table: Table,
     quota: Quota,
     retention: retention::Retention,
+    observers: PeerMap<PublicKey>,
     catch_up: CatchUp,
     client: SyncClient,
     server: SyncServer,
@@ -80,6 +81,7 @@ impl CommitmentStore {
             table,
             quota,
             retention: retention::Retention::new(commitment_count_max),
+            observers: PeerMap::new(),
             catch_up: CatchUp::new(now, private_peers),
             client: SyncClient::default(),
             server: SyncServer::default(),
@@ -130,7 +132,13 @@ impl CommitmentStore {
         self.send_request(now, peer);
     }
 
+    /// Adds a peer whose identity costs nothing. It is served, and never asked: it has no vote.
+    pub fn add_observer(&mut self, peer: PeerKey, identity: PublicKey) {
+        self.observers.insert(peer, identity);
+    }
+
     pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.observers.remove(peer);
         self.client.remove_peer(peer);
         self.server.remove_peer(peer);
     }
@@ -142,7 +150,7 @@ impl CommitmentStore {
         peer: PeerKey,
         request: &SyncRequest,
     ) -> Result<FrameClass, Box<Offense>> {
-        let identity = self.client.get_identity(peer);
+        let identity = self.client.get_identity(peer).or(self.observers.get(peer).copied());
         let is_expected =
             identity.is_some_and(|it| self.server.queue_request(now, peer, it, request));
         self.send_replies(now);

@@ -3,6 +3,7 @@
 
 mod chain;
 mod outputs;
+mod rosters;
 mod validator;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +15,7 @@ use witness_commitment_store::limits::COMMITMENTS_MAX;
 use witness_commitment_store::{CommitmentStore, StoreConfig, WitnessLimits};
 use witness_peers::{Peers, PeersConfig};
 use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
+use witness_roster_exchange::RosterExchange;
 use witness_transfer::{TransferConfig, Transfers};
 use witness_wire::{
     Announce, Extensions, Hello, Offer, RECORD_OVERHEAD_LEN, Request, get_frame_len,
@@ -37,6 +39,7 @@ pub struct Node<S: ChunkScheme> {
     config: NodeConfig,
     store: CommitmentStore,
     peers: Peers,
+    roster_exchange: RosterExchange,
     transfers: Transfers<S>,
     topology: Topology,
     chain_feed: ChainFeed,
@@ -78,9 +81,17 @@ impl<S: ChunkScheme> Node<S> {
             (config.private_peers.is_empty(), ChaCha8Rng::from_seed(config.seed));
         let mut store = CommitmentStore::new(now, store_config, stored.store);
         stored.bodies.iter().for_each(|id| store.set_body_held(*id, true));
+        let mut peers = Peers::new(now, peers_config, stored.rosters);
+        let (chain_id, exchange_config) = (config.chain_id.clone(), config.roster_exchange.clone());
         let mut node = Self {
             store,
-            peers: Peers::new(now, peers_config, stored.rosters),
+            roster_exchange: RosterExchange::new(
+                chain_id,
+                exchange_config,
+                config.seed,
+                &mut peers,
+            ),
+            peers,
             transfers: Transfers::new(
                 transfer_config,
                 config.memory_cache_bytes,
@@ -110,20 +121,6 @@ impl<S: ChunkScheme> Node<S> {
         node
     }
 
-    fn apply_rosters(&mut self, now: Timestamp) {
-        let rosters = self.peers.get_rosters();
-        let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
-        let mut heights: Vec<_> =
-            rosters.iter_rosters().map(|roster| roster.effective_height).collect();
-        heights.sort_unstable();
-        heights
-            .into_iter()
-            .for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
-        self.store.set_witness_limits(now, limits);
-        self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
-        self.store.set_known_peer_count(now, self.topology.count_neighbors(&self.config));
-    }
-
     fn add_connection(
         &mut self,
         now: Timestamp,
@@ -142,7 +139,22 @@ impl<S: ChunkScheme> Node<S> {
         self.topology.add_peer(now, peer, is_outbound);
         self.update_standing(now, peer);
         self.transfers.send_heartbeat(now, peer);
-        self.store.add_peer(now, peer, identity);
+        match self.peers.get_role(peer) {
+            PeerRole::Observer => self.store.add_observer(peer, identity),
+            _ => self.store.add_peer(now, peer, identity),
+        }
+    }
+
+    fn receive_hello(&mut self, now: Timestamp, peer: PeerKey, hello: &Hello) {
+        let mut extensions = self.config.extensions;
+        if !self.peers.has_padding_budget(now, peer) {
+            extensions = extensions.without(Extensions::PADDING);
+        }
+        let extensions = self.topology.receive_hello(peer, hello, extensions);
+        self.transfers.set_extensions(peer, extensions);
+        if extensions.contains(Extensions::ROSTER) {
+            self.roster_exchange.add_peer(&self.peers, peer);
+        }
     }
 
     fn update_standing(&mut self, now: Timestamp, peer: PeerKey) {
@@ -161,10 +173,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         let outcome = match message {
             Message::Hello(hello) => {
-                self.transfers.set_extensions(
-                    peer,
-                    self.topology.receive_hello(peer, &hello, self.config.extensions),
-                );
+                self.receive_hello(now, peer, &hello);
                 self.request_chain_update(peer);
                 Ok(FrameClass::Control)
             }
@@ -186,9 +195,11 @@ impl<S: ChunkScheme> Node<S> {
             }
             Message::Padding { len } => {
                 self.counters.padding_bytes_received += u64::from(len);
+                self.peers.charge_padding(now, peer, len.into());
                 self.transfers.handle_message(now, peer, message, &self.store)
             }
-            Message::Roster(_) | Message::Unknown { .. } => Ok(FrameClass::Useless),
+            Message::Roster(message) => self.receive_roster_message(now, peer, *message),
+            Message::Unknown { .. } => Ok(FrameClass::Useless),
             message => self.transfers.handle_message(now, peer, message, &self.store),
         };
         self.charge_frame(now, peer, len, outcome);
@@ -270,6 +281,7 @@ impl<S: ChunkScheme> Node<S> {
             self.next_maintenance_at = now + MAINTENANCE_US;
             self.peers.set_congested(self.transfers.is_downlink_congested());
             self.peers.handle_timeout(now);
+            self.roster_exchange.handle_timeout(now, &mut self.peers);
             self.store.handle_timeout(now);
             while let Some(id) = self.publish_watch.pop_unreached(now) {
                 self.counters.publishes_unreached += 1;

@@ -18,6 +18,7 @@ impl<S: ChunkScheme> Node<S> {
         self.route_store_outputs(now, None);
         self.route_transfer_outputs(now);
         self.route_peer_outputs(now);
+        self.route_roster_messages();
     }
 
     pub(super) fn route_peer_outputs(&mut self, now: Timestamp) {
@@ -38,8 +39,12 @@ impl<S: ChunkScheme> Node<S> {
                 PeersOutput::TargetUnreachable(identity) => {
                     self.topology.report_shortfall(now, Shortfall::Peer(identity))
                 }
-                PeersOutput::RosterChanged => self.apply_rosters(now),
+                PeersOutput::RosterChanged => {
+                    self.roster_exchange.handle_roster_change(&mut self.peers);
+                    self.apply_rosters(now);
+                }
                 PeersOutput::Removed(peer) => {
+                    self.roster_exchange.remove_peer(peer);
                     self.store.remove_peer(peer);
                     self.chain_feed.remove_peer(peer);
                     self.transfers.remove_peer(now, peer);
@@ -125,7 +130,12 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn route_transfer_outputs(&mut self, now: Timestamp) {
         while let Some(output) = self.transfers.pop_output() {
             match output {
-                TransferOutput::Send(peer, message) => self.send_message(peer, message),
+                TransferOutput::Send(peer, message) => {
+                    if let Message::Padding { len } = message {
+                        self.peers.charge_padding(now, peer, len.into());
+                    }
+                    self.send_message(peer, message);
+                }
                 TransferOutput::StoreBody { commitment, chunks } => {
                     self.actions.push_back(Action::StoreBody { commitment, chunks })
                 }
@@ -173,7 +183,9 @@ impl<S: ChunkScheme> Node<S> {
                 self.counters.chunk_bytes_sent += len;
                 self.peers.record_sent_chunk(peer, len);
             }
-            Message::Padding { len } => self.counters.padding_bytes_sent += u64::from(*len),
+            Message::Padding { len } => {
+                self.counters.padding_bytes_sent += u64::from(*len);
+            }
             Message::Request(request) => {
                 self.counters.chunks_requested += request.indexes.len() as u64
             }

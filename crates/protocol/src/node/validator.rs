@@ -1,7 +1,5 @@
 //! The calls of the validator API, each passed to the component that owns it.
 
-use std::sync::Arc;
-
 use witness_commitment::VerifiedAnnouncement;
 use witness_commitment_store::BodyState;
 use witness_peers::PeerSummary;
@@ -17,17 +15,6 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
         let result = self.store.update_schedule(now, update);
         self.topology.set_producer(now, self.is_producing_soon(now));
-        self.route_outputs(now);
-        result
-    }
-
-    /// Applies a roster. A lower version is ignored.
-    pub fn update_roster(
-        &mut self,
-        now: Timestamp,
-        roster: Arc<Roster>,
-    ) -> Result<(), RosterError> {
-        let result = self.peers.update_roster(roster);
         self.route_outputs(now);
         result
     }
@@ -143,22 +130,6 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_schedule()
     }
 
-    /// Returns the roster with the highest version.
-    pub fn get_roster(&self) -> Option<&Arc<Roster>> {
-        self.peers.get_rosters().get_latest()
-    }
-
-    /// Iterates over the admitted rosters by ascending version.
-    pub fn iter_rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
-        self.peers.get_rosters().iter_rosters()
-    }
-
-    /// Returns the delivery deadline of the active roster, or else the configured one.
-    pub fn get_deadline_ms(&self) -> u32 {
-        let roster = self.peers.get_rosters().get_active();
-        roster.and_then(|roster| roster.deadline_ms).unwrap_or(self.get_config().deadline_ms)
-    }
-
     pub fn get_max_witness_len(&self, height: u64) -> u64 {
         self.store.get_witness_limits().get_limit(height)
     }
@@ -206,6 +177,7 @@ impl<S: ChunkScheme> Node<S> {
     pub fn list_peers(&self) -> Vec<PeerInfo> {
         let describe = |PeerSummary { identity, peer, role, counters, .. }| {
             let hello = peer.map(|peer| self.topology.get_hello(peer));
+            let roster = peer.and_then(|peer| self.roster_exchange.find_latest_offer(peer));
             PeerInfo {
                 identity,
                 connected: peer.is_some(),
@@ -219,6 +191,8 @@ impl<S: ChunkScheme> Node<S> {
                     .flat_map(|it| it.extensions.list_names())
                     .map(String::from)
                     .collect(),
+                roster_version: roster.map(|offer| offer.digest.version),
+                roster_hash: roster.map(|offer| offer.digest.content_hash),
                 demoted: peer.is_some_and(|peer| self.transfers.is_overdue(peer)),
                 chunk_bytes_received: counters.useful_bytes_received
                     + counters.wasted_bytes_received,

@@ -10,7 +10,7 @@ use anyhow::Context;
 use tracing::{error, info};
 use witness_protocol::{Record, StoredState};
 
-use super::database::{Changes, Database, DatabaseError, inspect_rows};
+use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
 use super::record_queue::{RecordQueue, Records, merge_records};
 use crate::files::check_writable_directory;
 use crate::metrics::Metrics;
@@ -45,12 +45,12 @@ impl RecordStore {
     }
 
     /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
-    pub(crate) fn check(data_directory: &Path) -> anyhow::Result<()> {
+    pub(crate) fn check(data_directory: &Path) -> anyhow::Result<StoredState> {
         check_writable_directory(data_directory)?;
         let path = data_directory.join(FILE_NAME);
-        match inspect_rows(&path) {
-            Ok(_) | Err(DatabaseError::Damaged(_)) => Ok(()),
-            Err(error) => Err(error).with_context(|| format!("cannot open {}", path.display())),
+        match inspect_rows(&path).and_then(decode_rows) {
+            Err(DatabaseError::Damaged(_)) => Ok(StoredState::default()),
+            result => result.with_context(|| format!("cannot open {}", path.display())),
         }
     }
 
@@ -118,8 +118,12 @@ impl RecordStore {
 }
 
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
+    decode_rows(database.load_rows()?)
+}
+
+fn decode_rows(rows: Rows) -> Result<StoredState, DatabaseError> {
     let mut stored = StoredState::default();
-    for (key, value) in database.load_rows()? {
+    for (key, value) in rows {
         let record = serde_json::from_str(&value)
             .map_err(|error| DatabaseError::Damaged(format!("record {key}: {error}")))?;
         stored.apply_record(record);

@@ -25,6 +25,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn open(config: &Config, files: &ConfigFiles) -> Result<Self> {
         let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
+        files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
         let body_directory = config.get_body_directory();
         let body_cache = BodyCache::open(&body_directory, &config.storage)
@@ -51,9 +52,9 @@ impl Config {
     /// Fails if a relay could not open its stores or create its token file. Changes nothing on
     /// disk, and passes while the relay runs.
     pub fn check_storage(&self, files: &ConfigFiles) -> Result<()> {
-        RecordStore::check(&self.data_directory)
-            .and_then(|()| check_writable_directory(&self.get_body_directory()))
-            .context("data_directory")?;
+        let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
+        check_writable_directory(&self.get_body_directory()).context("data_directory")?;
+        files.check_roster(&stored.rosters)?;
         if !self.api.token_file.exists() {
             let directory = get_parent_directory(&self.api.token_file);
             std::fs::metadata(directory)

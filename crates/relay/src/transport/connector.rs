@@ -114,14 +114,7 @@ impl Connector {
 
     /// Returns the identities that the core admits, with the addresses at which it may dial them.
     fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
-        self.engine.query_node(|node| {
-            let config = node.get_config();
-            let roster_nodes = node.iter_rosters().flat_map(|roster| &roster.nodes);
-            (roster_nodes.map(|node| (node.identity, Some(node.address.clone()))))
-                .chain(config.peers.iter().map(|peer| (peer.identity, Some(peer.address.clone()))))
-                .chain(config.private_peers.iter().map(|identity| (*identity, None)))
-                .collect()
-        })
+        self.engine.query_node(|node| node.list_admitted_peers())
     }
 
     async fn refresh_names(self: Arc<Self>) {

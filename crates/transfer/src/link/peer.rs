@@ -250,6 +250,7 @@ impl Link {
     pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {
         let is_padded = self.extensions.contains(Extensions::PADDING)
             && self.get_measured_rtt_us().is_some()
+            && self.is_in_good_standing
             && self.policy.downlink_share > 0.0;
         self.padding.get_next_step(self.get_window_bytes(link_bytes_per_us)).filter(|_| is_padded)
     }

@@ -1,0 +1,84 @@
+//! What a roster changes in the other components, and what the node reports about its rosters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use witness_commitment::PublicKey;
+use witness_commitment_store::WitnessLimits;
+use witness_primitives::{FrameClass, PeerKey};
+use witness_wire::RosterMessage;
+
+use crate::*;
+
+impl<S: ChunkScheme> Node<S> {
+    /// Applies a roster of the operator or the validator. A superseded version is ignored.
+    pub fn update_roster(
+        &mut self,
+        now: Timestamp,
+        roster: Arc<Roster>,
+    ) -> Result<(), RosterError> {
+        let authorities = &self.config.roster_exchange.authorities;
+        authorities.check_local_roster(&self.config.chain_id, &roster)?;
+        let result = self.peers.update_roster(roster);
+        self.route_outputs(now);
+        result
+    }
+
+    /// Returns the roster with the highest version.
+    pub fn get_roster(&self) -> Option<&Arc<Roster>> {
+        self.peers.get_rosters().get_latest()
+    }
+
+    /// Returns the delivery deadline of the active roster, or else the configured one.
+    pub fn get_deadline_ms(&self) -> u32 {
+        let roster = self.peers.get_rosters().get_active();
+        roster.and_then(|roster| roster.deadline_ms).unwrap_or(self.config.deadline_ms)
+    }
+
+    pub fn describe_rosters(&self) -> RosterReport {
+        let latest = self.get_roster();
+        let is_omitted = latest.is_some_and(|it| it.find_node(&self.config.identity).is_none());
+        RosterReport {
+            active_version: self.peers.get_rosters().get_active().map(|roster| roster.version),
+            latest_hash: latest.map(|roster| roster.get_hash()),
+            is_omitted: is_omitted && !self.peers.has_configured_peers(),
+            agreement: self.roster_exchange.compare_rosters(&self.peers),
+        }
+    }
+
+    /// Returns the identities that are configured or in a roster, each with the address at which
+    /// this node would dial it.
+    pub fn list_admitted_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
+        self.peers.list_admitted()
+    }
+
+    pub(super) fn receive_roster_message(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        message: RosterMessage,
+    ) -> Result<FrameClass, Box<Offense>> {
+        let result = self.roster_exchange.handle_message(now, &mut self.peers, peer, message);
+        result.map_err(|offense| Box::new(Offense::MalformedFrame { reason: offense.to_string() }))
+    }
+
+    pub(super) fn route_roster_messages(&mut self) {
+        while let Some((peer, message)) = self.roster_exchange.poll_message() {
+            self.send_message(peer, Message::Roster(Box::new(message)));
+        }
+    }
+
+    pub(super) fn apply_rosters(&mut self, now: Timestamp) {
+        let rosters = self.peers.get_rosters();
+        let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
+        let mut heights: Vec<_> =
+            rosters.iter_rosters().map(|roster| roster.effective_height).collect();
+        heights.sort_unstable();
+        heights
+            .into_iter()
+            .for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
+        self.store.set_witness_limits(now, limits);
+        self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
+        self.store.set_known_peer_count(now, self.topology.count_neighbors(&self.config));
+    }
+}
