@@ -23,7 +23,10 @@ use crate::files::{check_writable_directory, get_parent_directory};
 pub(crate) enum SignError {
     #[error("this block is already signed with witness_root {0}")]
     Conflict(Hash),
-    #[error("the height is at or below finalized_height {0} of the signing record")]
+    #[error(
+        "the height is at or below finalized_height {0} of the signing record; after a rollback of \
+         the chain, see `witness-relay finality reset`"
+    )]
     Finalized(u64),
     #[error("cannot write the signing record: {0}")]
     Storage(#[from] DatabaseError),
