@@ -3,7 +3,7 @@
 
 Start `run` on each host, cut the power from outside, and start the same command again, as often as
 needed. Each start first verifies the relay without peers, so that catch-up cannot hide a loss, and
-then puts load on it. `check` merges the logs. docs/storage.md describes the procedure.
+then puts load on it. `check` compares the logs of all hosts with what survived.
 """
 
 import argparse

@@ -2,6 +2,7 @@
 //!
 //! `UPDATE_REFERENCES=1 cargo test -p witness-relay --test cli` rewrites them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -24,21 +25,55 @@ fn check_reference(page: &str, generated_text: &str) {
     }
 }
 
-/// Returns the help of `command` and of all its subcommands.
-fn format_help(command: &str) -> String {
+/// Returns the name and the description of each entry below `heading` in `help`.
+fn list_entries<'a>(help: &'a str, heading: &str) -> Vec<(&'a str, &'a str)> {
+    (help.lines().skip_while(|line| *line != heading).skip(1))
+        .take_while(|line| !line.is_empty())
+        .map(|line| line.trim().split_once("  ").expect("each entry has one line"))
+        .map(|(name, description)| (name, description.trim()))
+        .filter(|(name, _)| !matches!(*name, "help" | "-h, --help"))
+        .collect()
+}
+
+/// Returns a list item for each executable subcommand of `command`. Options that several commands
+/// have are added to `shared_options` instead.
+fn format_commands(command: &str, shared_options: &mut BTreeMap<String, String>) -> String {
     let help = expect_success(&mut build_command(".", &format!("{command} --help")));
-    let subcommands = (help.lines().skip_while(|line| *line != "Commands:").skip(1))
-        .map_while(|line| line.split_whitespace().next())
-        .filter(|name| *name != "help");
-    let sections: String =
-        subcommands.map(|name| format_help(&format!("{command} {name}"))).collect();
-    let lines: String = help.lines().map(|line| format!("{}\n", line.trim_end())).collect();
-    format!("\n## witness-relay{command}\n\n```text\n{lines}```\n{sections}")
+    let subcommands = list_entries(&help, "Commands:");
+    if !subcommands.is_empty() {
+        return (subcommands.iter())
+            .map(|(name, _)| format_commands(&format!("{command} {name}"), shared_options))
+            .collect();
+    }
+    let usage = help.lines().find_map(|line| line.strip_prefix("Usage: witness-relay ")).unwrap();
+    let summary = help.lines().next().unwrap();
+    let mut text = format!("- **`{}`** {summary}\n", usage.replace(" [OPTIONS]", ""));
+    for (name, description) in ["Arguments:", "Options:"].map(|it| list_entries(&help, it)).concat()
+    {
+        let item = format!("- `{name}` {}\n", description.replace("=]", "]"));
+        if description.contains("[env: ") || name == "--json" {
+            shared_options.entry(name.to_owned()).or_insert(item);
+        } else {
+            text += &format!("  {item}");
+        }
+    }
+    text
 }
 
 #[test]
 fn command_reference_is_current() {
-    check_reference("cli.md", &format_help(""));
+    let mut shared_options = BTreeMap::new();
+    let commands = format_commands("", &mut shared_options);
+    let options: String = shared_options.into_values().collect();
+    let help = expect_success(&mut build_command(".", "--help"));
+    let (_, exit_codes) = help.split_once("Exit codes:\n").unwrap();
+    check_reference(
+        "cli.md",
+        &format!(
+            "\n## Commands\n\n{commands}\n## Shared options\n\n{options}\n\
+             ## Exit codes\n\n```text\n{exit_codes}```\n"
+        ),
+    );
 }
 
 #[test]
@@ -69,14 +104,10 @@ fn metrics_reference_is_current() {
         disk_available_bytes: Some(1),
         warning_count: 1,
     });
-    let list_comments =
-        |prefix| text.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(' '));
-    let mut rows: Vec<_> = (list_comments("# HELP witness_relay_").zip(list_comments("# TYPE ")))
-        .map(|((name, help), (_, kind))| format!("| `{name}` | {kind} | {help} |\n"))
+    let mut items: Vec<_> = (text.lines())
+        .filter_map(|line| line.strip_prefix("# HELP witness_relay_")?.split_once(' '))
+        .map(|(name, help)| format!("- `{name}` {help}\n"))
         .collect();
-    rows.sort();
-    check_reference(
-        "monitoring.md",
-        &format!("\n| Metric | Type | Meaning |\n|---|---|---|\n{}", rows.concat()),
-    );
+    items.sort();
+    check_reference("monitoring.md", &format!("\n{}", items.concat()));
 }

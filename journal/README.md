@@ -1,0 +1,53 @@
+# Journal
+
+One entry per design decision, with its options and measurements. An entry describes the code of its date, and keeps the file names and
+figures of that time. [The manual](../README.md#documentation) describes the present.
+
+Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, duties, standby cells, subscriptions and stripe trees are gone.
+
+## Decisions that stand
+
+| Entry | Decision |
+|---|---|
+| [swarm](swarm.md) | The producer scatters, receivers push once, and one scheduler pulls the rest |
+| [mesh-push](mesh-push.md) | Dissemination without a roster |
+| [overload](overload.md) | Priorities and backpressure above capacity |
+| [wire-protocol-3](wire-protocol-3.md) | Permanent base frames, and extensions per connection |
+| [commitment](commitment.md) | A BLAKE3 root, with chunks that verify alone |
+| [commitment-store](commitment-store.md) | Readiness by majority, catch-up by digests, no guess of the tip or of finality |
+| [peers](peers.md), [handshake-admission](handshake-admission.md) | Connection slots, dial backoff and byte budgets |
+| [roster-distribution](roster-distribution.md) | Signed rosters and addresses; observers |
+| [signer](signer.md) | One owner of the signing record; secp256k1 without a new layout |
+| [durability](durability.md), [disks](disks.md) | Nothing confirmed is lost; each node stores a share of the witnesses |
+| [hosts-as-they-are](hosts-as-they-are.md) | Logs, name resolution, signals and clocks |
+| [corpus](corpus.md) | Generated scenarios replace tuning on named ones |
+| [checker](checker.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
+| [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
+
+## Partly superseded
+
+| Entry | Stands | Superseded |
+|---|---|---|
+| [blame](blame.md) | Blame only what no honest node sends | Budgets, by [peers](peers.md); the tip, by [commitment-store](commitment-store.md) |
+| [early-announcements](early-announcements.md) | Check the schedule, and hold without a timeout | Priority by the tip, by [commitment-store](commitment-store.md) |
+| [storage](storage.md) | The record store and the body files | Recovery and retention, by [durability](durability.md) and [disks](disks.md) |
+| [transport](transport.md) | TLS over TCP, one event loop, BBR on long paths | Limits on handshakes, by [handshake-admission](handshake-admission.md) |
+| [daemon-cpu](daemon-cpu.md), [scaling](scaling.md) | Buffer reuse, the publish path, the methods | The figures |
+| [simulator](simulator.md) | The network model and determinism | The host model, by [corpus](corpus.md) |
+| [operations](operations.md) | The client's session, alerts, file encodings, the package | The priority of catch-up, by [overload](overload.md) |
+
+## Superseded
+
+These mechanisms were removed. The faults that they answered still apply.
+
+| Entries | Successor |
+|---|---|
+| [cells](cells.md), [entry](entry.md), [gaps](gaps.md), [remnants](remnants.md), [sentries](sentries.md), [useless-peers](useless-peers.md), [adversaries](adversaries.md), [deadline](deadline.md) | [swarm](swarm.md) |
+| [fixed-meshes](fixed-meshes.md) | [mesh-push](mesh-push.md) |
+| [floods](floods.md) | [peers](peers.md), [commitment-store](commitment-store.md) |
+| [evicted-bodies](evicted-bodies.md) | [disks](disks.md) |
+
+## Reviews and trials
+
+All were run by language models. These cover the code up to `d7c1c22`: [review](review.md), [style-review](style-review.md),
+[final-check](final-check.md), [new-user-trial](new-user-trial.md).
