@@ -408,6 +408,17 @@ components:
         version: { $ref: "#/components/schemas/Unsigned" }
         effective_height: { $ref: "#/components/schemas/Unsigned" }
         max_witness_mib: { type: [integer, "null"], minimum: 1, maximum: 4096 }
+        deadline_ms: { type: [integer, "null"], minimum: 100, maximum: 600000 }
+        signatures:
+          description: Written by `witness-relay roster sign`. Only a signed roster spreads to peers.
+          type: array
+          maxItems: 32
+          items:
+            type: object
+            required: [signer, signature]
+            properties:
+              signer: { $ref: "#/components/schemas/Hex32" }
+              signature: { type: string, description: An Ed25519 signature in hexadecimal. }
         nodes:
           type: array
           minItems: 1
@@ -419,7 +430,7 @@ components:
               identity: { $ref: "#/components/schemas/Hex32" }
               address: { type: string, examples: ["relay.example.org:7400", "[2001:db8::1]:7400"] }
               region: { type: string }
-              uplink_mbit: { type: integer, minimum: 1, maximum: 4294967295 }
+              uplink_mbit: { type: integer, minimum: 1, maximum: 1000000 }
               producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
               private_peer_count: { type: integer, minimum: 0, maximum: 4294967295 }
 
@@ -521,6 +532,8 @@ components:
         demoted: { type: boolean, description: "It has an overdue request, which is no penalty." }
         release: { type: [string, "null"], description: "The release and commit that a connected peer names, in its own text." }
         extensions: { type: array, items: { type: string }, description: The wire extensions that the connection uses. }
+        roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
+        roster_hash: { type: [string, "null"], description: The hash of the latest roster that the peer reports. }
         chunk_bytes_received: { $ref: "#/components/schemas/Unsigned" }
         chunk_bytes_sent: { $ref: "#/components/schemas/Unsigned" }
         invalid_bytes_received: { $ref: "#/components/schemas/Unsigned" }
@@ -544,6 +557,8 @@ components:
         tip_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         schedule_last_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
+        roster_hash: { type: [string, "null"], description: The hash of that roster without its signatures. }
+        active_roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
         connected_peer_count: { $ref: "#/components/schemas/Unsigned" }
         uptime_s: { $ref: "#/components/schemas/Unsigned" }
         warnings: { type: array, items: { type: string } }

@@ -114,6 +114,10 @@ pub struct Status {
     pub tip_height: Option<u64>,
     pub schedule_last_height: Option<u64>,
     pub roster_version: Option<u64>,
+    /// The hash of the roster with that version, without its signatures.
+    pub roster_hash: Option<Hash>,
+    /// The version that applies to the next block. It is lower while a roster is pending.
+    pub active_roster_version: Option<u64>,
     pub connected_peer_count: usize,
     pub uptime_s: u64,
     /// Conditions that cost latency or availability, each with its fix.

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use witness_client::types::{Status, TimelineBody};
 use witness_protocol::limits::COMMITMENTS_MAX;
-use witness_protocol::{Evidence, NodeStatus, PeerInfo};
+use witness_protocol::{Evidence, NodeStatus, PeerInfo, RosterReport};
 
 use super::extract::{Path, Query};
 use super::{Api, ApiError, ApiState, run_blocking};
@@ -67,6 +67,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         let config = node.get_config();
         (node.get_status(), node.get_counters(), config.chain_id.clone(), config.identity)
     });
+    let rosters = api.relay.engine.query_node(|node| node.describe_rosters());
     Json(Status {
         version: crate::VERSION.to_owned(),
         commit: crate::COMMIT.to_owned(),
@@ -80,6 +81,8 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         tip_height: status.tip_height,
         schedule_last_height: status.schedule_last_height,
         roster_version: status.roster_version,
+        roster_hash: rosters.latest_hash,
+        active_roster_version: rosters.active_version,
         connected_peer_count: status.connected_peer_count,
         uptime_s: api.relay.engine.clock.get_uptime_s(),
         warnings: list_warnings(&api, &status),
@@ -98,6 +101,8 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     warnings.extend(api.relay.body_queue.get_space_warning());
     warnings.extend(api.relay.signers.get_warning());
     warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));
+    warnings
+        .extend(list_roster_warnings(api.relay.engine.query_node(|node| node.describe_rosters())));
     if status.connected_peer_count == 0 {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
@@ -128,6 +133,27 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
             "{} commitments are on record, and at {COMMITMENTS_MAX} that are not final, new blocks \
              are refused: send PUT /v1/finalized",
             status.commitment_count
+        ));
+    }
+    warnings
+}
+
+fn list_roster_warnings(RosterReport { is_omitted, agreement, .. }: RosterReport) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if is_omitted {
+        warnings.push("the roster does not list this identity: apply one that does".to_owned());
+    }
+    if agreement.newer_count > 0 {
+        warnings.push(format!(
+            "{} of {} peers report a newer roster: check network.roster_authorities, or apply it \
+             with `witness-relay roster apply`",
+            agreement.newer_count, agreement.peer_count
+        ));
+    }
+    if agreement.conflicting_count > 0 {
+        warnings.push(format!(
+            "{} of {} peers report this roster version with another hash: apply a higher version",
+            agreement.conflicting_count, agreement.peer_count
         ));
     }
     warnings

@@ -19,11 +19,12 @@ pub async fn force_readiness(arguments: ConnectionArguments) -> Result<()> {
 }
 
 pub async fn show_peers(arguments: ConnectionArguments) -> Result<()> {
-    let peers = arguments.create_client()?.list_peers().await?;
-    arguments.print_result(&peers, |peers| format_peers(peers))
+    let client = arguments.create_client()?;
+    let (peers, status) = (client.list_peers().await?, client.get_status().await?);
+    arguments.print_result(&peers, |peers| format_peers(peers, &status))
 }
 
-fn format_peers(peers: &[PeerInfo]) -> String {
+fn format_peers(peers: &[PeerInfo], status: &Status) -> String {
     let header = [
         "IDENTITY",
         "ADDRESS",
@@ -33,10 +34,11 @@ fn format_peers(peers: &[PeerInfo]) -> String {
         "RECEIVED",
         "SENT",
         "PENALTIES",
+        "ROSTER",
         "RELEASE",
         "EXTENSIONS",
     ];
-    let table = format_table(&header, peers.iter().map(format_peer));
+    let table = format_table(&header, peers.iter().map(|peer| format_peer(peer, status)));
     let errors: Vec<_> = (peers.iter())
         .filter_map(|peer| Some([format!("{:.16}", peer.identity), peer.dial_error.clone()?]))
         .collect();
@@ -67,12 +69,25 @@ fn format_status(status: &Status) -> String {
         ("finalized height", format_optional(status.finalized_height)),
         ("schedule ends at", format_optional(status.schedule_last_height)),
         ("roster version", format_optional(status.roster_version)),
+        ("roster hash", format_optional(status.roster_hash)),
+        ("active roster", format_optional(status.active_roster_version)),
     ]);
     rows.extend(status.warnings.iter().map(|warning| ("warning", warning.clone())));
     format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }
 
-fn format_peer(peer: &PeerInfo) -> [String; 10] {
+/// Returns the version and hash of the peer's latest roster, and how it differs from the relay's.
+fn format_peer_roster(peer: &PeerInfo, status: &Status) -> Option<String> {
+    let (version, hash) = peer.roster_version.zip(peer.roster_hash)?;
+    let warning = match status.roster_version {
+        Some(own) if own < version => " (newer)",
+        Some(own) if own == version && status.roster_hash != Some(hash) => " (conflict)",
+        _ => "",
+    };
+    Some(format!("{version}:{hash:.8}{warning}"))
+}
+
+fn format_peer(peer: &PeerInfo, status: &Status) -> [String; 11] {
     let state = match (peer.connected, peer.demoted) {
         (false, _) => "disconnected",
         (true, true) => "slow",
@@ -87,6 +102,7 @@ fn format_peer(peer: &PeerInfo) -> [String; 10] {
         format_bytes(peer.chunk_bytes_received),
         format_bytes(peer.chunk_bytes_sent),
         peer.penalty_count.to_string(),
+        format_optional(format_peer_roster(peer, status)),
         // The peer chooses this text, and must not widen the table at will.
         format_optional(peer.release.as_ref().map(|release| format!("{release:.32}"))),
         format_optional((!peer.extensions.is_empty()).then(|| peer.extensions.join(","))),

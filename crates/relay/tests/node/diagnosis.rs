@@ -18,7 +18,7 @@ pub fn run_command(node: &TestNode, arguments: &str) -> (i32, String) {
     (output.status.code().unwrap(), text)
 }
 
-async fn wait_for_output(node: &TestNode, arguments: &str, expected: &str) {
+pub async fn wait_for_output(node: &TestNode, arguments: &str, expected: &str) {
     let description = format!("`{arguments}` prints {expected:?}");
     wait_until(&description, async || run_command(node, arguments).1.contains(expected)).await;
 }

@@ -10,6 +10,7 @@ mod hosts;
 mod panics;
 mod promises;
 mod readers;
+mod rosters;
 mod session;
 mod signer;
 mod storage;

@@ -1,0 +1,180 @@
+//! Signed rosters, announced addresses and observers.
+
+use std::fs;
+
+use witness_client::types::{Roster, RosterNode};
+use witness_protocol::PeerRole;
+use witness_relay::keys::generate_key_file;
+
+use crate::diagnosis::{run_command, wait_for_output};
+use crate::support::*;
+
+fn build_roster(network: &Network, version: u64, indexes: &[usize]) -> Roster {
+    let build_node = |index: &usize| RosterNode {
+        identity: network[*index].identity,
+        address: network[*index].get_peer_address().address.to_string(),
+        region: "eu".to_owned(),
+        uplink_mbit: 1000,
+        producers: Vec::new(),
+        private_peer_count: 0,
+    };
+    Roster { version, nodes: indexes.iter().map(build_node).collect(), ..Roster::default() }
+}
+
+fn write_roster(node: &TestNode, file_name: &str, roster: &Roster) {
+    fs::write(node.directory.join(file_name), toml::to_string(roster).unwrap()).unwrap();
+}
+
+/// Creates four nodes with a roster of the first three. Node 0 has the keys of three authorities.
+fn create_network() -> Network {
+    let mut network = Network::create(4);
+    let authorities = [0, 1, 2].map(|index| {
+        let path = network[0].directory.join(format!("authority{index}.key"));
+        generate_key_file(&path).unwrap().get_public_key()
+    });
+    let roster = build_roster(&network, 1, &[0, 1, 2]);
+    for node in &mut network.nodes {
+        write_roster(node, "roster.toml", &roster);
+        node.config.network.roster_file = Some("roster.toml".into());
+        node.config.network.roster_authorities = authorities.to_vec();
+    }
+    network
+}
+
+async fn start_members(network: &mut Network) {
+    futures_util::future::join_all(network.nodes[..3].iter_mut().map(TestNode::start_ready)).await;
+}
+
+/// Signs `roster` with `signature_count` authorities, and returns the result of `roster apply`.
+fn apply_roster(node: &TestNode, roster: &Roster, signature_count: usize) -> (i32, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |index: usize| directory.path().join(format!("{index}.toml"));
+    fs::write(get_path(0), toml::to_string(roster).unwrap()).unwrap();
+    for index in 0..signature_count {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+        command.args(["roster", "sign", "--chain-id", &get_chain_id().to_string()]);
+        command.arg("--key").arg(node.directory.join(format!("authority{index}.key")));
+        command.arg(get_path(index)).arg("--output").arg(get_path(index + 1));
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    run_command(node, &format!("roster apply {}", get_path(signature_count).display()))
+}
+
+async fn assert_delivery(network: &Network, height: u64, indexes: &[usize]) {
+    let block = Block::generate(height, 1 << 20);
+    network[0].publish_witness(&block).await.unwrap();
+    for index in indexes {
+        network[*index].wait_until_ready().await;
+        network[*index].assert_delivers(&block).await;
+    }
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn signed_roster_reaches_running_offline_and_joining_nodes() {
+    let mut network = create_network();
+    start_members(&mut network).await;
+    network[3].start().await;
+    network[3].client.put_schedule(&build_schedule()).await.unwrap();
+    wait_for_output(&network[3], "status", "the roster does not list this identity").await;
+    network[2].stop().await;
+
+    let roster = build_roster(&network, 2, &[0, 1, 2, 3]);
+    let (exit_code, output) = apply_roster(&network[0], &roster, 1);
+    assert!(exit_code != 0 && output.contains("needs 2"), "{output}");
+    assert_eq!(apply_roster(&network[0], &roster, 2).0, 0);
+    network[2].start().await;
+    for node in &network.nodes {
+        wait_for_output(node, "status", &roster.get_hash().to_string()).await;
+    }
+    assert_delivery(&network, 1, &[1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn unsigned_roster_stays_local_and_peers_warn() {
+    let mut network = create_network();
+    start_members(&mut network).await;
+    assert_eq!(apply_roster(&network[0], &build_roster(&network, 2, &[0, 1, 2]), 0).0, 0);
+    wait_for_output(&network[1], "status", "peers report a newer roster").await;
+    wait_for_output(&network[1], "peers", "(newer)").await;
+    assert_delivery(&network, 1, &[1, 2]).await;
+    assert_eq!(network[1].client.get_roster().await.unwrap().version, 1);
+
+    assert_eq!(apply_roster(&network[1], &build_roster(&network, 2, &[2, 1, 0]), 0).0, 0);
+    wait_for_output(&network[1], "status", "with another hash").await;
+    wait_for_output(&network[1], "peers", "(conflict)").await;
+}
+
+#[tokio::test]
+async fn restart_keeps_the_active_roster_and_refuses_a_removed_node() {
+    let mut network = create_network();
+    start_members(&mut network).await;
+    for (version, effective_height) in [(2, 0), (3, 0), (4, 1000)] {
+        let roster = Roster { effective_height, ..build_roster(&network, version, &[0, 1]) };
+        assert_eq!(apply_roster(&network[0], &roster, 2).0, 0);
+    }
+    network[0].kill().await;
+    fs::remove_file(network[0].directory.join("log")).unwrap();
+    network[0].start_ready().await;
+    let status = network[0].client.get_status().await.unwrap();
+    assert_eq!((status.active_roster_version, status.roster_version), (Some(3), Some(4)));
+    network[0].wait_for_log(&format!("closed the connection with {}", network[2].identity)).await;
+    let peers = network[0].client.list_peers().await.unwrap();
+    assert!(peers.iter().all(|peer| peer.identity != network[2].identity));
+    assert_delivery(&network, 1, &[1]).await;
+}
+
+#[tokio::test]
+async fn refuses_a_roster_file_that_was_edited_under_a_stored_version() {
+    let mut network = create_network();
+    start_members(&mut network).await;
+    network[0].stop().await;
+    write_roster(&network[0], "roster.toml", &build_roster(&network, 1, &[0, 1]));
+    let expected = "roster version 1 is already in use with other content";
+    assert!(run_command(&network[0], "config check").1.contains(expected));
+    network[0].spawn_process();
+    assert!(!network[0].wait_for_exit().await.success());
+    assert!(network[0].read_log().contains(expected));
+}
+
+#[tokio::test]
+async fn peers_dial_an_announced_address() {
+    let mut network = create_network();
+    start_members(&mut network).await;
+    network[2].stop().await;
+    let address = network[3].get_peer_address().address;
+    network[2].config.network.listen_address = Some(address.clone());
+    network[2].config.network.advertised_address = Some(address.clone());
+    network[2].start_ready().await;
+    assert_delivery(&network, 1, &[1, 2]).await;
+    // A stopped process cannot dial, so only the peer's own dials name the new address.
+    wait_until("the peer dials the announced address", async || {
+        network[2].send_signal(rustix::process::Signal::STOP);
+        wait_for_output(&network[1], "peers", "LAST DIAL").await;
+        let output = run_command(&network[1], "peers").1;
+        network[2].send_signal(rustix::process::Signal::CONT);
+        output.contains(&format!("{address}: "))
+    })
+    .await;
+    assert_delivery(&network, 2, &[1, 2]).await;
+}
+
+#[tokio::test]
+async fn observer_reads_old_and_new_witnesses_from_a_relay_that_opts_in() {
+    let mut network = create_network();
+    network[1].config.network.observer_slots = 1;
+    network[3].config.network.roster_file = None;
+    network[3].config.network.peers = [1, 2].map(|index| network[index].get_peer_address()).into();
+    start_members(&mut network).await;
+    assert_delivery(&network, 1, &[1, 2]).await;
+
+    network[3].start_ready().await;
+    network[3].assert_delivers(&Block::generate(1, 1 << 20)).await;
+    assert_delivery(&network, 2, &[1, 2, 3]).await;
+    for (index, expected) in [(1, Some(PeerRole::Observer)), (2, None)] {
+        let peers = network[index].client.list_peers().await.unwrap();
+        let observer = peers.iter().find(|peer| peer.identity == network[3].identity);
+        assert_eq!(observer.map(|peer| peer.role), expected);
+    }
+}
