@@ -8,7 +8,15 @@ from pathlib import Path
 
 import pytest
 from chain import MIB, Chain, Scale
-from relay import Network, Relay, build_schedule, run_command, wait_until, write_roster
+from relay import (
+    Network,
+    Relay,
+    allocate_address,
+    build_schedule,
+    run_command,
+    wait_until,
+    write_roster,
+)
 
 StartChain = Callable[[list[Relay]], Chain]
 LINK_MBIT = 1000
@@ -96,6 +104,42 @@ def test_roster_change_adds_and_removes_nodes_without_restart(
     restart_relay(chain, staying[-1])
     assert staying[-1].get_json("/v1/roster")["version"] == 3
     chain.wait_for_blocks(2)
+    chain.stop_and_check()
+
+
+def test_join_and_address_change_need_no_step_at_other_nodes(
+    network: Network, scale: Scale, start_chain: StartChain
+) -> None:
+    first, *_, moving = relays = network.add_relays(scale.node_count)
+    authorities = {
+        "network.roster_authorities": [first.run_cli("key", "generate", "authority.key")]
+    }
+    for relay in relays:
+        relay.settings.update(authorities)
+    chain = start_chain(relays)
+    chain.wait_for_blocks(2)
+
+    joining = network.add_relay()
+    write_roster(first.directory / "next.toml", network.relays, 2, chain.height + 4)
+    options = ["--key", "authority.key", "--chain-id", "test", "--output", "signed.toml"]
+    first.run_cli("roster", "sign", "next.toml", *options)
+    first.run_cli("roster", "apply", "signed.toml")
+    # Its roster_file has version 1, which omits it.
+    joining.settings.update(authorities)
+    joining.start()
+    joining.call("PUT", "/v1/schedule", build_schedule(first.producer))
+    joining.wait_until_ready()
+    chain.add_validator(joining)
+    wait_until(
+        lambda: all(relay.get_json("/v1/roster")["version"] == 2 for relay in network.relays),
+        "every node has roster version 2",
+    )
+
+    address = allocate_address()
+    moving.settings["network.listen_address"] = address
+    moving.settings["network.advertised_address"] = address
+    restart_relay(chain, moving)
+    chain.wait_for_blocks(6)
     chain.stop_and_check()
 
 
