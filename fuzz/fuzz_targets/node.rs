@@ -36,7 +36,7 @@ enum Step {
 enum PeerMessage {
     Hello(u8),
     Heartbeat(LinkFields),
-    LinkUse { is_origin: bool, is_neighbor: bool },
+    LinkUse { is_origin: bool, is_neighbor: bool, accepts_forecasts: bool },
     Announce { witness: u8, age_us: Option<u32> },
     Equivocation(u8, u8),
     SyncRequest(Height, Height, Vec<(Height, [u8; 24])>),
@@ -112,7 +112,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
     Some(match message {
         PeerMessage::Hello(bits) => Message::Hello(Box::new(Hello { extensions: Extensions(bits.into()), release: String::new() })),
         PeerMessage::Heartbeat(link) => Message::Heartbeat(link.build_report(now)),
-        PeerMessage::LinkUse { is_origin, is_neighbor } => Message::LinkUse(LinkUse { is_origin, is_neighbor }),
+        PeerMessage::LinkUse { is_origin, is_neighbor, accepts_forecasts } => Message::LinkUse(LinkUse { is_origin, is_neighbor, accepts_forecasts }),
         PeerMessage::Announce { witness, age_us } => Message::Announce(Box::new(Announce {
             announcement: get_announcement(witness),
             sent_at_us: now as u32,

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::{Announcement, ChainId, Commitment, CommitmentId, PublicKey};
-use witness_protocol::wire::{Offer, Reject, Request};
+use witness_protocol::wire::{Forecast, Offer, Reject, Request};
 use witness_protocol::{Message, Timestamp};
 use witness_scenario::ProducerFault;
 
@@ -173,6 +173,7 @@ fn switch_side<S: TamperScheme>(
 fn replace_id<R>(message: &mut Message<R>, old_id: CommitmentId, new_id: CommitmentId) {
     let id = match message {
         Message::Offer(Offer { progress, .. })
+        | Message::Forecast(Forecast { offer: Offer { progress, .. }, .. })
         | Message::Request(Request { progress, .. })
         | Message::Chunk { progress, .. } => Some(&mut progress.id),
         Message::Reject(Reject { id, .. }) | Message::Withdraw(id) => Some(id),

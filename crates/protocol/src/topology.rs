@@ -73,7 +73,7 @@ impl Topology {
     }
 
     pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, is_outbound: bool) {
-        let remote_use = LinkUse { is_origin: false, is_neighbor: !is_outbound };
+        let remote_use = LinkUse { is_neighbor: !is_outbound, ..LinkUse::default() };
         self.sessions.insert(peer, Session { remote_use, ..Session::default() });
         self.next_plan_at = self.next_plan_at.min(now + PLAN_DELAY_US);
     }
@@ -169,8 +169,11 @@ impl Topology {
             if session.policy.replace(policy) != Some(policy) {
                 transfers.set_policy(now, peer, policy);
             }
-            let local_use =
-                LinkUse { is_origin: is_origin && policy.is_scatter_target, is_neighbor };
+            let local_use = LinkUse {
+                is_origin: is_origin && policy.is_scatter_target,
+                is_neighbor,
+                accepts_forecasts: policy.accepts_forecasts,
+            };
             if session.local_use.replace(local_use) != Some(local_use) {
                 changes.push((peer, local_use));
             }

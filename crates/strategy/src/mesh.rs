@@ -6,7 +6,7 @@ use witness_commitment::PublicKey;
 use witness_primitives::Timestamp;
 use witness_transfer::{LinkPolicy, PushGroup};
 
-use crate::{Shortfall, Strategy, View, plan_client_link};
+use crate::{LinkView, Shortfall, Strategy, View, plan_client_link};
 
 #[derive(Debug)]
 pub struct Mesh;
@@ -25,18 +25,19 @@ impl Strategy for Mesh {
         let policy = LinkPolicy {
             is_neighbor: true,
             is_scatter_target: true,
+            accepts_forecasts: witness_transfer::tune!("F_ON", 1) > 0.0,
             push_group: Some(PushGroup {
                 index: 0,
-                push_count: witness_transfer::tune!("MPUSH", 5) as usize,
+                push_count: witness_transfer::tune!("MPUSH", 3) as usize,
             }),
             // Only about half of the peers are ahead of this node.
             downlink_share: (witness_transfer::tune!("MSHARE", 2) / peer_count as f64).min(1.0),
             ..LinkPolicy::default()
         };
-        let plan_link = |link| match plan_client_link(link) {
+        let plan_link = |link: &LinkView| match plan_client_link(link) {
             // A producer whose peers are all private has nobody else to scatter to.
             Some(client) => LinkPolicy { is_scatter_target: peer_count == 0, ..client },
-            None => policy,
+            None => LinkPolicy { sends_forecasts: link.remote_use.accepts_forecasts, ..policy },
         };
         view.links.iter().map(|link| (plan_link(link), true)).collect()
     }

@@ -31,7 +31,8 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
         transfer.availability.release_offers(now);
         // Memory is reserved only once there is something to put into it.
-        let needs_memory = !has_memory && transfer.availability.has_obtainable_chunk();
+        let needs_memory = !has_memory
+            && (transfer.availability.has_obtainable_chunk() || transfer.has_forecast());
         let has_memory =
             has_memory || (needs_memory && table.reserve_memory(now, &id, store, outbox));
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
@@ -54,6 +55,15 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         }
         check_stall(now, transfer, scheduler, outbox);
         is_behind_another |= has_memory && transfer.is_downloading();
+    }
+    let (transfers, bodies) = table.list_transfers_mut();
+    for transfer in transfers {
+        transfer.exchange_forecasts(
+            now,
+            bodies.find_body(&transfer.id).is_some(),
+            scheduler,
+            outbox,
+        );
     }
     if scheduler.is_window_full() {
         outbox.links.record_full_window();

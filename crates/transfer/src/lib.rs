@@ -8,6 +8,7 @@
 //! | That peer pushes it once; requests are answered | `send_queue`, in the order of `uplink` |
 //! | Every holder offers it | `availability` |
 //! | Every other node requests it | `scheduler`, in the rounds of `download` |
+//! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `bodies` |
 //!
 //! `admission`, `lifecycle` and `table` decide which witnesses are transferred and in which order.
@@ -20,6 +21,7 @@ mod admission;
 mod availability;
 mod bodies;
 mod download;
+mod forecast;
 mod lifecycle;
 mod link;
 mod outbox;

@@ -176,8 +176,12 @@ impl Scatter {
                 && link.is_in_good_standing() | (tune!("STAND", 1) > 0.0)
                 && !exchange.is_complete()
             {
+                // In a fixed mesh, a chunk needs several hops to reach the origin's other peers.
+                let path_us =
+                    if link.exchanges_forecasts() { timing.deadline_us as f64 / 8.0 } else { 0.0 };
                 let excess_us =
-                    (delay_us.max(bound_us) - tune!("SFREE", 5) * timing.queue_us as f64).max(0.0);
+                    (delay_us.max(bound_us) - path_us - tune!("SFREE", 5) * timing.queue_us as f64)
+                        .max(0.0);
                 let distance_us =
                     (link.get_rtt_us() as f64 * tune!("STAILR", 1) - remaining_us).max(0.0);
                 // A peer that has just connected may have just started, with all its connections in slow start.

@@ -13,6 +13,7 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
+use crate::forecast::Source;
 use crate::link::{INBOUND, Link, Links};
 use crate::timing::Timing;
 
@@ -53,6 +54,8 @@ struct Server {
     service_us: Option<f64>,
     /// The oldest request is as good as lost.
     is_failing: bool,
+    /// The requests for live chunks, if the peer exchanges forecasts.
+    source: Source,
 }
 
 /// A peer that has chunks to give, during one round.
@@ -125,8 +128,23 @@ impl Scheduler {
         self.servers[peer].requests.front().is_some_and(|request| request.is_expired)
     }
 
+    pub fn get_source(&mut self, peer: PeerKey) -> &mut Source {
+        &mut self.servers[peer].source
+    }
+
+    pub fn has_duplicate_budget(&self) -> bool {
+        self.duplicate_balance >= 0.0
+    }
+
+    /// Returns the chunks of `id` that are expected from requests without a forecast.
+    pub fn list_unplanned(&self, id: CommitmentId) -> ChunkSet {
+        let requests = self.servers.values().flat_map(|server| &server.requests);
+        requests.filter(|it| !it.is_expired && it.id == id).map(|it| it.index).collect()
+    }
+
     pub fn has_open_request(&self, peer: PeerKey, id: CommitmentId) -> bool {
         self.servers[peer].requests.iter().any(|request| request.id == id)
+            || self.servers[peer].source.list_indexes(id).next().is_some()
     }
 
     /// Ends one request. Returns false if it was not open.
@@ -142,7 +160,11 @@ impl Scheduler {
         let server = &mut self.servers[peer];
         let position = server.requests.iter().position(|it| it.index == index && it.id == id);
         let Some(request) = position.and_then(|position| server.requests.remove(position)) else {
-            return false;
+            return server.source.finish_request(
+                now,
+                (id, index),
+                matches!(ending, Ending::Served),
+            );
         };
         let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us());
         let delay_us = match ending {
@@ -183,6 +205,7 @@ impl Scheduler {
     pub fn decay_estimates(&mut self, elapsed_us: u64, links: &Links, timing: &Timing) {
         let weight = (elapsed_us as f64 / timing.deadline_us as f64 * tune!("DECAY", 0.5)).min(1.0);
         for (peer, server) in &mut self.servers {
+            server.source.decay_estimate(weight);
             if let Some(service_us) = &mut server.service_us {
                 *service_us +=
                     (get_service_us(&links[peer], None, links, timing) - *service_us) * weight;
@@ -282,7 +305,9 @@ impl Scheduler {
         } else {
             (missing_count / (window_count * tune!("END", 1.33))).clamp(tune!("ENDMIN", 0.25), 1.0)
         };
-        let mut pending = ChunkSet::default();
+        let sources = self.servers.values().filter(|_| download.is_live);
+        let mut pending: ChunkSet =
+            sources.flat_map(|it| it.source.list_indexes(download.id)).collect();
         for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty())
         {
             let link = &links[peer];
@@ -335,7 +360,10 @@ impl Scheduler {
         let mut holders = Vec::new();
         for (peer, exchange) in availability.list_exchanges() {
             let (link, server) = (&links[peer], &self.servers[peer]);
-            if !link.has_allowance() || self.is_overdue(peer) {
+            if !link.has_allowance()
+                || (is_live && link.exchanges_forecasts())
+                || self.is_overdue(peer)
+            {
                 continue;
             }
             let is_unrequested =

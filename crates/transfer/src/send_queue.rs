@@ -111,6 +111,32 @@ impl SendQueue {
         cancelled
     }
 
+    /// Removes and returns the open requests of `peer` among `indexes`. It may repeat them later.
+    pub fn remove_requests(&mut self, peer: PeerKey, indexes: &[u32]) -> Vec<u32> {
+        let Some(client) = self.clients.get_mut(peer).filter(|_| !indexes.is_empty()) else {
+            return Vec::new();
+        };
+        let mut open: ChunkSet = client.requests.iter().copied().collect();
+        let is_removed = |index: &u32| open.remove(*index) && client.promised.remove(*index);
+        let removed = indexes.iter().copied().filter(is_removed).collect();
+        client.requests.retain(|index| open.contains(*index));
+        removed
+    }
+
+    /// Counts the chunks that were sent or are owed.
+    pub fn count_booked(&self) -> u32 {
+        self.clients.values().map(|it| it.promised.count_indexes()).sum::<u32>()
+            + self.pushes.len() as u32
+    }
+
+    /// Counts the chunks that wait only for the uplink.
+    pub fn count_ready(&self, availability: &Availability, links: &Links) -> usize {
+        let clients = self.clients.iter().filter(|(peer, _)| !links[*peer].is_blocked());
+        let requests = clients.flat_map(|(_, client)| &client.requests);
+        requests.filter(|index| availability.is_held(**index)).count()
+            + self.pushes.iter().filter(|(peer, _)| !links[*peer].is_blocked()).count()
+    }
+
     /// Queues a chunk for some peers of each push group, the farthest first, up to one copy of the
     /// witness in all. Peers take turns, and those whose offers have fallen behind are passed over.
     pub fn add_pushes(
@@ -179,6 +205,7 @@ impl SendQueue {
     pub fn pop_reply<V>(
         &mut self,
         filter: ReplyFilter,
+        availability: &Availability,
         links: &Links,
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, V)> {
@@ -197,8 +224,13 @@ impl SendQueue {
                 {
                     return None;
                 }
-                let mut requests = client.requests.iter().take(REQUEST_LOOKAHEAD).enumerate();
-                requests.find_map(|(position, index)| {
+                // A request for a chunk that has not arrived is parked.
+                let requests = client
+                    .requests
+                    .iter()
+                    .enumerate()
+                    .filter(|(_, index)| availability.is_held(**index));
+                requests.take(REQUEST_LOOKAHEAD).find_map(|(position, index)| {
                     Some((turn_position, position, get_chunk(*index)?))
                 })
             })?;

@@ -7,6 +7,7 @@ use witness_wire::ChunkScheme;
 
 use crate::availability::Availability;
 use crate::bodies::{Bodies, Body};
+use crate::forecast::Forecasts;
 use crate::lifecycle::{Class, Lifecycle, Priority};
 use crate::outbox::{Outbox, Output};
 use crate::send_queue::SendQueue;
@@ -105,6 +106,7 @@ impl<S: ChunkScheme> Table<S> {
                     self.bodies.list_held_indexes(&id, chunk_count),
                 ),
                 queue: SendQueue::default(),
+                forecasts: Forecasts::default(),
                 scatter: None,
                 has_invited_peers: false,
             });

@@ -6,6 +6,7 @@ use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{Announce, ChunkScheme, Delivery, Message, Offer, Progress, Request};
 
 use crate::availability::Availability;
+use crate::forecast::Forecasts;
 use crate::lifecycle::Lifecycle;
 use crate::link::{Link, ServiceClass};
 use crate::outbox::Outbox;
@@ -22,6 +23,7 @@ pub(crate) struct Transfer {
     pub lifecycle: Lifecycle,
     pub availability: Availability,
     pub queue: SendQueue,
+    pub forecasts: Forecasts,
     /// Present while this node is an origin of the witness.
     pub scatter: Option<Scatter>,
     /// The peers that were connected when the transfer opened have been invited.
@@ -63,6 +65,7 @@ impl Transfer {
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.availability.remove_peer(peer);
         self.queue.remove_peer(peer);
+        self.forecasts.remove_peer(peer);
     }
 
     fn build_progress<S: ChunkScheme>(
@@ -77,6 +80,17 @@ impl Transfer {
         Progress { link: link.build_report(now), id: self.id, chunks, is_origin }
     }
 
+    pub fn build_offer<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        is_query: bool,
+        outbox: &mut Outbox<S>,
+    ) -> Offer {
+        let progress = self.build_progress(now, peer, outbox);
+        Offer { progress, is_query, is_stalled: self.lifecycle.is_stalled() }
+    }
+
     pub fn send_offer<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
@@ -84,9 +98,8 @@ impl Transfer {
         is_query: bool,
         outbox: &mut Outbox<S>,
     ) {
-        let (progress, is_stalled) =
-            (self.build_progress(now, peer, outbox), self.lifecycle.is_stalled());
-        outbox.send_message(now, peer, Message::Offer(Offer { progress, is_query, is_stalled }));
+        let offer = self.build_offer(now, peer, is_query, outbox);
+        outbox.send_message(now, peer, Message::Offer(offer));
     }
 
     pub fn send_due_offers<S: ChunkScheme>(&mut self, now: Timestamp, outbox: &mut Outbox<S>) {
@@ -194,6 +207,7 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) {
         outbox.reject_requests(now, peer, self.id, &self.queue.reset_peer(peer));
+        self.forecasts.reset_peer(peer);
         if !self.availability.find_exchange(peer).is_some_and(|exchange| exchange.is_excluded()) {
             self.availability.remove_peer(peer);
         }
@@ -284,8 +298,10 @@ impl Transfer {
     ) -> FrameClass {
         self.receive_progress(now, peer, &request.progress, outbox);
         let is_excluded = self.availability.find_exchange(peer).is_some_and(|it| it.is_excluded());
+        let can_park = outbox.links[peer].exchanges_forecasts();
         let is_accepted = |index: &u32| {
-            self.availability.is_held(*index)
+            (self.availability.is_held(*index)
+                || (can_park && *index < self.availability.get_chunk_count()))
                 && !is_excluded
                 && self.queue.add_request(peer, *index, request.is_live)
         };

@@ -152,6 +152,13 @@ impl<S: ChunkScheme> Transfers<S> {
             Message::Request(request) => {
                 return Ok(self.receive_request(now, peer, &request, store));
             }
+            Message::Forecast(forecast) => {
+                let class = self.receive_offer(now, peer, &forecast.offer, store);
+                let transfer = self.table.find_transfer_mut(&forecast.offer.progress.id);
+                return Ok(transfer.map_or(class, |it| {
+                    it.receive_forecast(now, peer, &forecast, &mut self.outbox)
+                }));
+            }
             Message::Reject(reject) => return Ok(self.receive_reject(now, peer, &reject)),
             Message::Withdraw(id) => {
                 if let Some(transfer) = self.table.find_transfer_mut(&id) {
@@ -313,7 +320,10 @@ impl<S: ChunkScheme> Transfers<S> {
         for &index in indexes {
             let lacking = transfer.as_mut().filter(|it| !it.availability.is_held(index));
             let ending = if lacking.is_some() { Ending::Refused } else { Ending::Cancelled };
-            lacking.into_iter().for_each(|it| it.availability.remove_offer(peer, index));
+            if let Some(transfer) = lacking {
+                transfer.availability.remove_offer(peer, index);
+                transfer.forecasts.postpone_chunk(peer, index, now + 4 * timing.queue_us);
+            }
             is_expected &=
                 self.scheduler.finish_request(now, peer, (*id, index), ending, link, timing);
         }

@@ -146,7 +146,7 @@ impl Uplink {
                 .pop_push(availability, links)
                 .and_then(|(peer, index)| Some((peer, Delivery::Push, get_chunk(index)?))),
             Work::Reply(filter) => queue
-                .pop_reply(filter, links, get_chunk)
+                .pop_reply(filter, availability, links, get_chunk)
                 .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
             Work::Scatter { is_uplink_idle } => {
                 let scatter = scatter.as_mut()?;

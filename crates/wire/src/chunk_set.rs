@@ -19,6 +19,10 @@ impl ChunkSet {
         self.get_word(index as usize / 64) >> (index % 64) & 1 == 1
     }
 
+    pub fn count_indexes(&self) -> u32 {
+        self.words.iter().map(|word| word.count_ones()).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.words.iter().all(|word| *word == 0)
     }

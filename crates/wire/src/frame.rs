@@ -56,6 +56,7 @@ define_frames! {
     10 => Withdraw,
     64 => LinkUse,
     65 => PaddingRequest,
+    68 => Forecast,
     72 => Roster,
     80 => ChainRequest,
     81 => ChainUpdate,

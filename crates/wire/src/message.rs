@@ -31,6 +31,8 @@ pub enum Message<R> {
     Padding {
         len: u32,
     },
+    /// Of [`Extensions::FORECAST`].
+    Forecast(Forecast),
     /// Of [`Extensions::ROSTER`].
     Roster(Box<crate::RosterMessage>),
     /// Of [`Extensions::CHAIN`].
@@ -64,10 +66,13 @@ impl Extensions {
     pub const ROSTER: Self = Self(1 << 2);
     /// The schedule, headers and finality, from a private peer to its sentry.
     pub const CHAIN: Self = Self(1 << 3);
+    /// Expected arrivals of chunks, and requests that wait for them.
+    pub const FORECAST: Self = Self(1 << 3);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
         (Self::PADDING, "padding"),
         (Self::ROSTER, "roster"),
+        (Self::FORECAST, "forecast"),
         (Self::CHAIN, "chain"),
     ];
     /// Every extension of this release.
@@ -160,6 +165,29 @@ pub struct Request {
 
 impl_field!(Request { progress, is_live, indexes });
 
+/// An offer, with the chunks that the sender expects. It parks requests for those until they arrive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Forecast {
+    pub offer: Offer,
+    /// How long a chunk that is requested now will wait for the sender's uplink.
+    pub backlog_us: u32,
+    /// Each replaces the earlier forecast for its index. A wrong one is no offense.
+    pub chunks: Vec<ExpectedChunk>,
+    /// The sender's open requests that are to be rejected, unless their chunks have been sent.
+    pub cancelled_indexes: Vec<u32>,
+}
+
+impl_field!(Forecast { offer, backlog_us, chunks, cancelled_indexes });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExpectedChunk {
+    pub index: u32,
+    /// Counted from the sending of the frame.
+    pub due_in_us: u32,
+}
+
+impl_field!(ExpectedChunk { index, due_in_us });
+
 /// Ends requests without a chunk. It also acknowledges a cancel.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reject {
@@ -186,6 +214,8 @@ pub struct LinkUse {
     /// The sender needs the receiver as a neighbor. If neither does, the two exchange only the
     /// witnesses that one of them scatters. Until a dialer says otherwise, it does.
     pub is_neighbor: bool,
+    /// The sender asks for [`Forecast`] frames. They are exchanged if both ends do.
+    pub accepts_forecasts: bool,
 }
 
-impl_field!(LinkUse { is_origin, is_neighbor });
+impl_field!(LinkUse { is_origin, is_neighbor, accepts_forecasts });

@@ -96,6 +96,13 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
     let generate_indexes = || vec(any::<u32>(), 0..50);
     let offer = (generate_progress(), any::<bool>(), any::<bool>())
         .prop_map(|(progress, is_query, is_stalled)| Offer { progress, is_query, is_stalled });
+    let chunk =
+        any::<(u32, u32)>().prop_map(|(index, due_in_us)| ExpectedChunk { index, due_in_us });
+    let forecast = (generate_progress(), any::<u32>(), vec(chunk, 0..20), generate_indexes())
+        .prop_map(|(progress, backlog_us, chunks, cancelled_indexes)| {
+            let offer = Offer { progress, is_query: false, is_stalled: false };
+            Forecast { offer, backlog_us, chunks, cancelled_indexes }
+        });
     let request = (generate_progress(), any::<bool>(), generate_indexes())
         .prop_map(|(progress, is_live, indexes)| Request { progress, is_live, indexes });
     let delivery = select(&[Delivery::Reply, Delivery::Push, Delivery::Scatter]);
@@ -103,6 +110,7 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
         .prop_map(|(index, path, bytes)| RawChunk { index, path, bytes });
     prop_oneof![
         offer.prop_map(Message::Offer),
+        forecast.prop_map(Message::Forecast),
         request.prop_map(Message::Request),
         (generate_id(), generate_indexes())
             .prop_map(|(id, indexes)| Message::Reject(Reject { id, indexes })),
@@ -147,8 +155,11 @@ fn generate_roster_message() -> impl Strategy<Value = RosterMessage> {
 fn generate_message() -> impl Strategy<Value = RawMessage> {
     let hello = any::<(u64, String)>()
         .prop_map(|(bits, release)| Hello { extensions: Extensions(bits), release });
-    let link_use = any::<(bool, bool)>()
-        .prop_map(|(is_origin, is_neighbor)| LinkUse { is_origin, is_neighbor });
+    let link_use = any::<(bool, bool)>().prop_map(|(is_origin, is_neighbor)| LinkUse {
+        is_origin,
+        is_neighbor,
+        accepts_forecasts: is_origin != is_neighbor,
+    });
     prop_oneof![
         4 => generate_commitment_message(),
         5 => generate_transfer_message(),

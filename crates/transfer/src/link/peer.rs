@@ -41,6 +41,10 @@ pub struct LinkPolicy {
     pub push_group: Option<PushGroup>,
     /// The peer's offers count only after a wait, in which nearer peers may supply the same chunks.
     pub is_fallback: bool,
+    /// This node asks the peer for forecasts.
+    pub accepts_forecasts: bool,
+    /// The peer asks for them too, so both request live chunks ahead of the data.
+    pub sends_forecasts: bool,
     pub service_class: ServiceClass,
     /// The expected part of this node's downlink that the peer fills. It sizes the first windows.
     pub downlink_share: f64,
@@ -110,6 +114,10 @@ impl Link {
 
     pub fn set_extensions(&mut self, extensions: Extensions) {
         self.extensions = extensions;
+    }
+
+    pub fn exchanges_forecasts(&self) -> bool {
+        self.policy.sends_forecasts && self.extensions.contains(Extensions::FORECAST)
     }
 
     pub fn is_blocked(&self) -> bool {
