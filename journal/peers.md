@@ -69,3 +69,6 @@ Four buckets replace eleven. Their bursts and a minute of their rates sum to 15.
 The healed link was paused because late chunks were useless bytes. They are now wasted bytes, which cannot pause. Credit is
 80% of that balance, not all of it: otherwise one bad block could leave its producer without credit for a single chunk
 for 2.7 s, which is its next block.
+
+Padding was outside these buckets, and each reconnect could repeat it. It has its own budget per identity (24 MiB, then
+4 KiB/s, refilled by useful chunks); at zero, new connections do not negotiate the extension (`b6d8e46`).

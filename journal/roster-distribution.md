@@ -44,3 +44,16 @@ no push credit, and one shared budget of admissions: a burst of 256, then one a 
 replaces only one that floods or has offended. Random eviction was rejected unbuilt, because one host with fresh identities
 would then disconnect every honest observer in turn. The cost is that quiet hostile observers can hold all slots of a relay;
 a consumer that must be served belongs in `private_peers`.
+
+## In the node
+
+`b6d8e46` connects the exchange to the node, and `dd642d5` adds `roster sign` and the reports.
+
+- The commitment store counted every connected peer toward catch-up, so three observers could have made a node ready.
+  An observer is now served, and never asked.
+- A roster file that conflicts with a stored version was ignored silently. The relay now refuses to start, and `config check`
+  reports it. A warning was rejected unbuilt: the node would run on other content than its operator reads in the file.
+- `roster sign` writes a new file. Signing in place was rejected unbuilt, because serializing drops the source's comments.
+- A peer's roster version is an unverified claim. The warning therefore gives a count, "2 of 55 peers", and changes no behavior.
+- Of 28 rewritten forms of a roster file, 18 gave the expected result and 7 a named error. Three changed a text value, such as
+  its letter case, and with it the hash. Values are signed as written.

@@ -36,16 +36,40 @@ enum Step {
 enum PeerMessage {
     Hello(u8),
     Heartbeat(LinkFields),
-    LinkUse { is_origin: bool, is_neighbor: bool, accepts_forecasts: bool },
-    Announce { witness: u8, age_us: Option<u32> },
+    LinkUse {
+        is_origin: bool,
+        is_neighbor: bool,
+        accepts_forecasts: bool,
+    },
+    Announce {
+        witness: u8,
+        age_us: Option<u32>,
+    },
     Equivocation(u8, u8),
     SyncRequest(Height, Height, Vec<(Height, [u8; 24])>),
-    SyncReply { witnesses: Vec<u8>, next_height: Option<Height>, stage: u8 },
-    Offer { progress: ProgressFields, is_query: bool, is_stalled: bool },
-    Request { progress: ProgressFields, is_live: bool, indexes: Indexes },
+    SyncReply {
+        witnesses: Vec<u8>,
+        next_height: Option<Height>,
+        stage: u8,
+    },
+    Offer {
+        progress: ProgressFields,
+        is_query: bool,
+        is_stalled: bool,
+    },
+    Request {
+        progress: ProgressFields,
+        is_live: bool,
+        indexes: Indexes,
+    },
     Reject(u8, Indexes),
     Withdraw(u8),
-    Chunk { progress: ProgressFields, chunk: u8, index: Option<u32>, delivery: u8 },
+    Chunk {
+        progress: ProgressFields,
+        chunk: u8,
+        index: Option<u32>,
+        delivery: u8,
+    },
     PaddingRequest(u32),
     Padding(u16),
     /// Offers the fixture's signed roster, under its own version unless another is given.
@@ -60,7 +84,11 @@ struct LinkFields(Option<u32>, Option<u32>, u32);
 
 impl LinkFields {
     fn build_report(self, now: Timestamp) -> LinkReport {
-        LinkReport { sent_at_us: self.0.unwrap_or(now as u32), delay_us: self.1, push_limit: self.2 }
+        LinkReport {
+            sent_at_us: self.0.unwrap_or(now as u32),
+            delay_us: self.1,
+            push_limit: self.2,
+        }
     }
 }
 
@@ -78,7 +106,10 @@ impl ProgressFields {
         Progress {
             link: self.link.build_report(now),
             id: FIXTURE.get_witness(self.witness).id,
-            chunks: ChunkSummary { full_word_count: self.full_word_count as u32, words: self.words.into() },
+            chunks: ChunkSummary {
+                full_word_count: self.full_word_count as u32,
+                words: self.words.into(),
+            },
             is_origin: self.is_origin,
         }
     }
@@ -110,9 +141,14 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
     let wrap = |message| Message::Roster(Box::new(message));
     let (roster_content, content_hash) = FIXTURE.signed_roster.get_content();
     Some(match message {
-        PeerMessage::Hello(bits) => Message::Hello(Box::new(Hello { extensions: Extensions(bits.into()), release: String::new() })),
+        PeerMessage::Hello(bits) => Message::Hello(Box::new(Hello {
+            extensions: Extensions(bits.into()),
+            release: String::new(),
+        })),
         PeerMessage::Heartbeat(link) => Message::Heartbeat(link.build_report(now)),
-        PeerMessage::LinkUse { is_origin, is_neighbor, accepts_forecasts } => Message::LinkUse(LinkUse { is_origin, is_neighbor, accepts_forecasts }),
+        PeerMessage::LinkUse { is_origin, is_neighbor, accepts_forecasts } => {
+            Message::LinkUse(LinkUse { is_origin, is_neighbor, accepts_forecasts })
+        }
         PeerMessage::Announce { witness, age_us } => Message::Announce(Box::new(Announce {
             announcement: get_announcement(witness),
             sent_at_us: now as u32,
@@ -125,24 +161,39 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
         PeerMessage::SyncRequest(first, last, digests) => Message::SyncRequest(SyncRequest {
             first_height: first.get_value(),
             last_block: BlockId::build_last(last.get_value()),
-            digests: digests.into_iter().map(|(index, digest)| BucketDigest { index: index.get_value(), digest }).collect(),
+            digests: digests
+                .into_iter()
+                .map(|(index, digest)| BucketDigest { index: index.get_value(), digest })
+                .collect(),
         }),
-        PeerMessage::SyncReply { witnesses, next_height, stage } => Message::SyncReply(Box::new(SyncReply {
-            stage: [SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready][usize::from(stage % 3)],
-            equivocations: Vec::new(),
-            announcements: witnesses.into_iter().map(get_announcement).collect(),
-            next_block: next_height.map(|height| BlockId::build_last(height.get_value())),
-        })),
-        PeerMessage::Offer { progress, is_query, is_stalled } => Message::Offer(Offer { progress: progress.build_progress(now), is_query, is_stalled }),
-        PeerMessage::Request { progress, is_live, indexes } => Message::Request(Request { progress: progress.build_progress(now), is_live, indexes: indexes.list_values() }),
-        PeerMessage::Reject(witness, indexes) => Message::Reject(Reject { id: get_id(witness), indexes: indexes.list_values() }),
+        PeerMessage::SyncReply { witnesses, next_height, stage } => {
+            Message::SyncReply(Box::new(SyncReply {
+                stage: [SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]
+                    [usize::from(stage % 3)],
+                equivocations: Vec::new(),
+                announcements: witnesses.into_iter().map(get_announcement).collect(),
+                next_block: next_height.map(|height| BlockId::build_last(height.get_value())),
+            }))
+        }
+        PeerMessage::Offer { progress, is_query, is_stalled } => {
+            Message::Offer(Offer { progress: progress.build_progress(now), is_query, is_stalled })
+        }
+        PeerMessage::Request { progress, is_live, indexes } => Message::Request(Request {
+            progress: progress.build_progress(now),
+            is_live,
+            indexes: indexes.list_values(),
+        }),
+        PeerMessage::Reject(witness, indexes) => {
+            Message::Reject(Reject { id: get_id(witness), indexes: indexes.list_values() })
+        }
         PeerMessage::Withdraw(witness) => Message::Withdraw(get_id(witness)),
         PeerMessage::Chunk { progress, chunk, index, delivery } => {
             let chunks = &FIXTURE.get_witness(progress.witness).chunks;
             let chunk = chunks[usize::from(chunk).checked_rem(chunks.len())?].to_raw();
             Message::Chunk {
                 progress: progress.build_progress(now),
-                delivery: [Delivery::Reply, Delivery::Push, Delivery::Scatter][usize::from(delivery % 3)],
+                delivery: [Delivery::Reply, Delivery::Push, Delivery::Scatter]
+                    [usize::from(delivery % 3)],
                 chunk: RawChunk { index: index.unwrap_or(chunk.index), ..chunk },
             }
         }
@@ -150,11 +201,15 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
         PeerMessage::Padding(len) => Message::Padding { len: len.into() },
         PeerMessage::RosterStatus(version) => {
             let version = version.map_or(FIXTURE.signed_roster.version, u64::from);
-            let digest = RosterDigest { version, content_len: roster_content.len() as u32, content_hash };
-            let offers = vec![RosterOffer { digest, signatures: FIXTURE.signed_roster.signatures.clone() }];
+            let digest =
+                RosterDigest { version, content_len: roster_content.len() as u32, content_hash };
+            let offers =
+                vec![RosterOffer { digest, signatures: FIXTURE.signed_roster.signatures.clone() }];
             wrap(RosterMessage::Status(RosterStatus { offers, address_digest: content_hash }))
         }
-        PeerMessage::RosterRequest(version, offset) => wrap(RosterMessage::Request(RosterRequest { version: version.into(), offset })),
+        PeerMessage::RosterRequest(version, offset) => {
+            wrap(RosterMessage::Request(RosterRequest { version: version.into(), offset }))
+        }
         PeerMessage::RosterPage(edits) => wrap(RosterMessage::Page(RosterPage {
             request: RosterRequest { version: FIXTURE.signed_roster.version, offset: 0 },
             bytes: apply_edits(roster_content, &edits).into(),
@@ -185,7 +240,13 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
         Step::ReceiveBody { connection, witness } => {
             for chunk in &FIXTURE.get_witness(witness).chunks {
                 let link = LinkFields(None, None, 0);
-                let fields = ProgressFields { link, witness, full_word_count: 0, words: Vec::new(), is_origin: true };
+                let fields = ProgressFields {
+                    link,
+                    witness,
+                    full_word_count: 0,
+                    words: Vec::new(),
+                    is_origin: true,
+                };
                 let (progress, delivery) = (fields.build_progress(now), Delivery::Scatter);
                 let message = Message::Chunk { progress, delivery, chunk: chunk.to_raw() };
                 driver.handle_event(Event::Message { connection: select(connection), message });
@@ -238,7 +299,10 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
         // The calls below may be refused; they must not panic.
         Step::Pin(witness) => {
             let commitment = get_commitment(witness);
-            let pin = Pin { witness_root: commitment.witness_root, witness_len: Some(commitment.witness_len) };
+            let pin = Pin {
+                witness_root: commitment.witness_root,
+                witness_len: Some(commitment.witness_len),
+            };
             let _ = driver.node.pin_commitment(now, get_block(witness), pin);
         }
         Step::SubmitVerdict(witness, is_valid) => {

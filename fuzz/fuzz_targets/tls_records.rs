@@ -41,7 +41,8 @@ fn seal_plaintext(plaintext: &[u8]) -> Vec<u8> {
     let key = LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &KEY).unwrap());
     let header = rustls::crypto::cipher::make_tls13_aad(plaintext.len() + 16);
     let mut body = plaintext.to_vec();
-    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(IV), Aad::from(header), &mut body).unwrap();
+    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(IV), Aad::from(header), &mut body)
+        .unwrap();
     [&header[..], &body].concat()
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use witness_commitment::{CommitmentId, PublicKey, RawChunk};
-use witness_protocol::wire::{Extensions, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Hello, SyncReply, SyncStage, get_frame_len};
+use witness_protocol::wire::{
+    Extensions, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Hello, SyncReply, SyncStage, get_frame_len,
+};
 use witness_protocol::*;
 
 use crate::FIXTURE;
@@ -65,7 +67,11 @@ impl NodeDriver {
             self.handle_event(Event::Connected { connection, identity, is_outbound: false });
             let hello = Hello { extensions: Extensions::SUPPORTED, release: String::new() };
             let reply = SyncReply { stage: SyncStage::Ready, ..SyncReply::default() };
-            let messages = [Message::Hello(Box::new(hello)), Message::Heartbeat(Default::default()), Message::SyncReply(Box::new(reply))];
+            let messages = [
+                Message::Hello(Box::new(hello)),
+                Message::Heartbeat(Default::default()),
+                Message::SyncReply(Box::new(reply)),
+            ];
             for message in messages {
                 self.handle_event(Event::Message { connection, message });
             }
@@ -136,7 +142,11 @@ impl NodeDriver {
                     get_frame_len::<Blake3Chunks>(&message) <= FRAME_PREFIX_LEN + FRAME_LEN_MAX
                 );
                 if let Message::Chunk { progress, chunk, .. } = message {
-                    assert_eq!(find_chunk(progress.id, chunk.index), Some(chunk), "served a wrong chunk");
+                    assert_eq!(
+                        find_chunk(progress.id, chunk.index),
+                        Some(chunk),
+                        "served a wrong chunk"
+                    );
                 }
             }
             Action::Persist(record) => {
