@@ -65,7 +65,7 @@ impl Extensions {
     /// Signed rosters and signed addresses.
     pub const ROSTER: Self = Self(1 << 2);
     /// The schedule, headers and finality, from a private peer to its sentry.
-    pub const CHAIN: Self = Self(1 << 3);
+    pub const CHAIN: Self = Self(1 << 4);
     /// Expected arrivals of chunks, and requests that wait for them.
     pub const FORECAST: Self = Self(1 << 3);
     const NAMES: &[(Self, &str)] = &[

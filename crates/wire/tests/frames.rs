@@ -301,3 +301,10 @@ fn commitment_of_an_unknown_version_is_skipped() {
         Message::Announce(Box::new(Announce { announcement: first, sent_at_us: 0, age_us: 0 }));
     assert!(matches!(decode_with_later_version(announce), Message::Unknown { .. }));
 }
+
+#[test]
+fn each_supported_extension_bit_has_one_name() {
+    for bit in 0..Extensions::SUPPORTED.0.count_ones() {
+        assert_eq!(Extensions(1 << bit).list_names().count(), 1, "bit {bit}");
+    }
+}
