@@ -101,6 +101,22 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Finalized" } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/ready:
+    post:
+      operationId: forceReadiness
+      summary: End catch-up without waiting for more peers
+      description: >-
+        For operators. After a lost or restored disk, the relay may then accept or sign another
+        witness for a block than it did before.
+      responses:
+        "200":
+          description: The relay is ready.
+          content:
+            application/json:
+              schema: { type: object, required: [ready], properties: { ready: { const: true } } }
+        "503": { $ref: "#/components/responses/Error", description: The relay has no schedule. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/witnesses/{height}/{block_hash}:
     parameters: &block-parameters
       - $ref: "#/components/parameters/Height"
@@ -391,7 +407,7 @@ components:
         version: { type: integer, description: "The highest version of any turn, or 0." }
         turns:
           type: array
-          items:
+          items: &versioned-turn
             type: object
             required: [first_height, last_height, producer, version]
             properties:
@@ -399,6 +415,12 @@ components:
               last_height: { $ref: "#/components/schemas/Unsigned" }
               producer: { $ref: "#/components/schemas/Producer" }
               version: { $ref: "#/components/schemas/Unsigned" }
+        not_applied:
+          description: >-
+            After a PUT, the turns that it did not change because they have a higher version and
+            another producer. Absent if there are none.
+          type: array
+          items: *versioned-turn
 
     Roster:
       type: object
@@ -455,7 +477,11 @@ components:
       type: object
       additionalProperties: false
       required: [witness_root]
-      properties: { witness_root: { $ref: "#/components/schemas/Hex32" } }
+      properties:
+        witness_root: { $ref: "#/components/schemas/Hex32" }
+        witness_len:
+          $ref: "#/components/schemas/Unsigned"
+          description: Required where both sides of the equivocation have witness_root.
 
     Verdict:
       type: object

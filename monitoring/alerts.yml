@@ -82,6 +82,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops log lines, because nothing reads its standard error."
 
+      - alert: WitnessRelayPublishUnreached
+        expr: increase(witness_relay_publishes_unreached_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} published a witness that reached no peer. Run `witness-relay status`."
+
       - alert: WitnessRelayStorageErrors
         expr: increase(witness_relay_storage_errors_total[5m]) > 0
         labels: { severity: critical }

@@ -38,6 +38,8 @@ tests:
       - { series: 'witness_relay_storage_errors_total{instance="faulty"}', values: "0 0 1x3" }
       - { series: 'witness_relay_log_lines_dropped_total{instance="healthy"}', values: "3x5" }
       - { series: 'witness_relay_log_lines_dropped_total{instance="faulty"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_publishes_unreached_total{instance="healthy"}', values: "3x5" }
+      - { series: 'witness_relay_publishes_unreached_total{instance="faulty"}', values: "0 0 1x3" }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -54,4 +56,5 @@ tests:
           - { labels: '{alertname="WitnessRelayFewPeers", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayDiskLow", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayLogDropped", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayPublishUnreached", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayStorageErrors", instance="faulty"}', value: 1 }

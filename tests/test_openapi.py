@@ -168,6 +168,7 @@ def test_server_follows_the_document(network: Network) -> None:
     assert api.call(observer, "listTimelines", 200)[0]["sources"]
     assert api.call(observer, "listPeers", 200)
     api.call(observer, "putFinalized", 200, {"height": 1})
+    api.call(observer, "forceReadiness", 200)
     api.call(observer, "getStatus", 200)
     api.call(observer, "getMetrics", 200)
 

@@ -1,6 +1,5 @@
 //! Handshakes, admission and unusual connections.
 
-use std::fs;
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -150,18 +149,7 @@ async fn connects_by_host_name_and_over_ipv6() {
 
 #[tokio::test]
 async fn forms_a_managed_topology_from_a_roster_file() {
-    let mut network = Network::create(4);
-    let mut roster = "version = 1\n".to_owned();
-    for peer in network.nodes.iter().map(TestNode::get_peer_address) {
-        let (identity, address) = (peer.identity, peer.address);
-        roster += &format!(
-            "[[nodes]]\nidentity = '{identity}'\naddress = '{address}'\nregion = 'eu'\nuplink_mbit = 1000\n"
-        );
-    }
-    for node in &mut network.nodes {
-        fs::write(node.directory.join("roster.toml"), &roster).unwrap();
-        node.config.network.roster_file = Some("roster.toml".into());
-    }
+    let mut network = Network::create_managed(4, &["eu"]);
     network.start_all().await;
     for index in 1..4 {
         assert_relays(&network, index as u64, index).await;

@@ -4,6 +4,7 @@ mod api;
 mod chain;
 mod connections;
 mod diagnosis;
+mod disk_share;
 mod durability;
 mod floods;
 mod hosts;

@@ -319,6 +319,23 @@ impl Network {
         network
     }
 
+    /// Creates nodes with one roster file. Node `index` is in `regions[index % regions.len()]`.
+    pub fn create_managed(node_count: usize, regions: &[&str]) -> Self {
+        let mut network = Self::create(node_count);
+        let mut roster = "version = 1\n".to_owned();
+        for (node, region) in network.nodes.iter().zip(regions.iter().cycle()) {
+            let PeerAddress { identity, address } = node.get_peer_address();
+            roster += &format!(
+                "[[nodes]]\nidentity = '{identity}'\naddress = '{address}'\nregion = '{region}'\nuplink_mbit = 1000\n"
+            );
+        }
+        for node in &mut network.nodes {
+            fs::write(node.directory.join("roster.toml"), &roster).unwrap();
+            node.config.network.roster_file = Some("roster.toml".into());
+        }
+        network
+    }
+
     pub async fn start_line(node_count: usize) -> Self {
         let mut network = Self::create_line(node_count);
         network.start_all().await;
