@@ -44,6 +44,11 @@ impl Admission {
         }
     }
 
+    /// A witness that was complete once has not been missed, also if it is evicted.
+    pub fn record_completion(&mut self, id: &CommitmentId) {
+        self.recent.remove(id);
+    }
+
     pub fn is_recent(&self, id: &CommitmentId) -> bool {
         self.recent.contains_key(id)
     }

@@ -167,15 +167,9 @@ impl Scatter {
                     *delay_us +=
                         (get_age_us(&assignment).min(timing.deadline_us as f64) - *delay_us) * 0.4;
                 }
-                // A chunk that its recipient has not even acknowledged counts twice.
-                let unacknowledged = assignments.iter().find(|it| !exchange.has_chunk(it.index));
-                bound_us = assignments.front().map_or(0.0, get_age_us)
-                    + unacknowledged.map_or(0.0, get_age_us) * tune!("UNACK", 1);
+                bound_us = assignments.front().map_or(0.0, get_age_us);
             }
-            if !link.is_blocked()
-                && link.is_in_good_standing() | (tune!("STAND", 1) > 0.0)
-                && !exchange.is_complete()
-            {
+            if !link.is_blocked() && !exchange.is_complete() {
                 // In a fixed mesh, a chunk needs several hops to reach the origin's other peers.
                 let path_us =
                     if link.exchanges_forecasts() { timing.deadline_us as f64 / 8.0 } else { 0.0 };
@@ -255,6 +249,13 @@ impl Scatter {
                 .filter(|index| self.repeats.1.contains(index))
                 .collect(),
         };
+        let mut offered_counts: Vec<_> = context
+            .list_targets()
+            .filter(|_| !is_first_pass)
+            .map(|(_, _, it)| it.get_offered_count())
+            .collect();
+        offered_counts.sort_unstable();
+        let typical_count = offered_counts.get(offered_counts.len() / 2).copied().unwrap_or(0);
         while let Some(position) =
             (0..turns.len()).min_by(|&a, &b| turns[a].0.total_cmp(&turns[b].0))
         {
@@ -262,11 +263,16 @@ impl Scatter {
             let (link, exchange) =
                 (&context.links[peer], context.availability.find_exchange(peer)?);
             let is_lacking = |index: &u32| context.is_lacking(peer, exchange, *index);
+            // A peer that is far behind the others has enough to request, and a repeat would be a duplicate.
+            let is_behind = f64::from(exchange.get_offered_count())
+                < tune!("BEHIND", 0.75) * f64::from(typical_count);
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
                 let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);
                 due_at + link.get_rtt_us() < link.get_heard_time()
-                    && (is_uplink_idle || lost.contains(index))
+                    && ((is_uplink_idle && !is_behind) || lost.contains(index))
+                    && (link.get_queue_delay_us(crate::link::OUTBOUND) as f64)
+                        < tune!("RCONG", 1) * context.timing.queue_us as f64
             };
             let mut load_chunk = |index| Some((index, get_chunk(index)?));
             let selected = match is_first_pass {

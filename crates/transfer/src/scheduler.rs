@@ -100,6 +100,10 @@ pub(crate) struct Scheduler {
     /// The parts of the window that open live and background requests take.
     loads: [f64; 2],
     has_live_download: bool,
+    /// The replies since the node last had nothing to download.
+    reply_count: usize,
+    /// A late request is repeated before it is as good as lost.
+    can_hedge: bool,
 }
 
 impl Scheduler {
@@ -112,6 +116,8 @@ impl Scheduler {
             duplicate_balance: DUPLICATE_CHUNKS_MAX,
             loads: [0.0; 2],
             has_live_download: false,
+            reply_count: 0,
+            can_hedge: true,
         }
     }
 
@@ -187,6 +193,7 @@ impl Scheduler {
 
     /// Pays into the duplicate budget for a new chunk, and from it for one that was already held.
     pub fn record_chunk(&mut self, is_new: bool) {
+        self.reply_count += 1;
         let change = if is_new { 1.0 / USEFUL_CHUNKS_PER_DUPLICATE } else { -1.0 };
         self.duplicate_balance =
             (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
@@ -219,8 +226,7 @@ impl Scheduler {
             + tune!("TOF", 3) * self.reply_delay_us
             + links.get_loop_delay_us() as f64
             + link.get_rtt_us() as f64 * tune!("TORTT", 0.25);
-        // Without a budget for duplicates, only a request that is as good as lost is repeated.
-        if self.duplicate_balance < 0.0 {
+        if !self.can_hedge {
             timeout_us.max(timing.deadline_us as f64 / 4.0)
         } else {
             timeout_us.min(
@@ -245,6 +251,15 @@ impl Scheduler {
         timing: &Timing,
     ) -> Vec<(PeerKey, CommitmentId)> {
         (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
+        // While most requests are unanswered, the cause is more likely this node's link than its peers.
+        let open_count: usize =
+            self.servers.values().filter(|it| !it.is_failing).map(|it| it.requests.len()).sum();
+        if open_count == 0 && !has_live_download {
+            self.reply_count = 0;
+        }
+        self.can_hedge = self.duplicate_balance >= 0.0
+            && open_count <= self.reply_count + tune!("HFREE", 2) as usize
+            && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
         for (peer, link) in links.list_links() {
             if self.servers[peer].requests.is_empty() {
@@ -259,13 +274,14 @@ impl Scheduler {
                 if has_live_download && !request.is_live {
                     request.sent_at = now;
                 }
-                request.is_expired = now > request.sent_at + lifetime_us;
+                request.is_expired = links.get_reply_clock() > request.sent_at + lifetime_us;
                 self.loads[usize::from(!request.is_live)] += load;
             }
             let server = &mut self.servers[peer];
             let oldest = server.requests[0];
             let is_failing = oldest.is_expired
-                && now
+                && !links.is_downlink_congested()
+                && links.get_reply_clock()
                     > oldest.sent_at
                         + link.get_rtt_us()
                         + (timing.deadline_us as f64 * tune!("OVERDUE", 0.25)) as u64;
@@ -290,17 +306,12 @@ impl Scheduler {
     }
 
     /// Returns the chunks of `download` that an open request still covers.
-    fn list_pending(
-        &self,
-        now: Timestamp,
-        download: &Download,
-        links: &Links,
-        timing: &Timing,
-    ) -> ChunkSet {
+    fn list_pending(&self, download: &Download, links: &Links, timing: &Timing) -> ChunkSet {
         // For the last chunks the downlink is idle, and every delay adds to the witness's own.
-        let window_count = timing.queue_us as f64 / links.get_download_chunk_us();
+        let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
+            .min(f64::from(download.availability.get_chunk_count()) * tune!("ENDSHARE", 0.25));
         let missing_count = f64::from(download.availability.get_missing_count());
-        let urgency = if self.duplicate_balance < 0.0 {
+        let urgency = if !self.can_hedge {
             1.0
         } else {
             (missing_count / (window_count * tune!("END", 1.33))).clamp(tune!("ENDMIN", 0.25), 1.0)
@@ -325,7 +336,7 @@ impl Scheduler {
                 .iter()
                 .filter(|it| !is_excluded && !it.is_expired && it.id == download.id)
             {
-                if now <= request.sent_at + lifetime_us {
+                if links.get_reply_clock() <= request.sent_at + lifetime_us {
                     pending.insert(request.index);
                 }
             }
@@ -407,7 +418,7 @@ impl Scheduler {
         if self.get_room(download.is_live) <= 0.0 {
             return Vec::new();
         }
-        let mut pending = self.list_pending(now, download, links, timing);
+        let mut pending = self.list_pending(download, links, timing);
         let mut holders = self.list_holders(now, download, &pending, links, timing);
         let queue_us_max =
             timing.queue_us as f64 * tune!("QMAX", 1.5) + self.reply_delay_us * tune!("QMAXF", 0);

@@ -14,6 +14,8 @@ pub(crate) struct Timing {
     pub deadline_us: u64,
     /// The queueing delay that keeps a link busy although requests and replies come in bursts.
     pub queue_us: u64,
+    /// Its value at the configured rate.
+    queue_us_min: u64,
     /// The shortest time between two offers to one near peer.
     pub offer_us: u64,
     /// The period of the request scheduler.
@@ -35,9 +37,17 @@ impl Timing {
         Self {
             deadline_us,
             queue_us: batch_us.max(3 * chunk_us),
+            queue_us_min: batch_us.max(3 * chunk_us),
             offer_us: (batch_us as f64 * tune!("OFFER", 0.75)) as u64,
             tick_us: (batch_us / tune!("TICK", 10) as u64).max(TICK_US_MIN),
         }
+    }
+
+    /// Follows a link that is slower than configured, where one chunk takes `chunk_us`.
+    pub fn set_chunk_time(&mut self, chunk_us: f64) {
+        self.queue_us =
+            ((tune!("QCH", 2) * chunk_us) as u64).min(self.deadline_us / 8).max(self.queue_us_min);
+        self.offer_us = (self.queue_us as f64 * tune!("OFFER", 0.75)) as u64;
     }
 
     /// A download without a new chunk for this long has stalled.

@@ -309,7 +309,11 @@ impl Transfer {
             request.indexes.iter().copied().partition(is_accepted);
         outbox.reject_requests(now, peer, self.id, &rejected);
         let is_new = !self.queue.is_repeating(peer) && outbox.links[peer].is_in_good_standing();
-        if is_new && accepted.len() > rejected.len() { FrameClass::Useful } else { FrameClass::Control }
+        if is_new && accepted.len() > rejected.len() {
+            FrameClass::Useful
+        } else {
+            FrameClass::Control
+        }
     }
 
     /// Passes on a chunk that an origin has scattered to this node. A sentry scatters what its

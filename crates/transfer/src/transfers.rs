@@ -168,6 +168,9 @@ impl<S: ChunkScheme> Transfers<S> {
             Message::Chunk { progress, delivery, chunk } => {
                 self.receive_report(now, peer, &progress.link);
                 self.activate(now);
+                if S::get_encoded_len(&chunk) >= witness_commitment::CHUNK_LEN {
+                    self.outbox.links.record_chunk_transit(peer, &self.outbox.timing);
+                }
                 let arrival = Arrival { peer, progress, delivery, chunk };
                 receive::check_credit(now, &arrival, &mut self.scheduler, &mut self.outbox)?;
                 return receive::keep_chunk(
@@ -559,6 +562,7 @@ impl<S: ChunkScheme> Transfers<S> {
 
     fn run_round(&mut self, now: Timestamp, store: &CommitmentStore) {
         self.outbox.links.adjust_rates(now, &self.outbox.timing);
+        self.outbox.timing.set_chunk_time(self.outbox.links.get_download_chunk_us());
         crate::download::request_chunks(
             now,
             &mut self.table,
@@ -582,6 +586,9 @@ impl<S: ChunkScheme> Transfers<S> {
         self.scheduler.decay_estimates(elapsed_us, &self.outbox.links, &timing);
         self.uplink.get_recipients_mut().decay_delays(elapsed_us, &timing);
         self.admission.expire_entries(now, &timing);
+        for transfer in self.table.list_transfers().iter().filter(|it| it.is_complete()) {
+            self.admission.record_completion(&transfer.id);
+        }
         self.table.bodies.expire_disk_reads(now);
         for block in self.admission.list_demands() {
             self.open_demanded(now, block, store);

@@ -38,6 +38,10 @@ pub(crate) struct Links {
     next_adjustment_at: Timestamp,
     /// How late this node's timer has recently fired, which is the wait for a core.
     loop_delay_us: u64,
+    /// The median queueing delay of the peers' latest frames.
+    inbound_delay_us: u64,
+    /// The downlink has delivered what reached it up to this time.
+    drained_at: Timestamp,
 }
 
 impl Links {
@@ -52,6 +56,8 @@ impl Links {
             configured_bytes_per_us: rate,
             next_adjustment_at: 0,
             loop_delay_us: 0,
+            inbound_delay_us: 0,
+            drained_at: 0,
         }
     }
 
@@ -124,7 +130,7 @@ impl Links {
     }
 
     pub fn is_downlink_congested(&self) -> bool {
-        self.downlink.get_bytes_per_us() < self.configured_bytes_per_us / 2.0
+        self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * tune!("KEEP", 0.4)
     }
 
     pub fn get_loop_delay_us(&self) -> u64 {
@@ -136,8 +142,45 @@ impl Links {
         self.loop_delay_us = (7 * self.loop_delay_us + sample_us) / 8;
     }
 
+    /// Returns the time up to which a reply would have arrived, had the peer sent it at once. A request
+    /// whose reply may be waiting in this node's own downlink has not failed.
+    pub fn get_reply_clock(&self) -> Timestamp {
+        self.drained_at.saturating_sub((self.inbound_delay_us as f64 * tune!("INK", 4)) as u64)
+    }
+
+    /// A chunk from `peer` has arrived. The link is at least as fast as that chunk's transit shows.
+    pub fn record_chunk_transit(&mut self, peer: PeerKey, timing: &Timing) {
+        let transit_us = self.links[peer].get_queue_delay_us(INBOUND);
+        if (transit_us as f64) < self.get_download_chunk_us() / 2.0
+            && self.inbound_delay_us < timing.queue_us
+        {
+            self.downlink.restore_rate();
+            self.uplink.restore_rate();
+        }
+    }
+
+    fn measure_inbound_queue(&mut self, now: Timestamp, timing: &Timing) {
+        let heard_at = self.links.values().map(Link::get_heard_time).max().unwrap_or(now);
+        self.drained_at =
+            heard_at.max(now.saturating_sub((tune!("HEARD", 1) * timing.queue_us as f64) as u64));
+        let is_recent = |link: &&Link| {
+            now < link.get_heard_time() + link.get_queue_delay_us(INBOUND) + timing.deadline_us / 4
+        };
+        let mut delays_us: Vec<_> = self
+            .links
+            .values()
+            .filter(is_recent)
+            .map(|link| link.get_queue_delay_us(INBOUND))
+            .collect();
+        delays_us.sort_unstable();
+        let median_us = delays_us.get(delays_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        self.inbound_delay_us =
+            median_us.saturating_sub(timing.queue_us / 2).min(timing.deadline_us / 4);
+    }
+
     /// Adjusts both rates, once in each period.
     pub fn adjust_rates(&mut self, now: Timestamp, timing: &Timing) {
+        self.measure_inbound_queue(now, timing);
         if now < self.next_adjustment_at {
             return;
         }
@@ -148,14 +191,21 @@ impl Links {
             .values_mut()
             .map(|link| link.take_queue_votes(period_us / 2, self.configured_bytes_per_us))
             .collect();
-        self.downlink.adjust_rate(now, votes.iter().filter_map(|[inbound, _]| *inbound));
-        self.uplink.adjust_rate(now, votes.iter().filter_map(|[_, outbound]| *outbound));
+        // An idle link says nothing about its rate. A small reduction expires, and a large one stays.
+        let is_slow = self.is_downlink_congested();
+        self.downlink.adjust_rate(now, is_slow, votes.iter().filter_map(|[inbound, _]| *inbound));
+        self.uplink.adjust_rate(now, is_slow, votes.iter().filter_map(|[_, outbound]| *outbound));
+        // Hardly any link is faster outbound, and a full uplink would hold up the requests.
+        if is_slow {
+            self.uplink.limit_rate(self.downlink.get_bytes_per_us() * tune!("UPL", 0.9));
+        }
     }
 
     /// Returns the length of the padding to request from `peer`, if any.
     pub fn take_padding_request(&mut self, now: Timestamp, peer: PeerKey) -> Option<u32> {
         let link = &mut self.links[peer];
-        let len = link.get_padding_step(self.configured_bytes_per_us)?;
+        let len = link
+            .get_padding_step(self.configured_bytes_per_us.min(self.downlink.get_bytes_per_us()))?;
         let budget = self.padding_budgets.entry(link.get_identity()).or_default();
         (budget.get_balance(now) >= len.into()).then(|| {
             budget.charge(now, len.into());

@@ -60,6 +60,8 @@ pub(crate) struct Link {
     delay: DelayMeter,
     /// The lowest inbound and outbound queueing delay of the current period.
     queue_delays_us: [Option<u64>; 2],
+    /// The latest inbound and outbound queueing delay.
+    latest_delays_us: [u64; 2],
     reported_at: Timestamp,
     /// When the peer's latest report would have arrived without any queue.
     heard_at: Timestamp,
@@ -87,6 +89,7 @@ impl Link {
             is_in_good_standing: true,
             delay: DelayMeter::default(),
             queue_delays_us: [None; 2],
+            latest_delays_us: [0; 2],
             reported_at: 0,
             heard_at: 0,
             padding: Padding::default(),
@@ -190,6 +193,8 @@ impl Link {
         for (lowest_us, sample_us) in self.queue_delays_us.iter_mut().zip(samples) {
             *lowest_us = lowest_us.iter().copied().chain(sample_us).min();
         }
+        self.latest_delays_us =
+            [delays.inbound_us, delays.outbound_us.unwrap_or(self.latest_delays_us[OUTBOUND])];
         self.heard_at = self.heard_at.max(now.saturating_sub(delays.inbound_us));
         // Reports overtake each other, because control frames overtake chunks.
         if report.push_limit.wrapping_sub(self.sent_push_limit).cast_signed() > 0 {
@@ -218,6 +223,10 @@ impl Link {
 
     pub(super) fn record_bytes(&mut self, direction: usize, len: usize) {
         self.carried_bytes[direction] += len as u64;
+    }
+
+    pub fn get_queue_delay_us(&self, direction: usize) -> u64 {
+        self.latest_delays_us[direction]
     }
 
     pub fn get_open_time(&self) -> Timestamp {

@@ -38,6 +38,14 @@ impl RateEstimate {
         self.bytes_per_us
     }
 
+    pub fn restore_rate(&mut self) {
+        self.bytes_per_us = self.bytes_per_us.max(self.configured_bytes_per_us);
+    }
+
+    pub fn limit_rate(&mut self, bytes_per_us: f64) {
+        self.bytes_per_us = self.bytes_per_us.min(bytes_per_us);
+    }
+
     pub fn record_bytes(&mut self, len: usize) {
         self.period.byte_count += len as u64;
     }
@@ -49,7 +57,12 @@ impl RateEstimate {
 
     /// Ends the period. `votes` has one item for each peer with a sample in it: whether even the
     /// lowest of that peer's samples showed a queue.
-    pub fn adjust_rate(&mut self, now: Timestamp, votes: impl Iterator<Item = bool>) {
+    pub fn adjust_rate(
+        &mut self,
+        now: Timestamp,
+        is_slow: bool,
+        votes: impl Iterator<Item = bool>,
+    ) {
         let mut period =
             std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
         for is_queued in votes {
@@ -58,17 +71,23 @@ impl RateEstimate {
         }
         let throughput = period.byte_count as f64 / (now - period.started_at).max(1) as f64;
         let rate = self.bytes_per_us;
-        let adjusted =
-            if 4 * period.queued_peer_count > 3 * period.peer_count && tune!("RATE", 1) > 0.0 {
-                // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
-                (rate.min(throughput) * 0.9).max(rate / 2.0)
-            } else if 2 * period.queued_peer_count > period.peer_count {
-                rate
-            } else if period.was_limiting {
-                rate * 1.25
-            } else {
-                (rate * 1.125).min(self.configured_bytes_per_us).max(rate)
-            };
+        let adjusted = if f64::from(period.queued_peer_count)
+            > tune!("VOTE", 0.75) * f64::from(period.peer_count)
+            && tune!("RATE", 1) > 0.0
+        {
+            // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
+            (rate.min(throughput) * 0.9).max(rate / 2.0)
+        } else if 2 * period.queued_peer_count >= period.peer_count
+            && (period.peer_count > 0 || period.was_limiting)
+        {
+            rate
+        } else if period.was_limiting {
+            rate * 1.25
+        } else if is_slow {
+            rate
+        } else {
+            (rate * 1.125).min(self.configured_bytes_per_us).max(rate)
+        };
         self.bytes_per_us = adjusted.min(self.bytes_per_us_max).max(BYTES_PER_US_MIN);
     }
 }
@@ -81,7 +100,7 @@ mod tests {
         for period in periods {
             estimate.record_bytes(600_000);
             estimate.record_limit();
-            estimate.adjust_rate(period * 60_000, (0..10).map(|peer| peer < queued_count));
+            estimate.adjust_rate(period * 60_000, false, (0..10).map(|peer| peer < queued_count));
         }
     }
 
