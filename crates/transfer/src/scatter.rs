@@ -265,7 +265,7 @@ impl Scatter {
             let is_lacking = |index: &u32| context.is_lacking(peer, exchange, *index);
             // A peer that is far behind the others has enough to request, and a repeat would be a duplicate.
             let is_behind = f64::from(exchange.get_offered_count())
-                < tune!("BEHIND", 0.75) * f64::from(typical_count);
+                < tune!("BEHIND", 0.9) * f64::from(typical_count);
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
                 let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);

@@ -420,8 +420,8 @@ impl Scheduler {
         }
         let mut pending = self.list_pending(download, links, timing);
         let mut holders = self.list_holders(now, download, &pending, links, timing);
-        let queue_us_max =
-            timing.queue_us as f64 * tune!("QMAX", 1.5) + self.reply_delay_us * tune!("QMAXF", 0);
+        let queue_us_max = (timing.queue_us as f64 * tune!("QMAX", 1.5))
+            .max(self.reply_delay_us * tune!("QMAXF", 1.5));
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()

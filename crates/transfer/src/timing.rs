@@ -46,7 +46,7 @@ impl Timing {
     /// Follows a link that is slower than configured, where one chunk takes `chunk_us`.
     pub fn set_chunk_time(&mut self, chunk_us: f64) {
         self.queue_us =
-            ((tune!("QCH", 2) * chunk_us) as u64).min(self.deadline_us / 8).max(self.queue_us_min);
+            ((tune!("QCH", 3) * chunk_us) as u64).min(self.deadline_us / 8).max(self.queue_us_min);
         self.offer_us = (self.queue_us as f64 * tune!("OFFER", 0.75)) as u64;
     }
 

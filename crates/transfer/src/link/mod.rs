@@ -195,9 +195,13 @@ impl Links {
         let is_slow = self.is_downlink_congested();
         self.downlink.adjust_rate(now, is_slow, votes.iter().filter_map(|[inbound, _]| *inbound));
         self.uplink.adjust_rate(now, is_slow, votes.iter().filter_map(|[_, outbound]| *outbound));
+        // A push would wait so long in a very slow link that the chunk is requested elsewhere meanwhile.
+        let declines_pushes =
+            self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * tune!("DECL", 0.15);
+        self.links.values_mut().for_each(|link| link.set_declines_pushes(declines_pushes));
         // Hardly any link is faster outbound, and a full uplink would hold up the requests.
         if is_slow {
-            self.uplink.limit_rate(self.downlink.get_bytes_per_us() * tune!("UPL", 0.9));
+            self.uplink.limit_rate(self.downlink.get_bytes_per_us() * tune!("UPL", 1.25));
         }
     }
 

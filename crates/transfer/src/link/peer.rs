@@ -77,6 +77,10 @@ pub(crate) struct Link {
     sent_push_limit: u32,
     received_push_count: u32,
     received_push_limit: u32,
+    /// The peer's clock in the report that set `sent_push_limit`.
+    push_limit_sent_at_us: Option<u32>,
+    /// This node asks for no further pushes. Credit that it has granted stays valid.
+    declines_pushes: bool,
 }
 
 impl Link {
@@ -100,6 +104,8 @@ impl Link {
             sent_push_limit: 0,
             received_push_count: 0,
             received_push_limit: 0,
+            push_limit_sent_at_us: None,
+            declines_pushes: false,
         }
     }
 
@@ -183,7 +189,9 @@ impl Link {
         if self.extensions.contains(Extensions::PUSH) && credit_count > open_count {
             self.received_push_limit = self.received_push_count.wrapping_add(credit_count);
         }
-        let (delay_us, push_limit) = (self.delay.take_delay_us(), self.received_push_limit);
+        let delay_us = self.delay.take_delay_us();
+        let push_limit =
+            if self.declines_pushes { self.received_push_count } else { self.received_push_limit };
         LinkReport { sent_at_us: now as u32, delay_us, push_limit }
     }
 
@@ -197,7 +205,11 @@ impl Link {
             [delays.inbound_us, delays.outbound_us.unwrap_or(self.latest_delays_us[OUTBOUND])];
         self.heard_at = self.heard_at.max(now.saturating_sub(delays.inbound_us));
         // Reports overtake each other, because control frames overtake chunks.
-        if report.push_limit.wrapping_sub(self.sent_push_limit).cast_signed() > 0 {
+        if self
+            .push_limit_sent_at_us
+            .is_none_or(|it| report.sent_at_us.wrapping_sub(it).cast_signed() >= 0)
+        {
+            self.push_limit_sent_at_us = Some(report.sent_at_us);
             self.sent_push_limit = report.push_limit;
         }
     }
@@ -239,6 +251,11 @@ impl Link {
         let window_count = (u64::from(chunk_count) * CHUNK_LEN as u64).div_ceil(window_bytes);
         let round_count = (window_count + 1).next_power_of_two().ilog2() - 1;
         f64::from(round_count) * self.get_rtt_us() as f64
+    }
+
+    pub(super) fn set_declines_pushes(&mut self, declines_pushes: bool) {
+        // The only source of a node causes no duplicates.
+        self.declines_pushes = declines_pushes && self.policy.downlink_share < 1.0;
     }
 
     pub fn has_push_credit(&self) -> bool {

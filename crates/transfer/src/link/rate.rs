@@ -72,7 +72,7 @@ impl RateEstimate {
         let throughput = period.byte_count as f64 / (now - period.started_at).max(1) as f64;
         let rate = self.bytes_per_us;
         let adjusted = if f64::from(period.queued_peer_count)
-            > tune!("VOTE", 0.75) * f64::from(period.peer_count)
+            > tune!("VOTE", 0.9) * f64::from(period.peer_count)
             && tune!("RATE", 1) > 0.0
         {
             // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
