@@ -39,6 +39,7 @@ pub enum Rule {
     Undelivered,
     LateHeader,
     LateSchedule,
+    UnservedObserver,
     FailedPublish,
     LostPublish,
     LostWitness,
@@ -64,6 +65,7 @@ impl Rule {
             | Self::Undelivered
             | Self::LateHeader
             | Self::LateSchedule
+            | Self::UnservedObserver
             | Self::FailedPublish
             | Self::LostPublish => Promise::P3,
             Self::WrongBytesAfterRestart => Promise::P4,

@@ -4,7 +4,8 @@ use witness_checker::*;
 use witness_commitment::{
     Announcement, Commitment, Hash, RawChunk, SecretKey, VerifiedChunk, split_witness,
 };
-use witness_protocol::{Blake3Chunks, Equivocation, Message, SyncReply};
+use witness_protocol::wire::{Delivery, Request, SyncReply};
+use witness_protocol::{Blake3Chunks, Equivocation, Message};
 use witness_scenario::{Block, CHAIN_ID, Plan};
 
 const WITNESS_LEN: usize = 200_000;
@@ -37,18 +38,22 @@ fn start_probe() -> Probe<Blake3Chunks> {
 fn probe_server(byte: u8, alter_chunk: fn(&mut RawChunk)) -> (u32, u32) {
     let (announcement, chunks) = sign_witness(byte);
     let mut probe = start_probe();
-    assert_eq!(
-        probe.build_sync_request(),
-        Message::SyncRequest { first_height: 1, last_height: 1 }
-    );
-    let reply = SyncReply { announcements: vec![(announcement, false)], ..SyncReply::default() };
+    let Message::SyncRequest(request) = probe.build_sync_request() else { panic!("not a request") };
+    assert_eq!((request.first_height, request.last_block.height), (1, 1));
+    let reply = SyncReply { announcements: vec![announcement], ..SyncReply::default() };
     let requests = probe.handle_message(Message::SyncReply(Box::new(reply)));
-    let [Message::Request { id, indexes }] = &requests[..] else { panic!("{requests:?}") };
+    let [Message::Request(Request { progress, indexes, .. })] = &requests[..] else {
+        panic!("{requests:?}")
+    };
     for &index in indexes {
         assert!(!probe.is_complete());
         let mut chunk = chunks[index as usize].to_raw();
         alter_chunk(&mut chunk);
-        probe.handle_message(Message::Chunk { id: *id, duty: None, chunk });
+        probe.handle_message(Message::Chunk {
+            progress: progress.clone(),
+            delivery: Delivery::Reply,
+            chunk,
+        });
     }
     assert!(probe.is_complete());
     match probe.into_events()[..] {

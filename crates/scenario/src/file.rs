@@ -167,6 +167,10 @@ pub struct RelaySection {
     pub memory_cache_mib: Option<u64>,
     pub disk_cache_mib: Option<u64>,
     pub max_witness_mib: Option<u64>,
+    /// With at least one, a node that the roster omits is an observer.
+    pub observer_slots: Option<usize>,
+    /// The share of nodes that lacks every wire extension.
+    pub base_protocol_fraction: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

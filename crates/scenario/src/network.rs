@@ -34,6 +34,8 @@ pub struct Node {
     pub is_private: bool,
     /// Without one, the node gets no headers and no finality, and reads and produces nothing.
     pub has_validator: bool,
+    /// Without them, the node uses only the base frames of the wire protocol.
+    pub has_extensions: bool,
     /// The node's `network.peers`, ascending. Symmetric among public nodes.
     pub peers: Vec<usize>,
     /// The node's `network.private_peers`, ascending.
@@ -102,12 +104,19 @@ pub(crate) fn build_nodes(
                 producer_secret: derive_bytes(scenario.seed, "producer key", &[index]),
                 is_private: false,
                 has_validator: true,
+                has_extensions: true,
                 peers: Vec::new(),
                 private_peers: Vec::new(),
             });
         }
     }
     assign_sentries(scenario, regions.len(), &mut nodes)?;
+    let base_count =
+        apply_fraction(scenario.relay.base_protocol_fraction.unwrap_or(0.0), nodes.len());
+    let mut rng = derive_rng(scenario.seed, "base protocol", &[]);
+    for index in rand::seq::index::sample(&mut rng, nodes.len(), base_count) {
+        nodes[index].has_extensions = false;
+    }
 
     let public: Vec<usize> =
         nodes.iter().filter(|node| !node.is_private).map(|node| node.index).collect();

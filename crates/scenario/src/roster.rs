@@ -35,6 +35,7 @@ impl Plan {
         Roster {
             version: roster_index as u64 + 1,
             effective_height: section.map_or(0, |section| section.effective_height),
+            deadline_ms: self.scenario.deadline_ms,
             max_witness_mib: self.scenario.relay.max_witness_mib,
             nodes: self.nodes.iter().filter(is_listed).map(build_entry).collect(),
             ..Roster::default()
@@ -52,6 +53,12 @@ impl Plan {
     pub fn is_omitted(&self, node: usize, roster_index: usize) -> bool {
         let section = self.scenario.rosters.get(roster_index);
         !self.nodes[node].is_private && section.is_some_and(|it| it.omitted_indexes.contains(&node))
+    }
+
+    /// Whether no roster lists `node`, and the relays admit such nodes.
+    pub fn is_observer(&self, node: usize) -> bool {
+        self.scenario.relay.observer_slots > Some(0)
+            && (0..self.scenario.rosters.len().max(1)).all(|index| self.is_omitted(node, index))
     }
 
     /// Returns when the roster in effect omits `node`. `i64::MIN` and `i64::MAX` are open ends.

@@ -144,6 +144,10 @@ fn validate_rosters(scenario: &Scenario) -> Result<(), ScenarioError> {
 }
 
 fn validate_relay(scenario: &Scenario) -> Result<(), ScenarioError> {
+    let relay = &scenario.relay;
+    check_range("relay.observer_slots", relay.observer_slots.unwrap_or(0), 0, 256)?;
+    let base_protocol_fraction = relay.base_protocol_fraction.unwrap_or(0.0);
+    check_range("relay.base_protocol_fraction", base_protocol_fraction, 0.0, 1.0)?;
     for (key, size_mib, min) in [
         ("relay.memory_cache_mib", scenario.relay.memory_cache_mib, 1),
         ("relay.disk_cache_mib", scenario.relay.disk_cache_mib, 0),

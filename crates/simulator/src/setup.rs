@@ -150,10 +150,14 @@ impl Setup {
             max_witness_bytes: relay
                 .max_witness_mib
                 .map_or(DEFAULT_MAX_WITNESS_BYTES, |mib| mib << 20),
-            deadline_ms: DEFAULT_DEADLINE_MS,
-            observer_slot_count: 0,
+            deadline_ms: self.plan.scenario.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
+            observer_slot_count: relay.observer_slots.filter(|_| !node.is_private).unwrap_or(0),
             roster_exchange: Default::default(),
-            extensions: Extensions::SUPPORTED,
+            extensions: if node.has_extensions {
+                Extensions::SUPPORTED
+            } else {
+                Extensions::default()
+            },
             release: String::new(),
             seed: self.plan.derive_seed("relay", &[index, start_count]),
         }

@@ -22,13 +22,14 @@ pub(crate) fn check_admission(run: &Run, violations: &mut Violations) {
 
 /// A relay also admits the nodes of the previous roster. So this returns when every other relay
 /// had the last two rosters, if both omit `node` and apply at once. It returns `None` if the node
-/// has another way in: a private peer, an adversary, or a relay that has lost its rosters.
+/// has another way in: an observer slot, a private peer, an adversary, or a relay that has lost its rosters.
 fn find_removal_us(run: &Run, node: NodeIndex) -> Option<i64> {
     let (plan, rosters) = (run.plan, &run.plan.scenario.rosters);
     let is_removed = (rosters.len().checked_sub(2)?..rosters.len())
         .all(|index| plan.is_omitted(node, index) && rosters[index].effective_height == 0);
     let is_reliable = |it: &NodeTimeline| it.adversary.is_none() && it.disk_losses_us.is_empty();
     if !is_removed
+        || plan.scenario.relay.observer_slots > Some(0)
         || !plan.nodes[node].private_peers.is_empty()
         || !run.nodes.iter().all(is_reliable)
     {

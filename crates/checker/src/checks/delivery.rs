@@ -26,7 +26,9 @@ pub(crate) fn check_delivery(run: &Run, obligation: &Obligation, violations: &mu
     let due_misses = obligation.receivers.iter().filter_map(|&it| check_due(run, obligation, it));
     let late_misses =
         (0..run.nodes.len()).filter_map(|it| check_late_schedule(run, obligation, it));
-    add_violations(run, obligation, due_misses.chain(late_misses), violations);
+    let observer_misses = (0..run.nodes.len()).filter_map(|it| check_observer(run, obligation, it));
+    let misses = due_misses.chain(late_misses).chain(observer_misses);
+    add_violations(run, obligation, misses, violations);
 }
 
 /// Checks the nodes whose links are too slow for the deadline, against `relaxed.deadline_us`.
@@ -139,6 +141,24 @@ fn check_late_schedule(run: &Run, obligation: &Obligation, node: NodeIndex) -> O
     is_lost.then_some(Miss { rule: Rule::LateSchedule, node, time_us: NEVER_US })
 }
 
+/// An observer has no deadline. If it has no fault, it still gets every witness that a running
+/// member holds for as long as a returning node would need.
+fn check_observer(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {
+    let delivery = run.blocks[obligation.block.sequence].deliveries[node];
+    let start_us = delivery.header_us.filter(|_| run.plan.is_observer(node))?;
+    let end_us = start_us.max(obligation.publish_us) + RECOVERY_US + run.get_deadline_duration_us();
+    let is_holder = |&holder: &NodeIndex| {
+        run.plan.can_connect(node, holder) && obligation.is_readable_until(holder, end_us)
+    };
+    // Its only outage is the omission from the roster.
+    let is_lost = delivery.read_us.is_none()
+        && run.nodes[node].outages.len() == 1
+        && run.nodes[node].throttles.is_empty()
+        && obligation.find_late_schedule_us(node).is_none()
+        && obligation.receivers.iter().any(is_holder);
+    is_lost.then_some(Miss { rule: Rule::UnservedObserver, node, time_us: NEVER_US })
+}
+
 fn describe_misses(obligation: &Obligation, rule: Rule, misses: &[Miss]) -> String {
     let deadline_ms = convert_to_ms(obligation.get_duration_us());
     let due_count = obligation.receivers.len();
@@ -148,6 +168,7 @@ fn describe_misses(obligation: &Obligation, rule: Rule, misses: &[Miss]) -> Stri
             format!("of {due_count} nodes on slow links missed {deadline_ms:.0} ms")
         }
         Rule::LateHeader => "nodes had not delivered 250 ms after their late header".to_owned(),
+        Rule::UnservedObserver => "observers never delivered".to_owned(),
         Rule::LateSchedule => "nodes never delivered after their late schedule".to_owned(),
         _ => format!("of {due_count} due nodes never delivered"),
     };

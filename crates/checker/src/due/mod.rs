@@ -290,8 +290,8 @@ impl<'a> Obligation<'a> {
                 .filter(|period| has_overlap(period, &window))
                 .collect()
         };
-        let faulty_nodes: Vec<_> =
-            (0..self.run.nodes.len()).map(list_periods).filter(|it| !it.is_empty()).collect();
+        let members = (0..self.run.nodes.len()).filter(|&node| !self.run.plan.is_observer(node));
+        let faulty_nodes: Vec<_> = members.map(list_periods).filter(|it| !it.is_empty()).collect();
         let count_at = |time_us: i64| {
             let contains_time = |period: &Range<i64>| period.contains(&time_us);
             faulty_nodes.iter().filter(|periods| periods.iter().any(contains_time)).count()

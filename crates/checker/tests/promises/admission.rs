@@ -12,6 +12,17 @@ fn node_is_due_while_the_roster_in_effect_lists_it() {
 }
 
 #[test]
+fn observers_are_not_faulty_and_must_get_each_witness_without_a_deadline() {
+    let observers = "relay.observer_slots = 4\nrosters = [{ omitted_indexes = [7, 8, 9] }]";
+    let mut fixture = Fixture::new(observers);
+    assert_eq!(fixture.list_due_counts(), [6; 4]);
+    fixture.move_read(9000, 9, 0);
+    fixture.assert_rules(&[]);
+    fixture.remove_delivery(9, 0);
+    fixture.assert_rules(&[Rule::UnservedObserver]);
+}
+
+#[test]
 fn node_that_two_rosters_omit_must_get_no_later_witness() {
     let removal = "{ at_ms = 1000, omitted_indexes = [9] }";
     let mut fixture = Fixture::new(&format!("rosters = [{{}}, {removal}, {removal}]"));

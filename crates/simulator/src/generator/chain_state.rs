@@ -42,6 +42,15 @@ impl Generator {
         scenario.faults.push(self.draw_restart(FaultKind::Crash, at_ms));
     }
 
+    /// Turns up to three nodes into observers. They cannot be sentries.
+    pub(super) fn add_observers(&mut self, scenario: &mut Scenario) {
+        let node_count = scenario.get_node_count();
+        let omitted_indexes = self.draw_list(&[1, 3], |it| it.rng.random_range(0..node_count));
+        scenario.rosters.push(RosterSection { omitted_indexes, ..RosterSection::default() });
+        scenario.relay.observer_slots = Some(4);
+        scenario.topology.sentry_fraction = 0.0;
+    }
+
     /// Adds an equivocation, after which several nodes return to disks that predate it.
     pub(super) fn add_restore(&mut self, scenario: &mut Scenario) {
         let block_index = self.rng.random_range(0..scenario.chain.block_count);

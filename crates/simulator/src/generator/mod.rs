@@ -65,6 +65,8 @@ impl Generator {
                 memory_cache_mib: self.choose(&[None, None, Some(16)]),
                 disk_cache_mib: self.choose(&[None, None, Some(0), Some(16)]),
                 max_witness_mib: None,
+                observer_slots: None,
+                base_protocol_fraction: self.choose(&[None, None, None, Some(0.5), Some(1.0)]),
             },
             links: self.draw_links(groups.len()),
             topology,
@@ -90,6 +92,9 @@ impl Generator {
                 self.add_rosters(&mut scenario);
             }
             25..30 => self.add_restore(&mut scenario),
+            31..36 if scenario.topology.kind == TopologyKind::Managed => {
+                self.add_observers(&mut scenario);
+            }
             30 => self.extend_chain(&mut scenario),
             _ => {}
         }

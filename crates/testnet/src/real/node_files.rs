@@ -140,9 +140,11 @@ impl ConfigInputs<'_> {
         if plan.is_managed() && !node.is_private {
             network.roster_file = Some(self.get_roster_path());
         } else {
+            network.deadline_ms = plan.scenario.deadline_ms;
             network.uplink_mbit = Some(node.roster_uplink_mbit);
             network.max_witness_mib = settings.max_witness_mib.map(u32::try_from).transpose()?;
         }
+        network.observer_slots = settings.observer_slots.filter(|_| !node.is_private).unwrap_or(0);
         let get_peer = |&index: &usize| PeerAddress {
             identity: keys.identities[index],
             address: layout.endpoints[index].peer_address.clone(),

@@ -290,10 +290,12 @@ async fn wait_for_end(run: &Run, backend: Backend, end_ms: i64) {
         return run.clock.sleep_until(end_ms + HOSTS_DRAIN_MS).await;
     }
     run.clock.sleep_until(end_ms).await;
+    let plan = &run.testnet.plan;
     let is_reading = |relay: &Relay| {
         relay.get_incarnation().is_running
             && run.find_effect(relay).is_none()
-            && run.testnet.plan.list_omissions_ms(relay.index).iter().all(|it| it.end < i64::MAX)
+            && (plan.is_observer(relay.index)
+                || plan.list_omissions_ms(relay.index).iter().all(|it| it.end < i64::MAX))
             && !run.get_node_state(relay).lock_unfinished_blocks().is_empty()
     };
     let drain = async {
