@@ -13,7 +13,7 @@ use crate::outbox::{Outbox, Output};
 use crate::send_queue::SendQueue;
 use crate::transfer::Transfer;
 
-/// A further transfer replaces the least recently used one that is not live.
+/// A further transfer replaces the least recently used one that is complete or not live.
 const TRANSFERS_MAX: usize = 64;
 /// Transfers that exist only for one peer. A further one replaces that peer's least recently used.
 const TRANSFERS_PER_CLIENT_MAX: usize = 8;
@@ -86,6 +86,7 @@ impl<S: ChunkScheme> Table<S> {
                 let is_replaceable = |it: &&Transfer| match client {
                     _ if is_client_full => is_same_client(it),
                     Some(_) => it.lifecycle.get_client().is_some(),
+                    None if it.is_complete() => !it.scatter.iter().any(|it| it.has_unsent_chunks()),
                     None => it.lifecycle.get_priority().0 != Class::Current && it.scatter.is_none(),
                 };
                 let get_rank = |it: &&Transfer| {
