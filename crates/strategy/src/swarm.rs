@@ -19,6 +19,8 @@ const SAMPLE_PERCENT: usize = 40;
 const SAMPLE_NODES_MAX: usize = 1024;
 /// A sample is chosen when the round trip to every region is known, or after this time.
 const MEASUREMENT_US: u64 = SECOND_US;
+/// Catch-up counts the replies of neighbors, so rounding in tiny regions must not leave fewer.
+const NEIGHBORS_MIN: usize = 3;
 /// Neighbors that are added for failing ones. The oldest gives way.
 const EXTRA_NEIGHBORS_MAX: usize = 32;
 const EXTRA_NEIGHBOR_LIFETIME_US: u64 = 60 * SECOND_US;
@@ -65,6 +67,13 @@ impl Swarm {
             swarm.neighbors.extend(swarm.regions.list_candidates(region).take(dial_count));
             swarm.cursors.push(dial_count);
         }
+        let missing_count = NEIGHBORS_MIN.saturating_sub(swarm.neighbors.len());
+        let additions: Vec<_> = (0..swarm.regions.count_regions())
+            .flat_map(|region| swarm.regions.list_candidates(region))
+            .filter(|identity| !swarm.neighbors.contains(identity))
+            .take(missing_count)
+            .collect();
+        swarm.neighbors.extend(additions);
         Some(swarm)
     }
 

@@ -74,7 +74,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
 fn check_stall<S: ChunkScheme>(
     now: Timestamp,
     transfer: &mut Transfer,
-    scheduler: &Scheduler,
+    scheduler: &mut Scheduler,
     outbox: &mut Outbox<S>,
 ) {
     let Outbox { links, timing, .. } = &*outbox;
@@ -93,6 +93,7 @@ fn check_stall<S: ChunkScheme>(
     if !transfer.lifecycle.check_stall(now, timeout_us, timing) {
         return;
     }
+    scheduler.abandon_expired_requests();
     // A query voids the open requests, which would start a slow transfer over.
     let queries: Vec<_> = neighbors()
         .map(|(peer, _)| (peer, !scheduler.has_open_request(peer, transfer.id)))

@@ -22,6 +22,8 @@ const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
 const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
 /// The chunks of one peer that one round compares. It bounds the work of a round.
 const CANDIDATES_MAX: usize = 256;
+/// A peer with this many abandoned requests stays overdue, which bounds the credit that it can waste.
+const ABANDONED_REQUESTS_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 struct OpenRequest {
@@ -50,6 +52,8 @@ pub(crate) enum Ending {
 struct Server {
     /// In the order of sending. Each ends only by a chunk, a reject or the end of the connection.
     requests: VecDeque<OpenRequest>,
+    /// Expired requests that keep their credit, and stop further requests only for their own witness.
+    abandoned: Vec<OpenRequest>,
     /// The delay of a reply beyond the round trip, for each open request.
     service_us: Option<f64>,
     /// The oldest request is as good as lost.
@@ -134,6 +138,17 @@ impl Scheduler {
         self.servers[peer].requests.front().is_some_and(|request| request.is_expired)
     }
 
+    /// Lets overdue peers be asked for other witnesses. Otherwise a peer that withholds one witness
+    /// could never supply another, of which it may be the only holder.
+    pub fn abandon_expired_requests(&mut self) {
+        for server in self.servers.values_mut() {
+            if server.abandoned.len() < ABANDONED_REQUESTS_MAX {
+                server.abandoned.extend(server.requests.iter().filter(|it| it.is_expired));
+                server.requests.retain(|it| !it.is_expired);
+            }
+        }
+    }
+
     pub fn get_source(&mut self, peer: PeerKey) -> &mut Source {
         &mut self.servers[peer].source
     }
@@ -150,6 +165,7 @@ impl Scheduler {
 
     pub fn has_open_request(&self, peer: PeerKey, id: CommitmentId) -> bool {
         self.servers[peer].requests.iter().any(|request| request.id == id)
+            || self.servers[peer].abandoned.iter().any(|request| request.id == id)
             || self.servers[peer].source.list_indexes(id).next().is_some()
     }
 
@@ -164,6 +180,9 @@ impl Scheduler {
         timing: &Timing,
     ) -> bool {
         let server = &mut self.servers[peer];
+        if server.abandoned.extract_if(.., |it| it.index == index && it.id == id).next().is_some() {
+            return true;
+        }
         let position = server.requests.iter().position(|it| it.index == index && it.id == id);
         let Some(request) = position.and_then(|position| server.requests.remove(position)) else {
             return server.source.finish_request(
@@ -204,7 +223,7 @@ impl Scheduler {
         let is_open = move |request: &OpenRequest| request.index == index && request.id == id;
         self.servers
             .iter()
-            .filter(move |(_, server)| server.requests.iter().any(is_open))
+            .filter(move |(_, server)| server.requests.iter().chain(&server.abandoned).any(is_open))
             .map(|(peer, _)| peer)
     }
 
@@ -360,8 +379,8 @@ impl Scheduler {
             (self.background_offset * f64::from(chunk_count / 64)) as usize
         };
         // Rare chunks go first, so that they spread. Among equals the order is that of a streaming read.
-        let get_rank = |index: &u32| {
-            let position = (index + chunk_count - first_word as u32 * 64) % chunk_count;
+        let get_rank = |index: &u32, first_index: u32| {
+            let position = (index + chunk_count - first_index) % chunk_count;
             std::cmp::Reverse(
                 position
                     + u32::from(availability.get_holder_count(*index).min(8))
@@ -374,18 +393,25 @@ impl Scheduler {
             if !link.has_allowance()
                 || (is_live && link.exchanges_forecasts())
                 || self.is_overdue(peer)
+                || server.abandoned.iter().any(|request| request.id == id)
             {
                 continue;
             }
             let is_unrequested =
                 |index: &u32| server.requests.iter().all(|it| it.index != *index || it.id != id);
-            let obtainable = availability.list_obtainable(exchange, pending, first_word);
+            // An origin that cannot scatter must get requests for other chunks from each peer.
+            let first_index = match exchange.is_complete() && !link.supports_push() {
+                true => (self.background_offset * f64::from(chunk_count)) as u32,
+                false => first_word as u32 * 64,
+            };
+            let obtainable =
+                availability.list_obtainable(exchange, pending, first_index as usize / 64);
             let mut candidates: Vec<_> =
                 obtainable.take(CANDIDATES_MAX).filter(is_unrequested).collect();
             if candidates.is_empty() {
                 continue;
             }
-            candidates.sort_unstable_by_key(get_rank);
+            candidates.sort_unstable_by_key(|index| get_rank(index, first_index));
             let rtt_us = link.get_rtt_us();
             let competing = || server.requests.iter().filter(|request| request.is_live || !is_live);
             // An unanswered request is a lower bound for the next sample.

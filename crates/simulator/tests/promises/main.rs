@@ -6,6 +6,7 @@ mod meshes;
 mod regressions;
 mod rosters;
 mod sentries;
+mod stalls;
 
 use witness_checker::{Report, check_history};
 use witness_scenario::Plan;

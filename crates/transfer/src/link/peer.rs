@@ -125,6 +125,10 @@ impl Link {
         self.extensions = extensions;
     }
 
+    pub fn supports_push(&self) -> bool {
+        self.extensions.contains(Extensions::PUSH)
+    }
+
     pub fn exchanges_forecasts(&self) -> bool {
         self.policy.sends_forecasts && self.extensions.contains(Extensions::FORECAST)
     }
