@@ -8,6 +8,9 @@ use witness_transfer::{LinkPolicy, PushGroup};
 
 use crate::{LinkView, Shortfall, Strategy, View, plan_client_link};
 
+/// The peers to which a scattered chunk is pushed. The others request it wherever it suits them.
+const PUSH_COUNT: usize = 3;
+
 #[derive(Debug)]
 pub struct Mesh;
 
@@ -25,19 +28,21 @@ impl Strategy for Mesh {
         let policy = LinkPolicy {
             is_neighbor: true,
             is_scatter_target: true,
-            accepts_forecasts: witness_transfer::tune!("F_ON", 1) > 0.0,
-            push_group: Some(PushGroup {
-                index: 0,
-                push_count: witness_transfer::tune!("MPUSH", 3) as usize,
-            }),
+            accepts_forecasts: true,
+            push_group: Some(PushGroup { index: 0, push_count: PUSH_COUNT }),
             // Only about half of the peers are ahead of this node.
-            downlink_share: (witness_transfer::tune!("MSHARE", 2) / peer_count as f64).min(1.0),
+            downlink_share: (2.0 / peer_count as f64).min(1.0),
             ..LinkPolicy::default()
         };
         let plan_link = |link: &LinkView| match plan_client_link(link) {
             // A producer whose peers are all private has nobody else to scatter to.
             Some(client) => LinkPolicy { is_scatter_target: peer_count == 0, ..client },
-            None => LinkPolicy { sends_forecasts: link.remote_use.accepts_forecasts, ..policy },
+            None => LinkPolicy {
+                sends_forecasts: link.remote_use.accepts_forecasts,
+                // An only peer must take every chunk, which is more than its push credit allows on a long path.
+                is_scatter_target: peer_count > 1 || !link.remote_use.accepts_forecasts,
+                ..policy
+            },
         };
         view.links.iter().map(|link| (plan_link(link), true)).collect()
     }

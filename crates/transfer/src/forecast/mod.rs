@@ -6,13 +6,16 @@
 
 mod planner;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
-use witness_wire::{ChunkScheme, ExpectedChunk, Forecast, Message};
+use witness_wire::{ChunkScheme, ChunkSet, ExpectedChunk, Forecast, Message};
 
-use self::planner::Planner;
+use self::planner::{Changes, Planner};
 pub(crate) use self::source::Source;
+use crate::availability::Exchange;
 use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::scheduler::Scheduler;
@@ -26,17 +29,67 @@ const FRAME_CHUNKS_MAX: usize = 2048;
 const FRAME_REPORT_COUNT: usize = 16;
 
 /// The forecasts exchanged with one peer. Times are by chunk index, and infinite if unknown.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct PeerForecast {
     /// When the chunk would arrive here if the peer sent it as soon as it had it.
     ready_at: Vec<f64>,
     /// What the peer was last told about the chunk's arrival here.
     told_at: Vec<f64>,
+    /// The chunks that the peer has rejected. They are not requested again before `retry_at`.
+    rejected: ChunkSet,
+    retry_at: Timestamp,
     /// The queueing delay that the peer reports for its uplink, and when that report arrived.
     backlog: (f64, Timestamp),
     /// The reports received and sent.
     report_count: usize,
     sent_count: usize,
+}
+
+impl PeerForecast {
+    fn new(chunk_count: u32) -> Self {
+        let unknown = vec![f64::INFINITY; chunk_count as usize];
+        Self { ready_at: unknown.clone(), told_at: unknown, ..Self::default() }
+    }
+
+    /// Replaces the forecasts of the chunks that the peer now offers.
+    fn add_offers(&mut self, now: Timestamp, exchange: &Exchange) {
+        if now > self.retry_at {
+            self.rejected = ChunkSet::default();
+        }
+        for (index, ready_at) in (0..).zip(&mut self.ready_at) {
+            if *ready_at > now as f64 && exchange.has_chunk(index) {
+                *ready_at = now as f64;
+            }
+        }
+    }
+
+    /// Returns those of `arrivals` that differ from what the peer was told by more than
+    /// `tolerance_us` plus a fifth of the remaining time. An infinite time retracts a forecast.
+    fn take_reports(
+        &mut self,
+        now: f64,
+        tolerance_us: f64,
+        arrivals: impl Iterator<Item = (u32, f64)>,
+    ) -> Vec<ExpectedChunk> {
+        // Corrections may use half of what the peer accepts.
+        let can_correct = 2 * self.sent_count < REPORTS_PER_CHUNK_MAX * self.told_at.len();
+        let take_report = |(index, arrives_at): (u32, f64)| {
+            let told_at = &mut self.told_at[index as usize];
+            let has_changed = match told_at.is_finite() {
+                true => {
+                    can_correct
+                        && (arrives_at - *told_at).abs()
+                            > tolerance_us + (arrives_at.min(*told_at) - now).max(0.0) / 5.0
+                }
+                false => arrives_at.is_finite(),
+            };
+            has_changed.then(|| {
+                *told_at = arrives_at;
+                ExpectedChunk { index, due_in_us: (arrives_at - now) as u32 }
+            })
+        };
+        arrivals.filter_map(take_report).take(FRAME_CHUNKS_MAX).collect()
+    }
 }
 
 /// The forecasts of one witness.
@@ -65,19 +118,20 @@ impl Forecasts {
     }
 
     fn get_peer(&mut self, peer: PeerKey, chunk_count: u32) -> &mut PeerForecast {
-        self.peers.entry(peer).expect("peer is connected").or_insert_with(|| PeerForecast {
-            ready_at: vec![f64::INFINITY; chunk_count as usize],
-            told_at: vec![f64::INFINITY; chunk_count as usize],
-            backlog: (0.0, 0),
-            report_count: 0,
-            sent_count: 0,
-        })
+        self.peers
+            .entry(peer)
+            .expect("peer is connected")
+            .or_insert_with(|| PeerForecast::new(chunk_count))
     }
 
     /// Stops requesting `index` from `peer`, which has rejected it, until `retry_at`.
     pub fn postpone_chunk(&mut self, peer: PeerKey, index: u32, retry_at: Timestamp) {
-        let ready_at = self.peers.get_mut(peer).and_then(|it| it.ready_at.get_mut(index as usize));
-        ready_at.into_iter().for_each(|ready_at| *ready_at = -(retry_at as f64));
+        if let Some(state) =
+            self.peers.get_mut(peer).filter(|it| (index as usize) < it.ready_at.len())
+        {
+            state.rejected.insert(index);
+            state.retry_at = retry_at;
+        }
     }
 }
 
@@ -118,7 +172,7 @@ impl Transfer {
         state.booked_count = booked_count;
         state.booked_until = (state.booked_until + added_count * chunk_us).max(now);
         let ready_us = self.queue.count_ready(&self.availability, links) as f64 * chunk_us;
-        ((state.booked_until - now) * tune!("F_BOOK", 1)).max(ready_us * tune!("F_READY", 1))
+        (state.booked_until - now).max(ready_us)
     }
 
     /// Requests chunks of a live witness from the peers that exchange forecasts, and sends them
@@ -135,7 +189,7 @@ impl Transfer {
             return;
         }
         let (queue_us, chunk_count) = (timing.queue_us as f64, self.availability.get_chunk_count());
-        let period_us = (queue_us * tune!("F_PERIOD", 0.4)) as u64 + links.get_loop_delay_us();
+        let period_us = timing.queue_us * 2 / 5 + links.get_loop_delay_us();
         self.forecasts.next_round_at = now + period_us;
         let peers: Vec<_> = (self.availability.list_exchanges())
             .filter(|(peer, it)| links[*peer].exchanges_forecasts() && !it.is_excluded())
@@ -151,49 +205,30 @@ impl Transfer {
         self.forecasts.promised_at.resize(chunk_count as usize, f64::INFINITY);
         for &peer in &peers {
             let exchange = self.availability.find_exchange(peer).expect("peer was listed");
-            let state = self.forecasts.get_peer(peer, chunk_count);
-            for (index, ready_at) in (0..).zip(&mut state.ready_at) {
-                if (*ready_at > now as f64 || (*ready_at < 0.0 && -*ready_at < now as f64))
-                    && exchange.has_chunk(index)
-                {
-                    *ready_at = now as f64;
-                }
-            }
+            self.forecasts.get_peer(peer, chunk_count).add_offers(now, exchange);
         }
         let backlog_us = self.update_backlog_us(now as f64, links) as u32;
         let mut planner = Planner::new(now, period_us, self, &peers, scheduler, links, timing);
         if has_memory {
             planner.select_requests(scheduler);
         }
-        let (due_at, changes) = planner.finish();
+        let (due_at, changes) = planner.finish_round();
         for (promised_at, due) in self.forecasts.promised_at.iter_mut().zip(&due_at) {
             *promised_at = due.map_or(*promised_at, |it| promised_at.min(it.arrives_at));
         }
-        for (peer, requested_indexes, cancelled_indexes) in changes {
+        for (peer, Changes { requested_indexes, cancelled_indexes }) in changes {
             if !requested_indexes.is_empty() {
                 self.send_request(now, peer, requested_indexes, outbox);
             }
             let exchange = self.availability.find_exchange(peer).expect("peer was listed");
             let state = self.forecasts.get_peer(peer, chunk_count);
-            let mut chunks = Vec::new();
-            // Corrections may use half of what the peer accepts.
-            let can_correct = 2 * state.sent_count < REPORTS_PER_CHUNK_MAX * state.told_at.len();
-            for ((index, told_at), due) in (0..).zip(&mut state.told_at).zip(&due_at) {
-                let due = due.filter(|it| it.peer != peer && self.servable.is_some());
-                let arrives_at = due.map_or(f64::INFINITY, |it| it.arrives_at);
-                if chunks.len() < FRAME_CHUNKS_MAX
-                    && !self.availability.is_held(index)
-                    && (arrives_at - *told_at).abs()
-                        > queue_us * tune!("F_UPDATE", 2)
-                            + (arrives_at.min(*told_at) - now as f64).clamp(0.0, 1e9)
-                                * tune!("F_UPDR", 0.2)
-                    && (can_correct || told_at.is_infinite())
-                    && !exchange.has_chunk(index)
-                {
-                    *told_at = arrives_at;
-                    chunks.push(ExpectedChunk { index, due_in_us: (*told_at - now as f64) as u32 });
-                }
-            }
+            let is_needed = |index| !self.availability.is_held(index) && !exchange.has_chunk(index);
+            let arrivals =
+                (0..).zip(&due_at).filter(|(index, _)| is_needed(*index)).map(|(index, due)| {
+                    let due = due.filter(|it| it.peer != peer && self.servable.is_some());
+                    (index, due.map_or(f64::INFINITY, |it| it.arrives_at))
+                });
+            let chunks = state.take_reports(now as f64, 2.0 * queue_us, arrivals);
             let is_backlog_due = f64::from(backlog_us) > queue_us && !exchange.is_complete();
             if is_backlog_due || !chunks.is_empty() || !cancelled_indexes.is_empty() {
                 state.sent_count += FRAME_REPORT_COUNT + chunks.len();

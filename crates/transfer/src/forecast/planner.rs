@@ -3,8 +3,9 @@
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkSet;
 
+use super::PeerForecast;
 use super::source::PlannedRequest;
-use crate::link::Links;
+use crate::link::{INBOUND, Links};
 use crate::scheduler::Scheduler;
 use crate::timing::Timing;
 use crate::transfer::Transfer;
@@ -18,28 +19,41 @@ pub(super) struct Due {
     replace_before: f64,
 }
 
+/// What one round has decided for one peer.
+#[derive(Debug, Default)]
+pub(super) struct Changes {
+    pub requested_indexes: Vec<u32>,
+    pub cancelled_indexes: Vec<u32>,
+}
+
+/// The peers that could supply one chunk.
+#[derive(Clone, Copy, Debug)]
+struct Choice {
+    /// A peer counts less the longer its queue is.
+    supplier_count: f64,
+    /// The earliest time at which one of them would deliver it, after its other candidates.
+    best_at: f64,
+}
+
 /// One peer during one round.
 struct Supplier<'a> {
     peer: PeerKey,
-    ready_at: &'a [f64],
+    forecast: &'a PeerForecast,
     rtt_us: f64,
     /// The expected wait of a new request, once the peer has the chunk.
     queue_us: f64,
     /// The time between two requests.
     interval_us: f64,
-    /// The factor by which the queue lengthens that time.
-    slowdown: f64,
     service_us: f64,
     /// The chunks that it could supply.
     candidates: Vec<u32>,
     open: ChunkSet,
-    requested_indexes: Vec<u32>,
-    cancelled_indexes: Vec<u32>,
+    changes: Changes,
 }
 
 impl Supplier<'_> {
     fn get_arrival_time(&self, now: f64, index: u32) -> f64 {
-        self.ready_at[index as usize].max(now + self.rtt_us) + self.queue_us
+        self.forecast.ready_at[index as usize].max(now + self.rtt_us) + self.queue_us
     }
 }
 
@@ -77,8 +91,9 @@ impl<'a> Planner<'a> {
         let Self { now, transfer, links, timing, .. } = *self;
         let (state, unit_us) = (&transfer.forecasts.peers[peer], timing.queue_us as f64);
         let exchange = transfer.availability.find_exchange(peer).expect("peer was listed");
-        let margin_us = match scheduler.has_duplicate_budget() {
-            true => unit_us * tune!("F_MARGIN", 6),
+        // A second request must gain this much. In a congested downlink it would only queue too.
+        let margin_us = match scheduler.has_duplicate_budget() && !links.is_downlink_congested() {
+            true => 8.0 * unit_us,
             false => timing.deadline_us as f64 / 4.0,
         };
         let (source, rtt_us) = (scheduler.get_source(peer), links[peer].get_rtt_us() as f64);
@@ -103,150 +118,195 @@ impl<'a> Planner<'a> {
             arrives_at = arrives_at.max(request.ready_at) + service_us;
             if request.id == transfer.id && !transfer.availability.is_held(request.index) {
                 // A peer that keeps postponing a chunk cannot keep its request.
-                let late_us = (now - request.planned_at).max(0.0) * tune!("F_LATE", 0.5);
+                let late_us = (now - request.planned_at).max(0.0) / 2.0;
                 let replace_before = arrives_at + late_us - margin_us;
                 self.due[request.index as usize] = Some(Due { peer, arrives_at, replace_before });
             }
         }
         let backlog_us = state.backlog.0 - (now - state.backlog.1 as f64);
-        let queue_us = waiting_us.max(backlog_us);
+        let queue_us = waiting_us
+            .max(backlog_us)
+            .max(links[peer].get_slow_start_us(INBOUND, source.requests.len() as u32 + 1));
         // The report of a queue takes a round trip, so a distant peer is loaded more cautiously.
         let share = (0.7 / (1.0 + rtt_us / (5.0 * unit_us)))
             .max(links[peer].get_policy().downlink_share.powf(1.5));
-        let pressure = queue_us / (2.0 * unit_us + rtt_us / 5.0);
         let open = source.requests.iter().filter(|it| it.id == transfer.id).map(|it| it.index);
         self.suppliers.push(Supplier {
             peer,
-            ready_at: &state.ready_at,
+            forecast: state,
             rtt_us,
             queue_us,
             interval_us: links.get_download_chunk_us() / share,
-            slowdown: 1.0 + pressure * pressure,
             service_us,
             candidates: Vec::new(),
             open: open.collect(),
-            requested_indexes: Vec::new(),
-            cancelled_indexes: Vec::new(),
+            changes: Changes::default(),
         });
     }
 
+    /// Requests chunks from each peer, beginning with the one that answers soonest.
     pub fn select_requests(&mut self, scheduler: &mut Scheduler) {
-        let Self { now, transfer, links, timing, .. } = *self;
-        let Transfer { id, availability, forecasts, .. } = transfer;
-        let (unit_us, chunk_us) = (timing.queue_us as f64, links.get_download_chunk_us());
-        let pending = scheduler.list_unplanned(*id);
-        let missing: Vec<_> = (0..availability.get_chunk_count())
-            .filter(|index| !availability.is_held(*index) && !pending.contains(*index))
-            .collect();
-        // For each chunk, the number of its suppliers and the earliest time that one would deliver it.
-        let mut options = vec![(0.0, f64::INFINITY); self.due.len()];
-        for supplier in self.suppliers.iter_mut().filter(|it| links[it.peer].has_allowance()) {
-            let exchange = availability.find_exchange(supplier.peer).expect("peer was listed");
-            let is_candidate = |index: &u32| {
-                let limit = self.due[*index as usize].map_or(f64::INFINITY, |it| it.replace_before);
-                supplier.get_arrival_time(now, *index) < limit
-                    && supplier.ready_at[*index as usize] >= 0.0
-                    && !supplier.open.contains(*index)
-                    && (exchange.has_chunk(*index)
-                        || supplier.ready_at[*index as usize]
-                            - supplier.rtt_us * tune!("F_FEASR", 0.5)
-                            < forecasts.promised_at[*index as usize] + unit_us * tune!("F_FEAS", 0))
-            };
-            supplier.candidates = missing.iter().copied().filter(is_candidate).collect();
-            // A peer whose chunks nobody else supplies may fill the whole downlink.
-            let drain_us =
-                timing.deadline_us as f64 / tune!("F_DRAIN", 3) / supplier.candidates.len() as f64;
-            supplier.interval_us = (supplier.interval_us.min(drain_us).max(chunk_us)
-                * supplier.slowdown)
-                .max(supplier.service_us / 2.0);
-            let wait_us =
-                supplier.candidates.len() as f64 * supplier.interval_us * tune!("F_WAIT", 0.5);
-            for &index in &supplier.candidates {
-                let (count, best_at) = &mut options[index as usize];
-                *count += 1.0;
-                *best_at = best_at.min(supplier.get_arrival_time(now, index) + wait_us);
-            }
+        let choices = self.list_candidates(&scheduler.list_unplanned(self.transfer.id));
+        let mut downlink = DownlinkPlan::new(self.now, self.links, self.timing);
+        for due in self.due.iter().flatten() {
+            downlink.reserve_chunk(due.arrives_at);
         }
-        // The downlink's load in each interval of the future.
-        let slot_us = unit_us * tune!("F_SLOT", 2);
+        // The forecast must reach the farthest peer in time for that peer's own request.
         let rtt_us_max = self.suppliers.iter().map(|it| it.rtt_us).fold(0.0, f64::max);
-        let horizon_us = rtt_us_max + unit_us * tune!("F_HORIZON", 4);
-        let mut loads_us = vec![0.0; (timing.deadline_us as f64 / slot_us) as usize + 1];
-        let last_slot = loads_us.len() - 1;
-        let get_slot = |arrives_at: f64| (((arrives_at - now) / slot_us) as usize).min(last_slot);
-        self.due.iter().flatten().for_each(|due| loads_us[get_slot(due.arrives_at)] += chunk_us);
+        let horizon_at = self.now + rtt_us_max + 4.0 * self.timing.queue_us as f64;
         self.suppliers.sort_by(|a, b| (a.rtt_us + a.queue_us).total_cmp(&(b.rtt_us + b.queue_us)));
         for position in 0..self.suppliers.len() {
-            let supplier = &mut self.suppliers[position];
-            let (peer, interval_us) = (supplier.peer, supplier.interval_us);
-            let mut candidates = std::mem::take(&mut supplier.candidates);
-            candidates.retain(|&index| {
-                supplier.ready_at[index as usize] <= now + horizon_us
-                    && supplier.get_arrival_time(now, index)
-                        <= options[index as usize].1 + unit_us * tune!("F_SLACK", 1)
-            });
-            candidates.sort_by_cached_key(|&index| {
-                (options[index as usize].0 * unit_us * tune!("F_RARE", 4)
-                    + f64::from(index) * chunk_us * tune!("F_INDEX", 0.3)
-                    + (supplier.ready_at[index as usize] - now) * tune!("F_LAG", 0.7)
-                    + (supplier.get_arrival_time(now, index) - now) * tune!("F_ARR", 1))
-                    as i64
-            });
-            let mut requested_at = scheduler
-                .get_source(peer)
-                .next_request_at
-                .max(now - interval_us - self.period_us * tune!("F_BURST", 1.5));
-            for index in
-                candidates.into_iter().take(super::FRAME_CHUNKS_MAX.div_ceil(self.suppliers.len()))
-            {
-                if requested_at + interval_us > now + self.period_us {
-                    break;
-                }
-                let supplier = &mut self.suppliers[position];
-                let (arrives_at, previous) =
-                    (supplier.get_arrival_time(now, index), self.due[index as usize]);
-                let load_us = &mut loads_us[get_slot(arrives_at)];
-                if previous.is_some_and(|it| arrives_at >= it.replace_before)
-                    || *load_us > slot_us * tune!("F_DOWN", 1.1)
-                {
-                    continue;
-                }
-                *load_us += chunk_us;
-                requested_at += interval_us;
-                let (source, earliest_at) = (scheduler.get_source(peer), now + supplier.rtt_us);
-                source.next_request_at = requested_at;
-                source.requests.push(PlannedRequest {
-                    id: *id,
-                    index,
-                    earliest_at,
-                    ready_at: supplier.ready_at[index as usize].max(earliest_at),
-                    started_at: arrives_at,
-                    planned_at: arrives_at,
-                    is_replaced: false,
-                });
-                supplier.requested_indexes.push(index);
-                self.due[index as usize] = Some(Due { peer, arrives_at, replace_before: 0.0 });
-                if let Some(previous) = previous {
-                    let requests = scheduler.get_source(previous.peer).requests.iter_mut();
-                    requests
-                        .filter(|it| it.index == index && it.id == *id)
-                        .for_each(|it| it.is_replaced = true);
-                    let suppliers = self
-                        .suppliers
-                        .iter_mut()
-                        .filter(|it| it.peer == previous.peer && tune!("F_CANCEL", 1) > 0.0);
-                    suppliers.for_each(|it| it.cancelled_indexes.push(index));
-                }
-            }
+            let indexes = self.rank_candidates(&self.suppliers[position], &choices, horizon_at);
+            self.request_chunks(position, indexes, &mut downlink, scheduler);
         }
     }
 
-    /// Returns the expected arrivals, and for each peer the chunks to request and to cancel.
-    pub fn finish(self) -> (Vec<Option<Due>>, Vec<(PeerKey, Vec<u32>, Vec<u32>)>) {
-        let changes = self
-            .suppliers
-            .into_iter()
-            .map(|it| (it.peer, it.requested_indexes, it.cancelled_indexes));
-        (self.due, changes.collect())
+    /// Finds the chunks that each peer could supply, other than `excluded`, and its request rate.
+    fn list_candidates(&mut self, excluded: &ChunkSet) -> Vec<Choice> {
+        let Self { now, transfer: Transfer { availability, forecasts, .. }, links, timing, .. } =
+            *self;
+        let missing: Vec<_> = (0..availability.get_chunk_count())
+            .filter(|index| !availability.is_held(*index) && !excluded.contains(*index))
+            .collect();
+        let mut choices =
+            vec![Choice { supplier_count: 0.0, best_at: f64::INFINITY }; self.due.len()];
+        for supplier in self.suppliers.iter_mut().filter(|it| links[it.peer].has_allowance()) {
+            let exchange = availability.find_exchange(supplier.peer).expect("peer was listed");
+            let is_candidate = |&index: &u32| {
+                let limit = self.due[index as usize].map_or(f64::INFINITY, |it| it.replace_before);
+                // A forecast that precedes all of this node's own cannot depend on them, so
+                // requests form no cycle. Babel calls this the feasibility condition.
+                let is_feasible = supplier.forecast.ready_at[index as usize]
+                    - supplier.rtt_us / 2.0
+                    < forecasts.promised_at[index as usize];
+                supplier.get_arrival_time(now, index) < limit
+                    && (is_feasible || exchange.has_chunk(index))
+                    && !supplier.open.contains(index)
+                    && !supplier.forecast.rejected.contains(index)
+            };
+            supplier.candidates = missing.iter().copied().filter(is_candidate).collect();
+            let candidate_count = supplier.candidates.len() as f64;
+            // A peer whose chunks nobody else supplies may fill the whole downlink.
+            let idle_interval_us =
+                (supplier.interval_us.min(timing.deadline_us as f64 / 3.0 / candidate_count))
+                    .max(links.get_download_chunk_us());
+            let pressure =
+                supplier.queue_us / (2.0 * timing.queue_us as f64 + supplier.rtt_us / 5.0);
+            supplier.interval_us =
+                (idle_interval_us * (1.0 + pressure * pressure)).max(supplier.service_us / 2.0);
+            let wait_us = candidate_count * supplier.interval_us / 2.0;
+            for &index in &supplier.candidates {
+                let choice = &mut choices[index as usize];
+                choice.supplier_count += idle_interval_us / supplier.interval_us;
+                choice.best_at =
+                    choice.best_at.min(supplier.get_arrival_time(now, index) + wait_us);
+            }
+        }
+        choices
+    }
+
+    /// Returns the chunks that no other peer would deliver much earlier than `supplier`. Rare ones
+    /// go first, and then those that the peer has first.
+    fn rank_candidates(
+        &self,
+        supplier: &Supplier,
+        choices: &[Choice],
+        horizon_at: f64,
+    ) -> Vec<u32> {
+        let (now, unit_us) = (self.now, self.timing.queue_us as f64);
+        let is_timely = |&index: &u32| {
+            supplier.forecast.ready_at[index as usize] <= horizon_at
+                && supplier.get_arrival_time(now, index)
+                    <= choices[index as usize].best_at + unit_us
+        };
+        let mut indexes: Vec<_> = supplier.candidates.iter().copied().filter(is_timely).collect();
+        indexes.sort_by_cached_key(|&index| {
+            let penalty_us = choices[index as usize].supplier_count * 8.0 * unit_us;
+            (supplier.forecast.ready_at[index as usize] + penalty_us) as u64
+        });
+        indexes.truncate(super::FRAME_CHUNKS_MAX.div_ceil(self.suppliers.len()));
+        indexes
+    }
+
+    /// Requests as many of `indexes` as the rate of the supplier at `position` and the downlink allow.
+    fn request_chunks(
+        &mut self,
+        position: usize,
+        indexes: Vec<u32>,
+        downlink: &mut DownlinkPlan,
+        scheduler: &mut Scheduler,
+    ) {
+        let (now, id) = (self.now, self.transfer.id);
+        let Supplier { peer, interval_us, rtt_us, forecast, .. } = self.suppliers[position];
+        let mut paced_at =
+            scheduler.get_source(peer).paced_at.max(now - interval_us - 1.5 * self.period_us);
+        for index in indexes {
+            if paced_at + interval_us > now + self.period_us {
+                break;
+            }
+            let arrives_at = self.suppliers[position].get_arrival_time(now, index);
+            let due = &mut self.due[index as usize];
+            if due.is_some_and(|it| arrives_at >= it.replace_before)
+                || !downlink.reserve_chunk(arrives_at)
+            {
+                continue;
+            }
+            if let Some(previous) = due.replace(Due { peer, arrives_at, replace_before: 0.0 }) {
+                scheduler.get_source(previous.peer).replace_request(id, index);
+                let replaced = self.suppliers.iter_mut().filter(|it| it.peer == previous.peer);
+                replaced.for_each(|it| it.changes.cancelled_indexes.push(index));
+            }
+            paced_at += interval_us;
+            let (source, earliest_at) = (scheduler.get_source(peer), now + rtt_us);
+            source.paced_at = paced_at;
+            source.requests.push(PlannedRequest {
+                id,
+                index,
+                earliest_at,
+                ready_at: forecast.ready_at[index as usize].max(earliest_at),
+                started_at: arrives_at,
+                planned_at: arrives_at,
+                is_replaced: false,
+            });
+            self.suppliers[position].changes.requested_indexes.push(index);
+        }
+    }
+
+    /// Returns the expected arrivals by chunk index, and what each peer must be sent.
+    pub fn finish_round(self) -> (Vec<Option<Due>>, Vec<(PeerKey, Changes)>) {
+        (self.due, self.suppliers.into_iter().map(|it| (it.peer, it.changes)).collect())
+    }
+}
+
+/// How much of each future interval the downlink needs for the chunks that are expected in it.
+struct DownlinkPlan {
+    now: f64,
+    interval_us: f64,
+    chunk_us: f64,
+    loads_us: Vec<f64>,
+}
+
+impl DownlinkPlan {
+    /// Some chunks come later than expected, so an interval takes this multiple of its capacity.
+    const OVERBOOKING_FACTOR: f64 = 1.1;
+
+    fn new(now: f64, links: &Links, timing: &Timing) -> Self {
+        let interval_us = 2 * timing.queue_us;
+        let loads_us = vec![0.0; (timing.deadline_us / interval_us) as usize + 1];
+        Self {
+            now,
+            interval_us: interval_us as f64,
+            chunk_us: links.get_download_chunk_us(),
+            loads_us,
+        }
+    }
+
+    /// Returns false if the downlink has no room for one more chunk at `arrives_at`.
+    fn reserve_chunk(&mut self, arrives_at: f64) -> bool {
+        let position =
+            (((arrives_at - self.now) / self.interval_us) as usize).min(self.loads_us.len() - 1);
+        let has_room = self.loads_us[position] <= self.interval_us * Self::OVERBOOKING_FACTOR;
+        self.loads_us[position] += self.chunk_us;
+        has_room
     }
 }

@@ -2,6 +2,11 @@
 
 use witness_commitment::CommitmentId;
 
+/// The weight of the estimate before any sample, in samples.
+const PRIOR_SAMPLE_COUNT: f64 = 4.0;
+/// Older samples lose their weight.
+const SAMPLE_COUNT_MAX: f64 = 48.0;
+
 /// An open request. Times are in microseconds.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PlannedRequest {
@@ -23,8 +28,8 @@ pub(super) struct PlannedRequest {
 pub(crate) struct Source {
     /// Each ends only by a chunk, a reject or the end of the connection.
     pub(super) requests: Vec<PlannedRequest>,
-    /// Paces the requests.
-    pub(super) next_request_at: f64,
+    /// The time of the latest request, had all been sent at their intervals.
+    pub(super) paced_at: f64,
     /// The mean time between two replies while one is due.
     service_us: f64,
     sample_count: f64,
@@ -50,11 +55,17 @@ impl Source {
         };
         if is_served {
             self.service_us = self.add_sample(self.get_wait_us(now as f64));
-            self.sample_count = (self.sample_count + 1.0).min(tune!("F_SAMPLES", 12));
+            self.sample_count = (self.sample_count + 1.0).min(SAMPLE_COUNT_MAX);
             self.served_at = now as f64;
         }
         self.requests.remove(position);
         true
+    }
+
+    /// Notes that the chunk has been requested from another peer. This request stays open.
+    pub(super) fn replace_request(&mut self, id: CommitmentId, index: u32) {
+        let requests = self.requests.iter_mut().filter(|it| it.index == index && it.id == id);
+        requests.for_each(|request| request.is_replaced = true);
     }
 
     /// Stops the timers of the requests for `id`, and no longer expects their chunks.
@@ -67,7 +78,7 @@ impl Source {
     /// Lets the estimate fade by `weight`, so that a peer which has recovered is tried again.
     pub fn decay_estimate(&mut self, weight: f64) {
         self.service_us *= 1.0 - weight;
-        self.sample_count *= 1.0 - (weight * tune!("F_FORGET", 4)).min(1.0);
+        self.sample_count *= 1.0 - (weight * 4.0).min(1.0);
     }
 
     /// Returns how long the next reply has been due.
@@ -77,7 +88,7 @@ impl Source {
     }
 
     fn add_sample(&self, sample_us: f64) -> f64 {
-        self.service_us + (sample_us - self.service_us) / (self.sample_count + tune!("F_PRIOR", 4))
+        self.service_us + (sample_us - self.service_us) / (self.sample_count + PRIOR_SAMPLE_COUNT)
     }
 
     /// Returns the expected time between two replies. The present wait is a lower bound for the next sample.
