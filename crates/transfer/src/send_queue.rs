@@ -123,15 +123,22 @@ impl SendQueue {
         removed
     }
 
+    /// Iterates over the clients whose requests can delay those of others.
+    fn list_competing(&self, links: &Links) -> impl Iterator<Item = (PeerKey, &Client)> {
+        self.clients.iter().filter(|(peer, client)| {
+            !client.is_repeating && links[*peer].get_service_class() != ServiceClass::Spare
+        })
+    }
+
     /// Counts the chunks that were sent or are owed.
-    pub fn count_booked(&self) -> u32 {
-        self.clients.values().map(|it| it.promised.count_indexes()).sum::<u32>()
+    pub fn count_booked(&self, links: &Links) -> u32 {
+        self.list_competing(links).map(|(_, it)| it.promised.count_indexes()).sum::<u32>()
             + self.pushes.len() as u32
     }
 
     /// Counts the chunks that wait only for the uplink.
     pub fn count_ready(&self, availability: &Availability, links: &Links) -> usize {
-        let clients = self.clients.iter().filter(|(peer, _)| !links[*peer].is_blocked());
+        let clients = self.list_competing(links).filter(|(peer, _)| !links[*peer].is_blocked());
         let requests = clients.flat_map(|(_, client)| &client.requests);
         requests.filter(|index| availability.is_held(**index)).count()
             + self.pushes.iter().filter(|(peer, _)| !links[*peer].is_blocked()).count()

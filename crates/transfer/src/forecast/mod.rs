@@ -167,7 +167,7 @@ impl Transfer {
     /// Returns how long a chunk that is requested now will wait for the uplink.
     fn update_backlog_us(&mut self, now: f64, links: &Links) -> f64 {
         let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
-        let (state, booked_count) = (&mut self.forecasts, self.queue.count_booked());
+        let (state, booked_count) = (&mut self.forecasts, self.queue.count_booked(links));
         let added_count = f64::from(booked_count) - f64::from(state.booked_count);
         state.booked_count = booked_count;
         state.booked_until = (state.booked_until + added_count * chunk_us).max(now);
