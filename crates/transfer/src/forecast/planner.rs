@@ -5,7 +5,7 @@ use witness_wire::ChunkSet;
 
 use super::PeerForecast;
 use super::source::PlannedRequest;
-use crate::link::{INBOUND, Links};
+use crate::link::Links;
 use crate::scheduler::Scheduler;
 use crate::timing::Timing;
 use crate::transfer::Transfer;
@@ -124,9 +124,7 @@ impl<'a> Planner<'a> {
             }
         }
         let backlog_us = state.backlog.0 - (now - state.backlog.1 as f64);
-        let queue_us = waiting_us
-            .max(backlog_us)
-            .max(links[peer].get_slow_start_us(INBOUND, source.requests.len() as u32 + 1));
+        let queue_us = waiting_us.max(backlog_us);
         // The report of a queue takes a round trip, so a distant peer is loaded more cautiously.
         let share = (0.7 / (1.0 + rtt_us / (5.0 * unit_us)))
             .max(links[peer].get_policy().downlink_share.powf(1.5));
