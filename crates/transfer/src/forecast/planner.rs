@@ -93,7 +93,7 @@ impl<'a> Planner<'a> {
         let exchange = transfer.availability.find_exchange(peer).expect("peer was listed");
         // A second request must gain this much. In a congested downlink it would only queue too.
         let margin_us = match scheduler.has_duplicate_budget() && !links.is_downlink_congested() {
-            true => 8.0 * unit_us,
+            true => 5.0 * unit_us,
             false => timing.deadline_us as f64 / 4.0,
         };
         let (source, rtt_us) = (scheduler.get_source(peer), links[peer].get_rtt_us() as f64);

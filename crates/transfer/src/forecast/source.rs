@@ -5,7 +5,7 @@ use witness_commitment::CommitmentId;
 /// The weight of the estimate before any sample, in samples.
 const PRIOR_SAMPLE_COUNT: f64 = 4.0;
 /// Older samples lose their weight.
-const SAMPLE_COUNT_MAX: f64 = 48.0;
+const SAMPLE_COUNT_MAX: f64 = 12.0;
 
 /// An open request. Times are in microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +56,13 @@ impl Source {
         if is_served {
             self.service_us = self.add_sample(self.get_wait_us(now as f64));
             self.sample_count = (self.sample_count + 1.0).min(SAMPLE_COUNT_MAX);
+            self.served_at = now as f64;
+        } else if self.requests[position].is_replaced
+            && self.get_wait_us(now as f64) > self.service_us
+        {
+            // Otherwise a peer that only acknowledges cancels would look idle again.
+            self.sample_count /= 4.0;
+            self.service_us = self.add_sample(self.get_wait_us(now as f64));
             self.served_at = now as f64;
         }
         self.requests.remove(position);

@@ -55,7 +55,7 @@ fn silence_counts_less_after_many_prompt_replies() {
         source.finish_request(0, (build_id(), index), true);
     }
     assert!(
-        10.0 * source.get_service_us(100_000.0) < build_source(1, 0.0).get_service_us(100_000.0)
+        3.0 * source.get_service_us(100_000.0) < build_source(1, 0.0).get_service_us(100_000.0)
     );
 }
 
@@ -82,4 +82,12 @@ fn only_first_reports_are_sent_beyond_half_of_the_limit() {
     forecast.sent_count = REPORTS_PER_CHUNK_MAX;
     assert_eq!(report_arrival(&mut forecast, 0, 500e3), None);
     assert_eq!(report_arrival(&mut forecast, 1, 500e3), Some(500_000));
+}
+
+#[test]
+fn acknowledged_cancel_keeps_the_wait_as_a_sample() {
+    let mut source = build_source(1, 0.0);
+    source.replace_request(build_id(), 0);
+    source.finish_request(100_000, (build_id(), 0), false);
+    assert_eq!(source.get_service_us(100_000.0), 25_000.0);
 }
