@@ -56,7 +56,8 @@ a peer with many exclusive chunks changed nothing in two cases; it stays for a n
 ## Result: the target is missed
 
 At 9bdf3ad, seeds 100 to 119 with up to 200 nodes (116 was used for tuning): median 1453, and 34 of 75 blocks late. One took
-6355 (seed 110), and one was not delivered before its run ended (seed 102). Full size was not run again.
+6355 (seed 110), and one was not delivered before its run ended (seed 102). In both, three peers of the producer withhold, and pull
+alone took only 2028 and 1906, so forecasts are a regression there. The cause is not traced. Full size was not run again.
 
 The traces show that the origin keeps giving chunks and repeats to trickling peers, because its only evidence returns over
 several hops. The release requested its first copies back as a probe; that was not tried here. With 0.1% loss, blocks take
