@@ -68,7 +68,19 @@ A pin by root alone was ambiguous where both sides have that root; it now needs 
 has the real root only with a false length. A pin may therefore replace a choice by the same root with another length, while
 the body was never complete. A root matches bytes of one length only, so no other bytes can be delivered.
 
-## Sentries that follow their validator
+## Faults of the same kinds outside the store
 
-Pushing the state on connect would exceed the send queue with a long schedule. The sentry keeps one request open instead,
-and gets one page for it. Trust is a setting of its own and off by default: a private peer may be another operator's.
+The store's own 41 tests passed throughout. Running the reproductions and the older rule tests against the whole node found
+more caps that decided something, all in the transfer table:
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| The 65th block within 1.5 s was not delivered in 5 s | 64 complete transfers were still current, and none could be replaced | A complete transfer can be replaced once its chunks are scattered |
+| 1,024 commitments for future heights stopped the next block | The set of recent commitments dropped its lowest height | It drops its oldest entry |
+| 600 announcements of 1 KiB for future heights made the next block unavailable | A signer's share counted bytes, so each opened a transfer | Such a transfer costs at least a quarter of the deadline |
+| A read of an old block did not end while a block arrived every 250 ms | Live bodies filled the memory cache | Reads get the memory of one body |
+| A block was not fetched after a late schedule | Its header was no longer fresh | Any header that is not old is enough |
+
+Three older tests expected what the new rules forbid, and changed with them: two restarted nodes made each other ready, a
+peer without a schedule made a node ready, and a node with an empty disk kept one side although it saw both during catch-up.
+It now accepts neither until a pin.

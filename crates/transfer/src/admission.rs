@@ -13,7 +13,7 @@ use crate::timing::Timing;
 
 /// A client repeats its demand within this time while it waits.
 const DEMAND_US: u64 = 5 * SECOND_US;
-/// Bounds each of the sets below. The highest demand and the lowest commitment give way.
+/// Bounds each of the sets below. The highest demand and the oldest commitment give way.
 const ENTRIES_MAX: usize = 1024;
 /// One signer's witnesses, or those fetched for peers, are entitled to one part in this many of the link.
 const LINK_SHARE_DIVISOR: f64 = 2.0;
@@ -38,10 +38,14 @@ fn get_share_us(commitment: &Commitment, bytes_per_us: f64) -> u64 {
 
 impl Admission {
     pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
-        self.recent.insert(id, now);
-        if self.recent.len() > ENTRIES_MAX {
-            self.recent.pop_first();
+        // An order by height would let one signer's future heights displace the next block.
+        if self.recent.len() >= ENTRIES_MAX
+            && !self.recent.contains_key(&id)
+            && let Some((&oldest_id, _)) = self.recent.iter().min_by_key(|(_, known_at)| **known_at)
+        {
+            self.recent.remove(&oldest_id);
         }
+        self.recent.insert(id, now);
     }
 
     /// A witness that was complete once has not been missed, also if it is evicted.
@@ -89,7 +93,9 @@ impl Admission {
             return None;
         }
         let order = (*clock).clamp(now, order_max);
-        *clock = order + get_share_us(commitment, bytes_per_us);
+        // A transfer costs control frames on every link, however small its witness is.
+        let cost_us_min = if is_speculative { timing.deadline_us / 4 } else { 0 };
+        *clock = order + get_share_us(commitment, bytes_per_us).max(cost_us_min);
         Some(order)
     }
 

@@ -86,7 +86,7 @@ impl<S: ChunkScheme> Table<S> {
                 let is_replaceable = |it: &&Transfer| match client {
                     _ if is_client_full => is_same_client(it),
                     Some(_) => it.lifecycle.get_client().is_some(),
-                    None if it.is_complete() => !it.scatter.iter().any(|it| it.has_unsent_chunks()),
+                    None if it.is_complete() => !it.has_unsent_chunks(),
                     None => it.lifecycle.get_priority().0 != Class::Current && it.scatter.is_none(),
                 };
                 let get_rank = |it: &&Transfer| {
@@ -148,10 +148,7 @@ impl<S: ChunkScheme> Table<S> {
     ) {
         self.bodies.set_stored(id, is_stored);
         // A published body that found no room stays in memory only until its write ends.
-        let first_scatter = self
-            .transfers
-            .iter()
-            .find(|it| it.scatter.as_ref().is_some_and(|it| it.has_unsent_chunks()));
+        let first_scatter = self.transfers.iter().find(|it| it.has_unsent_chunks());
         let must_leave = self.bodies.find_body(&id).is_none_or(|body| {
             is_stored
                 && self.bodies.is_over_capacity(body.get_commitment())
@@ -242,13 +239,11 @@ impl<S: ChunkScheme> Table<S> {
         outbox: &Outbox<S>,
     ) -> Option<EvictionRank> {
         let transfer = self.find_transfer(id);
-        let is_scattering =
-            |it: &&Transfer| it.scatter.as_ref().is_some_and(|scatter| scatter.has_unsent_chunks());
         let is_recent = now < body.get_use_time() + outbox.timing.get_stall_us();
         if body.is_pinned() {
             None
         } else if let Some(transfer) =
-            transfer.filter(|it| it.is_downloading() || is_scattering(it))
+            transfer.filter(|it| it.is_downloading() || it.has_unsent_chunks())
         {
             let other = transfer.lifecycle.get_priority();
             (priority < other && (priority.0.is_live() || priority.0 < other.0))
@@ -258,13 +253,25 @@ impl<S: ChunkScheme> Table<S> {
         } else if is_recent || transfer.is_some_and(|it| it.lifecycle.is_live()) {
             let other_class =
                 transfer.map_or(Class::Background, |it| it.lifecycle.get_priority().0);
-            (priority.0.is_live() && (priority.0 <= other_class || !is_recent))
-                .then_some(EvictionRank::InUse)
+            let is_evictable = match priority.0 {
+                Class::Current | Class::Unconfirmed => priority.0 <= other_class || !is_recent,
+                // Reads of old blocks get the memory of one body, however fast live blocks arrive.
+                Class::Demanded => {
+                    (!is_recent || self.bodies.is_stored(id)) && self.has_only_live_bodies()
+                }
+                Class::Background => false,
+            };
+            is_evictable.then_some(EvictionRank::InUse)
         } else if body.is_consumed() || self.bodies.is_stored(id) {
             Some(EvictionRank::Unneeded)
         } else {
             Some(EvictionRank::Unread)
         }
+    }
+
+    fn has_only_live_bodies(&self) -> bool {
+        let is_live = |id| self.find_transfer(id).is_some_and(|it| it.lifecycle.is_live());
+        self.bodies.list_bodies().all(|(id, _)| is_live(id))
     }
 
     /// Removes a body from memory. Its transfer ends unless the disk cache can serve it.

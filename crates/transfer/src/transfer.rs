@@ -58,6 +58,10 @@ impl Transfer {
         !self.is_complete() && !self.lifecycle.is_stalled()
     }
 
+    pub fn has_unsent_chunks(&self) -> bool {
+        self.scatter.as_ref().is_some_and(Scatter::has_unsent_chunks)
+    }
+
     fn is_origin_for(&self, link: &Link) -> bool {
         self.scatter.is_some() && scatter::is_target(link)
     }

@@ -472,7 +472,7 @@ impl<S: ChunkScheme> Transfers<S> {
     pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
         let is_missed = |(id, announcement): (CommitmentId, VerifiedAnnouncement)| {
             self.admission.is_recent(&id)
-                && store.get_relevance(&announcement.commitment) == Relevance::Current
+                && store.get_relevance(&announcement.commitment) != Relevance::Old
         };
         if store.has_header(block) && store.find_choice(block).is_some_and(is_missed) {
             self.admission.add_demand(now, block);
@@ -627,6 +627,8 @@ impl<S: ChunkScheme> Transfers<S> {
         match self.table.find_transfer(id) {
             _ if self.table.bodies.is_held(id) => BodyState::Held,
             Some(transfer) if transfer.lifecycle.is_stalled() => BodyState::Stalled,
+            // The download was closed for lack of progress.
+            None if self.table.bodies.find_body(id).is_some() => BodyState::Stalled,
             _ => BodyState::Downloading,
         }
     }

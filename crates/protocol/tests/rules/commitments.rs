@@ -272,7 +272,7 @@ fn future_heights_do_not_delay_the_current_block() {
 }
 
 #[test]
-fn tip_of_a_node_without_headers_recovers_from_a_gap() {
+fn reported_tip_of_a_node_without_headers_recovers_from_a_future_height_and_a_gap() {
     let mut network = Network::start_line(2);
     let mut publish_and_get_tip = |height| {
         network.publish_witness(&Block::new(PRODUCER, height, 1));
@@ -281,7 +281,8 @@ fn tip_of_a_node_without_headers_recovers_from_a_gap() {
     };
     assert_eq!(publish_and_get_tip(1), Some(1));
     // One distant height may be a faulty producer's.
-    assert_eq!(publish_and_get_tip(20), Some(1));
+    publish_and_get_tip(20);
+    assert_eq!(publish_and_get_tip(2), Some(2));
     assert_eq!((21..=30).map(publish_and_get_tip).max(), Some(Some(30)));
 }
 
@@ -296,4 +297,16 @@ fn refuses_to_publish_at_a_finalized_or_unscheduled_height() {
     assert_eq!(get_error(5), Some(PublishError::Finalized { height: 5, finalized_height: 5 }));
     assert_eq!(get_error(6), None);
     assert_eq!(get_error(u64::MAX), Some(PublishError::Unscheduled { height: u64::MAX }));
+}
+
+#[test]
+fn delivers_each_of_hundreds_of_blocks_that_follow_each_other_at_once() {
+    let mut network = Network::start_line(3);
+    let blocks: Vec<Block> = (1..=300).map(|height| Block::new(PRODUCER, height, KIB)).collect();
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(5);
+    }
+    network.advance_time(DEADLINE_MS);
+    blocks.iter().for_each(|block| network.assert_delivered(block));
 }

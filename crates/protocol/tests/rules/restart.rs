@@ -54,6 +54,8 @@ fn intact_stored_body_is_served_without_its_producer() {
     network.assert_on_time(&block);
     network.crash_node(PRODUCER);
     network.restart_node(1);
+    // Two restarted nodes without a ready peer do not end each other's catch-up.
+    network.call_node(1, |node, now| node.force_readiness(now)).unwrap();
     network.restart_node(2);
     network.broadcast_header(&block);
     network.advance_time(DEADLINE_MS);
@@ -184,7 +186,7 @@ fn offer_conflict_after_late_schedule(network: &mut Network, block: &Block) {
 }
 
 #[test]
-fn wiped_node_keeps_its_side_although_its_first_schedule_is_old() {
+fn wiped_node_does_not_switch_sides_although_its_first_schedule_is_old() {
     for is_conflict_known in [false, true] {
         let mut network = Network::start_line(3);
         network.hosts[2].is_faulty = true;
@@ -196,8 +198,8 @@ fn wiped_node_keeps_its_side_although_its_first_schedule_is_old() {
             network.advance_time(1000);
         }
         offer_conflict_after_late_schedule(&mut network, &block);
-        let expected = (!is_conflict_known).then(|| block.get_commitment());
-        assert_eq!(network.get_accepted(1, &block), expected);
+        assert_eq!(network.get_accepted(1, &block), None);
+        assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
     }
 }
 
@@ -225,7 +227,8 @@ fn schedule_finality_and_evidence_survive_a_restart() {
     network.hosts[0].is_faulty = true;
     network.schedule_producer([1], 2, 50..=60, 1);
     network.call_node(1, |node, now| node.set_finalized_height(now, 7));
-    network.inject_frame(0, 1, vec![255].into());
+    // A known frame type without its fields.
+    network.inject_frame(0, 1, vec![80].into());
     network.advance_time(100);
     network.restart_node(1);
     let node = network.get_node(1);

@@ -124,7 +124,9 @@ fn empty_reply_does_not_end_catch_up_while_an_honest_one_makes_progress() {
 fn header_recovers_a_commitment_that_the_rate_limit_refused() {
     let mut network = Network::start_line(3);
     network.assert_on_time(&Block::new(PRODUCER, 1, KIB));
-    let blocks: Vec<_> = (100..700).map(|height| Block::new(PRODUCER, height, KIB)).collect();
+    let blocks: Vec<_> = (100..188 + limits::SIGNER_BURST_COMMITMENTS)
+        .map(|height| Block::new(PRODUCER, height, KIB))
+        .collect();
     blocks.iter().for_each(|block| network.publish_witness(block));
     network.advance_time(1000);
     let last = blocks.last().unwrap();
@@ -184,14 +186,16 @@ fn commitments_for_future_heights_displace_no_timeline_near_the_tip() {
 #[test]
 fn page_of_a_sync_reply_visits_few_descheduled_commitments() {
     let mut network = Network::start_line(2);
-    for announcement in sign_announcements(PRODUCER, 1..400) {
-        network.inject_message(0, 1, &build_announce(announcement));
+    let last_height = limits::SYNC_PAGE_STEPS_MAX as u64 + 100;
+    network.crash_node(1);
+    for announcement in sign_announcements(PRODUCER, 1..last_height) {
+        network.hosts[1].stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
     }
-    network.advance_time(100);
-    network.schedule_producer(0..2, 2, 1..=400, 1);
+    network.restart_node(1);
+    network.schedule_producer(0..2, 2, 1..=last_height, 1);
     network.advance_time(1000);
     network.record_messages(1);
-    network.inject_message(0, 1, &build_sync_request(0, 400));
+    network.inject_message(0, 1, &build_sync_request(0, last_height));
     network.advance_time(15);
     let is_paged =
         |sent: &RawMessage| matches!(sent, Message::SyncReply(it) if it.next_block.is_some());

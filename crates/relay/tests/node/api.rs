@@ -213,6 +213,7 @@ async fn streams_verified_bytes_early_and_aborts_if_the_rest_never_comes() {
     node.post_header(&block).await;
     let mut connection = peer.join_node(node).await;
     connection.send_announcement(&announcement).await;
+    connection.offer_chunks(&announcement, vec![0, 2]).await;
     for index in [2, 0] {
         connection.send_chunk(&announcement, chunks[index].to_raw()).await;
     }

@@ -57,7 +57,8 @@ async fn peers_names_the_cause_of_each_failed_dial() {
 async fn relay_without_headers_reports_a_missing_and_an_expiring_schedule() {
     let mut network = Network::create_line(2);
     network[1].start().await;
-    network[0].start_ready().await;
+    network[0].start().await;
+    network[0].client.put_schedule(&build_schedule()).await.unwrap();
     let sentry = &network[1];
     sentry.wait_for_log("nothing is relayed until PUT /v1/schedule").await;
 
@@ -71,6 +72,7 @@ async fn relay_without_headers_reports_a_missing_and_an_expiring_schedule() {
 
     assert_eq!(run_command(sentry, "timeline 5").0, 4);
     sentry.wait_until_ready().await;
+    network[0].wait_until_ready().await;
     network[0].publish_witness(&Block::generate(5, 10)).await.unwrap();
     wait_for_output(sentry, "status", "ends at height 20, and the chain has reached height 5")
         .await;

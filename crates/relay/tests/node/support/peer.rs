@@ -6,8 +6,8 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpSocket};
 use witness_commitment::{Announcement, CommitmentId, PublicKey, RawChunk, SecretKey};
 use witness_protocol::wire::{
-    Announce, ChunkSummary, Delivery, LinkReport, Offer, PROTOCOL_VERSION, Progress, Request,
-    SyncRequest,
+    Announce, ChunkSet, ChunkSummary, Delivery, LinkReport, Offer, PROTOCOL_VERSION, Progress,
+    Request, SyncReply, SyncRequest, SyncStage,
 };
 use witness_protocol::{BlockId, Message};
 use witness_relay::transport::{Endpoint, Session};
@@ -101,18 +101,18 @@ impl PeerConnection {
         self.send_message(build_chunk_reply(announcement.commitment.compute_id(), chunk)).await;
     }
 
-    /// Offers every chunk, and returns the first index that the node requests.
-    pub async fn offer_witness(&mut self, announcement: &Announcement) -> u32 {
-        let commitment = announcement.commitment;
-        let chunks = ChunkSummary::build_full(commitment.get_chunk_count());
-        let progress = build_progress(commitment.compute_id(), chunks);
+    /// Offers the chunks with `indexes`, and waits until the node has requested them all.
+    pub async fn offer_chunks(&mut self, announcement: &Announcement, mut indexes: Vec<u32>) {
+        let chunks = indexes.iter().copied().collect::<ChunkSet>().summarize();
+        let progress = build_progress(announcement.commitment.compute_id(), chunks);
         self.send_message(Message::Offer(Offer { progress, is_query: false, is_stalled: false }))
             .await;
-        let select_index = |message| match message {
-            Message::Request(request) => request.indexes.first().copied(),
-            _ => None,
-        };
-        self.receive_until(select_index).await.unwrap()
+        let receive_requests = self.receive_until(|message| {
+            let Message::Request(request) = message else { return None };
+            indexes.retain(|index| !request.indexes.contains(index));
+            indexes.is_empty().then_some(())
+        });
+        receive_requests.await.unwrap();
     }
 
     /// Reads until `select` returns a value, or returns `None` when the node closes the connection.
@@ -125,7 +125,8 @@ impl PeerConnection {
             loop {
                 match self.0.receive_message().await.ok()? {
                     Message::SyncRequest { .. } => {
-                        self.0.send_message(&Message::SyncReply(Box::default())).await.ok()?;
+                        let reply = SyncReply { stage: SyncStage::Ready, ..SyncReply::default() };
+                        self.0.send_message(&Message::SyncReply(Box::new(reply))).await.ok()?;
                     }
                     message => {
                         if let Some(value) = select(message) {
