@@ -18,6 +18,8 @@ use crate::timing::Timing;
 const CONFIRMATION_COUNT: usize = 3;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
 const CANDIDATES_MAX: usize = 64;
+/// A peer's next turn is at most this far ahead in the uplink, so a fast origin keeps to near peers.
+const TURN_BYTES_MAX: f64 = (72 * witness_commitment::CHUNK_LEN) as f64;
 
 /// A chunk that was given to a peer and is not known to have spread.
 #[derive(Clone, Copy, Debug)]
@@ -181,8 +183,11 @@ impl Scatter {
                 // A peer that has just connected may have just started, with all its connections in slow start.
                 let startup_us =
                     (link.get_open_time() + timing.deadline_us).saturating_sub(now) as f64;
+                // A turn left from an earlier witness must not outweigh the distance.
+                let is_delaying = distance_us > 0.0 && !self.unsent.is_empty();
+                let turn_at = if is_delaying { now.max(*turn_at) } else { *turn_at };
                 turns.push((
-                    *turn_at as f64
+                    turn_at as f64
                         + tune!("SDELAY", 5) * excess_us
                         + tune!("STAIL", 1) * distance_us
                         + tune!("SNEW", 1) * startup_us,
@@ -294,9 +299,9 @@ impl Scatter {
             };
             if let Some((index, chunk)) = selected {
                 self.record_send(now, peer, index, context);
+                let turn_us = TURN_BYTES_MAX / context.links.get_uplink_bytes_per_us();
                 let turn_at = &mut recipients.get_record(peer).0;
-                *turn_at = ((*turn_at).max(now)
-                    + (tune!("SCOST", 1) * context.timing.queue_us as f64) as u64)
+                *turn_at = ((*turn_at).max(now) + context.timing.queue_us.min(turn_us as u64))
                     .min(now + context.timing.deadline_us / 4);
                 // A chunk that has spread is missing only around this peer.
                 let is_lost = is_first_pass || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;

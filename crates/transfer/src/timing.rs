@@ -7,6 +7,8 @@ use witness_primitives::MILLISECOND_US;
 const TICK_US_MIN: u64 = MILLISECOND_US;
 /// Wire bytes for 100 frame bytes, with Ethernet, IP, TCP and TLS headers at an MTU of 1,500.
 const FRAMING_PERCENT: f64 = 106.0;
+/// A faster link shortens no duration, because its chunks then wait for the event loop.
+const BATCH_MBIT_MAX: u32 = 1000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
@@ -30,7 +32,7 @@ pub(crate) fn convert_rate(mbit: u32) -> f64 {
 impl Timing {
     /// Control traffic is a constant share of a fast link, and a slow link adds little delay.
     pub fn new(deadline_us: u64, uplink_mbit: u32) -> Self {
-        let chunk_us = (CHUNK_LEN as f64 / convert_rate(uplink_mbit)) as u64;
+        let chunk_us = (CHUNK_LEN as f64 / convert_rate(uplink_mbit.min(BATCH_MBIT_MAX))) as u64;
         let batch_us = (tune!("BATCH", 36) as u64 * chunk_us)
             .min(deadline_us / 50)
             .max(tune!("BMIN", 4) as u64 * TICK_US_MIN);

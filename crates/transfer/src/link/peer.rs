@@ -10,6 +10,8 @@ use super::{INBOUND, OUTBOUND};
 
 /// The round trip that is assumed until one is measured.
 const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
+/// About what one event loop receives and forwards. Windows for a higher rate would stay unused.
+const EVENT_LOOP_BYTES_PER_US: f64 = 470.0;
 
 /// The order in which peers' requests are answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -279,7 +281,7 @@ impl Link {
 
     /// Returns the congestion window that the peer's share of the link needs.
     fn get_window_bytes(&self, link_bytes_per_us: f64) -> u64 {
-        let path_bytes = self.get_rtt_us() as f64 * link_bytes_per_us;
+        let path_bytes = self.get_rtt_us() as f64 * link_bytes_per_us.min(EVENT_LOOP_BYTES_PER_US);
         // Even a small share arrives in whole chunks.
         (path_bytes * self.policy.downlink_share * tune!("PAD", 1))
             .max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64)) as u64
