@@ -26,6 +26,8 @@ pub(crate) struct Exchange {
     /// The peer awaits an offer even if that has no chunk that it lacks.
     is_offer_owed: bool,
     is_origin: bool,
+    /// The peer had the chunks before they spread.
+    was_origin: bool,
     /// The peer has rejected a request, so its next offer counts even without a new chunk.
     has_rejected: bool,
     /// The peer sent an invalid chunk, so nothing more of this witness is exchanged with it.
@@ -160,6 +162,7 @@ impl Availability {
             return false;
         }
         exchange.is_origin = progress.is_origin;
+        exchange.was_origin |= progress.is_origin;
         let previous_count = exchange.offered_count;
         for (word_index, word) in progress.chunks.list_words(self.chunk_count) {
             let added_bits = exchange.offered.insert_word(word_index, word);
@@ -229,7 +232,10 @@ impl Availability {
 
     /// Returns the time by which most peers that offer anything had every chunk.
     pub fn get_majority_completion(&self) -> Option<Timestamp> {
-        let active = self.exchanges.values().filter(|exchange| exchange.offered_count > 0);
+        let active = self
+            .exchanges
+            .values()
+            .filter(|exchange| exchange.offered_count > 0 && !exchange.was_origin);
         let mut times: Vec<_> =
             active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
         times.sort_unstable();

@@ -38,6 +38,8 @@ pub(crate) struct Lifecycle {
     signer_order: Timestamp,
     /// The estimated time of publishing, while the witness is spreading through the network.
     published_at: Option<Timestamp>,
+    /// A witness becomes live only once, so that announcements cannot circulate.
+    has_been_live: bool,
     /// The peer for which the transfer exists, if this node does not need it itself.
     client: Option<PeerKey>,
     /// The latest chunk, or the latest time at which the download was waiting for its turn.
@@ -67,6 +69,7 @@ impl Lifecycle {
             admitted_at: now,
             signer_order: now,
             published_at: None,
+            has_been_live: false,
             client,
             progressed_at: now,
             used_at: now,
@@ -84,6 +87,10 @@ impl Lifecycle {
 
     pub fn is_live(&self) -> bool {
         self.class.is_live()
+    }
+
+    pub fn has_been_live(&self) -> bool {
+        self.has_been_live
     }
 
     pub fn get_publish_time(&self) -> Option<Timestamp> {
@@ -109,7 +116,7 @@ impl Lifecycle {
         signer_order: Timestamp,
     ) {
         (self.published_at, self.client) = (Some(published_at), None);
-        (self.admitted_at, self.signer_order) = (now, signer_order);
+        (self.admitted_at, self.signer_order, self.has_been_live) = (now, signer_order, true);
         self.record_progress(now);
     }
 

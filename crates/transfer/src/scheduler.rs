@@ -258,7 +258,7 @@ impl Scheduler {
     fn get_load(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
         links.get_download_chunk_us()
             / ((link.get_rtt_us() + links.get_loop_delay_us()) as f64
-                + timing.queue_us as f64 * tune!("WIN", 1))
+                + timing.queue_us as f64 * tune!("WIN", 1) * links.get_window_factor())
     }
 
     /// Starts a round. Returns the peers whose oldest request has just become overdue.

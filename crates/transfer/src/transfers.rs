@@ -351,8 +351,7 @@ impl<S: ChunkScheme> Transfers<S> {
         let Outbox { links, timing, .. } = &self.outbox;
         let age_us = u64::from(announce.age_us) + links[peer].get_wait_us(now, announce.sent_at_us);
         let transfer = self.table.find_transfer_mut(&id);
-        let is_spreading =
-            transfer.as_ref().is_some_and(|it| it.lifecycle.get_publish_time().is_some());
+        let is_spreading = transfer.as_ref().is_some_and(|it| it.lifecycle.has_been_live());
         transfer.into_iter().for_each(|transfer| transfer.availability.repeat_offers(peer));
         if is_spreading
             || age_us > timing.deadline_us
@@ -561,7 +560,8 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     fn run_round(&mut self, now: Timestamp, store: &CommitmentStore) {
-        self.outbox.links.adjust_rates(now, &self.outbox.timing);
+        let is_downloading = self.table.list_transfers().iter().any(|it| !it.is_complete());
+        self.outbox.links.adjust_rates(now, is_downloading, &self.outbox.timing);
         self.outbox.timing.set_chunk_time(self.outbox.links.get_download_chunk_us());
         crate::download::request_chunks(
             now,

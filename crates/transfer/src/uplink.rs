@@ -35,6 +35,8 @@ const LIVE_WORK: &[Work] = &[
 ];
 const BACKGROUND_WORK: &[Work] =
     &[Work::Push, Work::Scatter { is_uplink_idle: false }, build_reply(ServiceClass::Normal, true)];
+/// Other nodes can answer requests for an earlier witness, but only its origin has the next one.
+const ORIGIN_WORK: &[Work] = &[Work::Scatter { is_uplink_idle: false }];
 const IDLE_WORK: &[Work] = &[Work::Scatter { is_uplink_idle: true }];
 const SPARE_WORK: &[Work] = &[build_reply(ServiceClass::Spare, true)];
 
@@ -88,6 +90,10 @@ impl Uplink {
             (
                 live_count..if is_background_due { transfers.len() } else { live_count },
                 BACKGROUND_WORK,
+            ),
+            (
+                0..if live_count > 1 && tune!("OFIRST", 1) > 0.0 { live_count } else { 0 },
+                ORIGIN_WORK,
             ),
             (0..live_count, LIVE_WORK),
             (0..live_count, IDLE_WORK),

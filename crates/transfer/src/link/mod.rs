@@ -38,6 +38,8 @@ pub(crate) struct Links {
     next_adjustment_at: Timestamp,
     /// How late this node's timer has recently fired, which is the wait for a core.
     loop_delay_us: u64,
+    /// The request window's queue, as a multiple of the usual one.
+    window_factor: f64,
     /// The median queueing delay of the peers' latest frames.
     inbound_delay_us: u64,
     /// The downlink has delivered what reached it up to this time.
@@ -56,6 +58,7 @@ impl Links {
             configured_bytes_per_us: rate,
             next_adjustment_at: 0,
             loop_delay_us: 0,
+            window_factor: 1.0,
             inbound_delay_us: 0,
             drained_at: 0,
         }
@@ -114,6 +117,10 @@ impl Links {
         let send_at = Some(self.pacer.get_idle_time()).filter(|idle_at| *idle_at > now)?;
         self.uplink.record_limit();
         Some(send_at)
+    }
+
+    pub fn get_window_factor(&self) -> f64 {
+        self.window_factor
     }
 
     pub fn record_full_window(&mut self) {
@@ -179,7 +186,7 @@ impl Links {
     }
 
     /// Adjusts both rates, once in each period.
-    pub fn adjust_rates(&mut self, now: Timestamp, timing: &Timing) {
+    pub fn adjust_rates(&mut self, now: Timestamp, is_downloading: bool, timing: &Timing) {
         self.measure_inbound_queue(now, timing);
         if now < self.next_adjustment_at {
             return;
@@ -189,18 +196,38 @@ impl Links {
         let votes: Vec<_> = self
             .links
             .values_mut()
-            .map(|link| link.take_queue_votes(period_us / 2, self.configured_bytes_per_us))
+            .map(|link| {
+                link.take_queue_votes(
+                    (period_us as f64 * tune!("QTHR", 0.5)) as u64,
+                    self.configured_bytes_per_us,
+                )
+            })
             .collect();
         // An idle link says nothing about its rate. A small reduction expires, and a large one stays.
         let is_slow = self.is_downlink_congested();
-        self.downlink.adjust_rate(now, is_slow, votes.iter().filter_map(|[inbound, _]| *inbound));
-        self.uplink.adjust_rate(now, is_slow, votes.iter().filter_map(|[_, outbound]| *outbound));
+        // Replies that wait for a core, here or at the peers, need a larger window to fill the link.
+        let step =
+            if self.downlink.is_underused(now) && !is_slow { 1.25 } else { tune!("WDEC", 0.9) };
+        self.window_factor = (self.window_factor * if is_downloading { step } else { 1.0 })
+            .clamp(1.0, tune!("WMAX", 4));
+        // Where this node moves no chunks, a queue is not its own.
+        let is_uploading = self.uplink.has_carried_chunk();
+        self.downlink.adjust_rate(
+            now,
+            is_slow,
+            votes.iter().filter_map(|[inbound, _]| inbound.map(|it| it && is_downloading)),
+        );
+        self.uplink.adjust_rate(
+            now,
+            is_slow && is_downloading,
+            votes.iter().filter_map(|[_, outbound]| outbound.map(|it| it && is_uploading)),
+        );
         // A push would wait so long in a very slow link that the chunk is requested elsewhere meanwhile.
         let declines_pushes =
             self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * tune!("DECL", 0.15);
         self.links.values_mut().for_each(|link| link.set_declines_pushes(declines_pushes));
         // Hardly any link is faster outbound, and a full uplink would hold up the requests.
-        if is_slow {
+        if is_slow && (is_downloading || !is_uploading) {
             self.uplink.limit_rate(self.downlink.get_bytes_per_us() * tune!("UPL", 1.25));
         }
     }

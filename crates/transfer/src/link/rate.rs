@@ -46,6 +46,18 @@ impl RateEstimate {
         self.bytes_per_us = self.bytes_per_us.min(bytes_per_us);
     }
 
+    pub fn has_carried_chunk(&self) -> bool {
+        self.period.byte_count >= CHUNK_LEN as u64
+    }
+
+    /// Returns true if work has waited in this period, and yet the link was far from full.
+    pub fn is_underused(&self, now: Timestamp) -> bool {
+        let capacity_bytes = self.bytes_per_us.min(self.configured_bytes_per_us)
+            * (now - self.period.started_at) as f64;
+        self.period.was_limiting
+            && (self.period.byte_count as f64) < tune!("WUSE", 0.75) * capacity_bytes
+    }
+
     pub fn record_bytes(&mut self, len: usize) {
         self.period.byte_count += len as u64;
     }
