@@ -57,10 +57,10 @@ signer for good, so the node cannot choose again, and takes from the signer with
 
 ## Surplus commitments
 
-`d7c1c22` closed the connection to discard the backlog, which penalized without blame. A backlog on a stream has to be read,
-and P5 bounds that. `FrameClass::Surplus` lets it use the part of the bound that is reserved for chunk credit: about 40,000
-announcements instead of 7,000 before reads pause. A larger flood delays the flooder's own next block. `d7c1c22` handled one
-flood of any size in two minutes, so this is a loss for floods above 40,000.
+`d7c1c22` closed the connection to discard the backlog. My first rule only read it: `FrameClass::Surplus` may use the part of
+P5's bound that is reserved for chunk credit, about 40,000 announcements instead of 7,000 before reads pause. After 60,000,
+the flooder's next block was still missing 55 s later (virtual time). So the close is back, without a penalty, after 8,192
+consecutive surplus announcements for one height, which no honest node sends. Repeated floods still delay the flooder's blocks.
 
 ## Pins
 

@@ -13,6 +13,9 @@ const HANDSHAKE_COST_BYTES: u64 = 8 * KIB;
 const CREDIT_PERCENT: u64 = 80;
 /// The share of the wasted budget that surplus frames may use. The rest is credit for the next block.
 const SURPLUS_PERCENT: u64 = 70;
+/// Consecutive surplus announcements for one height that show a backlog. An honest node forwards a
+/// handful. They cost a sixth of the wasted budget, so the producer keeps credit for its next block.
+const BACKLOG_ANNOUNCEMENT_COUNT: u32 = 8192;
 /// A peer floods if it sends useless bytes while this share of their budget is used.
 const FLOODING_PERCENT: u64 = 50;
 /// How long a peer is out of good standing after a flood, and after an offense.
@@ -36,6 +39,8 @@ pub(crate) struct Account {
     padding: TokenBucket<PADDING_BURST_BYTES, PADDING_BYTES_PER_S>,
     /// Pays for wasted bytes before `wasted` does.
     earned_bytes: u64,
+    /// The height of the latest surplus announcement, and how many in a row have had it.
+    surplus_run: (u64, u32),
     in_good_standing_from: Timestamp,
     banned_until: Timestamp,
     ban_level: u32,
@@ -67,6 +72,13 @@ impl Account {
                 self.charge_wasted(now, len);
             }
         }
+    }
+
+    /// Counts a surplus announcement. Returns true once per `BACKLOG_ANNOUNCEMENT_COUNT`.
+    pub fn count_surplus(&mut self, height: u64) -> bool {
+        let count = if self.surplus_run.0 == height { self.surplus_run.1 + 1 } else { 1 };
+        self.surplus_run = (height, count % BACKLOG_ANNOUNCEMENT_COUNT);
+        count == BACKLOG_ANNOUNCEMENT_COUNT
     }
 
     fn charge_wasted(&mut self, now: Timestamp, len: u64) {

@@ -87,6 +87,8 @@ pub enum CloseReason {
     IdleTimeout,
     #[error("the topology no longer needs it")]
     Unneeded,
+    #[error("a backlog of surplus commitments would delay the producer's next block")]
+    SurplusBacklog,
     #[error("the peer exceeded its budget of invalid bytes")]
     Banned,
 }

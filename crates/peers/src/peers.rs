@@ -491,6 +491,14 @@ impl Peers {
         self.get_account(peer).is_some_and(|account| account.has_padding_budget(now))
     }
 
+    /// Notes an announcement for `height` that a cap refused. A flood of them ends the connection
+    /// without a penalty, so that the sender's next block does not wait behind the rest.
+    pub fn record_surplus_announcement(&mut self, peer: PeerKey, height: u64) {
+        if self.get_account_mut(peer).is_some_and(|account| account.count_surplus(height)) {
+            self.close_connection(peer, CloseReason::SurplusBacklog);
+        }
+    }
+
     /// Penalizes the sender of a frame of `len` bytes that no honest node sends, and disconnects it
     /// once its invalid budget is exhausted. No other function penalizes.
     ///

@@ -213,6 +213,9 @@ impl<S: ChunkScheme> Node<S> {
     ) -> Result<FrameClass, Box<Offense>> {
         let class = self.store.handle_announcement(now, peer, &announce.announcement)?;
         let commitment = &announce.announcement.commitment;
+        if class == FrameClass::Surplus {
+            self.peers.record_surplus_announcement(peer, commitment.height);
+        }
         let Some((id, _)) = self
             .store
             .find_choice(commitment.into())

@@ -51,6 +51,7 @@ fn init_writes_its_flags_and_keeps_existing_key() {
 fn template_documents_every_key_and_the_true_defaults() {
     let template = include_str!("../../src/cli/config_template.toml");
     let uncommented = template.replace("\n# ", "\n").replacen("IDENTITY", &"11".repeat(32), 1);
+    let uncommented = uncommented.replace("AUTHORITY_PUBLIC_KEY", &"33".repeat(32));
     let config: Config =
         toml::from_str(&uncommented.replace("IDENTITY", &"22".repeat(32))).unwrap();
 

@@ -213,10 +213,7 @@ async fn streams_verified_bytes_early_and_aborts_if_the_rest_never_comes() {
     node.post_header(&block).await;
     let mut connection = peer.join_node(node).await;
     connection.send_announcement(&announcement).await;
-    connection.offer_chunks(&announcement, vec![0, 2]).await;
-    for index in [2, 0] {
-        connection.send_chunk(&announcement, chunks[index].to_raw()).await;
-    }
+    connection.serve_chunks(&announcement, vec![chunks[2].to_raw(), chunks[0].to_raw()]).await;
     let request_line = format!("GET {}?stream=true&timeout_ms=100", block.get_witness_path());
     let mut received = Vec::new();
     wait_until("a streamed response starts", async || {

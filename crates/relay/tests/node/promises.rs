@@ -93,9 +93,8 @@ async fn p2_blames_exactly_the_server_of_a_corrupt_chunk() {
     let (announcement, chunks) = block.sign(&get_producer_key());
     let mut connection = peer.join_node(&network[1]).await;
     connection.send_announcement(&announcement).await;
-    connection.offer_chunks(&announcement, vec![3]).await;
     let corrupt = RawChunk { bytes: vec![0; CHUNK_LEN].into(), ..chunks[3].to_raw() };
-    connection.send_chunk(&announcement, corrupt).await;
+    connection.serve_chunks(&announcement, vec![corrupt]).await;
     wait_until("the peer is blamed", async || !network[1].list_offenses().await.is_empty()).await;
 
     network[0].publish_witness(&block).await.unwrap();

@@ -101,18 +101,22 @@ impl PeerConnection {
         self.send_message(build_chunk_reply(announcement.commitment.compute_id(), chunk)).await;
     }
 
-    /// Offers the chunks with `indexes`, and waits until the node has requested them all.
-    pub async fn offer_chunks(&mut self, announcement: &Announcement, mut indexes: Vec<u32>) {
-        let chunks = indexes.iter().copied().collect::<ChunkSet>().summarize();
-        let progress = build_progress(announcement.commitment.compute_id(), chunks);
+    /// Offers `chunks`, and sends each when the node requests it.
+    pub async fn serve_chunks(&mut self, announcement: &Announcement, mut chunks: Vec<RawChunk>) {
+        let offered = chunks.iter().map(|chunk| chunk.index).collect::<ChunkSet>().summarize();
+        let progress = build_progress(announcement.commitment.compute_id(), offered);
         self.send_message(Message::Offer(Offer { progress, is_query: false, is_stalled: false }))
             .await;
-        let receive_requests = self.receive_until(|message| {
-            let Message::Request(request) = message else { return None };
-            indexes.retain(|index| !request.indexes.contains(index));
-            indexes.is_empty().then_some(())
-        });
-        receive_requests.await.unwrap();
+        while !chunks.is_empty() {
+            let select_indexes = |message| match message {
+                Message::Request(request) => Some(request.indexes),
+                _ => None,
+            };
+            let indexes = self.receive_until(select_indexes).await.unwrap();
+            for chunk in chunks.extract_if(.., |chunk| indexes.contains(&chunk.index)) {
+                self.send_chunk(announcement, chunk).await;
+            }
+        }
     }
 
     /// Reads until `select` returns a value, or returns `None` when the node closes the connection.
