@@ -113,6 +113,7 @@ def test_server_follows_the_document(network: Network) -> None:
     api.call(first, "getHealth", 200)
     assert api.call(first, "getReadiness", 503)["waiting_for"] == "schedule"
     api.call(first, "getWitness", 503)
+    api.call(first, "forceReadiness", 503)
     api.call(first, "getStatus", 200)
     api.call(first, "getRoster", 404)
     for relay in (first, second):

@@ -1,4 +1,4 @@
-"""The procedures of docs/operation.md, under load. `--full-size` measures its figures."""
+"""The procedures of docs/operation.md, under load. `--full-size` also checks the deadline."""
 
 import os
 import time
