@@ -44,6 +44,8 @@ pub(crate) struct Lifecycle {
     client: Option<PeerKey>,
     /// The latest chunk, or the latest time at which the download was waiting for its turn.
     progressed_at: Timestamp,
+    /// The longest time between two values of `progressed_at`.
+    longest_gap_us: u64,
     /// The latest frame about the witness.
     used_at: Timestamp,
     completed_at: Option<Timestamp>,
@@ -72,6 +74,7 @@ impl Lifecycle {
             has_been_live: false,
             client,
             progressed_at: now,
+            longest_gap_us: 0,
             used_at: now,
             completed_at: None,
             stall_count: 0,
@@ -125,6 +128,7 @@ impl Lifecycle {
     }
 
     pub fn record_progress(&mut self, now: Timestamp) {
+        self.longest_gap_us = self.longest_gap_us.max(now - self.progressed_at);
         (self.progressed_at, self.stall_count) = (now, 0);
     }
 
@@ -134,7 +138,9 @@ impl Lifecycle {
 
     /// Restarts the timer of a download that is waiting for its turn, which is no failure.
     pub fn record_wait(&mut self, now: Timestamp) {
-        self.progressed_at = if self.is_stalled() { self.progressed_at } else { now };
+        if !self.is_stalled() {
+            self.record_progress(now);
+        }
     }
 
     /// Returns true if the download should look for other sources now. The intervals double, up to
@@ -162,8 +168,13 @@ impl Lifecycle {
     }
 
     pub fn update_class(&mut self, now: Timestamp, standing: Standing, timing: &Timing) {
-        // Whoever lacks the witness this long after this node or most of its peers has missed it.
-        let spread_at = standing.majority_completed_at.into_iter().chain(self.completed_at).min();
+        // A node that is only slow finishes what it has begun. One that was away has missed the witness.
+        let was_away = |completed_at: &Timestamp| {
+            self.longest_gap_us > timing.get_stall_us()
+                || *completed_at < self.admitted_at + timing.deadline_us / 8
+        };
+        let missed_at = standing.majority_completed_at.filter(was_away);
+        let spread_at = missed_at.into_iter().chain(self.completed_at).min();
         if !standing.is_origin
             && spread_at.is_some_and(|spread_at| now > spread_at + timing.deadline_us)
         {

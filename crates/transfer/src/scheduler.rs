@@ -66,6 +66,8 @@ struct Server {
 struct Holder<'a> {
     peer: PeerKey,
     link: &'a Link,
+    /// A live witness avoids connections in slow start. Any other can wait for them to open.
+    is_live: bool,
     service_us: f64,
     open_count: u32,
     /// The best last.
@@ -76,7 +78,11 @@ struct Holder<'a> {
 impl Holder<'_> {
     fn get_queue_us(&self) -> f64 {
         self.service_us * f64::from(self.open_count + 1)
-            + tune!("COLD", 1) * self.link.get_slow_start_us(INBOUND, self.open_count + 1)
+            + if self.is_live {
+                self.link.get_slow_start_us(INBOUND, self.open_count + 1)
+            } else {
+                0.0
+            }
     }
 
     fn get_reply_us(&self) -> f64 {
@@ -378,15 +384,6 @@ impl Scheduler {
         } else {
             (self.background_offset * f64::from(chunk_count / 64)) as usize
         };
-        // Rare chunks go first, so that they spread. Among equals the order is that of a streaming read.
-        let get_rank = |index: &u32, first_index: u32| {
-            let position = (index + chunk_count - first_index) % chunk_count;
-            std::cmp::Reverse(
-                position
-                    + u32::from(availability.get_holder_count(*index).min(8))
-                        * tune!("RARE", 20) as u32,
-            )
-        };
         let mut holders = Vec::new();
         for (peer, exchange) in availability.list_exchanges() {
             let (link, server) = (&links[peer], &self.servers[peer]);
@@ -411,7 +408,9 @@ impl Scheduler {
             if candidates.is_empty() {
                 continue;
             }
-            candidates.sort_unstable_by_key(|index| get_rank(index, first_index));
+            candidates.sort_unstable_by_key(|index| {
+                std::cmp::Reverse((index + chunk_count - first_index) % chunk_count)
+            });
             let rtt_us = link.get_rtt_us();
             let competing = || server.requests.iter().filter(|request| request.is_live || !is_live);
             // An unanswered request is a lower bound for the next sample.
@@ -423,6 +422,7 @@ impl Scheduler {
             holders.push(Holder {
                 peer,
                 link,
+                is_live,
                 service_us,
                 open_count,
                 candidates,
