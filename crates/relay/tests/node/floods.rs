@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::io::{AsyncWriteExt, copy, sink, split};
 use tokio::net::TcpStream;
-use witness_commitment::RawChunk;
+use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_protocol::Message;
 use witness_protocol::wire::encode_message;
 
@@ -92,4 +92,27 @@ async fn buffers_no_long_request_head_for_a_client_without_a_token() {
 async fn drains_few_request_bodies_for_clients_without_a_token() {
     let head = b"PUT /v1/schedule HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n";
     assert_little_buffered(&[head, &vec![0; 1 << 20][..]].concat()).await;
+}
+
+#[tokio::test]
+async fn holds_one_frame_and_one_record_for_each_of_430_connections() {
+    let mut network = Network::create(1);
+    network[0].config.storage.memory_cache_mib = 1;
+    let peers: Vec<_> = (0..430).map(|_| TestPeer::admitted_by(&mut network[0])).collect();
+    network[0].start().await;
+    let (initial_kib, mut connections) = (read_peak_rss_kib(&network[0]), Vec::new());
+    let mut unfinished_frame = (CHUNK_LEN as u32).to_be_bytes().to_vec();
+    unfinished_frame.resize(CHUNK_LEN, 0);
+    for peer in &peers {
+        let mut connection = peer.dial_node(&network[0]).await;
+        connection.0.stream.write_all(&unfinished_frame).await.unwrap();
+        connections.push(connection);
+    }
+    wait_until("every peer is connected", async || {
+        let infos = network[0].client.list_peers().await.unwrap();
+        infos.iter().filter(|info| info.connected).count() == peers.len()
+    })
+    .await;
+    let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
+    assert!(growth_kib < 56 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
