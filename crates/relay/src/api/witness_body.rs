@@ -27,6 +27,10 @@ pub(super) const DISK_READS_MAX: usize = 2;
 
 const CHUNKS_PER_BATCH: u32 = 4;
 
+/// A response that has overtaken the download lets chunks accumulate for this long, instead of
+/// waking itself and its client for each one.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
 /// A response waits for a missing chunk until its `timeout_ms` ends, and at least this long.
 const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
 
@@ -113,6 +117,13 @@ impl WitnessReader {
                 }
                 if self.is_streamed {
                     self.slot.mark_idle();
+                }
+                if state == WitnessState::Downloading {
+                    // The last chunk changes the state, which ends this wait at once.
+                    let batch_deadline = Instant::now() + BATCH_INTERVAL;
+                    let _ = api
+                        .wait_for_block(block, Interest::State, batch_deadline, query, || ())
+                        .await;
                 }
                 let deadline = self.deadline.max(Instant::now() + CHUNK_WAIT_MIN);
                 let chunks = api.wait_for_block(block, Interest::Chunks, deadline, query, demand);

@@ -9,6 +9,7 @@ mod actions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,13 @@ const READ_BYTES_MAX: usize = 256 << 10;
 
 /// The first read after a pause. It doubles with each read, so a capped peer overshoots by little.
 const READ_BYTES_AFTER_PAUSE: usize = 16 << 10;
+
+/// A round that reads this much shows that chunks are arriving, but too few to share a wake-up.
+const BATCHED_READ_BYTES: Range<usize> = 4 << 10..512 << 10;
+
+/// The next round starts this long after such a round. In a virtual machine a wake-up costs as much
+/// as hashing a chunk twice (`journal/cpu-roofline.md`).
+const ROUND_INTERVAL_US: Timestamp = 2000;
 
 /// The queued bytes at which a congested connection takes no more chunks from the core.
 const SEND_BLOCKED_BYTES: usize = CHUNK_LEN;
@@ -138,7 +146,8 @@ impl Driver {
                 }
             }
             // Reads come first: after a pause of this process, they show that peers were not silent.
-            self.read_connections();
+            let (started_at, read_len) =
+                (self.relay.engine.clock.get_time(), self.read_connections());
             self.relay.engine.call_engine(|engine, now| {
                 if engine.poll_timeout() <= now {
                     engine.handle_event(now, Event::Timeout);
@@ -150,7 +159,19 @@ impl Driver {
                     .drain(..)
                     .for_each(|request| self.relay.records.request_sync(request));
             }
-            self.write_connections();
+            let is_congested = self.write_connections();
+            if BATCHED_READ_BYTES.contains(&read_len) && !is_congested {
+                self.delay_next_round(started_at + ROUND_INTERVAL_US);
+            }
+        }
+    }
+
+    /// Sleeps without watching the sockets, unless work is waiting, and never past the core's timeout.
+    fn delay_next_round(&self, until: Timestamp) {
+        if !self.has_pending_actions && self.active_ids.is_empty() {
+            let delay_us = (self.relay.engine)
+                .call_engine(|engine, now| until.min(engine.poll_timeout()).saturating_sub(now));
+            std::thread::sleep(Duration::from_micros(delay_us));
         }
     }
 
@@ -205,7 +226,9 @@ impl Driver {
         self.execute_actions();
     }
 
-    fn read_connections(&mut self) {
+    /// Returns the bytes read.
+    fn read_connections(&mut self) -> usize {
+        let mut read_len = 0;
         let now = self.relay.engine.clock.get_time();
         let mut next_id = ConnectionId(0);
         while let Some(&id) = self.active_ids.range(next_id..).next() {
@@ -223,8 +246,9 @@ impl Driver {
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             }
             peer.read_len_max = READ_BYTES_MAX.min(2 * peer.read_len_max);
-            if let Err(error) = result {
-                self.drop_connection(id, &error);
+            match result {
+                Ok(len) => read_len += len,
+                Err(error) => self.drop_connection(id, &error),
             }
             // One read of small frames can cause thousands of replies, which must not add up.
             let queued_count = self.relay.engine.query_node(|node| node.count_queued_actions());
@@ -232,9 +256,12 @@ impl Driver {
                 self.execute_actions();
             }
         }
+        read_len
     }
 
-    fn write_connections(&mut self) {
+    /// Returns whether a socket refused a write.
+    fn write_connections(&mut self) -> bool {
+        let mut is_congested = false;
         let (mut failures, mut events) = (Vec::new(), Vec::new());
         self.active_ids.retain(|&id| {
             let Some(peer) = self.peers.get_mut(&id) else { return false };
@@ -242,11 +269,13 @@ impl Driver {
                 Ok(()) => events.extend(peer.update_send_blocked(id)),
                 Err(error) => failures.push((id, error)),
             }
+            is_congested |= peer.connection.is_congested();
             // Unwritten frames wait for a readiness event, which activates the connection again.
             peer.connection.is_readable()
         });
         events.into_iter().for_each(|event| self.handle_event(event));
         failures.into_iter().for_each(|(id, error)| self.drop_connection(id, &error));
+        is_congested
     }
 
     /// Closes a connection that has failed, and tells the core. It is never a penalty.

@@ -105,12 +105,12 @@ impl Connection {
     }
 
     /// Reads up to `read_len_max` bytes in one call, and passes on each frame that is now complete.
-    /// An error, which includes the end of the stream and a bad length prefix, ends the connection.
+    /// Returns the bytes read. An error, such as the end of the stream, ends the connection.
     pub(crate) fn read_frames(
         &mut self,
         read_len_max: usize,
         mut handle_frame: impl FnMut(Frame),
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
         let early_plaintext = std::mem::take(&mut self.early_plaintext);
         self.deliver_plaintext(&early_plaintext, &mut handle_frame)?;
         RECEIVED_CIPHERTEXT.with_borrow_mut(|buffer| {
@@ -125,7 +125,7 @@ impl Connection {
                 self.deliver_record(record, plaintext_len, &mut handle_frame)?;
             }
             input.clone_into(&mut self.partial_record);
-            Ok(())
+            Ok(read_len)
         })
     }
 
