@@ -39,7 +39,7 @@ impl Chunk {
 
     pub fn matches_commitment(&self, commitment: &Commitment) -> bool {
         self.tag == get_tag(&commitment.witness_root)
-            && commitment.get_chunk_len(self.index).unwrap_or(CHUNK_LEN) == self.len as usize
+            && commitment.get_chunk_len(self.index) == Some(self.len as usize)
     }
 }
 
@@ -99,18 +99,13 @@ impl ChunkScheme for SymbolicChunks {
 
     fn verify_chunk(commitment: &Commitment, chunk: Chunk) -> Result<VerifiedChunk, ChunkError> {
         let (index, chunk_count) = (chunk.index, commitment.get_chunk_count());
-        if index >= 2 * chunk_count {
+        if index >= chunk_count {
             Err(ChunkError::IndexOutOfRange { index, chunk_count })
         } else if chunk.matches_commitment(commitment) {
             Ok(VerifiedChunk(chunk))
         } else {
             Err(ChunkError::RootMismatch { index })
         }
-    }
-
-    fn restore_chunk(commitment: &Commitment, index: u32) -> Option<VerifiedChunk> {
-        let parity = Chunk { index, len: CHUNK_LEN as u32, ..Chunk::from_commitment(commitment, 0)? };
-        Some(VerifiedChunk(Chunk::from_commitment(commitment, index).unwrap_or(parity)))
     }
 
     fn to_raw(chunk: &VerifiedChunk) -> Chunk {

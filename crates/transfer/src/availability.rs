@@ -60,8 +60,6 @@ impl Exchange {
 #[derive(Debug)]
 pub(crate) struct Availability {
     chunk_count: u32,
-    /// Any this many distinct chunks complete the witness. Higher indexes are parity.
-    data_count: u32,
     held: ChunkSet,
     held_count: u32,
     /// `held` as it is sent, built when first needed.
@@ -75,16 +73,9 @@ impl Availability {
     pub fn new(chunk_count: u32, held_indexes: impl Iterator<Item = u32>) -> Self {
         let mut held_count = 0;
         let held = held_indexes.inspect(|_| held_count += 1).collect();
-        let data_count = chunk_count;
-        let chunk_count = data_count + (f64::from(data_count) * tune!("PARITY", 0.5)) as u32;
-        let (held, held_count) = match held_count == data_count {
-            true => ((0..chunk_count).collect(), chunk_count),
-            false => (held, held_count),
-        };
         let holder_counts = vec![0; chunk_count as usize];
         Self {
             chunk_count,
-            data_count,
             held,
             held_count,
             summary: None,
@@ -98,11 +89,7 @@ impl Availability {
     }
 
     pub fn get_missing_count(&self) -> u32 {
-        self.data_count.saturating_sub(self.held_count)
-    }
-
-    pub fn get_data_count(&self) -> u32 {
-        self.data_count
+        self.chunk_count - self.held_count
     }
 
     pub fn is_held(&self, index: u32) -> bool {
@@ -183,7 +170,7 @@ impl Availability {
             iterate_word(word_index, added_bits)
                 .for_each(|index| self.holder_counts[index as usize] += 1);
         }
-        if exchange.offered_count >= self.data_count {
+        if exchange.offered_count == self.chunk_count {
             exchange.completed_at.get_or_insert(offered_at);
         }
         let is_new = exchange.offered_count > previous_count;

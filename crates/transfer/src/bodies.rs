@@ -234,10 +234,6 @@ impl<S: ChunkScheme> Bodies<S> {
     /// Returns a chunk for a peer.
     pub fn get_chunk(&mut self, servable: &Servable, index: u32) -> ChunkLookup<S::Verified> {
         let id = servable.get_id();
-        if let Some(body) = self.bodies.get(&id).filter(|it| index as usize >= it.chunks.len()) {
-            return S::restore_chunk(&body.commitment, index)
-                .map_or(ChunkLookup::Unavailable, ChunkLookup::Ready);
-        }
         if let Some(chunk) =
             self.bodies.get(&id).and_then(|body| body.chunks[index as usize].clone())
         {

@@ -83,7 +83,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     if !table.reserve_memory(now, &id, store, outbox) {
         return Ok(FrameClass::Wasted);
     }
-    if index < commitment.get_chunk_count() && table.bodies.insert_chunk(now, &id, index, verified) {
+    if table.bodies.insert_chunk(now, &id, index, verified) {
         outbox.push_output(Output::ChunksReadable(commitment));
     }
     let transfer = table.find_transfer_mut(&id).expect("reserving memory keeps this transfer");
@@ -95,20 +95,6 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     if transfer.is_complete() {
         transfer.lifecycle.record_completion(now);
-        // Decoding, and encoding the remaining parity, take no time here.
-        let restored: Vec<_> = (0..transfer.availability.get_chunk_count())
-            .filter(|index| !transfer.availability.is_held(*index))
-            .collect();
-        for &index in &restored {
-            transfer.availability.add_held(index);
-            scheduler.list_servers(id, index).for_each(|it| transfer.availability.owe_offer(it));
-        }
-        for index in restored.into_iter().filter(|index| *index < commitment.get_chunk_count()) {
-            let chunk = S::restore_chunk(&commitment, index).expect("T_PARITY needs symbolic chunks");
-            if table.bodies.insert_chunk(now, &id, index, chunk) {
-                outbox.push_output(Output::ChunksReadable(commitment));
-            }
-        }
         outbox.push_output(Output::BodyCompleted(commitment));
     }
     Ok(FrameClass::Useful)

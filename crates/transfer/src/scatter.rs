@@ -92,7 +92,6 @@ struct ChunkRecord {
 #[derive(Debug)]
 pub(crate) struct Scatter {
     unsent: VecDeque<u32>,
-    sent_parity_count: u32,
     chunks: Vec<ChunkRecord>,
     assignments: PeerMap<VecDeque<Assignment>>,
     /// The chunks that may be repeated, the most urgent first, and when that list was made.
@@ -105,7 +104,6 @@ impl Scatter {
     pub fn new(now: Timestamp, chunk_count: u32) -> Self {
         Self {
             unsent: VecDeque::new(),
-            sent_parity_count: 0,
             chunks: vec![ChunkRecord::default(); chunk_count as usize],
             assignments: PeerMap::new(),
             repeats: (0, Vec::new()),
@@ -207,7 +205,6 @@ impl Scatter {
             |index: u32| f64::from(context.availability.get_holder_count(index)) / peer_count;
         let is_candidate = |&(index, chunk): &(u32, &ChunkRecord)| {
             chunk.send_count > 0
-                && index < context.availability.get_data_count()
                 && now > chunk.sent_at + context.timing.offer_us
                 && now > chunk.acknowledged_at + get_margin_us(context)
                 && get_share(index) <= tune!("SSTOP", 0.75)
@@ -243,11 +240,7 @@ impl Scatter {
                 if tune!("RESEND", 1) > 0.0 { self.list_repeats(now, context) } else { Vec::new() },
             );
         }
-        let availability = context.availability;
-        let parity_index = Some(availability.get_data_count() + self.sent_parity_count).filter(|index| {
-            !is_first_pass && availability.is_held(*index) && availability.get_majority_completion().is_none()
-        });
-        if !is_first_pass && self.repeats.1.is_empty() && parity_index.is_none() {
+        if !is_first_pass && self.repeats.1.is_empty() {
             return None;
         }
         let mut turns = self.list_turns(now, context, recipients);
@@ -295,13 +288,6 @@ impl Scatter {
                     .take(CANDIDATES_MAX)
                     .filter(is_lacking)
                     .find_map(&mut load_chunk),
-                // With T_PLOST=1, a chunk that has not spread at all is repeated before any parity.
-                false if parity_index.is_some() => (lost.iter().copied())
-                    .filter(|_| tune!("PLOST", 0) > 0.0)
-                    .filter(is_overdue)
-                    .chain(parity_index)
-                    .filter(is_lacking)
-                    .find_map(&mut load_chunk),
                 false => self
                     .repeats
                     .1
@@ -318,9 +304,7 @@ impl Scatter {
                 *turn_at = ((*turn_at).max(now) + context.timing.queue_us.min(turn_us as u64))
                     .min(now + context.timing.deadline_us / 4);
                 // A chunk that has spread is missing only around this peer.
-                let is_parity = Some(index) == parity_index;
-                self.sent_parity_count += u32::from(is_parity);
-                let is_lost = is_first_pass || is_parity || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
+                let is_lost = is_first_pass || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
                 return Some((
                     peer,
                     index,

@@ -445,24 +445,10 @@ impl Scheduler {
             return Vec::new();
         }
         let mut pending = self.list_pending(download, links, timing);
-        let availability = download.availability;
-        let parity_indexes = availability.get_data_count()..availability.get_chunk_count();
-        let mut needed_count = i64::MAX;
-        if !download.is_live {
-            // Parity is not stored on disk.
-            parity_indexes.for_each(|index| _ = pending.insert(index));
-        } else if !parity_indexes.is_empty() {
-            let pending_count = (0..parity_indexes.end.div_ceil(64) as usize)
-                .flat_map(|word_index| witness_wire::iterate_word(word_index, pending.get_word(word_index)))
-                .filter(|index| !availability.is_held(*index))
-                .count();
-            needed_count = i64::from(availability.get_missing_count()) + tune!("PSURPLUS", 16) as i64
-                - pending_count as i64;
-        }
         let mut holders = self.list_holders(now, download, &pending, links, timing);
         let queue_us_max = (timing.queue_us as f64 * tune!("QMAX", 1.5))
             .max(self.reply_delay_us * tune!("QMAXF", 1.5));
-        while self.get_room(download.is_live) > 0.0 && needed_count > 0 {
+        while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()
                     && (it.open_count == 0 || it.get_queue_us() <= queue_us_max)
@@ -488,7 +474,6 @@ impl Scheduler {
             };
             holder.selected.push(index);
             holder.open_count += 1;
-            needed_count -= 1;
             let Download { id, is_live, .. } = *download;
             let request = OpenRequest {
                 id,

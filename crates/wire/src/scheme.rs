@@ -13,10 +13,6 @@ pub trait ChunkScheme: Send + 'static {
         commitment: &Commitment,
         chunk: Self::Raw,
     ) -> Result<Self::Verified, ChunkError>;
-    /// Stands for an ideal erasure code: returns any data or parity chunk. Only symbols have one.
-    fn restore_chunk(_commitment: &Commitment, _index: u32) -> Option<Self::Verified> {
-        None
-    }
     fn to_raw(chunk: &Self::Verified) -> Self::Raw;
     fn get_index(chunk: &Self::Raw) -> u32;
     /// Returns the length of the witness bytes plus the length of the Merkle path.

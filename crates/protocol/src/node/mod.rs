@@ -243,7 +243,7 @@ impl<S: ChunkScheme> Node<S> {
         class: Option<&FrameClass>,
     ) {
         let chunk_len =
-            self.store.find_announcement(&id).and_then(|it| it.commitment.get_chunk_len(index).or(Some(witness_commitment::CHUNK_LEN)));
+            self.store.find_announcement(&id).and_then(|it| it.commitment.get_chunk_len(index));
         let Some((class, len)) = class.zip(chunk_len.map(|len| len as u64)) else { return };
         self.counters.chunk_bytes_received += len;
         if *class == FrameClass::Useful {

@@ -178,7 +178,7 @@ impl<S: ChunkScheme> Node<S> {
             Message::Chunk { progress, chunk, .. } => {
                 let announcement = self.store.find_announcement(&progress.id);
                 let len = announcement
-                    .and_then(|it| it.commitment.get_chunk_len(S::get_index(chunk)).or(Some(witness_commitment::CHUNK_LEN)))
+                    .and_then(|it| it.commitment.get_chunk_len(S::get_index(chunk)))
                     .unwrap_or(0) as u64;
                 self.counters.chunk_bytes_sent += len;
                 self.peers.record_sent_chunk(peer, len);
