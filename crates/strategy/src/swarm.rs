@@ -211,7 +211,7 @@ impl Strategy for Swarm {
         // Pushes take this part of each sampled node's uplink, beside what its own region needs.
         let push_count = (self.get_sample_len() as f64 * tune!("PUSHLOAD", 0.15)
             / self.regions.count_regions() as f64)
-            .max(tune!("PUSHMIN", 100)) as usize;
+            .max(tune!("PUSHMIN", 2)) as usize;
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
