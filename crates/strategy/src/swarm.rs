@@ -82,11 +82,11 @@ impl Swarm {
     fn get_dial_count(&self, region: usize) -> f64 {
         let size = self.regions.list_candidates(region).len() as f64;
         if region == self.regions.get_own_region() {
-            return size.min(tune!("NEAR", 1000));
+            return size.min(tune!("NEAR", 12));
         }
         // With very many regions, a node dials into some of them only.
         let seed_count = tune!("FAR", 2.5).min(20.0 / self.regions.count_regions() as f64);
-        (size / tune!("FARDIV", 1)).max(seed_count.min(size * tune!("FARSMALL", 0.25)))
+        (size / tune!("FARDIV", 64)).max(seed_count.min(size * tune!("FARSMALL", 0.25)))
     }
 
     fn is_own_neighbor(&self, identity: &PublicKey) -> bool {
@@ -125,7 +125,7 @@ impl Swarm {
 
     fn get_sample_len(&self) -> usize {
         let other_count = self.regions.get_roster().nodes.len() - 1;
-        (other_count * tune!("SAMPLE", 100) as usize).div_ceil(100).min(SAMPLE_NODES_MAX)
+        (other_count * tune!("SAMPLE", SAMPLE_PERCENT) as usize).div_ceil(100).min(SAMPLE_NODES_MAX)
     }
 
     fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) -> bool {
@@ -207,11 +207,11 @@ impl Strategy for Swarm {
         // Any node may dial this one, so only as many count as an honest roster would send.
         let mut inbound_counts = vec![0.0; self.regions.count_regions()];
         let sample_share =
-            (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 50), 1.0);
+            (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 30), 1.0);
         // Pushes take this part of each sampled node's uplink, beside what its own region needs.
         let push_count = (self.get_sample_len() as f64 * tune!("PUSHLOAD", 0.15)
             / self.regions.count_regions() as f64)
-            .max(tune!("PUSHMIN", 1000)) as usize;
+            .max(tune!("PUSHMIN", 2)) as usize;
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);

@@ -183,7 +183,7 @@ impl SendQueue {
             .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
         targets.truncate(
-            ((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 2)) as u32)
+            ((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 1)) as u32)
                 .max(64)
                 .saturating_sub(self.push_count) as usize,
         );
