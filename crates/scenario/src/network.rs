@@ -36,7 +36,7 @@ pub struct Node {
     pub has_validator: bool,
     /// Without them, the node uses only the base frames of the wire protocol.
     pub has_extensions: bool,
-    /// The node's `network.peers`, ascending. Symmetric among public nodes.
+    /// The node's `network.peers`, ascending. Symmetric among public nodes other than observers.
     pub peers: Vec<usize>,
     /// The node's `network.private_peers`, ascending.
     pub private_peers: Vec<usize>,
@@ -129,6 +129,7 @@ pub(crate) fn build_nodes(
         nodes[first].peers.push(second);
         nodes[second].peers.push(first);
     }
+    assign_observed_members(scenario, &mut nodes);
     for node in &mut nodes {
         node.peers.sort_unstable();
         node.private_peers.sort_unstable();
@@ -136,6 +137,18 @@ pub(crate) fn build_nodes(
             node.private_peers.is_empty() || !scenario.topology.headerless_sentries;
     }
     Ok(nodes)
+}
+
+/// Gives each observer random roster members as its `network.peers`.
+fn assign_observed_members(scenario: &Scenario, nodes: &mut [Node]) {
+    const PEERS_PER_OBSERVER: usize = 3;
+    let public = nodes.iter().filter(|node| !node.is_private).map(|node| node.index);
+    let (observers, mut members): (Vec<_>, Vec<_>) =
+        public.partition(|&index| scenario.is_observer(index));
+    for index in observers {
+        members.shuffle(&mut derive_rng(scenario.seed, "observed members", &[index]));
+        nodes[index].peers.extend(members.iter().take(PEERS_PER_OBSERVER));
+    }
 }
 
 /// Makes nodes private, and spreads them evenly over the public nodes of their regions.

@@ -6,6 +6,15 @@ use witness_protocol::{Roster, RosterNode};
 
 use crate::{Node, Plan, PublicKeys};
 
+impl crate::Scenario {
+    /// As [`Plan::is_observer`], for a public `node`.
+    pub(crate) fn is_observer(&self, node: usize) -> bool {
+        self.relay.observer_slots > Some(0)
+            && !self.rosters.is_empty()
+            && self.rosters.iter().all(|roster| roster.omitted_indexes.contains(&node))
+    }
+}
+
 impl Plan {
     /// Returns the roster of the nodes' `roster_file`. `get_address` takes a node index.
     pub fn build_roster(&self, keys: &PublicKeys, get_address: impl Fn(usize) -> String) -> Roster {
@@ -57,8 +66,7 @@ impl Plan {
 
     /// Whether no roster lists `node`, and the relays admit such nodes.
     pub fn is_observer(&self, node: usize) -> bool {
-        self.scenario.relay.observer_slots > Some(0)
-            && (0..self.scenario.rosters.len().max(1)).all(|index| self.is_omitted(node, index))
+        !self.nodes[node].is_private && self.scenario.is_observer(node)
     }
 
     /// Returns when the roster in effect omits `node`. `i64::MIN` and `i64::MAX` are open ends.

@@ -141,14 +141,14 @@ fn check_late_schedule(run: &Run, obligation: &Obligation, node: NodeIndex) -> O
     is_lost.then_some(Miss { rule: Rule::LateSchedule, node, time_us: NEVER_US })
 }
 
-/// An observer has no deadline. If it has no fault, it still gets every witness that a running
-/// member holds for as long as a returning node would need.
+/// An observer has no deadline. If it has no fault, it still gets every witness that one of its
+/// configured peers holds for as long as a returning node would need.
 fn check_observer(run: &Run, obligation: &Obligation, node: NodeIndex) -> Option<Miss> {
     let delivery = run.blocks[obligation.block.sequence].deliveries[node];
     let start_us = delivery.header_us.filter(|_| run.plan.is_observer(node))?;
     let end_us = start_us.max(obligation.publish_us) + RECOVERY_US + run.get_deadline_duration_us();
     let is_holder = |&holder: &NodeIndex| {
-        run.plan.can_connect(node, holder) && obligation.is_readable_until(holder, end_us)
+        run.plan.nodes[node].peers.contains(&holder) && obligation.is_readable_until(holder, end_us)
     };
     // Its only outage is the omission from the roster.
     let is_lost = delivery.read_us.is_none()
