@@ -4,7 +4,8 @@
 A RUN is one argument, 'SYSTEM SCENARIO [KEY=VALUE ...] [--FLAG ...]':
   SYSTEM     bare-relay, gossipsub-node, whole-body-node, libtorrent, or NAME for PROGRAMS/NAME/witness-testnet
   SCENARIO   a file in --scenarios, without .toml
-  KEY=VALUE  replaces a key of the scenario, as in seed=2 or chain.block_interval_ms=700; or kernel=stock
+  KEY=VALUE  replaces a key of the scenario, as in seed=2 or chain.block_interval_ms=700; or kernel=stock;
+             an upper-case KEY is an environment variable of the program
   --FLAG     this and all later words go to the program
 """
 
@@ -90,7 +91,7 @@ def perform_run(run: Run, options: argparse.Namespace, publish_time: int) -> int
         stdout_path = log_path if run.is_testnet else output_directory / "node.json"
         with stdout_path.open("ab") as stdout, log_path.open("ab") as stderr:
             command = build_command(run, options, publish_time, work_directory)
-            process = subprocess.Popen(command, stdout=stdout, stderr=stderr)
+            process = subprocess.Popen(command, stdout=stdout, stderr=stderr, env=os.environ | run.environment)
         first = sample_cpu_ms(process.pid, publish_time)
         last = sample_cpu_ms(process.pid, publish_time + (run.block_count - 1) * run.interval_ms / 1000 + LAST_BLOCK_S)
         exit_code = wait_for_exit(process, publish_time + run.duration_s)

@@ -42,6 +42,7 @@ class Run:
     system: str
     scenario: Table
     kernel: str | None
+    environment: dict[str, str]
     arguments: list[str]
 
     @property
@@ -76,17 +77,21 @@ def parse_run(specification: str, scenario_directory: Path, default_kernel: str 
     """Parses `SYSTEM SCENARIO [KEY=VALUE ...] [--FLAG ...]`."""
     system, scenario_name, *arguments = shlex.split(specification)
     scenario, kernel = load_scenario(scenario_directory / f"{scenario_name}.toml"), default_kernel
+    environment = {}
     while arguments and not arguments[0].startswith("-"):
         setting = arguments.pop(0)
-        if setting.startswith("kernel="):
-            kernel = setting.removeprefix("kernel=")
+        key, _, value = setting.partition("=")
+        if key == "kernel":
+            kernel = value
+        elif key.isupper():
+            environment[key] = value
         else:
             scenario = merge_tables(scenario, tomllib.loads(setting))
     if kernel is not None and kernel not in KERNEL_SETTINGS:
         raise ValueError(f"kernel is {kernel!r}: expected one of {', '.join(KERNEL_SETTINGS)}")
     if not {"block_count", "block_interval_ms"} <= scenario.get("chain", {}).keys():
         raise ValueError("the scenario must set chain.block_count and chain.block_interval_ms")
-    run = Run(specification, system, scenario, kernel, arguments)
+    run = Run(specification, system, scenario, kernel, environment, arguments)
     sizes_kib = scenario["chain"].get("witness_kib")
     has_one_size = isinstance(sizes_kib, list) and len(sizes_kib) == 1 and sizes_kib[0] % 1024 == 0
     if not run.is_testnet and (scenario.get("faults") or not has_one_size):

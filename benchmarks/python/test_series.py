@@ -23,11 +23,12 @@ def parse_host_run(specification: str) -> Run:
 
 
 def test_flattens_scenario_and_applies_overrides() -> None:
-    run = parse_host_run("new 97/mesh-faults chain.block_count=3 kernel=stock --relay-config log.filter=info")
+    run = parse_host_run("new 97/mesh-faults chain.block_count=3 kernel=stock TZ=UTC --relay-config log.filter=info")
     assert "extends" not in run.scenario
     assert (run.node_count, run.block_count, run.interval_ms) == (97, 3, 2000)
     assert (len(run.scenario["links"]), len(run.scenario["faults"])) == (21, 2)
     assert (run.kernel, run.arguments) == ("stock", ["--relay-config", "log.filter=info"])
+    assert run.environment == {"TZ": "UTC"}
 
 
 @pytest.mark.parametrize(
