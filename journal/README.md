@@ -23,6 +23,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [corpus](corpus.md) | Generated scenarios replace tuning on named ones |
 | [checker](checker.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
+| [cpu-roofline](cpu-roofline.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
 
 ## Partly superseded
 

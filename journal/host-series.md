@@ -53,3 +53,50 @@ With 1 core, on other hosts:
 - The relay is about a quarter of its host's CPU time; most of the rest is the tunnels and the kernel.
 - In both runs with faults and 2 cores, the worst block is the first for which the crashed nodes are due again.
 - Stock kernel settings changed nothing. The large MTU probably hides slow start.
+
+## The swarm
+
+Three more sets of hosts, with one run in each row. `swarm-1` is `21604d9` and `swarm-2` is `aa48356`, both with
+[batched rounds](cpu-roofline.md); the first also wrote responses in pieces of 1 MiB. A script polled the status of every
+eighth relay ten times a second. Both sets with 2 cores had far more steal time than the first series.
+
+Set 1, 2 cores:
+
+| Run | Hosts | Blocks | Median | Worst | 2/3 of nodes | Held | Late blocks | Violations | Relay CPU | Validator CPU | Host CPU | Steal | RSS MiB | Download | Padding | Busiest upload |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bare-relay 97/roster | 97/97 | 10 | 1283 | 1732 | 827 | 1283 | 2 |  | 207 |  | 980 | 192 |  | 1.00 |  |  |
+| swarm-1 97/roster | 97/97 | 10 | 1754 | 1910 | 972 | 1745 | 8 | 8 | 283 | 55 | 1202 | 279 | 360 | 1.09 | 0.03 | 1.76 |
+| swarm-1 97/roster-faults | 97/97 | 10 | 4192 | inf | 1356 | 3998 | 10 | 12 | 361 | 56 | 1497 | 320 | 360 | 1.15 | 0.09 | 2.34 |
+| swarm-1 97/sentries chain.block_count=6 | 97/97 | 6 | 2403 | 3350 | 1102 | 2103 | 6 | 6 | 293 | 54 | 1214 | 300 | 357 | 1.07 | 0.08 | 2.05 |
+| swarm-1 97/load-1000-ms | 96/97 | 16 | inf | inf | 960 | inf | 16 | 19 | 266 | 53 | 1102 | 215 | 361 | 1.09 | 0.02 | 1.66 |
+| release 97/roster chain.block_count=6 | 97/97 | 6 | 1306 | 1482 | 905 | 1250 | 0 | 0 | 420 | 62 | 1378 | 311 | 330 | 1.04 | 0.09 | 1.41 |
+| swarm-1 97/roster chain.block_count=6, larger batches and fewer offers | 97/97 | 6 | 1322 | 1937 | 885 | 1282 | 2 | 2 | 255 | 56 | 1099 | 255 | 356 | 1.08 | 0.05 | 1.65 |
+| swarm-1 97/roster chain.block_count=6, the rate estimate never falls | 97/97 | 6 | 1784 | 1875 | 949 | 1731 | 6 | 6 | 285 | 58 | 1208 | 349 | 357 | 1.08 | 0.06 | 1.68 |
+
+Set 2, 2 cores:
+
+| Run | Hosts | Blocks | Median | Worst | 2/3 of nodes | Held | Late blocks | Violations | Relay CPU | Validator CPU | Host CPU | Steal | RSS MiB | Download | Padding | Busiest upload |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bare-relay 97/roster | 97/97 | 10 | 1256 | 1681 | 969 | 1256 | 2 |  | 195 |  | 899 | 251 |  | 1.00 |  |  |
+| swarm-2 97/roster chain.block_count=6 | 97/97 | 6 | 1586 | 1760 | 861 | 1583 | 4 | 4 | 234 | 47 | 1001 | 254 | 357 | 1.03 | 0.05 | 1.50 |
+| release 97/roster chain.block_count=6 | 97/97 | 6 | 1242 | 1377 | 920 | 1214 | 0 | 0 | 347 | 58 | 1176 | 422 | 332 | 1.01 | 0.09 | 1.25 |
+| swarm-2 97/roster-faults | 97/97 | 10 | 2150 | 2468 | 929 | 2148 | 10 | 10 | 300 | 48 | 1152 | 391 | 359 | 1.12 | 0.05 | 1.97 |
+| release 97/roster-faults | 97/97 | 10 | 1184 | 1707 | 905 | 1120 | 1 | 1 | 340 | 62 | 1208 | 415 | 333 | 1.03 | 0.08 | 1.39 |
+| swarm-2 97/sentries chain.block_count=6 | 97/97 | 6 | 1978 | 2352 | 971 | 1977 | 6 | 6 | 248 | 46 | 986 | 355 | 356 | 1.04 | 0.05 | 1.68 |
+| swarm-2 97/mesh chain.block_count=6 | 97/97 | 6 | 1720 | 1905 | 1182 | 1710 | 5 | 5 | 250 | 47 | 975 | 326 | 356 | 1.05 | 0.07 | 1.96 |
+
+Set 3, 1 core:
+
+| Run | Hosts | Blocks | Median | Worst | 2/3 of nodes | Held | Late blocks | Violations | Relay CPU | Validator CPU | Host CPU | Steal | RSS MiB | Download | Padding | Busiest upload |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bare-relay 97/roster | 97/97 | 10 | 1350 | 1779 | 1003 | 1350 | 2 |  | 96 |  | 667 | 153 |  | 1.00 |  |  |
+| swarm-2 97/roster chain.block_count=6 | 97/97 | 6 | 1666 | 2035 | 1340 | 1655 | 6 | 6 | 177 | 31 | 917 | 280 | 356 | 1.05 | 0.06 | 2.18 |
+| swarm-2 97/faults-40-mib | 97/97 | 10 | 1209 | 2426 | 1026 | 1207 | 2 | 2 | 162 | 24 | 774 | 203 | 355 | 1.14 | 0.08 | 2.52 |
+
+- **The last nodes are mostly the hosts with the most steal time,** 1,200 to 2,600 ms of the 4,000 that two cores have per
+  block. `d7c1c22` had such hosts too, and was 340 to 450 ms faster without faults. Why pulling costs them more was not isolated.
+- **A node that was slower than the chain completed nothing.** At one block a second, two hosts of set 1 received 436 to
+  823 of the 960 chunks of each of 14 blocks in a row, because they did not finish the oldest first.
+- With one core and faults, both late blocks follow the return of the crashed nodes, on the host with the most steal time.
+- Ten runs with other parameters were lost, because the hosts had an outdated `run_series.py`. Its `--dry-run` does not
+  start the programs, so try each new kind of run on loopback first.
