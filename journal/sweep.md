@@ -1,0 +1,45 @@
+# Scenarios of chain state, and the sweep on the second core
+
+All figures are simulated.
+
+## Do the new checks fail on the first core?
+
+The core of `d7c1c22`, with the scenario files of `913aac3`:
+
+| Scenario | Result |
+|---|---|
+| `chain/unfinalized-commitments` | `lost_witness`: 15,361 confirmed witnesses |
+| `chain/deep-reorg` | 40 violations; five of seven nodes never get the new branch |
+| `chain/future-height` | 8 violations; two nodes never get later blocks |
+| `chain/removed-node` | `removed_node_admitted` |
+| `chain/roster-changes` | `undelivered` |
+| `attacks/fill-slots` | `missed_deadline`, 1,771 ms |
+| `load/slow-links` | `missed_bound`, 32 s against 3.6 s |
+| `chain/restored-disks`, `chain/sibling-blocks`, `chain/stalled-finality` | **Pass** |
+
+The last three therefore do not reproduce the faults that they were written for. `stalled-finality` has since
+gained a restart of the producer and unpublished blocks, which `913aac3` cannot run.
+
+## What the sweep found in the second core
+
+`sweep --count 1000 --seed 1000000` failed 37 scenarios, all on P3. Twenty were the generator's
+error: its observers had no peers to dial.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After withholding one witness, a producer delivered no later one (seed 1000868) | One unanswered request kept a peer overdue for good | At a stall, expired requests block only their own witness. They keep their credit, so their number is capped |
+| Two nodes in two regions never became ready (1000980) | Fractional dial counts rounded to no neighbor, and catch-up counts neighbors | At least three neighbors |
+| With a block every 20 ms, block 65 took 99 s | 64 complete live transfers filled the table | A complete transfer gives way |
+| A producer without extensions took 3.5 to 4.8 s for 20 MiB | All peers requested the same chunks first | Each starts at its own offset: worst block 1,389 ms |
+| `processes/floods` took 1.5 to 2 s | Queries of stalled peers counted as activity, so the scatter never ended and the origin was never asked | They no longer count |
+
+A sentry with neither headers nor a chain feed admits four blocks of one signer at a height, and nothing
+tells it that a fifth is real. The nodes behind it never get that block (1000230, 1000749, 1000810). This is not fixed.
+
+## A chain that is faster than the link
+
+`hosts/97/load-520-ms` offers 103% of the link. At the full link rate its backlog grows so slowly that all
+24 blocks kept the deadline, which demands more than the 90% goodput that overload has as its target.
+Now, once every witness so far takes longer than the block interval, blocks after the first get the bound
+instead. This widens the exemption, for that case only. Draining every backlog at 90% was rejected, because it
+would also relax chains below capacity.
