@@ -284,7 +284,10 @@ impl Transfer {
                 self.send_announce(now, peer, outbox);
             }
         }
+        // A query repeats old offers. As activity, they would keep a stalled scatter from ending.
+        let scatter = self.scatter.take_if(|_| offer.is_query);
         let is_new = self.receive_progress(now, peer, &offer.progress, outbox);
+        self.scatter = self.scatter.take().or(scatter);
         // A peer that resets its exchange could repeat the same offers without end.
         if is_new && !self.queue.was_reset(peer) && self.lifecycle.is_live() {
             FrameClass::Useful
