@@ -43,3 +43,16 @@ tells it that a fifth is real. The nodes behind it never get that block (1000230
 Now, once every witness so far takes longer than the block interval, blocks after the first get the bound
 instead. This widens the exemption, for that case only. Draining every backlog at 90% was rejected, because it
 would also relax chains below capacity.
+
+## Open failures
+
+From a partial run of `sweep --count 3000 --seed 2000000`, shortly before `1441c28`:
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 2001816 | **P1**, `changed_commitment` | A node in a ring accepts one side of an equivocation, and its disk is rolled back. One peer is paused. The other is ready, but its schedule is late, so it has dropped that announcement. After the timeout its empty reply ends catch-up, and the node later accepts the other side. A reply should count only for heights that its sender's schedule covers |
+| 2000530 | `failed_publish` | A producer floods a height, and after a reorg may not sign a fifth block there before its header |
+| 2000081, 2000150, 2002275 | `undelivered`, in long chains with a block every 50 ms | Unknown |
+
+At that time, `sweep --count 300 --seed 1 --deadline` had 25 late blocks of 816, in 17 scenarios. Many of those have
+no wire extension on any node, and so neither pushes nor padding.
