@@ -46,7 +46,7 @@ would also relax chains below capacity.
 
 ## Open failures
 
-From a partial run of `sweep --count 3000 --seed 2000000`, shortly before `1441c28`:
+Shortly before `1441c28`, `sweep --count 3000 --seed 2000000` failed 26 scenarios. Among them:
 
 | Seeds | Failure | Cause |
 |---|---|---|
