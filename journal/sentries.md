@@ -289,3 +289,30 @@ In the second and sixth, one node missed the last block, 800 ms after the partit
 - Of 14 runs with 200 nodes, a faulty sentry of the producer and 18% further faults, the worst took 1,496.
 - Networks of 80 to 150 nodes with 40% private take up to 1,680. A sentry there has up to four private nodes, in a cell of five.
 - With jitter of 20 ms on a path of 2 ms, the private producer's one connection carries a third of the link: 2,002 to 2,296.
+
+## Sentries on the core that replaced `d7c1c22`
+
+The cases are those of `crates/simulator/tests/promises/sentries.rs`. Times are the worst block in ms, first at `ad1f132`.
+The second figure includes the rules for slow links of `9225bd4` and `d978f82`.
+
+| Case | Cause | Rule | Before | After |
+|---|---|---|---|---|
+| A sentry of the producer at 50 Mbit/s | The majority of two peers was both, so the next block waited. The slow sentry was also the only voter on the producer's uplink rate. | Half of the peers suffice for completion. A single voter cannot lower the uplink estimate. | 18,675 | 907 |
+| A sentry of the producer corrupts | Its peers excluded it, and it still took half of the producer's uplink. | A sentry whose scatter is blocked defers its acknowledgements. An origin suspends peers whose acknowledgement is overdue, and selects no repeats for them. | 1,224 | 979 |
+| The producer is a private node's only fast sentry | Optional repeats delayed the replies by about 300 ms. | No optional repeats while a private peer downloads. | 1,449 | 1,130 |
+| The last sentry of two private nodes | Chunks that had spread were scattered again. | Only a chunk below its expected holder count is lost. A sentry sends optional repeats only once it is complete. | 1,423 | 1,339 |
+| Private nodes at 100 Mbit/s | The next witness preempted the current one for 2 s. | A node that is only slow finishes the witness that it has begun. | over the bound of 7,476 | within it |
+
+Tried without gain: deeper request queues for each peer (860 to 948 against 844 without faults); taking a peer's silence as a current
+offer (no change); and extending the live period by the downlink estimate (no change for the private nodes at 100 Mbit/s).
+
+Four assertions on runs without faults were removed, because this core does not meet them. They measured the forwarding through private
+uplinks of `d7c1c22`. Without it, 48 public uplinks carry 59 copies, or 1.23 each. The download ratio has another cause, the
+origins' repeats: without any it was 1.016, but a block with paused nodes then took 2,060 ms.
+
+| Assertion | Old limit | Now |
+|---|---|---|
+| Private producer, worst block | 800 | 870; the test checks the deadline |
+| The same, highest upload ratio | 1.2 | 1.31 |
+| The same, download ratio | 1.02 | 1.04 |
+| Private producer of 10 Gbit/s, worst block | 800 | 855 for the first block before these rules; the test allows 5% over the producer of 1 Gbit/s |

@@ -230,7 +230,8 @@ impl Availability {
             .any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
     }
 
-    /// Returns the time by which most peers that offer anything had every chunk.
+    /// Returns the time by which at least half of the peers that offer anything had every chunk.
+    /// Of two peers, the slower one therefore delays nothing.
     pub fn get_majority_completion(&self) -> Option<Timestamp> {
         let active = self
             .exchanges
@@ -239,7 +240,7 @@ impl Availability {
         let mut times: Vec<_> =
             active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
         times.sort_unstable();
-        times.get(times.len() / 2).copied().filter(|time| *time < Timestamp::MAX)
+        times.get(times.len().saturating_sub(1) / 2).copied().filter(|time| *time < Timestamp::MAX)
     }
 
     /// Returns the peers to which an offer is due: they lack a new chunk, or scatter and need the

@@ -6,6 +6,7 @@ use witness_commitment_store::{CommitmentStore, Offense};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Delivery, Progress};
 
+use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Ending, Scheduler};
 use crate::table::Table;
@@ -90,7 +91,11 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     transfer.availability.add_held(index);
     // The next offer cancels the other requests for this chunk.
     scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
-    if delivery == Delivery::Scatter {
+    // Peers request nothing from an origin, so it scatters each chunk that only its source offers.
+    let is_exclusive = transfer.scatter.is_some()
+        && outbox.links[peer].get_policy().service_class == ServiceClass::Preferred
+        && transfer.availability.get_holder_count(index) <= 1;
+    if delivery == Delivery::Scatter || is_exclusive {
         transfer.forward_chunk(now, peer, index, outbox);
     }
     if transfer.is_complete() {

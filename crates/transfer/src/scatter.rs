@@ -3,14 +3,14 @@
 //! The origin's uplink is idle after one copy. It then repeats the chunks that its peers' offers show
 //! to be missing, the rarest first. No peer's claim can make it skip a chunk for the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 
 use witness_wire::Delivery;
 
 use crate::availability::{Availability, Exchange};
-use crate::link::{Link, Links};
+use crate::link::{Link, Links, ServiceClass};
 use crate::send_queue::SendQueue;
 use crate::timing::Timing;
 
@@ -71,6 +71,16 @@ impl ScatterContext<'_> {
         exchanges.filter(|(_, link, exchange)| is_target(link) && !exchange.is_excluded())
     }
 
+    fn has_downloading_private_peer(&self, now: Timestamp) -> bool {
+        self.availability.list_exchanges().any(|(peer, exchange)| {
+            let link = &self.links[peer];
+            link.get_service_class() == ServiceClass::Preferred
+                && !is_target(link)
+                && !exchange.is_complete()
+                && now < link.get_heard_time() + self.timing.deadline_us
+        })
+    }
+
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
         !exchange.has_chunk(index) && !self.queue.is_promised(peer, index)
     }
@@ -98,6 +108,8 @@ pub(crate) struct Scatter {
     repeats: (Timestamp, Vec<u32>),
     /// When a chunk was last added or sent, or a peer last offered a new one.
     active_at: Timestamp,
+    /// When `unsent` last became nonempty, or one of its chunks was sent.
+    advanced_at: Timestamp,
 }
 
 impl Scatter {
@@ -108,10 +120,14 @@ impl Scatter {
             assignments: PeerMap::new(),
             repeats: (0, Vec::new()),
             active_at: now,
+            advanced_at: now,
         }
     }
 
     pub fn add_chunk(&mut self, now: Timestamp, index: u32) {
+        if self.unsent.is_empty() {
+            self.advanced_at = now;
+        }
         self.unsent.push_back(index);
         self.active_at = now;
     }
@@ -133,13 +149,14 @@ impl Scatter {
     ) -> bool {
         let has_spread = self.unsent.is_empty()
             && availability.get_majority_completion().is_some_and(|completed_at| {
-                now > completed_at.max(self.get_last_send_time()) + timing.deadline_us / 8
+                now > completed_at.max(self.advanced_at) + timing.deadline_us / 8
             });
         has_spread || now > self.active_at + timing.get_stall_us()
     }
 
-    fn get_last_send_time(&self) -> Timestamp {
-        self.chunks.iter().map(|chunk| chunk.sent_at).max().unwrap_or(0)
+    /// Returns true if chunks are unsent and no peer has recently accepted one.
+    pub fn is_blocked(&self, now: Timestamp, timing: &Timing) -> bool {
+        self.has_unsent_chunks() && now > self.advanced_at + 2 * timing.queue_us
     }
 
     /// Returns the peers that can take a chunk, each with the time of its turn. A peer's turn comes
@@ -195,7 +212,23 @@ impl Scatter {
                 ));
             }
         }
+        let suspended_peers = self.list_suspended_peers(now, context);
+        turns.retain(|(_, peer)| !suspended_peers.contains(peer));
         turns
+    }
+
+    /// Returns the targets whose acknowledgement is overdue, unless they are the majority. A chunk
+    /// for one of them would take the uplink from the others.
+    fn list_suspended_peers(&self, now: Timestamp, context: &ScatterContext) -> BTreeSet<PeerKey> {
+        let targets = || context.list_targets().filter(|(_, _, exchange)| !exchange.is_complete());
+        let is_overdue = |&(peer, link, exchange): &(PeerKey, &Link, &Exchange)| {
+            let timeout_us = link.get_rtt_us() + 2 * get_margin_us(context);
+            let mut assignments = self.assignments.get(peer).into_iter().flatten();
+            let unacknowledged = assignments.find(|it| !exchange.has_chunk(it.index));
+            unacknowledged.is_some_and(|it| now > it.sent_at + timeout_us)
+        };
+        let peers: BTreeSet<_> = targets().filter(is_overdue).map(|(peer, ..)| peer).collect();
+        if 2 * peers.len() <= targets().count() { peers } else { BTreeSet::new() }
     }
 
     /// Lists the chunks that many peers lack, the rarest and least repeated first.
@@ -215,7 +248,13 @@ impl Scatter {
         let mut ranked: Vec<_> =
             (0..).zip(&self.chunks).filter(is_candidate).map(get_rank).collect();
         ranked.sort_by(|first, second| first.0.total_cmp(&second.0));
-        ranked.into_iter().map(|(_, index)| index).take(CANDIDATES_MAX).collect()
+        let suspended_peers = self.list_suspended_peers(now, context);
+        let is_needed = |index: &u32| {
+            context.list_targets().any(|(peer, _, exchange)| {
+                context.is_lacking(peer, exchange, *index) && !suspended_peers.contains(&peer)
+            })
+        };
+        ranked.into_iter().map(|(_, index)| index).filter(is_needed).take(CANDIDATES_MAX).collect()
     }
 
     /// Returns the next chunk and its recipient. `get_chunk` may start a disk read and return `None`.
@@ -243,6 +282,11 @@ impl Scatter {
         if !is_first_pass && self.repeats.1.is_empty() {
             return None;
         }
+        // Optional repeats would delay the replies to a private peer, which has few other sources,
+        // or the chunks that a sentry has yet to receive.
+        let is_uplink_idle = is_uplink_idle
+            && !context.has_downloading_private_peer(now)
+            && context.availability.get_missing_count() == 0;
         let mut turns = self.list_turns(now, context, recipients);
         let lost: Vec<u32> = match is_first_pass {
             true => Vec::new(),
@@ -250,6 +294,7 @@ impl Scatter {
                 .assignments
                 .values()
                 .flatten()
+                .filter(|it| context.availability.get_holder_count(it.index) < it.holder_count)
                 .map(|it| it.index)
                 .filter(|index| self.repeats.1.contains(index))
                 .collect(),
@@ -319,6 +364,7 @@ impl Scatter {
     fn record_send(&mut self, now: Timestamp, peer: PeerKey, index: u32, context: &ScatterContext) {
         if let Some(position) = self.unsent.iter().position(|other| *other == index) {
             self.unsent.remove(position);
+            self.advanced_at = now;
         }
         self.repeats.1.retain(|other| *other != index);
         let chunk = &mut self.chunks[index as usize];

@@ -113,7 +113,14 @@ impl Transfer {
                     self.is_origin_for(link)
                 })
             {
-                self.send_offer(now, peer, false, outbox);
+                // Backpressure: without offers, a private origin prefers its other sentries.
+                let is_deferred = outbox.links[peer].get_policy().service_class
+                    == ServiceClass::Preferred
+                    && self.scatter.as_ref().is_some_and(|it| it.is_blocked(now, &outbox.timing))
+                    && self.availability.find_exchange(peer).is_some_and(|it| it.is_origin());
+                if !is_deferred {
+                    self.send_offer(now, peer, false, outbox);
+                }
             }
         }
     }

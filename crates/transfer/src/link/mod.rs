@@ -193,7 +193,7 @@ impl Links {
         }
         let period_us = (3 * timing.queue_us).max(timing.deadline_us / 25);
         self.next_adjustment_at = now + period_us;
-        let votes: Vec<_> = self
+        let mut votes: Vec<_> = self
             .links
             .values_mut()
             .map(|link| {
@@ -203,6 +203,10 @@ impl Links {
                 )
             })
             .collect();
+        // A queue toward the only active peer may be in that peer's downlink, so it has no majority.
+        if votes.len() > 1 && votes.iter().filter(|vote| vote[OUTBOUND].is_some()).count() == 1 {
+            votes.push([None, Some(false)]);
+        }
         // An idle link says nothing about its rate. A small reduction expires, and a large one stays.
         let is_slow = self.is_downlink_congested();
         // Replies that wait for a core, here or at the peers, need a larger window to fill the link.
