@@ -76,6 +76,7 @@ more caps that decided something, all in the transfer table:
 | Fault | Cause | Rule now |
 |---|---|---|
 | The 65th block within 1.5 s was not delivered in 5 s | 64 complete transfers were still current, and none could be replaced | A complete transfer can be replaced once its chunks are scattered |
+| The same, at a producer with one peer | That peer requests every chunk, so none ever counted as scattered | Without a scatter target, a chunk that all peers have requested counts |
 | 1,024 commitments for future heights stopped the next block | The set of recent commitments dropped its lowest height | It drops its oldest entry |
 | 600 announcements of 1 KiB for future heights made the next block unavailable | A signer's share counted bytes, so each opened a transfer | Such a transfer costs at least a quarter of the deadline |
 | A read of an old block did not end while a block arrived every 250 ms | Live bodies filled the memory cache | Reads get the memory of one body |

@@ -268,8 +268,13 @@ impl Scatter {
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, u32, Delivery, V)> {
         let is_everywhere = |index: &mut u32| {
-            context.list_targets().next().is_some()
-                && context.list_targets().all(|(_, _, it)| it.has_chunk(*index))
+            if context.list_targets().next().is_some() {
+                return context.list_targets().all(|(_, _, it)| it.has_chunk(*index));
+            }
+            // Without a target, a chunk counts as sent once every peer has requested it.
+            let mut exchanges = context.availability.list_exchanges().peekable();
+            exchanges.peek().is_some()
+                && exchanges.all(|(peer, exchange)| !context.is_lacking(peer, exchange, *index))
         };
         while self.unsent.pop_front_if(is_everywhere).is_some() {}
         let is_first_pass = !self.unsent.is_empty();
