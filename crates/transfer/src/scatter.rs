@@ -354,7 +354,12 @@ impl Scatter {
                 *turn_at = ((*turn_at).max(now) + context.timing.queue_us.min(turn_us as u64))
                     .min(now + context.timing.deadline_us / 4);
                 // A chunk that has spread is missing only around this peer.
-                let is_lost = is_first_pass || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
+                // Up to half of the peers may offer a chunk that they do not have.
+                let peer_count = context.availability.list_exchanges().count() as f64;
+                let is_rare = f64::from(context.availability.get_holder_count(index))
+                    < tune!("LSHARE", 0.55) * peer_count;
+                let is_lost =
+                    is_first_pass || is_rare || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
                 return Some((
                     peer,
                     index,

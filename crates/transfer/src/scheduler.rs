@@ -58,6 +58,8 @@ struct Server {
     service_us: Option<f64>,
     /// The oldest request is as good as lost.
     is_failing: bool,
+    /// The latest request that tested the peer was answered in time.
+    has_served: bool,
     /// The requests for live chunks, if the peer exchanges forecasts.
     source: Source,
 }
@@ -197,6 +199,11 @@ impl Scheduler {
                 matches!(ending, Ending::Served),
             );
         };
+        server.has_served = match ending {
+            Ending::Served => !request.is_expired,
+            Ending::Cancelled => server.has_served && !request.is_expired,
+            Ending::Refused => false,
+        };
         let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us());
         let delay_us = match ending {
             Ending::Served => Some(elapsed_us),
@@ -206,7 +213,9 @@ impl Scheduler {
         };
         if let Some(delay_us) = delay_us.filter(|_| request.is_live || !self.has_live_download) {
             let delay_us = delay_us.min(timing.deadline_us / 2) as f64;
-            let sample_us = delay_us / f64::from(request.depth);
+            // A refusal does not wait behind other requests.
+            let depth = if matches!(ending, Ending::Refused) { 1 } else { request.depth };
+            let sample_us = delay_us / f64::from(depth);
             let service_us = server.service_us.get_or_insert(sample_us);
             *service_us += (sample_us - *service_us) * tune!("ALPHA", 0.4);
             // One late reply must not lengthen the timeouts of all others.
@@ -336,6 +345,10 @@ impl Scheduler {
         let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
             .min(f64::from(download.availability.get_chunk_count()) * tune!("ENDSHARE", 0.25));
         let missing_count = f64::from(download.availability.get_missing_count());
+        // Among failing peers, the last chunks must not wait for one untested peer after another.
+        let failing_count = self.servers.values().filter(|server| server.is_failing).count();
+        let needs_tested_peer =
+            missing_count < window_count * tune!("TESTED", 0.5) && failing_count >= 3;
         let urgency = if !self.can_hedge {
             1.0
         } else {
@@ -354,8 +367,8 @@ impl Scheduler {
                     1.0
                 };
             let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
-            let is_excluded =
-                download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
+            let is_excluded = (needs_tested_peer && !server.has_served)
+                || download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
             for request in server
                 .requests
                 .iter()
@@ -447,7 +460,7 @@ impl Scheduler {
         let mut pending = self.list_pending(download, links, timing);
         let mut holders = self.list_holders(now, download, &pending, links, timing);
         let queue_us_max = (timing.queue_us as f64 * tune!("QMAX", 1.5))
-            .max(self.reply_delay_us * tune!("QMAXF", 1.5));
+            .max((self.reply_delay_us * tune!("QMAXF", 1.5)).min(timing.deadline_us as f64 / 50.0));
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()

@@ -31,6 +31,7 @@ const LIVE_WORK: &[Work] = &[
     Work::Push,
     Work::Scatter { is_uplink_idle: false },
     build_reply(ServiceClass::Preferred, false),
+    Work::Scatter { is_uplink_idle: true },
     build_reply(ServiceClass::Normal, false),
 ];
 const BACKGROUND_WORK: &[Work] =
@@ -96,7 +97,6 @@ impl Uplink {
                 ORIGIN_WORK,
             ),
             (0..live_count, LIVE_WORK),
-            (0..live_count, IDLE_WORK),
             (0..transfers.len(), BACKGROUND_WORK),
             (0..transfers.len(), IDLE_WORK),
             (0..transfers.len(), SPARE_WORK),
