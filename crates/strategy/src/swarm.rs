@@ -9,10 +9,19 @@ use std::sync::Arc;
 use witness_commitment::PublicKey;
 use witness_peers::{PeerRole, Roster};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
-use witness_transfer::{LinkPolicy, PushGroup, tune};
+use witness_transfer::{LinkPolicy, PushGroup};
 
 use crate::regions::Regions;
 use crate::{Shortfall, Strategy, View, plan_client_link};
+
+/// The nodes of its own region that each node dials.
+const OWN_REGION_DIAL_COUNT: f64 = 12.0;
+/// The nodes of each other region that each node dials.
+const OTHER_REGION_DIAL_COUNT: f64 = 2.5;
+/// The part of a sampled node's uplink that pushes should take.
+const PUSH_UPLINK_SHARE: f64 = 0.15;
+/// The fewest nodes of a region that get each chunk by a push.
+const PUSH_COUNT_MIN: f64 = 2.0;
 
 /// The sample is twice the part of the roster that may be faulty, so it needs no secrecy.
 const SAMPLE_PERCENT: usize = 40;
@@ -82,11 +91,11 @@ impl Swarm {
     fn get_dial_count(&self, region: usize) -> f64 {
         let size = self.regions.list_candidates(region).len() as f64;
         if region == self.regions.get_own_region() {
-            return size.min(tune!("NEAR", 12));
+            return size.min(OWN_REGION_DIAL_COUNT);
         }
         // With very many regions, a node dials into some of them only.
-        let seed_count = tune!("FAR", 2.5).min(20.0 / self.regions.count_regions() as f64);
-        (size / tune!("FARDIV", 64)).max(seed_count.min(size * tune!("FARSMALL", 0.25)))
+        let seed_count = OTHER_REGION_DIAL_COUNT.min(20.0 / self.regions.count_regions() as f64);
+        (size / 64.0).max(seed_count.min(size * 0.25))
     }
 
     fn is_own_neighbor(&self, identity: &PublicKey) -> bool {
@@ -125,7 +134,7 @@ impl Swarm {
 
     fn get_sample_len(&self) -> usize {
         let other_count = self.regions.get_roster().nodes.len() - 1;
-        (other_count * tune!("SAMPLE", SAMPLE_PERCENT) as usize).div_ceil(100).min(SAMPLE_NODES_MAX)
+        (other_count * SAMPLE_PERCENT).div_ceil(100).min(SAMPLE_NODES_MAX)
     }
 
     fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) -> bool {
@@ -206,12 +215,11 @@ impl Strategy for Swarm {
         let own_region = self.regions.get_own_region();
         // Any node may dial this one, so only as many count as an honest roster would send.
         let mut inbound_counts = vec![0.0; self.regions.count_regions()];
-        let sample_share =
-            (2.0 / self.get_sample_len() as f64).clamp(1.0 / tune!("FARSHARE", 30), 1.0);
+        let sample_share = (2.0 / self.get_sample_len() as f64).clamp(1.0 / 30.0, 1.0);
         // Pushes take this part of each sampled node's uplink, beside what its own region needs.
-        let push_count = (self.get_sample_len() as f64 * tune!("PUSHLOAD", 0.15)
+        let push_count = (self.get_sample_len() as f64 * PUSH_UPLINK_SHARE
             / self.regions.count_regions() as f64)
-            .max(tune!("PUSHMIN", 2)) as usize;
+            .max(PUSH_COUNT_MIN) as usize;
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
@@ -222,14 +230,12 @@ impl Strategy for Swarm {
             inbound_counts[region] += f64::from(u8::from(is_neighbor && !is_own));
             let is_expected = is_own
                 || (is_neighbor
-                    && inbound_counts[region]
-                        <= tune!("INB", 2) * self.get_dial_count(region) + 2.0);
+                    && inbound_counts[region] <= 2.0 * self.get_dial_count(region) + 2.0);
             let is_near = region == own_region && is_expected;
             let policy = LinkPolicy {
                 is_neighbor,
                 is_scatter_target: is_expected || self.sample.contains(&link.identity),
-                push_group: (is_expected && (region != own_region || tune!("PUSHNEAR", 1) > 0.0))
-                    .then_some(PushGroup { index: region, push_count }),
+                push_group: is_expected.then_some(PushGroup { index: region, push_count }),
                 is_fallback: !is_near,
                 downlink_share: match is_neighbor || link.remote_use.is_origin {
                     true if is_near => sample_share.max(1.0 / 12.0),
@@ -252,8 +258,7 @@ impl Strategy for Swarm {
                 else {
                     return false;
                 };
-                if tune!("REPLACE", 1) == 0.0 || self.replaced_peers.insert(identity, now).is_some()
-                {
+                if self.replaced_peers.insert(identity, now).is_some() {
                     return false;
                 }
                 self.extra_neighbors.remove(&identity).is_some()

@@ -281,12 +281,10 @@ impl Availability {
         let policy = link.get_policy();
         let base_us = match policy.service_class {
             crate::ServiceClass::Preferred => timing.tick_us,
-            _ if policy.is_fallback || !policy.is_neighbor => {
-                timing.offer_us * tune!("FAROFFER", 3) as u64
-            }
+            _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * 3,
             _ => timing.offer_us,
         };
-        base_us + (links.get_loop_delay_us() as f64 * tune!("LOOP", 2)) as u64
+        base_us + (links.get_loop_delay_us() as f64 * 2.0) as u64
     }
 
     /// Returns the chunks to offer to `peer` now: all that are held if `is_servable`, else none.

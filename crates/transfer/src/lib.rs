@@ -15,8 +15,6 @@
 
 #![forbid(unsafe_code)]
 
-#[macro_use]
-mod tune;
 mod admission;
 mod availability;
 mod bodies;

@@ -14,6 +14,21 @@ use crate::link::{Link, Links, ServiceClass};
 use crate::send_queue::SendQueue;
 use crate::timing::Timing;
 
+/// The part of a recipient's delay that is forgotten in one deadline.
+const DELAY_DECAY: f64 = 0.25;
+/// A chunk of a healthy recipient spreads within this multiple of `queue_us`.
+const NORMAL_DELAY_QUEUES: f64 = 5.0;
+/// A recipient's turn is postponed by this multiple of its excess delay.
+const DELAY_WEIGHT: f64 = 5.0;
+/// A chunk that a larger part of the peers offers is not repeated.
+const REPEAT_SHARE_MAX: f64 = 0.75;
+/// Among the chunks to repeat, each earlier send counts as this part of the peers.
+const SHARE_PER_SEND: f64 = 0.15;
+/// A peer with a smaller part of the median peer's chunks is behind.
+const PROGRESS_SHARE_MIN: f64 = 0.9;
+/// The hops from a recipient to the origin's other peers, as a multiple of `queue_us`.
+const SPREAD_QUEUES: f64 = 3.0;
+
 /// A chunk has spread once this many more peers offer it than when it was sent.
 const CONFIRMATION_COUNT: usize = 3;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
@@ -44,8 +59,7 @@ impl Recipients {
 
     /// Lets the delays fade, so that a peer which has recovered is tried again.
     pub fn decay_delays(&mut self, elapsed_us: u64, timing: &Timing) {
-        let weight =
-            (elapsed_us as f64 / timing.deadline_us as f64 * tune!("SDECAY", 0.25)).min(1.0);
+        let weight = (elapsed_us as f64 / timing.deadline_us as f64 * DELAY_DECAY).min(1.0);
         self.records.values_mut().for_each(|(_, delay_us)| *delay_us *= 1.0 - weight);
     }
 
@@ -192,11 +206,11 @@ impl Scatter {
                 // In a fixed mesh, a chunk needs several hops to reach the origin's other peers.
                 let path_us =
                     if link.exchanges_forecasts() { timing.deadline_us as f64 / 8.0 } else { 0.0 };
-                let excess_us =
-                    (delay_us.max(bound_us) - path_us - tune!("SFREE", 5) * timing.queue_us as f64)
-                        .max(0.0);
-                let distance_us =
-                    (link.get_rtt_us() as f64 * tune!("STAILR", 1) - remaining_us).max(0.0);
+                let excess_us = (delay_us.max(bound_us)
+                    - path_us
+                    - NORMAL_DELAY_QUEUES * timing.queue_us as f64)
+                    .max(0.0);
+                let distance_us = (link.get_rtt_us() as f64 - remaining_us).max(0.0);
                 // A peer that has just connected may have just started, with all its connections in slow start.
                 let startup_us =
                     (link.get_open_time() + timing.deadline_us).saturating_sub(now) as f64;
@@ -204,10 +218,7 @@ impl Scatter {
                 let is_delaying = distance_us > 0.0 && !self.unsent.is_empty();
                 let turn_at = if is_delaying { now.max(*turn_at) } else { *turn_at };
                 turns.push((
-                    turn_at as f64
-                        + tune!("SDELAY", 5) * excess_us
-                        + tune!("STAIL", 1) * distance_us
-                        + tune!("SNEW", 1) * startup_us,
+                    turn_at as f64 + DELAY_WEIGHT * excess_us + distance_us + startup_us,
                     peer,
                 ));
             }
@@ -240,10 +251,10 @@ impl Scatter {
             chunk.send_count > 0
                 && now > chunk.sent_at + context.timing.offer_us
                 && now > chunk.acknowledged_at + get_margin_us(context)
-                && get_share(index) <= tune!("SSTOP", 0.75)
+                && get_share(index) <= REPEAT_SHARE_MAX
         };
         let get_rank = |(index, chunk): (u32, &ChunkRecord)| {
-            (get_share(index) + tune!("SREP", 0.15) * f64::from(chunk.send_count), index)
+            (get_share(index) + SHARE_PER_SEND * f64::from(chunk.send_count), index)
         };
         let mut ranked: Vec<_> =
             (0..).zip(&self.chunks).filter(is_candidate).map(get_rank).collect();
@@ -279,10 +290,7 @@ impl Scatter {
         while self.unsent.pop_front_if(is_everywhere).is_some() {}
         let is_first_pass = !self.unsent.is_empty();
         if !is_first_pass && now >= self.repeats.0 + context.timing.tick_us {
-            self.repeats = (
-                now,
-                if tune!("RESEND", 1) > 0.0 { self.list_repeats(now, context) } else { Vec::new() },
-            );
+            self.repeats = (now, self.list_repeats(now, context));
         }
         if !is_first_pass && self.repeats.1.is_empty() {
             return None;
@@ -320,14 +328,14 @@ impl Scatter {
             let is_lacking = |index: &u32| context.is_lacking(peer, exchange, *index);
             // A peer that is far behind the others has enough to request, and a repeat would be a duplicate.
             let is_behind = f64::from(exchange.get_offered_count())
-                < tune!("BEHIND", 0.9) * f64::from(typical_count);
+                < PROGRESS_SHARE_MIN * f64::from(typical_count);
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
                 let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);
                 due_at + link.get_rtt_us() < link.get_heard_time()
                     && ((is_uplink_idle && !is_behind) || lost.contains(index))
                     && (link.get_queue_delay_us(crate::link::OUTBOUND) as f64)
-                        < tune!("RCONG", 1) * context.timing.queue_us as f64
+                        < context.timing.queue_us as f64
             };
             let mut load_chunk = |index| Some((index, get_chunk(index)?));
             let selected = match is_first_pass {
@@ -356,10 +364,9 @@ impl Scatter {
                 // A chunk that has spread is missing only around this peer.
                 // Up to half of the peers may offer a chunk that they do not have.
                 let peer_count = context.availability.list_exchanges().count() as f64;
-                let is_rare = f64::from(context.availability.get_holder_count(index))
-                    < tune!("LSHARE", 0.55) * peer_count;
-                let is_lost =
-                    is_first_pass || is_rare || lost.contains(&index) || tune!("REPUSH", 0) > 0.0;
+                let is_rare =
+                    f64::from(context.availability.get_holder_count(index)) < 0.55 * peer_count;
+                let is_lost = is_first_pass || is_rare || lost.contains(&index);
                 return Some((
                     peer,
                     index,
@@ -393,6 +400,5 @@ impl Scatter {
 
 /// Returns the time that a chunk needs from its recipient to the origin's other peers.
 fn get_margin_us(context: &ScatterContext) -> u64 {
-    (tune!("SMARGIN", 3) * context.timing.queue_us as f64) as u64
-        + context.links.get_loop_delay_us()
+    (SPREAD_QUEUES * context.timing.queue_us as f64) as u64 + context.links.get_loop_delay_us()
 }

@@ -17,6 +17,15 @@ use crate::forecast::Source;
 use crate::link::{INBOUND, Link, Links};
 use crate::timing::Timing;
 
+/// The weight of a new sample in a peer's estimate.
+const SAMPLE_WEIGHT: f64 = 0.4;
+/// The part of a peer's estimate that is forgotten in one deadline.
+const ESTIMATE_DECAY: f64 = 0.5;
+/// The part of the window that background downloads get beside live ones.
+const BACKGROUND_WINDOW_SHARE: f64 = 0.1;
+/// The last chunks of a witness are requested again after this part of the timeout.
+const TIMEOUT_SHARE_MIN: f64 = 0.25;
+
 /// Duplicates that can be saved up, and how many useful chunks pay for one.
 const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
 const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
@@ -217,7 +226,7 @@ impl Scheduler {
             let depth = if matches!(ending, Ending::Refused) { 1 } else { request.depth };
             let sample_us = delay_us / f64::from(depth);
             let service_us = server.service_us.get_or_insert(sample_us);
-            *service_us += (sample_us - *service_us) * tune!("ALPHA", 0.4);
+            *service_us += (sample_us - *service_us) * SAMPLE_WEIGHT;
             // One late reply must not lengthen the timeouts of all others.
             let bounded_us = delay_us.min(4.0 * self.reply_delay_us + timing.queue_us as f64);
             self.reply_delay_us += (bounded_us - self.reply_delay_us) / 32.0;
@@ -244,7 +253,7 @@ impl Scheduler {
 
     /// Moves every estimate toward that of an unknown peer, so that one which has recovered is tried again.
     pub fn decay_estimates(&mut self, elapsed_us: u64, links: &Links, timing: &Timing) {
-        let weight = (elapsed_us as f64 / timing.deadline_us as f64 * tune!("DECAY", 0.5)).min(1.0);
+        let weight = (elapsed_us as f64 / timing.deadline_us as f64 * ESTIMATE_DECAY).min(1.0);
         for (peer, server) in &mut self.servers {
             server.source.decay_estimate(weight);
             if let Some(service_us) = &mut server.service_us {
@@ -256,16 +265,14 @@ impl Scheduler {
 
     /// Returns how long a reply may take beyond its round trip before another peer is asked too.
     fn get_timeout_us(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
-        let timeout_us = tune!("TO", 1.5) * timing.queue_us as f64
-            + tune!("TOF", 3) * self.reply_delay_us
+        let timeout_us = 1.5 * timing.queue_us as f64
+            + 3.0 * self.reply_delay_us
             + links.get_loop_delay_us() as f64
-            + link.get_rtt_us() as f64 * tune!("TORTT", 0.25);
+            + link.get_rtt_us() as f64 * 0.25;
         if !self.can_hedge {
             timeout_us.max(timing.deadline_us as f64 / 4.0)
         } else {
-            timeout_us.min(
-                timing.deadline_us as f64 * tune!("TOCAP", 0.25) + 2.0 * timing.queue_us as f64,
-            )
+            timeout_us.min(timing.deadline_us as f64 * 0.25 + 2.0 * timing.queue_us as f64)
         }
     }
 
@@ -273,7 +280,7 @@ impl Scheduler {
     fn get_load(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
         links.get_download_chunk_us()
             / ((link.get_rtt_us() + links.get_loop_delay_us()) as f64
-                + timing.queue_us as f64 * tune!("WIN", 1) * links.get_window_factor())
+                + timing.queue_us as f64 * links.get_window_factor())
     }
 
     /// Starts a round. Returns the peers whose oldest request has just become overdue.
@@ -292,7 +299,7 @@ impl Scheduler {
             self.reply_count = 0;
         }
         self.can_hedge = self.duplicate_balance >= 0.0
-            && open_count <= self.reply_count + tune!("HFREE", 2) as usize
+            && open_count <= self.reply_count + 2
             && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
         for (peer, link) in links.list_links() {
@@ -318,7 +325,7 @@ impl Scheduler {
                 && links.get_reply_clock()
                     > oldest.sent_at
                         + link.get_rtt_us()
-                        + (timing.deadline_us as f64 * tune!("OVERDUE", 0.25)) as u64;
+                        + (timing.deadline_us as f64 * 0.25) as u64;
             overdue_peers.extend((is_failing && !server.is_failing).then_some((peer, oldest.id)));
             server.is_failing = is_failing;
         }
@@ -330,7 +337,7 @@ impl Scheduler {
         let [live_load, background_load] = self.loads;
         match (is_live, self.has_live_download) {
             (true, _) => 1.0 - live_load,
-            (false, true) => tune!("BG", 0.1) - background_load,
+            (false, true) => BACKGROUND_WINDOW_SHARE - background_load,
             (false, false) => 1.0 - live_load - background_load,
         }
     }
@@ -343,16 +350,15 @@ impl Scheduler {
     fn list_pending(&self, download: &Download, links: &Links, timing: &Timing) -> ChunkSet {
         // For the last chunks the downlink is idle, and every delay adds to the witness's own.
         let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
-            .min(f64::from(download.availability.get_chunk_count()) * tune!("ENDSHARE", 0.25));
+            .min(f64::from(download.availability.get_chunk_count()) * 0.25);
         let missing_count = f64::from(download.availability.get_missing_count());
         // Among failing peers, the last chunks must not wait for one untested peer after another.
         let failing_count = self.servers.values().filter(|server| server.is_failing).count();
-        let needs_tested_peer =
-            missing_count < window_count * tune!("TESTED", 0.5) && failing_count >= 3;
+        let needs_tested_peer = missing_count < window_count * 0.5 && failing_count >= 3;
         let urgency = if !self.can_hedge {
             1.0
         } else {
-            (missing_count / (window_count * tune!("END", 1.33))).clamp(tune!("ENDMIN", 0.25), 1.0)
+            (missing_count / (window_count * 1.33)).clamp(TIMEOUT_SHARE_MIN, 1.0)
         };
         let sources = self.servers.values().filter(|_| download.is_live);
         let mut pending: ChunkSet =
@@ -361,11 +367,7 @@ impl Scheduler {
         {
             let link = &links[peer];
             let rtt_us = link.get_rtt_us() as f64
-                * if tune!("ENDRTT", 1) > 0.0 && link.get_policy().is_fallback {
-                    urgency
-                } else {
-                    1.0
-                };
+                * if link.get_policy().is_fallback { urgency } else { 1.0 };
             let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
             let is_excluded = (needs_tested_peer && !server.has_served)
                 || download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
@@ -459,26 +461,17 @@ impl Scheduler {
         }
         let mut pending = self.list_pending(download, links, timing);
         let mut holders = self.list_holders(now, download, &pending, links, timing);
-        let queue_us_max = (timing.queue_us as f64 * tune!("QMAX", 1.5))
-            .max((self.reply_delay_us * tune!("QMAXF", 1.5)).min(timing.deadline_us as f64 / 50.0));
+        let queue_us_max = (timing.queue_us as f64 * 1.5)
+            .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0));
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()
                     && (it.open_count == 0 || it.get_queue_us() <= queue_us_max)
             };
-            // One more request to a peer that has some in this round saves a frame each way.
-            let get_cost = |it: &Holder| {
-                it.get_reply_us()
-                    - if it.selected.is_empty() {
-                        0.0
-                    } else {
-                        tune!("STICK", 0) * timing.queue_us as f64
-                    }
-            };
             let best = holders
                 .iter_mut()
                 .filter(is_open)
-                .min_by(|a, b| get_cost(a).total_cmp(&get_cost(b)));
+                .min_by(|a, b| a.get_reply_us().total_cmp(&b.get_reply_us()));
             let Some(holder) = best else { break };
             let Some(index) =
                 std::iter::from_fn(|| holder.candidates.pop()).find(|index| pending.insert(*index))
@@ -513,8 +506,8 @@ fn get_service_us(link: &Link, measured_us: Option<f64>, links: &Links, timing: 
     let queue_us = timing.queue_us as f64;
     let full_rate_us =
         links.get_download_chunk_us() * queue_us / (queue_us + link.get_rtt_us() as f64);
-    let default_us = (full_rate_us / link.get_policy().downlink_share.max(0.01))
-        .min(queue_us * tune!("INIT", 0.4));
+    let default_us =
+        (full_rate_us / link.get_policy().downlink_share.max(0.01)).min(queue_us * 0.4);
     let penalty_us = if link.is_in_good_standing() { 0.0 } else { timing.deadline_us as f64 / 4.0 };
     measured_us.unwrap_or(default_us).max(full_rate_us) + penalty_us
 }

@@ -9,6 +9,9 @@ use crate::availability::Availability;
 use crate::link::{Links, OUTBOUND, ServiceClass};
 use crate::timing::Timing;
 
+/// A peer that sends nothing for this multiple of `queue_us` may have failed.
+const SILENCE_QUEUES: f64 = 5.0;
+
 #[derive(Debug, Default)]
 struct Client {
     /// The open requests, oldest first.
@@ -164,9 +167,9 @@ impl SendQueue {
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
                 let silent_us = now - link.get_heard_time();
                 let is_behind = link.is_blocked()
-                    || link.get_slow_start_us(OUTBOUND, 1) * tune!("PCOLD", 1) > 0.0
+                    || link.get_slow_start_us(OUTBOUND, 1) > 0.0
                     || !link.is_in_good_standing()
-                    || silent_us > (tune!("SILENT", 5) * timing.queue_us as f64) as u64;
+                    || silent_us > (SILENCE_QUEUES * timing.queue_us as f64) as u64;
                 candidates.push((
                     group,
                     is_behind,
@@ -183,9 +186,7 @@ impl SendQueue {
             .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
         targets.truncate(
-            ((availability.get_chunk_count() as f64 * tune!("PUSHMAX", 1)) as u32)
-                .max(64)
-                .saturating_sub(self.push_count) as usize,
+            availability.get_chunk_count().max(64).saturating_sub(self.push_count) as usize
         );
         self.push_count += targets.len() as u32;
         targets.iter().for_each(|peer| self.get_client(*peer).push_count += 1);

@@ -3,6 +3,11 @@
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::MILLISECOND_US;
 
+/// The chunks that a link carries in `queue_us`.
+const BATCH_CHUNK_COUNT: u64 = 36;
+/// `offer_us` as a multiple of `queue_us`.
+const OFFER_QUEUES: f64 = 0.75;
+
 /// The resolution of a driver's timer.
 const TICK_US_MIN: u64 = MILLISECOND_US;
 /// Wire bytes for 100 frame bytes, with Ethernet, IP, TCP and TLS headers at an MTU of 1,500.
@@ -33,23 +38,20 @@ impl Timing {
     /// Control traffic is a constant share of a fast link, and a slow link adds little delay.
     pub fn new(deadline_us: u64, uplink_mbit: u32) -> Self {
         let chunk_us = (CHUNK_LEN as f64 / convert_rate(uplink_mbit.min(BATCH_MBIT_MAX))) as u64;
-        let batch_us = (tune!("BATCH", 36) as u64 * chunk_us)
-            .min(deadline_us / 50)
-            .max(tune!("BMIN", 4) as u64 * TICK_US_MIN);
+        let batch_us = (BATCH_CHUNK_COUNT * chunk_us).min(deadline_us / 50).max(4 * TICK_US_MIN);
         Self {
             deadline_us,
             queue_us: batch_us.max(3 * chunk_us),
             queue_us_min: batch_us.max(3 * chunk_us),
-            offer_us: (batch_us as f64 * tune!("OFFER", 0.75)) as u64,
-            tick_us: (batch_us / tune!("TICK", 10) as u64).max(TICK_US_MIN),
+            offer_us: (batch_us as f64 * OFFER_QUEUES) as u64,
+            tick_us: (batch_us / 10).max(TICK_US_MIN),
         }
     }
 
     /// Follows a link that is slower than configured, where one chunk takes `chunk_us`.
     pub fn set_chunk_time(&mut self, chunk_us: f64) {
-        self.queue_us =
-            ((tune!("QCH", 3) * chunk_us) as u64).min(self.deadline_us / 8).max(self.queue_us_min);
-        self.offer_us = (self.queue_us as f64 * tune!("OFFER", 0.75)) as u64;
+        self.queue_us = ((3.0 * chunk_us) as u64).min(self.deadline_us / 8).max(self.queue_us_min);
+        self.offer_us = (self.queue_us as f64 * OFFER_QUEUES) as u64;
     }
 
     /// A download without a new chunk for this long has stalled.

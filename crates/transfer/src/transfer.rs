@@ -13,6 +13,9 @@ use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::send_queue::SendQueue;
 
+/// The offers of a fallback peer wait for at most this multiple of `queue_us`.
+const FALLBACK_WAIT_QUEUES: f64 = 4.0;
+
 /// The parts of one transfer. Each owns its state; the methods below turn that state into frames.
 #[derive(Debug)]
 pub(crate) struct Transfer {
@@ -258,8 +261,8 @@ impl Transfer {
     ) -> bool {
         let link = &outbox.links[peer];
         let wait_us = if link.get_policy().is_fallback {
-            (outbox.timing.queue_us as f64 * tune!("WAIT", 4))
-                .min(link.get_rtt_us() as f64 * tune!("WAITRTT", 1)) as u64
+            (outbox.timing.queue_us as f64 * FALLBACK_WAIT_QUEUES).min(link.get_rtt_us() as f64)
+                as u64
         } else {
             0
         };

@@ -575,7 +575,7 @@ impl<S: ChunkScheme> Transfers<S> {
         transfers.iter_mut().for_each(|transfer| transfer.send_due_offers(now, &mut self.outbox));
         self.uplink.wake(now);
         let tick_us = self.outbox.timing.tick_us
-            + (self.outbox.links.get_loop_delay_us() as f64 * tune!("LOOPTICK", 0.5)) as u64;
+            + (self.outbox.links.get_loop_delay_us() as f64 * 0.5) as u64;
         self.next_tick_at = self.is_active(now).then_some(now + tick_us);
     }
 

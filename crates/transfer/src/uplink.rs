@@ -92,10 +92,7 @@ impl Uplink {
                 live_count..if is_background_due { transfers.len() } else { live_count },
                 BACKGROUND_WORK,
             ),
-            (
-                0..if live_count > 1 && tune!("OFIRST", 1) > 0.0 { live_count } else { 0 },
-                ORIGIN_WORK,
-            ),
+            (0..if live_count > 1 { live_count } else { 0 }, ORIGIN_WORK),
             (0..live_count, LIVE_WORK),
             (0..transfers.len(), BACKGROUND_WORK),
             (0..transfers.len(), IDLE_WORK),

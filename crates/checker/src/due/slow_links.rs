@@ -31,19 +31,11 @@ impl<'a> Obligation<'a> {
     }
 
     /// Whether the node's downlink cannot take the witness by the deadline, after the preceding
-    /// witnesses that still occupy it, or is slower than the chain and so has a growing backlog.
+    /// witnesses that still occupy it.
     pub(super) fn is_too_slow(&self, plan: &Plan, node: NodeIndex) -> bool {
         let Some(current_mbit) = plan.nodes[node].downlink_mbit else { return false };
         let own_mbit = self.run.plan.nodes[node].downlink_mbit.unwrap_or(f64::INFINITY);
         let duration_us = self.run.get_deadline_duration_us();
-        let interval_us = plan.scenario.chain.block_interval_ms as f64 * 1e3;
-        let exceeds_interval =
-            |block: &Block| add_framing(block.witness_len) as f64 * 8.0 / own_mbit > interval_us;
-        let is_overloaded = self.block.sequence > 0
-            && plan.blocks[..=self.block.sequence].iter().all(exceeds_interval);
-        if is_overloaded && self.get_duration_us() == duration_us {
-            return true;
-        }
         let mut idle_us = f64::NEG_INFINITY;
         for block in &plan.blocks[..=self.block.sequence] {
             let window = block.publish_ms * 1000..block.publish_ms * 1000 + duration_us;

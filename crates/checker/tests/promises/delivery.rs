@@ -45,15 +45,6 @@ fn block_that_slow_links_exempt_has_a_bound_that_grows_with_the_backlog() {
     fixture.assert_rules(&[Rule::MissedBound]);
 }
 
-/// Each witness takes 2,223 ms, which is within the deadline but exceeds the block interval.
-#[test]
-fn chain_that_exceeds_the_link_rate_has_bounds_after_its_first_block() {
-    let group = "{ region = 'eu', node_count = 10, uplink_mbit = 80, downlink_mbit = 80 }";
-    let blocks = Fixture::with_groups(group, "deadline_ms = 3000").build_report().blocks;
-    let bounds_ms: Vec<_> = blocks.iter().map(|it| it.bound_ms.map(f64::round)).collect();
-    assert_eq!(bounds_ms, [None, Some(5940.0), Some(6410.0), Some(6880.0)]);
-}
-
 #[test]
 fn only_the_node_on_a_slow_link_has_the_bound_instead_of_the_deadline() {
     let mut fixture = Fixture::new(&build_fault("throttle", &[3], "mbit = 80"));

@@ -17,6 +17,17 @@ pub use self::peer::{LinkPolicy, PushGroup, ServiceClass};
 use self::rate::RateEstimate;
 use crate::timing::{Timing, convert_rate};
 
+/// The bytes of TCP acknowledgements for each received byte.
+const ACKNOWLEDGEMENT_SHARE: f64 = 0.02;
+/// A downlink below this part of the configured rate is slow, and not merely busy.
+const SLOW_RATE_SHARE: f64 = 0.4;
+/// Chunks share a queue packet by packet, so they wait this many times as long as a small frame.
+const REPLY_DELAY_FACTOR: f64 = 4.0;
+/// Bounds the queue that a wider request window can build.
+const WINDOW_FACTOR_MAX: f64 = 4.0;
+/// A node declines pushes while its downlink is below this part of the configured rate.
+const PUSH_RATE_SHARE_MIN: f64 = 0.15;
+
 /// The directions of a connection, as indexes.
 pub(crate) const INBOUND: usize = 0;
 pub(crate) const OUTBOUND: usize = 1;
@@ -69,7 +80,7 @@ impl Links {
         let rate = convert_rate(uplink_mbit);
         self.configured_bytes_per_us = rate;
         self.uplink = RateEstimate::new(rate, rate);
-        self.downlink = RateEstimate::new(rate, rate * tune!("DOWNMAX", 1e9));
+        self.downlink = RateEstimate::new(rate, f64::MAX);
     }
 
     pub fn add_link(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
@@ -102,12 +113,11 @@ impl Links {
     pub fn record_receive(&mut self, now: Timestamp, peer: PeerKey, len: usize, timing: &Timing) {
         self.links[peer].record_bytes(INBOUND, len);
         self.downlink.record_bytes(len);
-        self.charge_uplink(now, (len as f64 * tune!("ACK", 0.02)) as usize, timing);
+        self.charge_uplink(now, (len as f64 * ACKNOWLEDGEMENT_SHARE) as usize, timing);
     }
 
     fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
-        let credit_us = (timing.tick_us as f64 * tune!("BURST", 1)) as u64
-            + (2 * self.loop_delay_us).min(4 * timing.queue_us);
+        let credit_us = timing.tick_us + (2 * self.loop_delay_us).min(4 * timing.queue_us);
         self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
         self.uplink.record_bytes(len);
     }
@@ -137,7 +147,7 @@ impl Links {
     }
 
     pub fn is_downlink_congested(&self) -> bool {
-        self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * tune!("KEEP", 0.4)
+        self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * SLOW_RATE_SHARE
     }
 
     pub fn get_loop_delay_us(&self) -> u64 {
@@ -152,7 +162,7 @@ impl Links {
     /// Returns the time up to which a reply would have arrived, had the peer sent it at once. A request
     /// whose reply may be waiting in this node's own downlink has not failed.
     pub fn get_reply_clock(&self) -> Timestamp {
-        self.drained_at.saturating_sub((self.inbound_delay_us as f64 * tune!("INK", 4)) as u64)
+        self.drained_at.saturating_sub((self.inbound_delay_us as f64 * REPLY_DELAY_FACTOR) as u64)
     }
 
     /// A chunk from `peer` has arrived. The link is at least as fast as that chunk's transit shows.
@@ -168,8 +178,7 @@ impl Links {
 
     fn measure_inbound_queue(&mut self, now: Timestamp, timing: &Timing) {
         let heard_at = self.links.values().map(Link::get_heard_time).max().unwrap_or(now);
-        self.drained_at =
-            heard_at.max(now.saturating_sub((tune!("HEARD", 1) * timing.queue_us as f64) as u64));
+        self.drained_at = heard_at.max(now.saturating_sub(timing.queue_us));
         let is_recent = |link: &&Link| {
             now < link.get_heard_time() + link.get_queue_delay_us(INBOUND) + timing.deadline_us / 4
         };
@@ -197,10 +206,7 @@ impl Links {
             .links
             .values_mut()
             .map(|link| {
-                link.take_queue_votes(
-                    (period_us as f64 * tune!("QTHR", 0.5)) as u64,
-                    self.configured_bytes_per_us,
-                )
+                link.take_queue_votes((period_us as f64 * 0.5) as u64, self.configured_bytes_per_us)
             })
             .collect();
         // A queue toward the only active peer may be in that peer's downlink, so it has no majority.
@@ -210,10 +216,9 @@ impl Links {
         // An idle link says nothing about its rate. A small reduction expires, and a large one stays.
         let is_slow = self.is_downlink_congested();
         // Replies that wait for a core, here or at the peers, need a larger window to fill the link.
-        let step =
-            if self.downlink.is_underused(now) && !is_slow { 1.25 } else { tune!("WDEC", 0.9) };
+        let step = if self.downlink.is_underused(now) && !is_slow { 1.25 } else { 0.9 };
         self.window_factor = (self.window_factor * if is_downloading { step } else { 1.0 })
-            .clamp(1.0, tune!("WMAX", 4));
+            .clamp(1.0, WINDOW_FACTOR_MAX);
         // Where this node moves no chunks, a queue is not its own.
         let is_uploading = self.uplink.has_carried_chunk();
         self.downlink.adjust_rate(
@@ -228,11 +233,11 @@ impl Links {
         );
         // A push would wait so long in a very slow link that the chunk is requested elsewhere meanwhile.
         let declines_pushes =
-            self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * tune!("DECL", 0.15);
+            self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * PUSH_RATE_SHARE_MIN;
         self.links.values_mut().for_each(|link| link.set_declines_pushes(declines_pushes));
         // Hardly any link is faster outbound, and a full uplink would hold up the requests.
         if is_slow && (is_downloading || !is_uploading) {
-            self.uplink.limit_rate(self.downlink.get_bytes_per_us() * tune!("UPL", 1.25));
+            self.uplink.limit_rate(self.downlink.get_bytes_per_us() * 1.25);
         }
     }
 

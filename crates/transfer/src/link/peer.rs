@@ -229,8 +229,7 @@ impl Link {
     ) -> [Option<bool>; 2] {
         // Up to one round trip is spent in the connection's own congestion window.
         let threshold_us = queue_us_max + self.get_rtt_us() / 2;
-        let window_bytes =
-            (self.get_window_bytes(link_bytes_per_us) as f64 * tune!("WARM", 1)) as u64;
+        let window_bytes = self.get_window_bytes(link_bytes_per_us);
         let delays_us = std::mem::take(&mut self.queue_delays_us);
         [INBOUND, OUTBOUND].map(|direction| {
             let delay_us = delays_us[direction]
@@ -283,8 +282,7 @@ impl Link {
     fn get_window_bytes(&self, link_bytes_per_us: f64) -> u64 {
         let path_bytes = self.get_rtt_us() as f64 * link_bytes_per_us.min(EVENT_LOOP_BYTES_PER_US);
         // Even a small share arrives in whole chunks.
-        (path_bytes * self.policy.downlink_share * tune!("PAD", 1))
-            .max(path_bytes.min(tune!("PADMIN", 2) * CHUNK_LEN as f64)) as u64
+        (path_bytes * self.policy.downlink_share).max(path_bytes.min(2.0 * CHUNK_LEN as f64)) as u64
     }
 
     pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {

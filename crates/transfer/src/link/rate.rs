@@ -6,6 +6,11 @@
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{SECOND_US, Timestamp};
 
+/// A link that carries less than this part of its rate is underused.
+const USED_SHARE_MIN: f64 = 0.75;
+/// The estimate falls if a larger part of the peers sees a queue.
+const QUEUED_PEER_SHARE: f64 = 0.9;
+
 /// One chunk a second.
 const BYTES_PER_US_MIN: f64 = CHUNK_LEN as f64 / SECOND_US as f64;
 
@@ -55,7 +60,7 @@ impl RateEstimate {
         let capacity_bytes = self.bytes_per_us.min(self.configured_bytes_per_us)
             * (now - self.period.started_at) as f64;
         self.period.was_limiting
-            && (self.period.byte_count as f64) < tune!("WUSE", 0.75) * capacity_bytes
+            && (self.period.byte_count as f64) < USED_SHARE_MIN * capacity_bytes
     }
 
     pub fn record_bytes(&mut self, len: usize) {
@@ -84,8 +89,7 @@ impl RateEstimate {
         let throughput = period.byte_count as f64 / (now - period.started_at).max(1) as f64;
         let rate = self.bytes_per_us;
         let adjusted = if f64::from(period.queued_peer_count)
-            > tune!("VOTE", 0.9) * f64::from(period.peer_count)
-            && tune!("RATE", 1) > 0.0
+            > QUEUED_PEER_SHARE * f64::from(period.peer_count)
         {
             // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
             (rate.min(throughput) * 0.9).max(rate / 2.0)
