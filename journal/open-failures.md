@@ -1,0 +1,35 @@
+# What the swarm still fails
+
+`.ci/run` does not pass at `d224aa9`. Figures are simulated, in ms, against the deadline of 1,500. [The sweep](sweep.md) and [meshes](mesh-push.md) have their own lists.
+
+| Scenario | Worst | Cause |
+|---|---|---|
+| `attacks/busiest-corrupt` | 3,523 | Not traced. Every node is late, so the witness leaves the producer slowly. |
+| `sentries/busiest-faulty` | 5,536 | One private node requests only as fast as a trickling sentry answers, after its other one sent a bad chunk. |
+| `attacks/mixed-floods` | 2,059 | One node answers 800,000 requested indexes in 300 ms with rejects, and flooders reconnect 100 times in that time. |
+| `sentries/private-producer-and-pause` | 1,740 at `ee41a8b` | Not traced. |
+| `load/uneven-links` | 1,654 | Slow nodes let their window grow. With the downlink estimate and the window held at their configured size: 1,537. |
+| `load/slow-links` | 3,633; its bound is 3,589 | At 89% of the link, each block is 140 later than the one before. |
+| `mesh/*`, `hosts/*/mesh-faults` | 1,529 to 2,244 at `ee41a8b` | See the mesh entry. |
+| `hosts/97/load-520-ms` | not run | It offers 103% of the link. An exemption for that was added in `1441c28` and removed again, because it also covered blocks that can be on time. |
+
+## Found late
+
+The corpus draws mostly small networks, and passed while the aimed scenarios with 1,000 nodes took up to 7,756. They should have run after every change.
+
+- Withholders claim every chunk, which confirmed chunks that had not spread, and the producer answered their requests before it repeated anything. Repeats now go first,
+  and a chunk that barely half of the peers offer is pushed on.
+- A refusal was divided by the number of open requests, so a refusing peer looked fast: one node sent 9,000 requests in 300 ms. The last chunks then waited for one untested peer after another.
+
+Together (`d224aa9`): `neighbors-withhold` 7,756 to 1,234, `producer-region-withholds` 3,421 to 1,289, `withhold-small-regions` 3,578 to 1,343. That commit also caps the queue at each peer,
+which took a block every 625 ms from 1,530 to 1,080. It made the tests `overstated_uplinks_do_not_delay_the_second_block` and `last_node_of_a_region_pulls_from_the_others` fail again.
+
+## Hosts
+
+At `ee41a8b`, 97 hosts with 2 cores, one run of four blocks each (median / worst): `d7c1c22` 1,186 / 1,269; the swarm 1,373 / 1,576; without the rate estimate 1,395 / 1,452; with larger batches
+1,470 / 1,512; with a window 2.5 times as large 1,390 / 1,411. So neither the window nor the batches explain the gap, against the guess in [overload](overload.md). Its cause is open.
+
+## An independent check
+
+A black-box check of `ee41a8b` with 12 processes recorded 566 blocks and 6,843 reads, through crashes, pauses, old disks, reorgs, roster changes and a signer failover. None was wrong, missed or late.
+It did not use floods, network delay or power loss. Two of its findings are not fixed: a damaged body delays a streamed read by 2 s, and `status` advises freeing disk space when the real cause is stalled finality.
