@@ -33,3 +33,20 @@ At `ee41a8b`, 97 hosts with 2 cores, one run of four blocks each (median / worst
 
 A black-box check of `ee41a8b` with 12 processes recorded 566 blocks and 6,843 reads, through crashes, pauses, old disks, reorgs, roster changes and a signer failover. None was wrong, missed or late.
 It did not use floods, network delay or power loss. Two of its findings are not fixed: a damaged body delays a streamed read by 2 s, and `status` advises freeing disk space when the real cause is stalled finality.
+
+## Unseen seeds
+
+The corpus at `e6c8748` from seed 900000, for the families that finished. [The corpus entry](corpus.md) has the first core on the same seeds.
+
+| family | cases | blocks | median | p99 | worst | >target | >deadline | download | upload | control | CPU | copies | goodput | recovery | violations |
+|--------|-------|--------|--------|-----|-------|---------|-----------|----------|--------|---------|-----|--------|---------|----------|------------|
+| attacks | 30 | 120 | 983 | 1253 | 1288 | 6 | 0 | 1.08 | 5.00 | 1829 | 236 | 58 | - | - | 0 |
+| every-second | 30 | 171 | 939 | 1199 | 1383 | 1 | 0 | 1.09 | 1.78 | 1592 | 228 | 35 | - | - | 0 |
+| failures | 30 | 140 | 891 | 1176 | 1209 | 18 | 0 | 1.09 | 2.14 | 1659 | 233 | 33 | - | - | 0 |
+| link-overload | 10 | 150 | 1266 | 1983 | 1989 | - | 50 | 1.04 | 1.13 | 1348 | 160 | 35 | 0.85 | 1 | 0 |
+| mesh | 30 | 113 | 1497 | 7960 | 8433 | 56 | 56 | 1.09 | 3.11 | 1250 | 220 | 188 | - | - | 56 |
+| reference | 30 | 90 | 852 | 957 | 957 | 77 | 0 | 1.04 | 1.42 | 1590 | 222 | 32 | - | - | 0 |
+| sentries | 30 | 121 | 1080 | 1580 | 1642 | 9 | 3 | 1.12 | 4.24 | 1812 | 243 | 43 | - | - | 3 |
+| small | 30 | 120 | 291 | 407 | 417 | 0 | 0 | 1.09 | 2.39 | 560 | 62 | 27 | - | - | 0 |
+| sustained | 10 | 160 | 979 | 1097 | 1099 | 0 | 0 | 1.02 | 1.17 | 1349 | 206 | 18 | - | - | 0 |
+| ten-gigabit | 30 | 90 | 325 | 405 | 405 | 90 | 0 | 1.08 | 2.43 | 661 | 137 | 26 | - | - | 0 |
