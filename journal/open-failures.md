@@ -50,3 +50,8 @@ The corpus at `e6c8748` from seed 900000, for the families that finished. [The c
 | small | 30 | 120 | 291 | 407 | 417 | 0 | 0 | 1.09 | 2.39 | 560 | 62 | 27 | - | - | 0 |
 | sustained | 10 | 160 | 979 | 1097 | 1099 | 0 | 0 | 1.02 | 1.17 | 1349 | 206 | 18 | - | - | 0 |
 | ten-gigabit | 30 | 90 | 325 | 405 | 405 | 90 | 0 | 1.08 | 2.43 | 661 | 137 | 26 | - | - | 0 |
+
+## Rules to reconsider
+
+The rules for slow links, tested peers and a single voter were each added for failing tests or scenario files, and not all were measured alone on the corpus.
+The window factor has shown no clear gain. `forecast/` has a request selection and a peer estimate beside the scheduler's, and `transfers.rs` both routes events and decides which transfers open.

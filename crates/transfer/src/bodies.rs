@@ -60,6 +60,9 @@ fn get_cost_bytes(commitment: &Commitment) -> u64 {
     commitment.witness_len.max(BODY_COST_BYTES_MIN)
 }
 
+/// `None` until the read ends, and then the chunk with the time of its arrival.
+type DiskRead<V> = Option<(Timestamp, V)>;
+
 /// The result of [`Bodies::get_chunk`].
 pub(crate) enum ChunkLookup<V> {
     Ready(V),
@@ -74,8 +77,7 @@ pub(crate) struct Bodies<S: ChunkScheme> {
     capacity_bytes: u64,
     used_bytes: u64,
     stored: BTreeSet<CommitmentId>,
-    /// `None` until the read ends, and then the chunk with the time of its arrival.
-    disk_reads: BTreeMap<(CommitmentId, u32), Option<(Timestamp, S::Verified)>>,
+    disk_reads: BTreeMap<(CommitmentId, u32), DiskRead<S::Verified>>,
 }
 
 impl<S: ChunkScheme> Bodies<S> {

@@ -298,7 +298,7 @@ impl Scheduler {
         if open_count == 0 && !has_live_download {
             self.reply_count = 0;
         }
-        self.can_hedge = self.duplicate_balance >= 0.0
+        self.can_hedge = self.has_duplicate_budget()
             && open_count <= self.reply_count + 2
             && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
@@ -323,9 +323,7 @@ impl Scheduler {
             let is_failing = oldest.is_expired
                 && !links.is_downlink_congested()
                 && links.get_reply_clock()
-                    > oldest.sent_at
-                        + link.get_rtt_us()
-                        + (timing.deadline_us as f64 * 0.25) as u64;
+                    > oldest.sent_at + link.get_rtt_us() + timing.deadline_us / 4;
             overdue_peers.extend((is_failing && !server.is_failing).then_some((peer, oldest.id)));
             server.is_failing = is_failing;
         }

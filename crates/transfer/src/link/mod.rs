@@ -205,9 +205,7 @@ impl Links {
         let mut votes: Vec<_> = self
             .links
             .values_mut()
-            .map(|link| {
-                link.take_queue_votes((period_us as f64 * 0.5) as u64, self.configured_bytes_per_us)
-            })
+            .map(|link| link.take_queue_votes(period_us / 2, self.configured_bytes_per_us))
             .collect();
         // A queue toward the only active peer may be in that peer's downlink, so it has no majority.
         if votes.len() > 1 && votes.iter().filter(|vote| vote[OUTBOUND].is_some()).count() == 1 {
