@@ -31,6 +31,8 @@ const SPREAD_QUEUES: f64 = 3.0;
 
 /// A chunk has spread once this many more peers offer it than when it was sent.
 const CONFIRMATION_COUNT: usize = 3;
+/// A peer is probed once it has this many chunks to pass on.
+const PROBE_ASSIGNMENT_COUNT: usize = 4;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
 const CANDIDATES_MAX: usize = 64;
 /// A peer's next turn is at most this far ahead in the uplink, so a fast origin keeps to near peers.
@@ -118,6 +120,8 @@ pub(crate) struct Scatter {
     unsent: VecDeque<u32>,
     chunks: Vec<ChunkRecord>,
     assignments: PeerMap<VecDeque<Assignment>>,
+    /// When the reply of each probed peer is due, or `Timestamp::MAX` once it has arrived.
+    probes: PeerMap<Timestamp>,
     /// The chunks that may be repeated, the most urgent first, and when that list was made.
     repeats: (Timestamp, Vec<u32>),
     /// When a chunk was last added or sent, or a peer last offered a new one.
@@ -132,6 +136,7 @@ impl Scatter {
             unsent: VecDeque::new(),
             chunks: vec![ChunkRecord::default(); chunk_count as usize],
             assignments: PeerMap::new(),
+            probes: PeerMap::new(),
             repeats: (0, Vec::new()),
             active_at: now,
             advanced_at: now,
@@ -148,6 +153,26 @@ impl Scatter {
 
     pub fn record_activity(&mut self, now: Timestamp) {
         self.active_at = now;
+    }
+
+    /// Returns the chunk to request back from `peer`, once for each witness.
+    pub fn start_probe(&mut self, peer: PeerKey, due_at: Timestamp) -> Option<u32> {
+        let assignment = self.assignments.get(peer)?.get(PROBE_ASSIGNMENT_COUNT - 1)?;
+        if self.probes.contains_key(peer) || self.unsent.is_empty() {
+            return None;
+        }
+        self.probes.insert(peer, due_at);
+        Some(assignment.index)
+    }
+
+    pub fn finish_probe(&mut self, peer: PeerKey) {
+        if let Some(due_at) = self.probes.get_mut(peer) {
+            *due_at = Timestamp::MAX;
+        }
+    }
+
+    fn is_probe_overdue(&self, now: Timestamp, peer: PeerKey) -> bool {
+        self.probes.get(peer).is_some_and(|due_at| now > *due_at)
     }
 
     pub fn has_unsent_chunks(&self) -> bool {
@@ -184,8 +209,14 @@ impl Scatter {
         let ScatterContext { availability, links, timing, .. } = *context;
         let chunk_us = witness_commitment::CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         let remaining_us = self.unsent.len() as f64 * chunk_us;
+        let has_responsive_peer = context
+            .list_targets()
+            .any(|(peer, _, it)| !it.is_complete() && !self.is_probe_overdue(now, peer));
         let mut turns = Vec::new();
         for (peer, link, exchange) in context.list_targets() {
+            if has_responsive_peer && self.is_probe_overdue(now, peer) {
+                continue;
+            }
             let (turn_at, delay_us) = recipients.get_record(peer);
             let get_age_us = |assignment: &Assignment| {
                 (now - assignment.sent_at).saturating_sub(link.get_rtt_us()) as f64
@@ -332,7 +363,13 @@ impl Scatter {
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
                 let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);
-                due_at + link.get_rtt_us() < link.get_heard_time()
+                // A peer reports each new chunk to an origin, so its silence is a report too.
+                let silent_at = if link.exchanges_forecasts() {
+                    now.saturating_sub(2 * context.timing.queue_us)
+                } else {
+                    0
+                };
+                due_at + link.get_rtt_us() < link.get_heard_time().max(silent_at)
                     && ((is_uplink_idle && !is_behind) || lost.contains(index))
                     && (link.get_queue_delay_us(crate::link::OUTBOUND) as f64)
                         < context.timing.queue_us as f64

@@ -186,7 +186,7 @@ impl<S: ChunkScheme> Transfers<S> {
                 self.outbox.links[peer].receive_padding_request(len);
                 self.uplink.wake(now);
             }
-            Message::Padding { len } if self.outbox.links[peer].receive_padding(len) => {
+            Message::Padding { len } if self.outbox.links[peer].receive_padding(now, len) => {
                 self.request_padding(now, peer);
                 // Padding in tiny frames would cost far more than its bytes.
                 return Ok(if len >= 1024 { FrameClass::Useful } else { FrameClass::Control });

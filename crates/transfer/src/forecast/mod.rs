@@ -5,6 +5,7 @@
 //! ahead of the chunks, and a hop costs a chunk one one-way delay instead of three.
 
 mod planner;
+mod probe;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use witness_wire::{ChunkScheme, ChunkSet, ExpectedChunk, Forecast, Message};
 
 use self::planner::{Changes, Planner};
 pub(crate) use self::source::Source;
-use crate::availability::Exchange;
+use crate::availability::{Availability, Exchange};
 use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::scheduler::Scheduler;
@@ -43,6 +44,8 @@ struct PeerForecast {
     /// The reports received and sent.
     report_count: usize,
     sent_count: usize,
+    /// When the peer claimed the whole witness, if it had not forecast most of the missing chunks.
+    claimed_at: Option<f64>,
 }
 
 impl PeerForecast {
@@ -51,15 +54,31 @@ impl PeerForecast {
         Self { ready_at: unknown.clone(), told_at: unknown, ..Self::default() }
     }
 
-    /// Replaces the forecasts of the chunks that the peer now offers.
-    fn add_offers(&mut self, now: Timestamp, exchange: &Exchange) {
+    /// Replaces the forecasts of the chunks that the peer now offers. Any other forecast that
+    /// precedes `expired_before` counts as retracted.
+    fn add_offers(
+        &mut self,
+        now: Timestamp,
+        exchange: &Exchange,
+        availability: &Availability,
+        expired_before: f64,
+    ) {
+        let mut unexpected_count = 0;
         if now > self.retry_at {
             self.rejected = ChunkSet::default();
         }
         for (index, ready_at) in (0..).zip(&mut self.ready_at) {
+            if *ready_at < expired_before && !exchange.has_chunk(index) {
+                *ready_at = (now + u64::from(u32::MAX)) as f64;
+            }
             if *ready_at > now as f64 && exchange.has_chunk(index) {
+                unexpected_count +=
+                    u32::from(ready_at.is_infinite() && !availability.is_held(index));
                 *ready_at = now as f64;
             }
+        }
+        if exchange.is_complete() && 2 * unexpected_count > availability.get_missing_count() {
+            self.claimed_at = Some(now as f64);
         }
     }
 
@@ -200,12 +219,18 @@ impl Transfer {
             scheduler.get_source(peer).abandon_requests(self.id);
         }
         if peers.is_empty() || (self.scatter.is_some() && self.is_complete()) {
-            return;
+            return self.probe_recipients(now, &peers, scheduler, outbox);
         }
         self.forecasts.promised_at.resize(chunk_count as usize, f64::INFINITY);
         for &peer in &peers {
             let exchange = self.availability.find_exchange(peer).expect("peer was listed");
-            self.forecasts.get_peer(peer, chunk_count).add_offers(now, exchange);
+            let expired_before = links[peer].get_heard_time() as f64 - 4.0 * queue_us;
+            self.forecasts.get_peer(peer, chunk_count).add_offers(
+                now,
+                exchange,
+                &self.availability,
+                expired_before,
+            );
         }
         let backlog_us = self.update_backlog_us(now as f64, links) as u32;
         let mut planner = Planner::new(now, period_us, self, &peers, scheduler, links, timing);
@@ -214,7 +239,15 @@ impl Transfer {
         }
         let (due_at, changes) = planner.finish_round();
         for (promised_at, due) in self.forecasts.promised_at.iter_mut().zip(&due_at) {
+            let due = due.filter(|it| it.is_credible);
             *promised_at = due.map_or(*promised_at, |it| promised_at.min(it.arrives_at));
+        }
+        // A download whose chunks are on their way within the deadline has not stalled.
+        let deadline_at = self.lifecycle.get_publish_time().unwrap_or(0) + timing.deadline_us;
+        if due_at.iter().flatten().any(|it| it.is_credible && it.arrives_at < deadline_at as f64)
+            && self.has_forecast()
+        {
+            self.lifecycle.record_wait(now);
         }
         for (peer, Changes { requested_indexes, cancelled_indexes }) in changes {
             if !requested_indexes.is_empty() {
@@ -225,7 +258,8 @@ impl Transfer {
             let is_needed = |index| !self.availability.is_held(index) && !exchange.has_chunk(index);
             let arrivals =
                 (0..).zip(&due_at).filter(|(index, _)| is_needed(*index)).map(|(index, due)| {
-                    let due = due.filter(|it| it.peer != peer && self.servable.is_some());
+                    let due = due
+                        .filter(|it| it.peer != peer && it.is_credible && self.servable.is_some());
                     (index, due.map_or(f64::INFINITY, |it| it.arrives_at))
                 });
             let chunks = state.take_reports(now as f64, 2.0 * queue_us, arrivals);

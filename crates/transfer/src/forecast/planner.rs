@@ -10,11 +10,16 @@ use crate::scheduler::Scheduler;
 use crate::timing::Timing;
 use crate::transfer::Transfer;
 
+/// The open requests at a peer that claims the whole witness and has delivered nothing since.
+const UNPROVEN_REQUESTS_MAX: usize = 4;
+
 /// The request by which a chunk is expected.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Due {
     pub peer: PeerKey,
     pub arrives_at: f64,
+    /// The arrival may be forecast to other peers.
+    pub is_credible: bool,
     /// Another peer is asked only if it can deliver before this time.
     replace_before: f64,
 }
@@ -48,6 +53,9 @@ struct Supplier<'a> {
     /// The chunks that it could supply.
     candidates: Vec<u32>,
     open: ChunkSet,
+    is_credible: bool,
+    /// How many more requests the peer may get.
+    request_count_max: usize,
     changes: Changes,
 }
 
@@ -96,6 +104,9 @@ impl<'a> Planner<'a> {
             true => 5.0 * unit_us,
             false => timing.deadline_us as f64 / 4.0,
         };
+        // A reply may be waiting in this node's own downlink.
+        let inbound_us = (now - unit_us - links.get_reply_clock() as f64).max(0.0);
+        let margin_us = margin_us + 3.0 * inbound_us;
         let (source, rtt_us) = (scheduler.get_source(peer), links[peer].get_rtt_us() as f64);
         for request in source.requests.iter_mut().filter(|it| it.id == transfer.id) {
             request.ready_at = state.ready_at[request.index as usize].max(request.earliest_at);
@@ -105,6 +116,17 @@ impl<'a> Planner<'a> {
         }
         source.requests.sort_by(|first, second| first.ready_at.total_cmp(&second.ready_at));
         let service_us = source.get_service_us(now);
+        let is_credible = state.claimed_at.is_none_or(|it| source.has_delivered_since(it))
+            || transfer.availability.list_exchanges().count() == 1;
+        let is_withholding = !is_credible && source.get_wait_us(now) > 2.0 * unit_us + inbound_us;
+        let open_count = source.list_indexes(transfer.id).count();
+        let open_count_max = match (is_credible, is_withholding) {
+            // A peer that must fill the whole downlink needs more than its allowance on a long path.
+            (true, _) if links[peer].get_policy().downlink_share >= 1.0 => usize::MAX,
+            (true, _) => links[peer].get_allowance_count(),
+            (false, false) => UNPROVEN_REQUESTS_MAX,
+            (false, true) => 1,
+        };
         let (mut arrives_at, mut waiting_us) = (now, service_us);
         for request in &source.requests {
             waiting_us += if request.started_at < now && request.started_at == request.ready_at {
@@ -112,7 +134,7 @@ impl<'a> Planner<'a> {
             } else {
                 0.0
             };
-            if request.is_replaced {
+            if request.is_replaced || is_withholding {
                 continue;
             }
             arrives_at = arrives_at.max(request.ready_at) + service_us;
@@ -120,7 +142,8 @@ impl<'a> Planner<'a> {
                 // A peer that keeps postponing a chunk cannot keep its request.
                 let late_us = (now - request.planned_at).max(0.0) / 2.0;
                 let replace_before = arrives_at + late_us - margin_us;
-                self.due[request.index as usize] = Some(Due { peer, arrives_at, replace_before });
+                self.due[request.index as usize] =
+                    Some(Due { peer, arrives_at, is_credible, replace_before });
             }
         }
         let backlog_us = state.backlog.0 - (now - state.backlog.1 as f64);
@@ -138,6 +161,8 @@ impl<'a> Planner<'a> {
             service_us,
             candidates: Vec::new(),
             open: open.collect(),
+            is_credible,
+            request_count_max: open_count_max.saturating_sub(open_count),
             changes: Changes::default(),
         });
     }
@@ -151,7 +176,12 @@ impl<'a> Planner<'a> {
         }
         // The forecast must reach the farthest peer in time for that peer's own request.
         let rtt_us_max = self.suppliers.iter().map(|it| it.rtt_us).fold(0.0, f64::max);
-        let horizon_at = self.now + rtt_us_max + 4.0 * self.timing.queue_us as f64;
+        let mut horizon_at = self.now + rtt_us_max + 4.0 * self.timing.queue_us as f64;
+        // A small witness builds no queue, so a later choice of peers would be no better.
+        let chunk_count = f64::from(self.transfer.availability.get_chunk_count());
+        if chunk_count * self.links.get_download_chunk_us() < self.timing.queue_us as f64 {
+            horizon_at += self.timing.deadline_us as f64;
+        }
         self.suppliers.sort_by(|a, b| (a.rtt_us + a.queue_us).total_cmp(&(b.rtt_us + b.queue_us)));
         for position in 0..self.suppliers.len() {
             let indexes = self.rank_candidates(&self.suppliers[position], &choices, horizon_at);
@@ -193,7 +223,7 @@ impl<'a> Planner<'a> {
             supplier.interval_us =
                 (idle_interval_us * (1.0 + pressure * pressure)).max(supplier.service_us / 2.0);
             let wait_us = candidate_count * supplier.interval_us / 2.0;
-            for &index in &supplier.candidates {
+            for &index in supplier.candidates.iter().filter(|_| supplier.is_credible) {
                 let choice = &mut choices[index as usize];
                 choice.supplier_count += idle_interval_us / supplier.interval_us;
                 choice.best_at =
@@ -235,11 +265,14 @@ impl<'a> Planner<'a> {
         scheduler: &mut Scheduler,
     ) {
         let (now, id) = (self.now, self.transfer.id);
-        let Supplier { peer, interval_us, rtt_us, forecast, .. } = self.suppliers[position];
+        let Supplier {
+            peer, interval_us, rtt_us, forecast, is_credible, request_count_max, ..
+        } = self.suppliers[position];
         let mut paced_at =
             scheduler.get_source(peer).paced_at.max(now - interval_us - 1.5 * self.period_us);
         for index in indexes {
-            if paced_at + interval_us > now + self.period_us {
+            let request_count = self.suppliers[position].changes.requested_indexes.len();
+            if paced_at + interval_us > now + self.period_us || request_count >= request_count_max {
                 break;
             }
             let arrives_at = self.suppliers[position].get_arrival_time(now, index);
@@ -249,7 +282,9 @@ impl<'a> Planner<'a> {
             {
                 continue;
             }
-            if let Some(previous) = due.replace(Due { peer, arrives_at, replace_before: 0.0 }) {
+            if let Some(previous) =
+                due.replace(Due { peer, arrives_at, is_credible, replace_before: 0.0 })
+            {
                 scheduler.get_source(previous.peer).replace_request(id, index);
                 let replaced = self.suppliers.iter_mut().filter(|it| it.peer == previous.peer);
                 replaced.for_each(|it| it.changes.cancelled_indexes.push(index));

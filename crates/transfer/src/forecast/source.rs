@@ -34,12 +34,31 @@ pub(crate) struct Source {
     service_us: f64,
     sample_count: f64,
     served_at: f64,
+    /// The latest chunk. Unlike `served_at`, a cancel does not change it.
+    delivered_at: f64,
 }
 
 impl Source {
     /// Iterates over the open requests for `id`, other than those that were replaced.
     pub fn list_indexes(&self, id: CommitmentId) -> impl Iterator<Item = u32> {
         self.requests.iter().filter(move |it| !it.is_replaced && it.id == id).map(|it| it.index)
+    }
+
+    /// Grants credit for a chunk that this node already holds. The request has no timer.
+    pub(super) fn add_probe(&mut self, id: CommitmentId, index: u32) {
+        self.requests.push(PlannedRequest {
+            id,
+            index,
+            earliest_at: 0.0,
+            ready_at: 0.0,
+            started_at: f64::INFINITY,
+            planned_at: 0.0,
+            is_replaced: true,
+        });
+    }
+
+    pub(super) fn has_delivered_since(&self, time: f64) -> bool {
+        self.delivered_at >= time
     }
 
     /// Ends one request. Returns false if it was not open.
@@ -54,6 +73,7 @@ impl Source {
             return false;
         };
         if is_served {
+            self.delivered_at = now as f64;
             self.service_us = self.add_sample(self.get_wait_us(now as f64));
             self.sample_count = (self.sample_count + 1.0).min(SAMPLE_COUNT_MAX);
             self.served_at = now as f64;
@@ -89,7 +109,7 @@ impl Source {
     }
 
     /// Returns how long the next reply has been due.
-    fn get_wait_us(&self, now: f64) -> f64 {
+    pub(super) fn get_wait_us(&self, now: f64) -> f64 {
         let ready_at = self.requests.iter().map(|it| it.started_at).fold(now, f64::min);
         now - ready_at.max(self.served_at)
     }

@@ -242,12 +242,14 @@ impl Links {
     /// Returns the length of the padding to request from `peer`, if any.
     pub fn take_padding_request(&mut self, now: Timestamp, peer: PeerKey) -> Option<u32> {
         let link = &mut self.links[peer];
-        let len = link
-            .get_padding_step(self.configured_bytes_per_us.min(self.downlink.get_bytes_per_us()))?;
+        let len = link.get_padding_step(
+            now,
+            self.configured_bytes_per_us.min(self.downlink.get_bytes_per_us()),
+        )?;
         let budget = self.padding_budgets.entry(link.get_identity()).or_default();
         (budget.get_balance(now) >= len.into()).then(|| {
             budget.charge(now, len.into());
-            link.record_padding_request(len);
+            link.record_padding_request(now, len);
             len
         })
     }

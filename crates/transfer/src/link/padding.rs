@@ -1,14 +1,20 @@
 //! Opens the congestion window of a new long connection before a witness needs it.
 //!
 //! The receiver requests padding in steps that double, like TCP's slow start, one step at a time.
+//! A late step shows that the window does not grow. More padding would only delay the frames behind
+//! it, so the receiver backs off and starts again with a small step.
 
 use witness_commitment::CHUNK_LEN;
-use witness_primitives::{KIB, MIB};
+use witness_primitives::{KIB, MIB, MILLISECOND_US, Timestamp};
 
 /// TCP's initial window.
 pub(super) const INITIAL_WINDOW_BYTES: u64 = 14 * KIB;
 /// The most that one connection carries in each direction.
 const PADDING_BYTES_MAX: u64 = 12 * MIB;
+/// The time that a step may wait for the link, beyond its round trips.
+const STEP_MARGIN_US: u64 = 200 * MILLISECOND_US;
+/// The pause after a late step, in round trips.
+const BACKOFF_RTT_COUNT: u64 = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Padding {
@@ -16,24 +22,37 @@ pub(super) struct Padding {
     received_bytes: u64,
     granted_bytes: u64,
     sent_bytes: u64,
+    /// The length of the latest step, or 0 after a late one.
+    step_bytes: u64,
+    step_due_at: Timestamp,
+    backoff_us: u64,
+    next_step_at: Timestamp,
 }
 
 impl Padding {
     /// Returns the next step toward a window of `window_bytes`, if the last one has arrived.
-    pub fn get_next_step(&self, window_bytes: u64) -> Option<u32> {
+    pub fn get_next_step(&self, now: Timestamp, window_bytes: u64) -> Option<u32> {
         let remaining_bytes =
             window_bytes.min(PADDING_BYTES_MAX).saturating_sub(self.requested_bytes);
-        let step_bytes = (self.requested_bytes + INITIAL_WINDOW_BYTES).min(remaining_bytes);
-        (self.received_bytes == self.requested_bytes && step_bytes >= INITIAL_WINDOW_BYTES)
+        let step_bytes = (2 * self.step_bytes).max(INITIAL_WINDOW_BYTES).min(remaining_bytes);
+        (self.received_bytes == self.requested_bytes
+            && now >= self.next_step_at
+            && step_bytes >= INITIAL_WINDOW_BYTES)
             .then_some(step_bytes as u32)
     }
 
-    pub fn record_request(&mut self, len: u32) {
+    pub fn record_request(&mut self, now: Timestamp, len: u32, rtt_us: u64) {
+        self.step_bytes = len.into();
+        self.step_due_at = now + 3 * rtt_us + STEP_MARGIN_US;
+        self.backoff_us = BACKOFF_RTT_COUNT * rtt_us;
         self.requested_bytes += u64::from(len);
     }
 
     /// Returns false if `len` exceeds what was requested.
-    pub fn receive_bytes(&mut self, len: u32) -> bool {
+    pub fn receive_bytes(&mut self, now: Timestamp, len: u32) -> bool {
+        if now > self.step_due_at {
+            (self.step_bytes, self.next_step_at) = (0, now + self.backoff_us);
+        }
         let is_requested = self.received_bytes + u64::from(len) <= self.requested_bytes;
         self.received_bytes += if is_requested { len.into() } else { 0 };
         is_requested

@@ -157,6 +157,10 @@ impl Link {
         self.allowance_count > 0
     }
 
+    pub fn get_allowance_count(&self) -> usize {
+        self.allowance_count as usize
+    }
+
     pub fn get_service_class(&self) -> ServiceClass {
         if self.is_in_good_standing { self.policy.service_class } else { ServiceClass::Spare }
     }
@@ -285,21 +289,23 @@ impl Link {
         (path_bytes * self.policy.downlink_share).max(path_bytes.min(2.0 * CHUNK_LEN as f64)) as u64
     }
 
-    pub(super) fn get_padding_step(&self, link_bytes_per_us: f64) -> Option<u32> {
+    pub(super) fn get_padding_step(&self, now: Timestamp, link_bytes_per_us: f64) -> Option<u32> {
         let is_padded = self.extensions.contains(Extensions::PADDING)
             && self.get_measured_rtt_us().is_some()
             && self.is_in_good_standing
             && self.policy.downlink_share > 0.0;
-        self.padding.get_next_step(self.get_window_bytes(link_bytes_per_us)).filter(|_| is_padded)
+        self.padding
+            .get_next_step(now, self.get_window_bytes(link_bytes_per_us))
+            .filter(|_| is_padded)
     }
 
-    pub(super) fn record_padding_request(&mut self, len: u32) {
-        self.padding.record_request(len);
+    pub(super) fn record_padding_request(&mut self, now: Timestamp, len: u32) {
+        self.padding.record_request(now, len, self.get_rtt_us());
     }
 
     /// Returns false if `len` exceeds what was requested.
-    pub fn receive_padding(&mut self, len: u32) -> bool {
-        self.padding.receive_bytes(len)
+    pub fn receive_padding(&mut self, now: Timestamp, len: u32) -> bool {
+        self.padding.receive_bytes(now, len)
     }
 
     pub fn receive_padding_request(&mut self, len: u32) {
