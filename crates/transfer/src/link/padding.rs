@@ -24,8 +24,9 @@ pub(super) struct Padding {
     sent_bytes: u64,
     /// The length of the latest step, or 0 after a late one.
     step_bytes: u64,
-    step_due_at: Timestamp,
-    backoff_us: u64,
+    /// When the step's first frame arrived. A delay before that says nothing about the window.
+    step_started_at: Option<Timestamp>,
+    rtt_us: u64,
     next_step_at: Timestamp,
 }
 
@@ -43,15 +44,14 @@ impl Padding {
 
     pub fn record_request(&mut self, now: Timestamp, len: u32, rtt_us: u64) {
         self.step_bytes = len.into();
-        self.step_due_at = now + 3 * rtt_us + STEP_MARGIN_US;
-        self.backoff_us = BACKOFF_RTT_COUNT * rtt_us;
+        (self.step_started_at, self.rtt_us) = (None, rtt_us);
         self.requested_bytes += u64::from(len);
     }
 
     /// Returns false if `len` exceeds what was requested.
     pub fn receive_bytes(&mut self, now: Timestamp, len: u32) -> bool {
-        if now > self.step_due_at {
-            (self.step_bytes, self.next_step_at) = (0, now + self.backoff_us);
+        if now > *self.step_started_at.get_or_insert(now) + 2 * self.rtt_us + STEP_MARGIN_US {
+            (self.step_bytes, self.next_step_at) = (0, now + BACKOFF_RTT_COUNT * self.rtt_us);
         }
         let is_requested = self.received_bytes + u64::from(len) <= self.requested_bytes;
         self.received_bytes += if is_requested { len.into() } else { 0 };
