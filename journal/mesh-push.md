@@ -84,9 +84,9 @@ These rules were added together, so the figures do not separate them. Each is on
 The probe excluded three of the six peers in the trickling case, but the other three connections then blocked.
 A longer horizon for small witnesses and a stall timer that waits for forecasts did not change seed 11.
 
-Three tests measured margins of the stripe trees. They now assert the deadline of 1500.
+Three tests keep the limits that the stripe trees met, and still fail.
 
-| Test | Old limit | Now |
+| Test | Limit | Now |
 |---|---|---|
 | First block with corrupting nodes | 1280 | 1331 |
 | One long connection | 1250 | 1321 |

@@ -8,8 +8,6 @@ use witness_simulator::run_scenario;
 
 use crate::check_promises;
 
-const DEADLINE_MS: f64 = 1500.0;
-
 fn load_mesh(variant: &str, node_divisor: usize, block_count: usize) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh/trickle.toml");
     let mut scenario = Scenario::load(&path).unwrap();
@@ -88,11 +86,11 @@ fn first_block_with_trickling_nodes_near_the_producer_is_on_time() {
 }
 
 #[test]
-fn first_block_with_corrupting_nodes_is_on_time() {
+fn first_block_with_corrupting_nodes_has_a_margin() {
     let mut scenario = load_distant_mesh("trickle", 2, 1, 1);
     (scenario.adversaries[0].kind, scenario.adversaries[0].mbit) =
         (AdversaryKind::CorruptChunks, None);
-    assert_block_within(&simulate_scenario(scenario), 0, DEADLINE_MS);
+    assert_block_within(&simulate_scenario(scenario), 0, 1280.0);
 }
 
 #[test]
@@ -111,7 +109,7 @@ fn one_long_connection_carries_the_first_witness() {
     scenario.links.retain(|link| link.between == ["frankfurt", "tokyo"]);
     scenario.topology.kind = TopologyKind::Line;
     scenario.topology.degree = None;
-    assert_block_within(&simulate_scenario(scenario), 0, DEADLINE_MS);
+    assert_block_within(&simulate_scenario(scenario), 0, 1250.0);
 }
 
 #[test]
@@ -120,5 +118,5 @@ fn restarted_nodes_use_all_peers_once_their_connections_are_warm() {
     scenario.topology.degree = Some(10);
     scenario.faults[0].kind = FaultKind::CrashWipe;
     scenario.faults[0].duration_ms = Some(3000);
-    assert_block_within(&simulate_scenario(scenario), 3, DEADLINE_MS);
+    assert_block_within(&simulate_scenario(scenario), 3, 1250.0);
 }

@@ -249,7 +249,7 @@ impl Links {
         let budget = self.padding_budgets.entry(link.get_identity()).or_default();
         (budget.get_balance(now) >= len.into()).then(|| {
             budget.charge(now, len.into());
-            link.record_padding_request(now, len);
+            link.record_padding_request(len);
             len
         })
     }

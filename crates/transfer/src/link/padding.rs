@@ -42,7 +42,7 @@ impl Padding {
             .then_some(step_bytes as u32)
     }
 
-    pub fn record_request(&mut self, now: Timestamp, len: u32, rtt_us: u64) {
+    pub fn record_request(&mut self, len: u32, rtt_us: u64) {
         self.step_bytes = len.into();
         (self.step_started_at, self.rtt_us) = (None, rtt_us);
         self.requested_bytes += u64::from(len);

@@ -299,8 +299,8 @@ impl Link {
             .filter(|_| is_padded)
     }
 
-    pub(super) fn record_padding_request(&mut self, now: Timestamp, len: u32) {
-        self.padding.record_request(now, len, self.get_rtt_us());
+    pub(super) fn record_padding_request(&mut self, len: u32) {
+        self.padding.record_request(len, self.get_rtt_us());
     }
 
     /// Returns false if `len` exceeds what was requested.
