@@ -12,6 +12,7 @@ use crate::{Roster, StoreRecord, StoredRosters};
 /// One durable write. [`StoredState::apply_record`] defines its effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "nearly every record is the large variant")]
 pub enum Record {
     /// The single roster of an older data directory. It is read, and never written.
     Roster(Arc<Roster>),
