@@ -91,22 +91,26 @@ impl Admission {
         sample.into_iter().min_by_key(|(_, it)| it.get_useful_time()).map(|(peer, _)| peer)
     }
 
-    /// Takes a slot for a new observer. If none is free, returns an observer to evict, which is
-    /// never one in good standing.
+    /// Takes a slot for a new observer. If none is free, returns an observer to evict: one in bad
+    /// standing, or else the one that has been idle for longest, at least for `OBSERVER_IDLE_US`.
     pub fn reserve_observer_slot(
         &mut self,
         now: Timestamp,
         connections: &Connections,
         accounts: &Accounts,
     ) -> Result<Option<PeerKey>, CloseReason> {
-        let endpoints = connections.iter_open().map(|(peer, it)| (peer, it.get_endpoint()));
-        let observers: Vec<_> = endpoints.filter(|(_, it)| it.role == PeerRole::Observer).collect();
+        let iter_observers =
+            || connections.iter_open().filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer);
         let mut evicted = None;
-        if observers.len() >= self.observer_slot_count {
-            let is_good =
-                |key| accounts.get_account(key).is_some_and(|it| it.is_in_good_standing(now));
-            let offender = observers.iter().find(|(_, endpoint)| !is_good(endpoint.account));
-            evicted = Some(offender.ok_or(CloseReason::ConnectionLimit)?.0);
+        if iter_observers().count() >= self.observer_slot_count {
+            let is_good = |connection: &Connection| {
+                let account = accounts.get_account(connection.get_endpoint().account);
+                account.is_some_and(|it| it.is_in_good_standing(now))
+            };
+            let candidate = iter_observers()
+                .filter(|(_, it)| !is_good(it) || now >= it.get_served_time() + OBSERVER_IDLE_US)
+                .min_by_key(|(_, it)| (is_good(it), it.get_served_time()));
+            evicted = Some(candidate.ok_or(CloseReason::ConnectionLimit)?.0);
         }
         let is_allowed = self.observer_budget.try_charge(now, 1);
         is_allowed.then_some(evicted).ok_or(CloseReason::ConnectionLimit)

@@ -52,6 +52,8 @@ pub(crate) struct Connection {
     /// The last frame, moved forward by the time for which this node was not reading.
     heard_at: Timestamp,
     useful_at: Option<Timestamp>,
+    /// The last chunk that was sent, or the handshake.
+    served_at: Timestamp,
     reads_paused_until: Timestamp,
     redial_doubling_count: u32,
 }
@@ -64,6 +66,7 @@ impl Connection {
             connected_at: now,
             heard_at: now,
             useful_at: None,
+            served_at: now,
             reads_paused_until: 0,
             redial_doubling_count: 0,
         }
@@ -83,6 +86,14 @@ impl Connection {
 
     pub fn record_useful_chunk(&mut self, now: Timestamp) {
         self.useful_at = Some(now);
+    }
+
+    pub fn get_served_time(&self) -> Timestamp {
+        self.served_at
+    }
+
+    pub fn record_sent_chunk(&mut self, now: Timestamp) {
+        self.served_at = now;
     }
 
     /// Returns the new liveness if the frame changed it.

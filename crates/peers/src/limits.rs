@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use witness_commitment::CHUNK_LEN;
-use witness_primitives::{KIB, MIB};
+use witness_primitives::{KIB, MIB, SECOND_US};
 
 /// A larger roster is refused.
 pub const ROSTER_NODES_MAX: usize = 20_000;
@@ -26,6 +26,8 @@ pub const INBOUND_CONNECTIONS_MAX: usize = 1024;
 /// Admissions of observers, whose identities cost nothing. At zero, an observer is refused.
 pub const OBSERVER_BURST_CONNECTIONS: u64 = 256;
 pub const OBSERVER_CONNECTIONS_PER_S: u64 = 1;
+/// An observer that has fetched no chunk for this long gives its slot to a new one.
+pub const OBSERVER_IDLE_US: u64 = 10 * SECOND_US;
 /// Disconnected observers whose budgets are remembered. Beyond it, the oldest is forgotten.
 pub const FORMER_OBSERVERS_MAX: usize = 4096;
 

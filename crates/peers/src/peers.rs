@@ -476,6 +476,9 @@ impl Peers {
 
     /// Counts a chunk of `len` bytes that was sent to the peer.
     pub fn record_sent_chunk(&mut self, peer: PeerKey, len: u64) {
+        if let Some(connection) = self.connections.get_open_mut(peer) {
+            connection.record_sent_chunk(self.timeout_at);
+        }
         if let Some(account) = self.get_account_mut(peer) {
             account.record_sent_chunk(len);
         }

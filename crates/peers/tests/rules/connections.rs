@@ -107,6 +107,21 @@ fn observers_have_slots_of_their_own_and_no_credit() {
 }
 
 #[test]
+fn idle_observer_gives_up_its_slot_and_a_fetching_one_keeps_it() {
+    let mut host = Host::start(PeersConfig { observer_slot_count: 2, ..build_config(3) });
+    let [fetching, idle] = [10, 11].map(|index| host.accept_node(index).unwrap());
+    host.run_for(9 * SECOND_US);
+    host.peers.record_sent_chunk(fetching, CHUNK_LEN);
+    assert_eq!(host.accept_node(12), Err(CloseReason::ConnectionLimit));
+
+    host.run_for(2 * SECOND_US);
+    let evicted = host.peers.get_connection(idle);
+    host.accept_node(12).unwrap();
+    assert_eq!(host.take_closes(), [(evicted, CloseReason::ConnectionLimit)]);
+    assert_eq!(host.accept_node(11), Err(CloseReason::ConnectionLimit));
+}
+
+#[test]
 fn new_observer_identities_are_admitted_at_a_bounded_rate() {
     let mut host = Host::start(PeersConfig { observer_slot_count: 2, ..build_config(3) });
     let admitted_count = (10..2000).filter(|index| host.is_admitted(*index)).count();
