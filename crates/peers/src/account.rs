@@ -41,6 +41,8 @@ pub(crate) struct Account {
     earned_bytes: u64,
     /// The height of the latest surplus announcement, and how many in a row have had it.
     surplus_run: (u64, u32),
+    /// Reads pause until then because the shared budget of useless bytes is exhausted.
+    throttled_until: Timestamp,
     in_good_standing_from: Timestamp,
     banned_until: Timestamp,
     ban_level: u32,
@@ -72,6 +74,22 @@ impl Account {
                 self.charge_wasted(now, len);
             }
         }
+    }
+
+    /// Returns the useless bytes that are charged beyond `USELESS_RESERVED_BYTES`.
+    pub fn get_unreserved_bytes(&self, now: Timestamp) -> u64 {
+        self.get_reserve_time().saturating_sub(now) * USELESS_BYTES_PER_S / SECOND_US
+    }
+
+    /// Returns the time from which the useless bytes are within `USELESS_RESERVED_BYTES`.
+    fn get_reserve_time(&self) -> Timestamp {
+        self.useless.get_refill_time(USELESS_RESERVED_BYTES)
+    }
+
+    /// Pauses reads until `until`, but only while the identity is beyond its reserved part.
+    pub fn throttle_reads(&mut self, until: Timestamp) {
+        self.throttled_until = until.min(self.get_reserve_time());
+        self.suspend_standing(self.throttled_until + FLOODING_US);
     }
 
     /// Counts a surplus announcement. Returns true once per `BACKLOG_ANNOUNCEMENT_COUNT`.
@@ -137,7 +155,7 @@ impl Account {
 
     /// Returns the time before which nothing may be read from this identity.
     pub fn get_debt_end(&self) -> Timestamp {
-        self.useless.get_debt_end()
+        self.useless.get_debt_end().max(self.throttled_until)
     }
 
     pub fn get_ban_end(&self) -> Timestamp {

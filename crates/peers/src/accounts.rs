@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotmap::SlotMap;
 use witness_commitment::PublicKey;
+use witness_primitives::{Timestamp, TokenBucket};
 
 use crate::PeerCounters;
 use crate::account::Account;
-use crate::limits::FORMER_OBSERVERS_MAX;
+use crate::limits::*;
 
 slotmap::new_key_type! {
     pub(crate) struct AccountKey;
@@ -21,6 +22,7 @@ pub(crate) struct Accounts {
     former: VecDeque<PublicKey>,
     /// The totals of the accounts that were removed.
     removed_counters: PeerCounters,
+    shared_useless: TokenBucket<SHARED_USELESS_BURST_BYTES, SHARED_USELESS_BYTES_PER_S>,
 }
 
 impl Accounts {
@@ -43,6 +45,27 @@ impl Accounts {
         }
     }
 
+    /// Applies `charge` to an account, and its unreserved useless bytes to the shared budget.
+    /// Returns the time before which nothing may be read from the identity.
+    pub fn charge_account(
+        &mut self,
+        now: Timestamp,
+        key: AccountKey,
+        charge: impl FnOnce(&mut Account),
+    ) -> Timestamp {
+        let Some(account) = self.accounts.get_mut(key) else { return 0 };
+        let earlier_bytes = account.get_unreserved_bytes(now);
+        charge(account);
+        let added_bytes = account.get_unreserved_bytes(now) - earlier_bytes;
+        if added_bytes > 0 {
+            self.shared_useless.charge(now, added_bytes);
+            if self.shared_useless.get_debt_end() > now {
+                account.throttle_reads(self.shared_useless.get_debt_end());
+            }
+        }
+        account.get_debt_end()
+    }
+
     pub fn get_account(&self, key: AccountKey) -> Option<&Account> {
         self.accounts.get(key)
     }
@@ -52,11 +75,11 @@ impl Accounts {
     }
 
     pub fn find_account(&self, identity: &PublicKey) -> Option<&Account> {
-        self.accounts.get(*self.keys.get(identity)?)
+        self.accounts.get(self.find_key(identity)?)
     }
 
-    pub fn find_account_mut(&mut self, identity: &PublicKey) -> Option<&mut Account> {
-        self.accounts.get_mut(*self.keys.get(identity)?)
+    pub fn find_key(&self, identity: &PublicKey) -> Option<AccountKey> {
+        self.keys.get(identity).copied()
     }
 
     pub fn iter_identities(&self) -> impl Iterator<Item = PublicKey> {

@@ -99,8 +99,9 @@ impl Admission {
         connections: &Connections,
         accounts: &Accounts,
     ) -> Result<Option<PeerKey>, CloseReason> {
-        let iter_observers =
-            || connections.iter_open().filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer);
+        let iter_observers = || {
+            connections.iter_open().filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer)
+        };
         let mut evicted = None;
         if iter_observers().count() >= self.observer_slot_count {
             let is_good = |connection: &Connection| {

@@ -37,6 +37,12 @@ pub const CONTROL_BYTES_PER_S: u64 = 24 * KIB;
 /// Useless frames, handshakes, and invalid frames outside any credit. At zero, reads pause.
 pub const USELESS_BURST_BYTES: u64 = 1536 * KIB;
 pub const USELESS_BYTES_PER_S: u64 = 16 * KIB;
+/// The part of an identity's useless burst that other identities cannot affect.
+pub const USELESS_RESERVED_BYTES: u64 = 256 * KIB;
+/// What all identities together send beyond that part, so that the bursts of many flooders do not
+/// add up. At zero, reads pause for each identity that is beyond its reserved part.
+pub const SHARED_USELESS_BURST_BYTES: u64 = 4 * MIB;
+pub const SHARED_USELESS_BYTES_PER_S: u64 = MIB;
 /// Late, duplicate and invalid chunks within credit. At zero, the peer gets no new credit.
 pub const WASTED_BURST_BYTES: u64 = 10 * MIB;
 pub const WASTED_BYTES_PER_S: u64 = 24 * KIB;

@@ -448,16 +448,16 @@ impl Peers {
     pub fn charge_discarded(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
         if let Some(peer) = self.find_identity(identity) {
             self.charge_frame(now, peer, len, FrameClass::Useless);
-        } else if let Some(account) = self.accounts.find_account_mut(identity) {
-            account.charge_frame(now, len, FrameClass::Useless);
+        } else if let Some(key) = self.accounts.find_key(identity) {
+            self.accounts
+                .charge_account(now, key, |it| it.charge_frame(now, len, FrameClass::Useless));
         }
     }
 
     /// Applies `charge` to the peer's account, and pauses reads while that is in debt.
     fn charge_account(&mut self, now: Timestamp, peer: PeerKey, charge: impl FnOnce(&mut Account)) {
-        let Some(account) = self.get_account_mut(peer) else { return };
-        charge(account);
-        let debt_end = account.get_debt_end();
+        let Some(endpoint) = self.connections.get_endpoint(peer) else { return };
+        let debt_end = self.accounts.charge_account(now, endpoint.account, charge);
         if let Some(connection) = self.connections.get_open_mut(peer)
             && let Some(until) = connection.extend_pause(now, debt_end)
         {

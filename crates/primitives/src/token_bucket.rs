@@ -25,7 +25,7 @@ impl<const BURST: u64, const PER_S: u64> TokenBucket<BURST, PER_S> {
     }
 
     pub fn refund(&mut self, amount: u64) {
-        self.full_at = self.full_at.saturating_sub(amount * SECOND_US / PER_S);
+        self.full_at = self.get_refill_time(amount);
     }
 
     /// Returns the amount that can be charged without debt.
@@ -36,6 +36,11 @@ impl<const BURST: u64, const PER_S: u64> TokenBucket<BURST, PER_S> {
     /// Returns the time from which the bucket is no longer in debt.
     pub fn get_debt_end(&self) -> Timestamp {
         self.full_at.saturating_sub(Self::BURST_US)
+    }
+
+    /// Returns the time from which at most `amount` is used.
+    pub fn get_refill_time(&self, amount: u64) -> Timestamp {
+        self.full_at.saturating_sub(amount * SECOND_US / PER_S)
     }
 
     pub fn get_used_percent(&self, now: Timestamp) -> u64 {

@@ -100,7 +100,7 @@ pub enum Event<S: ChunkScheme> {
     SendUnblocked {
         connection: ConnectionId,
     },
-    /// The [`Record::Commitment`] with this ID is on disk.
+    /// The [`StoreRecord::Commitment`](crate::StoreRecord::Commitment) with this ID is on disk.
     CommitmentPersisted(CommitmentId),
     /// This node's producer signed `announcement`, after [`Node::check_publish`]. `chunks` is the
     /// whole body in order. Repeating it restores a lost body. The driver stores this body itself;

@@ -15,6 +15,8 @@ use crate::send_queue::SendQueue;
 
 /// The offers of a fallback peer wait for at most this multiple of `queue_us`.
 const FALLBACK_WAIT_QUEUES: f64 = 4.0;
+/// A request with more rejected indexes is no routine frame: its answer costs as much as it does.
+const ROUTINE_REJECTION_COUNT_MAX: usize = 64;
 
 /// The parts of one transfer. Each owns its state; the methods below turn that state into frames.
 #[derive(Debug)]
@@ -46,6 +48,15 @@ pub(crate) fn build_announce<R>(
         sent_at_us,
         age_us: age_us.unwrap_or(u32::MAX),
     }))
+}
+
+/// Returns the class of a request that is of no use, and of which `index_count` indexes are rejected.
+pub(crate) fn classify_rejection(index_count: usize) -> FrameClass {
+    if index_count > ROUTINE_REJECTION_COUNT_MAX {
+        FrameClass::Useless
+    } else {
+        FrameClass::Control
+    }
 }
 
 impl Transfer {
@@ -329,7 +340,7 @@ impl Transfer {
         if is_new && accepted.len() > rejected.len() {
             FrameClass::Useful
         } else {
-            FrameClass::Control
+            classify_rejection(rejected.len())
         }
     }
 

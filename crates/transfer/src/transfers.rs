@@ -21,7 +21,7 @@ use crate::receive::{self, Arrival};
 use crate::scheduler::{Ending, Scheduler};
 use crate::table::Table;
 use crate::timing::{Timing, convert_rate};
-use crate::transfer::{Transfer, build_announce};
+use crate::transfer::{Transfer, build_announce, classify_rejection};
 use crate::uplink::Uplink;
 
 /// Demanded witnesses that are open and not stalled. Further demands wait.
@@ -39,7 +39,7 @@ pub struct TransferConfig {
     pub scatter_mbit: Option<u32>,
 }
 
-/// After any call, drain [`Self::poll_output`], and call [`Self::handle_tick`] by [`Self::poll_timeout`].
+/// After any call, drain [`Self::pop_output`], and call [`Self::handle_tick`] by [`Self::poll_timeout`].
 pub struct Transfers<S: ChunkScheme> {
     config: TransferConfig,
     admission: Admission,
@@ -306,7 +306,7 @@ impl<S: ChunkScheme> Transfers<S> {
         let Some(transfer) = transfer else {
             self.outbox.reject_requests(now, peer, id, &request.indexes);
             self.outbox.send_message(now, peer, Message::Withdraw(id));
-            return FrameClass::Control;
+            return classify_rejection(request.indexes.len());
         };
         transfer.receive_request(now, peer, request, &mut self.outbox)
     }

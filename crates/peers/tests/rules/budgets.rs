@@ -77,6 +77,36 @@ fn flooder_that_uses_every_budget_and_reconnects_stays_within_p5() {
     assert!(host.peers.is_in_good_standing(host.now, peer));
 }
 
+/// Sends useless frames until reads pause, and returns their total length.
+fn flood_until_paused(host: &mut Host, peer: PeerKey) -> u64 {
+    let mut byte_count = 0;
+    while host.take_pause_end().is_none() {
+        host.peers.charge_frame(host.now, peer, KIB, FrameClass::Useless);
+        byte_count += KIB;
+    }
+    byte_count
+}
+
+#[test]
+fn bursts_of_many_flooders_share_one_budget_and_leave_each_peer_its_reserve() {
+    let mut host = Host::start(build_config(52));
+    let peers: Vec<_> = (1..=51).map(|index| host.accept_node(index).unwrap()).collect();
+    let (honest, flooders) = peers.split_last().unwrap();
+    let byte_count: u64 = flooders.iter().map(|peer| flood_until_paused(&mut host, *peer)).sum();
+    assert!(byte_count <= 4 * MIB + 50 * 256 * KIB, "{byte_count}");
+    assert!(!host.peers.is_in_good_standing(host.now, flooders[49]));
+
+    host.peers.charge_frame(host.now, *honest, 240 * KIB, FrameClass::Useless);
+    assert_eq!(host.take_outputs(), []);
+    assert!(host.peers.is_in_good_standing(host.now, *honest));
+
+    host.peers.charge_frame(host.now, flooders[49], 64 * KIB, FrameClass::Useless);
+    host.disconnect_peer(flooders[49]);
+    host.take_outputs();
+    host.accept_node(50).unwrap();
+    assert!(host.take_pause_end().unwrap() > host.now);
+}
+
 #[test]
 fn bytes_cut_short_by_a_close_are_charged_to_the_next_connection() {
     let (mut host, peer) = start_connected();

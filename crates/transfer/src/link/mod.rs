@@ -185,6 +185,7 @@ impl Links {
         let mut delays_us: Vec<_> = self
             .links
             .values()
+            .filter(|link| link.has_vote())
             .filter(is_recent)
             .map(|link| link.get_queue_delay_us(INBOUND))
             .collect();
@@ -205,6 +206,7 @@ impl Links {
         let mut votes: Vec<_> = self
             .links
             .values_mut()
+            .filter(|link| link.has_vote())
             .map(|link| link.take_queue_votes(period_us / 2, self.configured_bytes_per_us))
             .collect();
         // A queue toward the only active peer may be in that peer's downlink, so it has no majority.

@@ -165,6 +165,11 @@ impl Link {
         if self.is_in_good_standing { self.policy.service_class } else { ServiceClass::Spare }
     }
 
+    /// Observers and peers in bad standing can report any delay, and outnumber the other peers.
+    pub(super) fn has_vote(&self) -> bool {
+        self.get_service_class() != ServiceClass::Spare
+    }
+
     pub fn get_measured_rtt_us(&self) -> Option<u64> {
         self.delay.get_rtt_us()
     }
