@@ -11,7 +11,8 @@ fn delivers_every_witness_and_check_repeats_the_verdict() {
     let report = fixture.read_report("out");
     assert_correct(&report);
     assert_eq!(output.status.success(), report.violations.is_empty());
-    assert_eq!(report.coverage.read_count, 12);
+    // Each validator reads each block, and the audit reads each unfinalized one at its producer.
+    assert_eq!(report.coverage.read_count, 4 * 3 + 3);
     assert!(report.usage.max_rss_mib.unwrap() > 0.0 && report.usage.download_ratio.unwrap() >= 1.0);
     let summary = String::from_utf8(output.stdout).unwrap();
     assert!(summary.lines().last().unwrap().starts_with("key_number_ms median="));
