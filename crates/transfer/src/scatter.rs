@@ -22,7 +22,7 @@ const NORMAL_DELAY_QUEUES: f64 = 5.0;
 const DELAY_WEIGHT: f64 = 5.0;
 /// A chunk that a larger part of the peers offers is not repeated.
 const REPEAT_SHARE_MAX: f64 = 0.75;
-/// Among the chunks to repeat, each earlier send counts as this part of the peers.
+/// Among the chunks to repeat, each send that the offers cannot show yet counts as this part of the peers.
 const SHARE_PER_SEND: f64 = 0.15;
 /// A peer with a smaller part of the median peer's chunks is behind.
 const PROGRESS_SHARE_MIN: f64 = 0.9;
@@ -111,8 +111,17 @@ pub(crate) fn is_target(link: &Link) -> bool {
 struct ChunkRecord {
     send_count: u8,
     sent_at: Timestamp,
+    /// The latest sends, whose effect the offers cannot show before `settled_at`.
+    open_send_count: u8,
+    settled_at: Timestamp,
     /// When the first recipient's own offer was due.
     acknowledged_at: Timestamp,
+}
+
+impl ChunkRecord {
+    fn count_open_sends(&self, now: Timestamp) -> u8 {
+        if now < self.settled_at { self.open_send_count } else { 0 }
+    }
 }
 
 #[derive(Debug)]
@@ -208,7 +217,9 @@ impl Scatter {
     ) -> Vec<(f64, PeerKey)> {
         let ScatterContext { availability, links, timing, .. } = *context;
         let chunk_us = witness_commitment::CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
-        let remaining_us = self.unsent.len() as f64 * chunk_us;
+        // A sentry has yet to receive most of what it will scatter.
+        let remaining_count = self.unsent.len() + availability.get_missing_count() as usize;
+        let remaining_us = remaining_count as f64 * chunk_us;
         let has_responsive_peer = context
             .list_targets()
             .any(|(peer, _, it)| !it.is_complete() && !self.is_probe_overdue(now, peer));
@@ -285,7 +296,7 @@ impl Scatter {
                 && get_share(index) <= REPEAT_SHARE_MAX
         };
         let get_rank = |(index, chunk): (u32, &ChunkRecord)| {
-            (get_share(index) + SHARE_PER_SEND * f64::from(chunk.send_count), index)
+            (get_share(index) + SHARE_PER_SEND * f64::from(chunk.count_open_sends(now)), index)
         };
         let mut ranked: Vec<_> =
             (0..).zip(&self.chunks).filter(is_candidate).map(get_rank).collect();
@@ -425,6 +436,8 @@ impl Scatter {
         if chunk.send_count == 0 {
             chunk.acknowledged_at = now + context.links[peer].get_rtt_us();
         }
+        chunk.open_send_count = chunk.count_open_sends(now).saturating_add(1);
+        chunk.settled_at = now + context.links[peer].get_rtt_us() + 2 * get_margin_us(context);
         (chunk.send_count, chunk.sent_at, self.active_at) =
             (chunk.send_count.saturating_add(1), now, now);
         let lacking = context.list_targets().filter(|(_, _, it)| !it.has_chunk(index));

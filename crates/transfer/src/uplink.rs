@@ -191,10 +191,12 @@ fn is_held_back<S: ChunkScheme>(transfers: &[Transfer], outbox: &Outbox<S>) -> b
     let is_unfinished = |it: &&Transfer| {
         it.scatter.is_some() && it.availability.get_majority_completion().is_none()
     };
-    let unfinished_bytes: u64 =
-        earlier.iter().filter(is_unfinished).map(|it| it.get_commitment().witness_len).sum();
-    unfinished_bytes as f64
-        > outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64 / 2.0
+    let unfinished = || earlier.iter().filter(is_unfinished);
+    let unfinished_bytes: u64 = unfinished().map(|it| it.get_commitment().witness_len).sum();
+    // The end of one witness always overlaps the start of the next, or the links would be idle.
+    unfinished().count() > 1
+        && unfinished_bytes as f64
+            > outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64 / 2.0
 }
 
 /// Ends each scatter that can gain nothing more. The timer of one that waits its turn does not run.

@@ -11,6 +11,9 @@ const USED_SHARE_MIN: f64 = 0.75;
 /// The estimate falls if a larger part of the peers sees a queue.
 const QUEUED_PEER_SHARE: f64 = 0.9;
 
+/// Above the configured rate, the estimate exceeds the measured throughput by at most this factor.
+const PROBE_FACTOR: f64 = 1.1;
+
 /// One chunk a second.
 const BYTES_PER_US_MIN: f64 = CHUNK_LEN as f64 / SECOND_US as f64;
 
@@ -98,7 +101,8 @@ impl RateEstimate {
         {
             rate
         } else if period.was_limiting {
-            rate * 1.25
+            let limit = self.configured_bytes_per_us.max(throughput * PROBE_FACTOR);
+            (rate * 1.25).min(limit).max(rate)
         } else if is_slow {
             rate
         } else {
