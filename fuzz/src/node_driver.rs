@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use witness_commitment::{CommitmentId, PublicKey, RawChunk};
 use witness_protocol::wire::{
-    Extensions, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Hello, SyncReply, SyncStage, get_frame_len,
+    Extensions, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Hello, SyncReply, get_frame_len,
 };
 use witness_protocol::*;
 
@@ -66,7 +66,7 @@ impl NodeDriver {
             let (connection, identity) = (ConnectionId(peer.into()), PublicKey([peer; 32]));
             self.handle_event(Event::Connected { connection, identity, is_outbound: false });
             let hello = Hello { extensions: Extensions::SUPPORTED, release: String::new() };
-            let reply = SyncReply { stage: SyncStage::Ready, ..SyncReply::default() };
+            let reply = SyncReply::build_empty();
             let messages = [
                 Message::Hello(Box::new(hello)),
                 Message::Heartbeat(Default::default()),

@@ -44,6 +44,11 @@ impl Chain {
         &self.schedule
     }
 
+    /// Returns 0 without a schedule.
+    pub fn get_last_scheduled_height(&self) -> u64 {
+        self.schedule.get_last_height().unwrap_or(0)
+    }
+
     /// Returns the previous schedule.
     pub fn replace_schedule(&mut self, schedule: Schedule) -> Schedule {
         std::mem::replace(&mut self.schedule, schedule)

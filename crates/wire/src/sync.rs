@@ -107,10 +107,19 @@ impl Field for SyncStage {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SyncReply {
     pub stage: SyncStage,
+    /// The end of the sender's schedule. It has recorded no commitment above it.
+    pub last_scheduled_height: u64,
     pub equivocations: Vec<Equivocation>,
     pub announcements: Vec<Announcement>,
     /// The `last_block` with which to request the next page.
     pub next_block: Option<BlockId>,
 }
 
-impl_field!(SyncReply { stage, equivocations, announcements, next_block });
+impl SyncReply {
+    /// Returns the reply of a ready peer that has every schedule and no commitment.
+    pub fn build_empty() -> Self {
+        Self { stage: SyncStage::Ready, last_scheduled_height: u64::MAX, ..Self::default() }
+    }
+}
+
+impl_field!(SyncReply { stage, last_scheduled_height, equivocations, announcements, next_block });

@@ -73,17 +73,16 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
     );
     let stage = select(&[SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]);
     let reply = (
-        stage,
+        (stage, any::<u64>()),
         vec(generate_equivocation(), 0..3),
         vec(generate_announcement(), 0..4),
         option::of(generate_block()),
     )
-        .prop_map(|(stage, equivocations, announcements, next_block)| SyncReply {
-            stage,
-            equivocations,
-            announcements,
-            next_block,
-        });
+        .prop_map(
+            |((stage, last_scheduled_height), equivocations, announcements, next_block)| {
+                SyncReply { stage, last_scheduled_height, equivocations, announcements, next_block }
+            },
+        );
     prop_oneof![
         announce.prop_map(Box::new).prop_map(Message::Announce),
         generate_equivocation().prop_map(Box::new).prop_map(Message::Equivocation),

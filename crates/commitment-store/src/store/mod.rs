@@ -229,15 +229,14 @@ impl CommitmentStore {
     fn confirm_heights(&mut self, now: Timestamp) {
         self.catch_up.advance_clock(now);
         if self.get_waiting_for() != Some(WaitingFor::Schedule) {
-            let first_open_height = self.chain.get_open_heights().first;
-            self.finalize_choices(|catch_up| catch_up.confirm_heights(first_open_height));
+            self.finalize_choices(CatchUp::confirm_heights);
         }
     }
 
     /// Reserves the tentative choices at the heights that `confirm` returns.
-    fn finalize_choices(&mut self, confirm: impl FnOnce(&mut CatchUp) -> Option<Heights>) {
+    fn finalize_choices(&mut self, confirm: impl FnOnce(&mut CatchUp, &Chain) -> Option<Heights>) {
         let was_ready = self.catch_up.is_ready();
-        let Some(heights) = confirm(&mut self.catch_up) else { return };
+        let Some(heights) = confirm(&mut self.catch_up, &self.chain) else { return };
         for key in self.table.list_keys(heights).into_iter().rev() {
             let choice = self.table.get_choice_mut(&key);
             if let Some(choice) = choice.filter(|it| it.acceptance == Acceptance::Tentative) {

@@ -5,7 +5,6 @@ use witness_primitives::Timestamp;
 
 use crate::heights::Heights;
 use crate::limits::BLOCKS_PER_HEIGHT_MAX;
-use crate::sync::CatchUp;
 use crate::*;
 
 impl CommitmentStore {
@@ -107,7 +106,7 @@ impl CommitmentStore {
         if self.get_waiting_for() == Some(WaitingFor::Schedule) {
             return Err(WaitingFor::Schedule);
         }
-        self.finalize_choices(CatchUp::end_round);
+        self.finalize_choices(|catch_up, _| catch_up.end_round());
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use witness_commitment::PublicKey;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp};
 use witness_wire::{BUCKET_HEIGHT_COUNT, SyncReply, SyncRequest, SyncStage};
 
+use super::catch_up::Page;
 use super::{ANNOUNCEMENT_COST, CatchUp, FRAME_COST, ReadBudget, count_signatures};
 use crate::chain::Chain;
 use crate::heights::Heights;
@@ -14,7 +15,8 @@ use crate::limits::SYNC_DIGESTS_MAX;
 use crate::table::Table;
 use crate::{BlockId, Output, StoreMessage};
 
-/// A peer that is not ready is asked again after a quarter of the connection's age, within these.
+/// A peer that is not ready, or whose schedule lags, is asked again after a quarter of the
+/// connection's age, within these.
 const POLL_US_MIN: u64 = 50 * MILLISECOND_US;
 const POLL_US_MAX: u64 = SECOND_US;
 /// Heights that a signer's quota refused are requested again after this time.
@@ -29,12 +31,15 @@ struct Pass {
     round_number: Option<u64>,
     /// The lowest stage among its replies.
     stage: SyncStage,
+    /// The lowest `last_scheduled_height` among its replies.
+    last_scheduled_height: u64,
 }
 
 impl Pass {
     fn new(heights: Heights, round_number: Option<u64>) -> Self {
         let last_block = BlockId::build_last(heights.last);
-        Self { first_height: heights.first, last_block, round_number, stage: SyncStage::Ready }
+        let (stage, last_scheduled_height) = (SyncStage::Ready, u64::MAX);
+        Self { first_height: heights.first, last_block, round_number, stage, last_scheduled_height }
     }
 }
 
@@ -121,7 +126,7 @@ impl SyncClient {
         if let Some((heights, _)) = session.retry.take_if(|(_, due_at)| now >= *due_at) {
             session.queued = Some(heights.join(session.queued));
         }
-        if let Some((number, heights)) = catch_up.get_needed_pass(&session.identity)
+        if let Some((number, heights)) = catch_up.get_needed_pass(&session.identity, chain)
             && now >= session.poll_at
             && session.pass.is_none_or(|pass| pass.round_number != Some(number))
             && let Some(pass) = session.pass.replace(Pass::new(heights, Some(number)))
@@ -170,8 +175,7 @@ impl SyncClient {
         let requested = BlockId::build_first(first_height)..pass.last_block;
         let below_request = first_height.checked_sub(1).map(BlockId::build_last);
         let mut next_block = reply.next_block.filter(|it| requested.contains(it)).or(below_request);
-        let last_scheduled =
-            BlockId::build_last(chain.get_schedule().get_last_height().unwrap_or(0));
+        let last_scheduled = BlockId::build_last(chain.get_last_scheduled_height());
         if let Some(skipped) = next_block.filter(|block| *block > last_scheduled) {
             next_block = Some(last_scheduled);
             if pass.round_number.is_some() {
@@ -180,14 +184,20 @@ impl SyncClient {
         }
         let next_block = next_block.filter(|block| block.height >= pass.first_height);
         pass.stage = pass.stage.min(reply.stage);
+        pass.last_scheduled_height = pass.last_scheduled_height.min(reply.last_scheduled_height);
         if let Some(number) = pass.round_number {
             let has_entry = |next: BlockId| {
                 table.list_entries(next..=pass.last_block).any(|(key, _)| key.get_block() > next)
             };
-            let covered_from = next_block.map(|block| block.height.saturating_add(1));
-            let is_progress = next_block.is_some_and(has_entry);
-            catch_up.record_page(number, session.identity, pass.stage, covered_from, is_progress);
-            if next_block.is_none() && pass.stage != SyncStage::Ready {
+            let page = Page {
+                stage: pass.stage,
+                last_scheduled_height: pass.last_scheduled_height,
+                covered_from: next_block.map(|block| block.height.saturating_add(1)),
+                is_progress: next_block.is_some_and(has_entry),
+            };
+            catch_up.record_page(number, session.identity, page);
+            let needed_pass = catch_up.get_needed_pass(&session.identity, chain);
+            if next_block.is_none() && needed_pass.is_some_and(|(needed, _)| needed == number) {
                 session.poll_at =
                     now + ((now - session.connected_at) / 4).clamp(POLL_US_MIN, POLL_US_MAX);
             }

@@ -80,7 +80,8 @@ impl SyncServer {
                 true => account.replies.charge(now, cost),
                 false => self.shared_budget.charge(now, cost),
             }
-            let reply = Box::new(SyncReply { stage, ..reply });
+            let last_scheduled_height = chain.get_last_scheduled_height();
+            let reply = Box::new(SyncReply { stage, last_scheduled_height, ..reply });
             outputs.push_back(Output::Send(*peer, StoreMessage::SyncReply(reply)));
             false
         });

@@ -4,7 +4,7 @@ use crate::harness::*;
 
 fn reply_with(announcement: VerifiedAnnouncement) -> Option<ReplyFilter> {
     let announcements = vec![*announcement];
-    let reply = SyncReply { stage: SyncStage::Ready, announcements, ..SyncReply::default() };
+    let reply = SyncReply { announcements, ..SyncReply::build_empty() };
     Some(Box::new(move |sent| *sent = reply.clone()))
 }
 
@@ -236,4 +236,51 @@ fn restored_commitment_is_served_but_not_delivered_before_catch_up() {
     network.start_node(0);
     network.wait_until_ready(1);
     assert_eq!(network.get_state(1, &block), WitnessState::Available);
+}
+
+/// Node 0 has accepted block 5 and lost its disk. The last node knows that block and is paused.
+/// The schedule of the other peers ends at height 4.
+fn restart_among_lagging_peers(peer_count: usize) -> Network {
+    let links: Vec<_> = (1..=peer_count).map(|peer| (0, peer)).collect();
+    let mut network = Network::configure(peer_count + 1, &links);
+    let schedule = Schedule::default().merge_update(&build_update(1, 1, 4, PRODUCER), 0).unwrap();
+    (1..peer_count).for_each(|peer| network.hosts[peer].disk.schedule = schedule.clone());
+    let mut network = network.start();
+    [4, 5].into_iter().for_each(|height| network.publish_block(sign_block(height)));
+    network.wipe_node(0);
+    network.hosts[peer_count].is_paused = true;
+    assert!(network.restart_node(0) <= 1100);
+    assert!(network.is_accepted(0, &sign_block(4)));
+    network
+}
+
+#[test]
+fn peer_does_not_confirm_heights_above_its_schedule() {
+    for peer_count in [2, 3, 4] {
+        let mut network = restart_among_lagging_peers(peer_count);
+        network.inject_announcement(1, 0, sign_conflict(5));
+        network.advance_time(60_000);
+        assert_eq!(network.get_accepted(0, &sign_block(5)), None, "peer_count is {peer_count}");
+        network.hosts[peer_count].is_paused = false;
+        network.advance_time(2000);
+        assert_eq!(network.get_state(0, &sign_block(5)), WitnessState::Equivocated);
+    }
+}
+
+#[test]
+fn heights_are_confirmed_once_a_peer_has_their_schedule() {
+    let mut network = restart_among_lagging_peers(2);
+    let can_publish =
+        |it: &Network| it.get_store(0).check_publish(get_block(&sign_block(6))).is_ok();
+    assert!(!can_publish(&network));
+    network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+    assert!(network.wait_until(can_publish) <= 2100);
+}
+
+#[test]
+fn schedule_that_is_longer_than_that_of_all_peers_does_not_delay_a_restart() {
+    let mut network = Network::configure_line(3).start();
+    network.update_schedule(1, &build_update(1, 1, u64::MAX, PRODUCER));
+    assert!(network.restart_node(1) <= 100);
+    network.get_store(1).check_publish(get_block(&sign_block(2_000_000))).unwrap();
 }

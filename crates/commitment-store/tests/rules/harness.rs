@@ -8,7 +8,7 @@ pub use witness_commitment::{Commitment, Hash, PublicKey, SecretKey, VerifiedAnn
 pub use witness_commitment_store::*;
 pub use witness_primitives::FrameClass;
 use witness_primitives::{MILLISECOND_US, PeerKey, Timestamp};
-pub use witness_wire::{SyncReply, SyncRequest, SyncStage};
+pub use witness_wire::{SyncReply, SyncRequest};
 
 pub const PRODUCER: u8 = 1;
 pub const OTHER_PRODUCER: u8 = 2;

@@ -53,7 +53,7 @@ pub fn build_sync_request(first_height: u64, last_height: u64) -> RawMessage {
 
 /// Returns the reply of a peer that claims to be ready and to have no commitment.
 pub fn build_empty_reply() -> wire::SyncReply {
-    wire::SyncReply { stage: wire::SyncStage::Ready, ..wire::SyncReply::default() }
+    wire::SyncReply::build_empty()
 }
 
 /// A signed witness. Creating one does not publish it.

@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use witness_commitment::{Announcement, CommitmentId, PublicKey, RawChunk, SecretKey};
 use witness_protocol::wire::{
     Announce, ChunkSet, ChunkSummary, Delivery, LinkReport, Offer, PROTOCOL_VERSION, Progress,
-    Request, SyncReply, SyncRequest, SyncStage,
+    Request, SyncReply, SyncRequest,
 };
 use witness_protocol::{BlockId, Message};
 use witness_relay::transport::{Endpoint, Session};
@@ -129,7 +129,7 @@ impl PeerConnection {
             loop {
                 match self.0.receive_message().await.ok()? {
                     Message::SyncRequest { .. } => {
-                        let reply = SyncReply { stage: SyncStage::Ready, ..SyncReply::default() };
+                        let reply = SyncReply::build_empty();
                         self.0.send_message(&Message::SyncReply(Box::new(reply))).await.ok()?;
                     }
                     message => {
