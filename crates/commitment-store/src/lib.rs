@@ -1,12 +1,13 @@
 //! Which commitments a node accepts, serves and delivers: promises P1 and P4.
 //!
-//! [`CommitmentStore`] joins five components, each with its own state:
+//! [`CommitmentStore`] joins six components, each with its own state:
 //!
 //! | Component | Owns |
 //! |---|---|
 //! | `chain` | what the validator said: schedule, headers and finality |
 //! | `table` | the choice and the proof of equivocation for each [`CommitmentKey`] |
 //! | `quota` | how many commitments each signer may add |
+//! | `unscheduled` | announcements that wait for the schedule |
 //! | `sync` | reconciliation with peers, and when catch-up is complete |
 //! | `evidence_log` | who sent or signed something wrong |
 //!
@@ -29,6 +30,7 @@ mod schedule;
 mod store;
 mod sync;
 mod table;
+mod unscheduled;
 
 pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
 pub use interface::*;

@@ -6,8 +6,13 @@ use witness_wire::FRAME_LEN_MAX;
 
 /// Four months of three-minute turns. A larger update is refused.
 pub const SCHEDULE_TURNS_MAX: usize = 65_536;
-/// Block hashes per (height, signer). Beyond it, only a hash that a header names is admitted.
+/// Announcements that wait for the schedule. Beyond it, the oldest one of the sender with the most
+/// is removed, and left to reconciliation.
+pub const UNSCHEDULED_ANNOUNCEMENTS_MAX: usize = 4096;
+/// Block hashes without a header per (height, signer). Further ones wait for their headers.
 pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
+/// The same at a sentry without fresh headers, whose private peers have no other source.
+pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;
 /// The default of `StoreConfig::commitment_count_max`: three days of blocks without finality.
 pub const COMMITMENTS_MAX: usize = 131_072;
 /// Finalized commitments are kept for this many heights, and for as long as their bodies.

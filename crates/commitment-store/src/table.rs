@@ -100,10 +100,12 @@ impl Table {
     }
 
     /// Iterates over the entries of the signer of `key` at its height.
-    pub fn list_siblings(&self, key: &CommitmentKey) -> impl Iterator<Item = &Entry> {
+    pub fn list_siblings(
+        &self,
+        key: &CommitmentKey,
+    ) -> impl Iterator<Item = (CommitmentKey, &Entry)> {
         (self.list_entries(Heights::from_height(key.height).to_blocks()))
             .filter(|(sibling, _)| sibling.producer == key.producer)
-            .map(|(_, entry)| entry)
     }
 
     fn edit_entry(&mut self, key: CommitmentKey) -> &mut Entry {

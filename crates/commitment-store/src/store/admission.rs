@@ -5,7 +5,7 @@ use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::SyncReply;
 
 use crate::heights::Heights;
-use crate::limits::BLOCKS_PER_HEIGHT_MAX;
+use crate::limits::{BLOCKS_PER_HEIGHT_MAX, SENTRY_BLOCKS_PER_HEIGHT_MAX};
 use crate::table::Acceptance;
 use crate::*;
 
@@ -26,7 +26,26 @@ impl CommitmentStore {
         peer: PeerKey,
         announcement: &Announcement,
     ) -> Result<FrameClass, Box<Offense>> {
-        self.receive_announcement(now, peer, announcement, Channel::Flood)
+        if !self.chain.is_scheduled(&(&announcement.commitment).into())
+            && let Some(identity) = self.client.get_identity(peer)
+        {
+            self.unscheduled.add_announcement(identity, *announcement);
+        }
+        self.receive_announcement(now, Some(peer), announcement, Channel::Flood)
+    }
+
+    /// Admits the announcements that have waited for the schedule. An invalid signature ends those
+    /// of its sender, which bounds the verifications.
+    pub(super) fn admit_unscheduled(&mut self, now: Timestamp) {
+        for announcements in self.unscheduled.take_decided(&self.chain) {
+            for announcement in &announcements {
+                let result =
+                    self.receive_announcement(now, None, announcement, Channel::Reconciliation);
+                if result.is_err() {
+                    break;
+                }
+            }
+        }
     }
 
     pub fn handle_equivocation(
@@ -58,7 +77,7 @@ impl CommitmentStore {
             add_class(self.receive_equivocation(now, peer, proof, channel)?);
         }
         for announcement in &reply.announcements {
-            add_class(self.receive_announcement(now, peer, announcement, channel)?);
+            add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
         }
         self.catch_up.advance_clock(now);
         self.client.complete_request(
@@ -76,9 +95,22 @@ impl CommitmentStore {
         (1..=self.witness_limits.get_limit(commitment.height)).contains(&commitment.witness_len)
     }
 
-    pub(super) fn exceeds_sibling_limit(&self, key: &CommitmentKey) -> bool {
-        !self.chain.has_header(key)
+    /// Returns true if catch-up may have dropped `key` for its siblings. Only its header lets the
+    /// node choose, because that repeats catch-up.
+    pub(super) fn may_be_dropped_sibling(&self, key: &CommitmentKey) -> bool {
+        self.catch_up.is_overfull(key.height)
+            && !self.chain.has_header(key)
             && self.table.list_siblings(key).count() >= BLOCKS_PER_HEIGHT_MAX
+    }
+
+    fn exceeds_sibling_limit(&self, key: &CommitmentKey) -> bool {
+        let count_max = match self.is_sentry && self.chain.get_fresh_header_height().is_none() {
+            true => SENTRY_BLOCKS_PER_HEIGHT_MAX,
+            false => BLOCKS_PER_HEIGHT_MAX,
+        };
+        let siblings = self.table.list_siblings(key).filter(|(it, _)| !self.chain.has_header(it));
+        self.may_be_dropped_sibling(key)
+            || (!self.chain.has_header(key) && siblings.count() >= count_max)
     }
 
     /// Returns true if `key` has an entry or may get one. What catch-up has to drop is marked, so
@@ -86,7 +118,7 @@ impl CommitmentStore {
     fn is_admissible(
         &mut self,
         now: Timestamp,
-        peer: PeerKey,
+        peer: Option<PeerKey>,
         key: &CommitmentKey,
         channel: Channel,
     ) -> bool {
@@ -109,7 +141,7 @@ impl CommitmentStore {
             true
         } else {
             // Otherwise the header causes a query.
-            if self.chain.get_fresh_header_height().is_none() {
+            if let (Some(peer), None) = (peer, self.chain.get_fresh_header_height()) {
                 self.client.queue_retry(now, peer, key.height);
             }
             false
@@ -131,7 +163,7 @@ impl CommitmentStore {
     fn receive_announcement(
         &mut self,
         now: Timestamp,
-        peer: PeerKey,
+        peer: Option<PeerKey>,
         announcement: &Announcement,
         channel: Channel,
     ) -> Result<FrameClass, Box<Offense>> {
@@ -168,7 +200,7 @@ impl CommitmentStore {
                 let should_forward = channel == Channel::Flood
                     || self.quota.try_charge_forward(now, &self.chain, &key);
                 let is_final = self.catch_up.is_confirmed(key.height);
-                self.add_choice(verified, Some(peer), should_forward, is_final);
+                self.add_choice(verified, peer, should_forward, is_final);
             }
         }
         Ok(FrameClass::Useful)
@@ -185,7 +217,7 @@ impl CommitmentStore {
         if self.table.get_entry(&key).is_some_and(|entry| entry.conflict.is_some()) {
             return Ok(FrameClass::Control);
         }
-        if !self.is_admissible(now, peer, &key, channel) {
+        if !self.is_admissible(now, Some(peer), &key, channel) {
             return Ok(FrameClass::Useless);
         }
         verify_equivocation(proof, &self.chain_id).map_err(|error| Offense::MalformedFrame {
@@ -225,7 +257,7 @@ impl CommitmentStore {
     /// Records a verified proof. The first one per (signer, height) is spread and becomes evidence.
     fn add_proof(&mut self, now: Timestamp, source: Option<PeerKey>, proof: Equivocation) {
         let key = CommitmentKey::from(&proof);
-        let is_first = self.table.list_siblings(&key).all(|entry| entry.conflict.is_none());
+        let is_first = self.table.list_siblings(&key).all(|(_, entry)| entry.conflict.is_none());
         self.table.insert_proof(proof);
         if self.table.get_choice(&key).is_some_and(|it| it.acceptance == Acceptance::Tentative) {
             self.outputs.extend(self.table.remove_choice(key).map(Output::Discarded));

@@ -17,6 +17,7 @@ use crate::heights::Heights;
 use crate::quota::Quota;
 use crate::sync::{CatchUp, Queries, SyncClient, SyncServer};
 use crate::table::{Acceptance, Table};
+use crate::unscheduled::Unscheduled;
 use crate::*;
 
 /// Heights above a fresh header that a ready node reconciles on connect. One signer can have filled
@@ -32,9 +33,11 @@ const CONNECT_HEIGHT_COUNT: u64 = 256;
 pub struct CommitmentStore {
     chain_id: ChainId,
     witness_limits: WitnessLimits,
+    is_sentry: bool,
     chain: Chain,
     table: Table,
     quota: Quota,
+    unscheduled: Unscheduled,
     retention: retention::Retention,
     observers: PeerMap<PublicKey>,
     catch_up: CatchUp,
@@ -80,6 +83,8 @@ impl CommitmentStore {
             ),
             table,
             quota,
+            unscheduled: Unscheduled::default(),
+            is_sentry: !private_peers.is_empty(),
             retention: retention::Retention::new(commitment_count_max),
             observers: PeerMap::new(),
             catch_up: CatchUp::new(now, private_peers),

@@ -52,7 +52,9 @@ impl CommitmentStore {
                 self.query_block(now, key);
             }
         }
+        // Reconciliation comes first, because it may reopen catch-up for these heights.
         self.reconcile_heights(now, heights);
+        self.admit_unscheduled(now);
     }
 
     /// Returns false for a repeat, which has no effect.
@@ -201,7 +203,7 @@ impl CommitmentStore {
         let limit = self.retention.get_count_max();
         let existing = match self.table.get_entry(&key) {
             Some(entry) => Some(entry.choice.ok_or(PublishError::Equivocated)?.announcement),
-            None if self.exceeds_sibling_limit(&key) => {
+            None if self.may_be_dropped_sibling(&key) => {
                 return Err(PublishError::TooManyBlocks { height, limit: BLOCKS_PER_HEIGHT_MAX });
             }
             None if self.table.count_entries() >= limit || self.quota.is_expired(&key) => {

@@ -284,3 +284,19 @@ fn schedule_that_is_longer_than_that_of_all_peers_does_not_delay_a_restart() {
     assert!(network.restart_node(1) <= 100);
     network.get_store(1).check_publish(get_block(&sign_block(2_000_000))).unwrap();
 }
+
+#[test]
+fn peer_remembers_a_choice_that_preceded_its_schedule() {
+    let mut network = restart_among_lagging_peers(2);
+    // Node 2 fills the buffer of node 1 with forged announcements.
+    network.connect_nodes(1, 2);
+    let mut forged = *sign_block(6);
+    forged.commitment.witness_len += 1;
+    for _ in 0..2 * limits::UNSCHEDULED_ANNOUNCEMENTS_MAX {
+        network.inject_frame(2, 1, Frame::Announce(forged)).unwrap();
+    }
+    network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+    network.advance_time(3000);
+    assert!(network.is_accepted(0, &sign_block(5)));
+    assert_eq!(network.get_accepted(1, &sign_block(6)), None);
+}

@@ -81,6 +81,47 @@ fn header_admits_its_block_beyond_the_limit_on_siblings() {
 }
 
 #[test]
+fn siblings_with_headers_do_not_count_toward_the_limit() {
+    let mut network = Network::configure_line(2).start();
+    for sibling in (0..20).map(|index| sign_sibling(1, index)) {
+        network.publish_block(sibling);
+        assert!(network.is_accepted(1, &sibling));
+        network.add_header(1, &sibling);
+    }
+}
+
+#[test]
+fn sentry_without_headers_passes_on_a_fifth_sibling() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].config.private_peers = [get_identity(2)].into();
+    let mut network = network.start();
+    (0..100).for_each(|index| network.publish_block(sign_sibling(1, index)));
+    network.add_header(2, &sign_sibling(1, 50));
+    network.advance_time(20);
+    assert_eq!(network.get_state(2, &sign_sibling(1, 50)), WitnessState::Available);
+    assert_eq!(network.get_store(2).count_commitments(), limits::BLOCKS_PER_HEIGHT_MAX + 1);
+}
+
+#[test]
+fn producer_signs_a_fifth_sibling_unless_catch_up_may_have_dropped_it() {
+    let mut network = Network::configure_line(2).start();
+    let fifth_block = get_block(&sign_sibling(1, 4));
+    (0..4).for_each(|index| network.publish_block(sign_sibling(1, index)));
+    network.get_store(0).check_publish(fifth_block).unwrap();
+
+    network.add_header(1, &sign_sibling(1, 4));
+    network.publish_block(sign_sibling(1, 4));
+    network.wipe_node(0);
+    network.restart_node(0);
+    let results = (0..5).map(|index| {
+        let target = network.get_store(0).check_publish(get_block(&sign_sibling(1, index)));
+        target.map(|target| assert_eq!(target.existing, Some(sign_sibling(1, index))))
+    });
+    let errors: Vec<_> = results.filter_map(Result::err).collect();
+    assert_eq!(errors, [PublishError::TooManyBlocks { height: 1, limit: 4 }]);
+}
+
+#[test]
 fn future_heights_of_one_signer_do_not_affect_another() {
     let mut network = Network::configure_line(3).start();
     (0..3).for_each(|node| {

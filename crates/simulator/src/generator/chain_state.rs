@@ -19,7 +19,7 @@ impl Generator {
         let depth = if count == 1 { self.rng.random_range(1..=block_index as u64) } else { 1 };
         scenario.chain.block_count = scenario.chain.block_count.max(block_index + count + 1);
         if count > 3 {
-            // A relay signs only four blocks of one height ahead of their headers.
+            // A relay fetches only four blocks of one height ahead of their headers.
             scenario.chain.header_delay_ms = Bounds { min: -500, max: -1 };
         }
         scenario.reorgs.push(ReorgSection { block_index, depth, count: Some(count) });
