@@ -18,6 +18,7 @@ use super::{Api, ApiError, ApiState, run_blocking};
 use crate::driver::Command;
 use crate::engine_handle::RelayNode;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
+use crate::storage::DISK_ADVICE;
 
 const EVIDENCE_PER_PAGE_MAX: usize = 1000;
 
@@ -92,12 +93,8 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
 
 fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     let mut warnings = api.relay.start_warnings.clone();
-    let storage_errors = [api.relay.records.get_error(), api.relay.body_queue.get_error()];
-    warnings.extend(
-        storage_errors.into_iter().flatten().map(|error| {
-            format!("{error}: free disk space or repair the disk; no restart is needed")
-        }),
-    );
+    warnings.extend(api.relay.records.get_error().map(|error| format!("{error}: {DISK_ADVICE}")));
+    warnings.extend(api.relay.body_queue.get_error());
     warnings.extend(api.relay.body_queue.get_space_warning());
     warnings.extend(api.relay.signers.get_warning());
     warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));

@@ -112,18 +112,16 @@ impl WitnessReader {
         let chunks = match api.relay.engine.query_node(query) {
             Err(state) => {
                 let demand = || api.demand_witness(block);
-                if state != WitnessState::Downloading {
-                    demand();
-                }
                 if self.is_streamed {
                     self.slot.mark_idle();
                 }
-                if state == WitnessState::Downloading {
-                    // The last chunk changes the state, which ends this wait at once.
-                    let batch_deadline = Instant::now() + BATCH_INTERVAL;
-                    let _ = api
-                        .wait_for_block(block, Interest::State, batch_deadline, query, || ())
-                        .await;
+                // The last chunk changes the state, which ends this wait at once.
+                let batch_deadline = Instant::now() + BATCH_INTERVAL;
+                let batch =
+                    api.wait_for_block(block, Interest::State, batch_deadline, query, || ());
+                // A body that was evicted or damaged has that state too, before any download.
+                if state != WitnessState::Downloading || batch.await.is_err() {
+                    demand();
                 }
                 let deadline = self.deadline.max(Instant::now() + CHUNK_WAIT_MIN);
                 let chunks = api.wait_for_block(block, Interest::Chunks, deadline, query, demand);

@@ -40,6 +40,14 @@ pub(crate) struct UnfinalizedSpace {
     limit_bytes: u64,
 }
 
+/// Own bodies above the finalized height leave no room for a body from peers.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "published witnesses that are not final fill storage.disk_cache_mib: send PUT /v1/finalized, \
+     or raise that limit"
+)]
+pub(super) struct PinnedCacheError;
+
 impl UnfinalizedSpace {
     pub(crate) fn has_room(&self, witness_len: u64) -> bool {
         self.used_bytes + get_disk_len(witness_len) <= self.limit_bytes
@@ -224,7 +232,7 @@ impl BodyCache {
         match index.evict_oldest(new_entry.id) {
             None if new_entry.is_own => Ok(None),
             None if is_disk_low => Err(ErrorKind::StorageFull.into()),
-            None => Err(io::Error::other("own witnesses that are not final fill disk_cache_mib")),
+            None => Err(io::Error::other(PinnedCacheError)),
             evicted => Ok(evicted),
         }
     }

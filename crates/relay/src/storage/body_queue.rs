@@ -11,9 +11,9 @@ use tracing::{debug, error, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 use witness_protocol::{BlockId, Event};
 
-use super::body_cache::UnfinalizedSpace;
+use super::body_cache::{PinnedCacheError, UnfinalizedSpace};
 use super::body_index::Entry;
-use super::{BodyCache, READ_RETRY_DELAY, is_transient_error};
+use super::{BodyCache, DISK_ADVICE, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
 use crate::metrics::Metrics;
 
@@ -49,6 +49,13 @@ struct Jobs {
 impl Jobs {
     fn pop_write(&mut self) -> Option<Write> {
         self.writes.pop_front().inspect(|write| self.write_bytes -= write.commitment.witness_len)
+    }
+}
+
+fn describe_write_error(error: &io::Error) -> String {
+    match error.get_ref().is_some_and(|source| source.is::<PinnedCacheError>()) {
+        true => format!("cannot store witnesses: {error}"),
+        false => format!("cannot store witnesses: {error}: {DISK_ADVICE}"),
     }
 }
 
@@ -120,7 +127,7 @@ impl BodyQueue {
         self.reader_has_work.notify_one();
     }
 
-    /// Returns why the latest write failed, if it did.
+    /// Returns why the latest write failed, if it did, and what to do.
     pub(crate) fn get_error(&self) -> Option<String> {
         self.last_error.lock().clone()
     }
@@ -167,8 +174,7 @@ impl BodyQueue {
             true => self.engine.submit_event(Event::BodyStored(id)),
             false => report_loss(id),
         }
-        *self.last_error.lock() =
-            result.as_ref().err().map(|error| format!("cannot store witnesses: {error}"));
+        *self.last_error.lock() = result.as_ref().err().map(describe_write_error);
         result
     }
 

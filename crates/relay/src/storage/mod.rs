@@ -25,3 +25,6 @@ pub(crate) use record_store::RecordStore;
 pub(crate) use signing_record::{SignError, SigningRecord, SigningRecords, open_signing_records};
 pub(crate) use signing_record_paths::RecordPaths;
 pub(crate) use startup::Storage;
+
+/// Ends a warning about a failed write.
+pub(crate) const DISK_ADVICE: &str = "free disk space or repair the disk; no restart is needed";

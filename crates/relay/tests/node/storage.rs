@@ -5,10 +5,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
-use witness_client::types::{Roster, RosterNode, Verdict, WitnessState};
-use witness_commitment::{CHUNK_LEN, RawChunk, verify_chunk};
+use witness_client::types::{Roster, RosterNode, ScheduleUpdate, Turn, Verdict, WitnessState};
+use witness_commitment::{CHUNK_LEN, RawChunk, SecretKey, verify_chunk};
 use witness_protocol::Message;
 use witness_protocol::wire::LinkReport;
+use witness_relay::keys::write_key_file;
 
 use crate::support::peer::{PeerConnection, TestPeer, build_request};
 use crate::support::*;
@@ -128,6 +129,43 @@ async fn fetches_a_flipped_truncated_or_swapped_body_again() {
     network.assert_no_blame().await;
     network[0].kill().await;
     network[1].assert_delivers(&blocks[4]).await;
+}
+
+/// The response would end before the first renewal of its demand.
+#[tokio::test]
+async fn streamed_read_with_a_short_timeout_continues_after_a_damaged_chunk() {
+    let mut network = Network::start_line(2).await;
+    let block = &store_blocks(&network, 1).await[0];
+    network[1].kill().await;
+    edit_file(&network[1].wait_for_body_file(block).await, |content| content[4 * CHUNK_LEN] ^= 1);
+    network[1].start_ready().await;
+    network[1].post_header(block).await;
+    let stream = network[1].client.stream_witness(1, block.hash, Duration::ZERO).await.unwrap();
+    assert!(stream.read_all().await.unwrap().bytes == block.witness);
+}
+
+#[tokio::test]
+async fn names_stalled_finality_when_own_witnesses_fill_the_disk_cache() {
+    let mut network = Network::create_line(2);
+    let other_key = SecretKey::from_bytes([0xbb; 32]);
+    write_key_file(&network[1].directory.join("producer.key"), &other_key).unwrap();
+    network[1].config.producer_key_files.push("producer.key".into());
+    network[0].config.storage.disk_cache_mib = 2;
+    network.start_all().await;
+    let turn = Turn { first_height: 3, last_height: 3, producer: other_key.get_public_key() };
+    for node in &network.nodes {
+        node.client.put_schedule(&ScheduleUpdate { version: 2, turns: vec![turn] }).await.unwrap();
+    }
+    for (height, producer) in [(1, 0), (2, 0), (3, 1)] {
+        network[producer].publish_witness(&Block::generate(height, 1 << 20)).await.unwrap();
+    }
+    network[0].wait_for_log("cannot store a witness").await;
+    wait_until("the status reports the failed write", async || {
+        let warnings = network[0].client.get_status().await.unwrap().warnings;
+        assert!(warnings.iter().all(|it| !it.contains("free disk space")), "{warnings:?}");
+        warnings.iter().any(|it| it.starts_with("cannot store") && it.contains("/v1/finalized"))
+    })
+    .await;
 }
 
 /// P4, toward peers.
