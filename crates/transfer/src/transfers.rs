@@ -106,8 +106,8 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     /// Takes the extensions that both ends of the connection support.
-    pub fn set_extensions(&mut self, peer: PeerKey, extensions: Extensions) {
-        self.outbox.links[peer].set_extensions(extensions);
+    pub fn set_features(&mut self, peer: PeerKey, extensions: Extensions, allows_padding: bool) {
+        self.outbox.links[peer].set_features(extensions, allows_padding);
     }
 
     pub fn set_policy(&mut self, now: Timestamp, peer: PeerKey, policy: LinkPolicy) {

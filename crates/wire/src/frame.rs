@@ -7,7 +7,7 @@ use crate::field::{Field, Output, split_bytes};
 use crate::{ChunkScheme, DecodeError, Delivery, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Message};
 
 const CHUNK: u8 = 11;
-const PADDING: u8 = 66;
+const PADDING: u8 = 13;
 /// A chunk's `index`, and the lengths of its path and its bytes.
 const CHUNK_PREFIX_LEN: usize = 4 + 2 + 4;
 static ZEROS: [u8; FRAME_LEN_MAX] = [0; FRAME_LEN_MAX];
@@ -54,8 +54,8 @@ define_frames! {
     8 => Request,
     9 => Reject,
     10 => Withdraw,
+    12 => PaddingRequest,
     64 => LinkUse,
-    65 => PaddingRequest,
     68 => Forecast,
     72 => Roster,
     80 => ChainRequest,

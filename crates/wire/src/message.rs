@@ -26,7 +26,7 @@ pub enum Message<R> {
     },
     /// Of [`Extensions::PUSH`]: how the sender uses this connection.
     LinkUse(LinkUse),
-    /// Of [`Extensions::PADDING`]: asks for this many bytes, which open the congestion window.
+    /// Asks for this many bytes, which open the congestion window.
     PaddingRequest(u32),
     Padding {
         len: u32,
@@ -61,16 +61,14 @@ impl_field!(Extensions { 0 });
 impl Extensions {
     /// Chunks sent under [`LinkReport::push_limit`], without a request for each.
     pub const PUSH: Self = Self(1);
-    pub const PADDING: Self = Self(1 << 1);
     /// Signed rosters and signed addresses.
-    pub const ROSTER: Self = Self(1 << 2);
+    pub const ROSTER: Self = Self(1 << 1);
     /// The schedule, headers and finality, from a private peer to its sentry.
-    pub const CHAIN: Self = Self(1 << 4);
+    pub const CHAIN: Self = Self(1 << 3);
     /// Expected arrivals of chunks, and requests that wait for them.
-    pub const FORECAST: Self = Self(1 << 3);
+    pub const FORECAST: Self = Self(1 << 2);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
-        (Self::PADDING, "padding"),
         (Self::ROSTER, "roster"),
         (Self::FORECAST, "forecast"),
         (Self::CHAIN, "chain"),
@@ -84,10 +82,6 @@ impl Extensions {
 
     pub fn intersect(self, other: Self) -> Self {
         Self(self.0 & other.0)
-    }
-
-    pub fn without(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
     }
 
     /// Iterates over the names of the extensions that this release knows.

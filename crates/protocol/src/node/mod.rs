@@ -146,12 +146,8 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn receive_hello(&mut self, now: Timestamp, peer: PeerKey, hello: &Hello) {
-        let mut extensions = self.config.extensions;
-        if !self.peers.has_padding_budget(now, peer) {
-            extensions = extensions.without(Extensions::PADDING);
-        }
-        let extensions = self.topology.receive_hello(peer, hello, extensions);
-        self.transfers.set_extensions(peer, extensions);
+        let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
+        self.transfers.set_features(peer, extensions, self.peers.has_padding_budget(now, peer));
         if extensions.contains(Extensions::ROSTER) {
             self.roster_exchange.add_peer(&self.peers, peer);
         }

@@ -219,7 +219,7 @@ async fn shows_its_release_and_the_address_release_and_extensions_of_each_peer()
     network[1].config.network.private_peers.push(identity);
     network.start_all().await;
     let (_, peers) = run_command(&network[0], "peers");
-    for expected in [peer.address.as_str(), witness_relay::RELEASE, "push,padding"] {
+    for expected in [peer.address.as_str(), witness_relay::RELEASE, "push,roster"] {
         assert!(peers.contains(expected), "{expected:?} is not in {peers}");
     }
     assert!(run_command(&network[0], "status").1.contains(witness_relay::COMMIT));

@@ -24,6 +24,21 @@ fn padding_does_not_delay_blocks_on_a_lossy_path() {
     );
 }
 
+/// Slow start alone takes seven round trips for 1 MiB, which is 1.6 s.
+#[test]
+fn first_block_crosses_an_ocean_between_nodes_without_extensions() {
+    check_scenario(
+        r#"
+        seed = 1
+        chain = { block_count = 1, witness_kib = [1024] }
+        topology.kind = "line"
+        relay.base_protocol_fraction = 1.0
+        groups = [{ region = "eu", node_count = 1 }, { region = "ap", node_count = 1 }]
+        links = [{ between = ["eu", "ap"], rtt_ms = 227 }]
+        "#,
+    );
+}
+
 /// In a ring, the whole arc behind the withholder must be served from its other end.
 #[test]
 fn chunks_take_the_detour_around_a_withholder() {

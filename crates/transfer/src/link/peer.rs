@@ -68,6 +68,7 @@ pub(crate) struct Link {
     /// When the peer's latest report would have arrived without any queue.
     heard_at: Timestamp,
     padding: Padding,
+    allows_padding: bool,
     /// When the connection opened.
     opened_at: Timestamp,
     /// The bytes received and sent. TCP's slow start keeps each window below that.
@@ -99,6 +100,7 @@ impl Link {
             reported_at: 0,
             heard_at: 0,
             padding: Padding::default(),
+            allows_padding: false,
             opened_at: now,
             carried_bytes: [0; 2],
             allowance_count: 0,
@@ -123,8 +125,8 @@ impl Link {
         self.policy = policy;
     }
 
-    pub fn set_extensions(&mut self, extensions: Extensions) {
-        self.extensions = extensions;
+    pub fn set_features(&mut self, extensions: Extensions, allows_padding: bool) {
+        (self.extensions, self.allows_padding) = (extensions, allows_padding);
     }
 
     pub fn supports_push(&self) -> bool {
@@ -295,7 +297,7 @@ impl Link {
     }
 
     pub(super) fn get_padding_step(&self, now: Timestamp, link_bytes_per_us: f64) -> Option<u32> {
-        let is_padded = self.extensions.contains(Extensions::PADDING)
+        let is_padded = self.allows_padding
             && self.get_measured_rtt_us().is_some()
             && self.is_in_good_standing
             && self.policy.downlink_share > 0.0;
@@ -314,7 +316,7 @@ impl Link {
     }
 
     pub fn receive_padding_request(&mut self, len: u32) {
-        if self.extensions.contains(Extensions::PADDING) {
+        if self.allows_padding {
             self.padding.receive_request(len);
         }
     }
