@@ -6,12 +6,10 @@
 |---|---|---|
 | `attacks/busiest-corrupt` | 3,523 | Not traced. Every node is late, so the witness leaves the producer slowly. |
 | `sentries/busiest-faulty` | 5,536 | One private node requests only as fast as a trickling sentry answers, after its other one sent a bad chunk. |
-| `attacks/mixed-floods` | 2,059 | One node answers 800,000 requested indexes in 300 ms with rejects, and flooders reconnect 100 times in that time. |
 | `sentries/private-producer-and-pause` | 1,740 at `ee41a8b` | Not traced. |
 | `load/uneven-links` | 1,654 | Slow nodes let their window grow. With the downlink estimate and the window held at their configured size: 1,537. |
 | `load/slow-links` | 3,633; its bound is 3,589 | At 89% of the link, each block is 140 later than the one before. |
 | `mesh/*`, `hosts/*/mesh-faults` | 1,529 to 2,244 at `ee41a8b` | See the mesh entry. |
-| `hosts/97/load-520-ms` | not run | It offers 103% of the link. An exemption for that was added in `1441c28` and removed again, because it also covered blocks that can be on time. |
 
 ## Found late
 

@@ -72,3 +72,29 @@ for 2.7 s, which is its next block.
 
 Padding was outside these buckets, and each reconnect could repeat it. It has its own budget per identity (24 MiB, then
 4 KiB/s, refilled by useful chunks); at zero, new connections do not negotiate the extension (`b6d8e46`).
+
+## Bursts that add up
+
+In `attacks/mixed-floods` the late nodes were former producers, which have about 430 connections. Fifty request flooders each stayed within
+their budgets, but their bursts of 2 MiB added up to 100 MiB, and the rejects to as much again. For two seconds the node read about 1,400 such
+requests and 40 chunks in each 100 ms. The first guess, a cap on the indexes of one request, would not have covered replays or other frames.
+
+`871c71b` has three changes. Simulated, the two attacked blocks, in ms:
+
+| Changes | Blocks |
+|---|---|
+| None (`f976ee5`) | 2,033, 1,990 |
+| Only: observers and peers in bad standing have no vote on the link's rate | 2,031, 1,994 |
+| That, and a request with over 64 rejected indexes is useless and no control frame | 1,899, 1,509 |
+| The votes, and useless bytes beyond 256 KiB of one identity draw on a shared budget | 1,222, 995 |
+| That budget and the requests, without the votes | 1,030, 999 |
+| All three | 1,000, 984 |
+
+A plain shared budget was rejected unbuilt: flooders would empty it, and pause an honest peer for one late frame. With a reserved part, a peer
+is paused only after 256 KiB of its own, and at most until it is back within that. Four flooders are needed to empty the shared burst.
+
+On a seed that was not tuned on, 200 neighbors of the producer flood in one way, and the worst block takes: requests 1,379, replays 1,258, invalid
+frames 1,140. The reserved parts and the control bursts still add up, to 150 MiB for 200 flooders.
+
+The node also completed 300 handshakes a second with banned flooders. The simulator has no handshake limits. The relay allows one
+a second for each known peer after a burst of seven, and more only from its limits for each source and in total.

@@ -45,6 +45,20 @@ replaces only one that floods or has offended. Random eviction was rejected unbu
 would then disconnect every honest observer in turn. The cost is that quiet hostile observers can hold all slots of a relay;
 a consumer that must be served belongs in `private_peers`.
 
+A new observer now also replaces one that has fetched no chunk for 10 s. An honest observer that uses the relay keeps its slot, and a
+hostile one has to keep fetching, which is cheap: while identities are free, no rule tells the two apart.
+
+Observers do not move the deadline. Simulated at `871c71b`: 100 members in the six reference regions, 1 Gbit/s, four blocks of 60 MiB, one seed. Each observer
+has three members. From 1,900 ms on, the hostile ones flood requests, invalid frames and replays, 50 each (`scenarios/attacks/observers.toml`).
+
+| Observers | Last member, each block, ms | Uploaded by the busiest member, copies |
+|---|---|---|
+| None | 797, 792, 787, 784 | 1.36 |
+| 200 honest | 792, 777, 772, 778 | 4.51 |
+| 150 hostile and 50 honest | 792, 834, 782, 782 | 3.91 |
+
+At `d224aa9`, in another scenario with 100 members, median and worst were 689 and 702; 708 and 715; 701 and 797.
+
 ## In the node
 
 `b6d8e46` connects the exchange to the node, and `dd642d5` adds `roster sign` and the reports.

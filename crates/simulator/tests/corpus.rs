@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use witness_scenario::{Observations, Plan, RECOVERY_MS};
 use witness_simulator::corpus::{
-    BlockResult, COLUMN_NAMES, Case, CaseResult, Family, Measurement, run_cases, summarize_family,
+    BlockResult, COLUMN_NAMES, Case, CaseResult, Family, Measurement, Overload, run_cases,
+    summarize_family,
 };
 
 const DISRUPTED_FAMILIES: [Family; 5] =
@@ -75,6 +76,15 @@ fn undelivered_block_is_the_worst_and_misses_target_and_deadline() {
     let results = [CaseResult { case, measurement: Some(measurement), violations: Vec::new() }];
     let cells = ["median", "worst", ">target", ">deadline"].map(|name| get_cell(&results, name));
     assert_eq!(cells, ["1100", "inf", "2", "1"]);
+}
+
+#[test]
+fn collapsed_goodput_is_a_violation() {
+    let has_collapsed = |family, goodput| {
+        Overload { goodput, recovery_block_count: 0 }.describe_collapse(family).is_some()
+    };
+    assert!(has_collapsed(Family::LinkOverload, 0.79) && !has_collapsed(Family::LinkOverload, 0.8));
+    assert!(has_collapsed(Family::CpuOverload, 0.59) && !has_collapsed(Family::CpuOverload, 0.6));
 }
 
 #[test]

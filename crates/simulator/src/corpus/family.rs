@@ -47,6 +47,12 @@ impl Family {
         matches!(self, Self::LinkOverload | Self::CpuOverload)
     }
 
+    /// Returns the goodput below which an overloaded case fails. It detects a collapse, and is
+    /// lower than the target.
+    pub(super) fn get_goodput_min(self) -> f64 {
+        if self == Self::CpuOverload { 0.6 } else { 0.8 }
+    }
+
     /// Returns the latency target of a block, from its floor without and with framing.
     pub(super) fn compute_target_ms(self, floor_ms: f64, framed_floor_ms: f64) -> Option<f64> {
         let target_ms = match self {

@@ -3,8 +3,8 @@
 use witness_checker::{BlockReport, Exemption, Report, Rule, Violation};
 use witness_scenario::{Block, DEFAULT_DEADLINE_MS};
 
-use super::Case;
 use super::scenario::{OVERLOAD_BLOCK_COUNT, compute_service_time_ms};
+use super::{Case, Family};
 use crate::NodeLoad;
 use crate::calibration::FRAMING_FACTOR;
 use crate::trial::simulate_and_check;
@@ -63,11 +63,11 @@ impl CaseResult {
                     _ => true,
                 };
                 let violations = report.violations.iter().filter(is_counted);
-                Self {
-                    violations: violations.map(Violation::to_string).collect(),
-                    measurement: Some(Measurement::build(&case, &loads, &report)),
-                    case,
-                }
+                let measurement = Measurement::build(&case, &loads, &report);
+                let collapse =
+                    measurement.overload.as_ref().and_then(|it| it.describe_collapse(case.family));
+                let violations = violations.map(Violation::to_string).chain(collapse).collect();
+                Self { case, measurement: Some(measurement), violations }
             }
         }
     }
@@ -131,6 +131,12 @@ impl BlockResult {
 }
 
 impl Overload {
+    /// Returns a violation if the goodput is below the minimum of `family`.
+    pub fn describe_collapse(&self, family: Family) -> Option<String> {
+        let (goodput, goodput_min) = (self.goodput, family.get_goodput_min());
+        (goodput < goodput_min).then(|| format!("goodput {goodput:.2} is below {goodput_min}"))
+    }
+
     fn measure(case: &Case, blocks: &[BlockReport]) -> Self {
         let (full_blocks, small_blocks) = blocks.split_at(OVERLOAD_BLOCK_COUNT.min(blocks.len()));
         let plan = &case.plan;
