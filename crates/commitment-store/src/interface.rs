@@ -150,7 +150,8 @@ pub enum Relevance {
     Current,
     /// Headers say nothing about it, or are stale or absent.
     Unconfirmed,
-    /// Finalized, descheduled, superseded by another header, or well below the latest header.
+    /// Finalized, descheduled, superseded by another header, well below the latest header, or one of
+    /// more siblings than the limit.
     Old,
 }
 

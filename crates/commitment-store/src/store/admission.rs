@@ -108,9 +108,7 @@ impl CommitmentStore {
             true => SENTRY_BLOCKS_PER_HEIGHT_MAX,
             false => BLOCKS_PER_HEIGHT_MAX,
         };
-        let siblings = self.table.list_siblings(key).filter(|(it, _)| !self.chain.has_header(it));
-        self.may_be_dropped_sibling(key)
-            || (!self.chain.has_header(key) && siblings.count() >= count_max)
+        self.may_be_dropped_sibling(key) || self.has_unconfirmed_siblings(key, count_max)
     }
 
     /// Returns true if `key` has an entry or may get one. What catch-up has to drop is marked, so

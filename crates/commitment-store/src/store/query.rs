@@ -4,6 +4,7 @@ use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_primitives::Timestamp;
 
 use crate::heights::Heights;
+use crate::limits::BLOCKS_PER_HEIGHT_MAX;
 use crate::table::Acceptance;
 use crate::*;
 
@@ -92,7 +93,17 @@ impl CommitmentStore {
 
     /// It changes with headers, finality, the schedule and time, and no output reports that.
     pub fn get_relevance(&self, commitment: &Commitment) -> Relevance {
-        self.chain.get_relevance(&commitment.into())
+        let key = commitment.into();
+        match self.is_sentry && self.has_unconfirmed_siblings(&key, BLOCKS_PER_HEIGHT_MAX + 1) {
+            true => Relevance::Old,
+            false => self.chain.get_relevance(&key),
+        }
+    }
+
+    /// Returns true if no header names `key`, nor at least `count` blocks of its signer and height.
+    pub(super) fn has_unconfirmed_siblings(&self, key: &CommitmentKey, count: usize) -> bool {
+        let siblings = self.table.list_siblings(key).filter(|(it, _)| !self.chain.has_header(it));
+        !self.chain.has_header(key) && siblings.take(count).count() == count
     }
 
     /// Returns true if the validator has supplied a header for `block` with the scheduled producer.

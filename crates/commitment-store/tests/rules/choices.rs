@@ -100,6 +100,9 @@ fn sentry_without_headers_passes_on_a_fifth_sibling() {
     network.advance_time(20);
     assert_eq!(network.get_state(2, &sign_sibling(1, 50)), WitnessState::Available);
     assert_eq!(network.get_store(2).count_commitments(), limits::BLOCKS_PER_HEIGHT_MAX + 1);
+    // Their bodies get only the capacity that live blocks leave.
+    let relevance = network.get_store(1).get_relevance(&sign_sibling(1, 99).commitment);
+    assert_eq!(relevance, Relevance::Old);
 }
 
 #[test]
