@@ -85,6 +85,7 @@ impl<S: ChunkScheme> Table<S> {
             if is_client_full || self.transfers.len() >= TRANSFERS_MAX {
                 let is_replaceable = |it: &&Transfer| match client {
                     _ if is_client_full => is_same_client(it),
+                    Some(_) if it.is_complete() && !it.lifecycle.is_live() => it.scatter.is_none(),
                     Some(_) => it.lifecycle.get_client().is_some(),
                     None if it.is_complete() => !it.has_unsent_chunks(),
                     None => it.lifecycle.get_priority().0 != Class::Current && it.scatter.is_none(),

@@ -5,7 +5,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Delivery, Message};
 
 use crate::bodies::{Bodies, ChunkLookup};
-use crate::link::{Pacer, ServiceClass};
+use crate::link::{Link, Pacer, ServiceClass};
 use crate::outbox::{Outbox, Output};
 use crate::scatter::{Recipients, ScatterContext};
 use crate::send_queue::ReplyFilter;
@@ -206,6 +206,9 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
     outbox: &Outbox<S>,
 ) {
     let mut is_behind_another = false;
+    // Peers without pushes request from all witnesses at once, so none of those waits its turn.
+    let is_recipient = |link: &Link| link.get_policy().is_scatter_target && link.supports_push();
+    let has_recipient = outbox.links.list_links().any(|(_, link)| is_recipient(link));
     for position in 0..transfers.len() {
         let is_waiting = is_behind_another || is_held_back(&transfers[..=position], outbox);
         let Transfer { scatter: slot, availability, .. } = &mut transfers[position];
@@ -213,7 +216,7 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         if is_waiting && scatter.has_unsent_chunks() {
             scatter.record_activity(now);
         }
-        is_behind_another |= scatter.has_unsent_chunks();
+        is_behind_another |= has_recipient && scatter.has_unsent_chunks();
         slot.take_if(|scatter| scatter.is_finished(now, availability, &outbox.timing));
     }
 }

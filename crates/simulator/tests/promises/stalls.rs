@@ -40,6 +40,19 @@ fn more_live_blocks_than_transfers_are_on_time() {
 }
 
 #[test]
+fn paused_peer_does_not_fill_the_transfers_of_a_producer_without_pushes() {
+    check_scenario(
+        r#"name = "paused-peer"
+        seed = 1
+        groups = [{ region = "eu", node_count = 6 }]
+        topology = { kind = "random", degree = 5 }
+        relay.base_protocol_fraction = 1.0
+        faults = [{ kind = "pause", at_ms = 0, duration_ms = 4000, nodes.indexes = [1] }]
+        chain = { block_count = 300, block_interval_ms = 20, rotation_block_count = 300, witness_kib = [1], producer_indexes = [0] }"#,
+    );
+}
+
+#[test]
 fn network_in_which_half_of_the_nodes_lack_every_extension_is_on_time() {
     for topology in [r#"{ kind = "managed" }"#, r#"{ kind = "random", degree = 4 }"#] {
         check_scenario(&format!(
