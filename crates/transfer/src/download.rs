@@ -16,11 +16,10 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     store: &CommitmentStore,
     outbox: &mut Outbox<S>,
 ) {
-    let is_live_download = |it: &Transfer| it.is_downloading() && it.lifecycle.is_live();
-    let has_live_download = table.list_transfers().iter().any(is_live_download);
-    for (peer, id) in
-        scheduler.expire_requests(now, has_live_download, &outbox.links, &outbox.timing)
-    {
+    let is_live_download = |it: &&Transfer| it.is_downloading() && it.lifecycle.is_live();
+    let live_ids: Vec<_> =
+        table.list_transfers().iter().filter(is_live_download).map(|it| it.id).collect();
+    for (peer, id) in scheduler.expire_requests(now, &live_ids, &outbox.links, &outbox.timing) {
         outbox.push_output(Output::PeerOverdue(peer, id));
     }
     let ids: Vec<_> =

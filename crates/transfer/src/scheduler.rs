@@ -287,10 +287,11 @@ impl Scheduler {
     pub fn expire_requests(
         &mut self,
         now: Timestamp,
-        has_live_download: bool,
+        live_ids: &[CommitmentId],
         links: &Links,
         timing: &Timing,
     ) -> Vec<(PeerKey, CommitmentId)> {
+        let has_live_download = !live_ids.is_empty();
         (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
         // While most requests are unanswered, the cause is more likely this node's link than its peers.
         let open_count: usize =
@@ -312,6 +313,8 @@ impl Scheduler {
             for request in
                 self.servers[peer].requests.iter_mut().filter(|request| !request.is_expired)
             {
+                // A download that was stalled is live again after its next chunk.
+                request.is_live = request.is_live || live_ids.contains(&request.id);
                 if has_live_download && !request.is_live {
                     request.sent_at = now;
                 }

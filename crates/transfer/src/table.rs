@@ -1,5 +1,7 @@
 //! The open transfers in the order of their priority, and which of them get memory.
 
+use std::collections::BTreeSet;
+
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::CommitmentStore;
 use witness_primitives::{PeerKey, Timestamp};
@@ -19,6 +21,8 @@ const TRANSFERS_MAX: usize = 64;
 const TRANSFERS_PER_CLIENT_MAX: usize = 8;
 /// Two keep the link busy while one of them waits for its last chunks.
 const BACKGROUND_DOWNLOADS_MAX: usize = 2;
+/// Beyond it, the lowest abandoned download is forgotten.
+const ABANDONED_DOWNLOADS_MAX: usize = 1024;
 
 /// Bodies are evicted in this order, and within one rank the least recently used first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +38,8 @@ enum EvictionRank {
 
 pub(crate) struct Table<S: ChunkScheme> {
     transfers: Vec<Transfer>,
+    /// The downloads that had stalled when they were closed.
+    abandoned_ids: BTreeSet<CommitmentId>,
     pub bodies: Bodies<S>,
     /// Whether a body that leaves memory before the validator has read it goes to disk.
     stores_unread_bodies: bool,
@@ -41,7 +47,7 @@ pub(crate) struct Table<S: ChunkScheme> {
 
 impl<S: ChunkScheme> Table<S> {
     pub fn new(bodies: Bodies<S>, stores_unread_bodies: bool) -> Self {
-        Self { transfers: Vec::new(), bodies, stores_unread_bodies }
+        Self { transfers: Vec::new(), abandoned_ids: BTreeSet::new(), bodies, stores_unread_bodies }
     }
 
     pub fn store_unread_bodies(&mut self) {
@@ -62,6 +68,10 @@ impl<S: ChunkScheme> Table<S> {
 
     pub fn find_transfer_mut(&mut self, id: &CommitmentId) -> Option<&mut Transfer> {
         self.transfers.iter_mut().find(|transfer| transfer.id == *id)
+    }
+
+    pub fn is_abandoned(&self, id: &CommitmentId) -> bool {
+        self.abandoned_ids.contains(id)
     }
 
     pub fn sort_transfers(&mut self) {
@@ -97,6 +107,7 @@ impl<S: ChunkScheme> Table<S> {
                     self.transfers.iter().filter(is_replaceable).min_by_key(get_rank)?.id;
                 self.close_transfer(now, &replaced_id, outbox);
             }
+            self.abandoned_ids.remove(&id);
             let chunk_count = announcement.commitment.get_chunk_count();
             self.transfers.push(Transfer {
                 id,
@@ -119,7 +130,12 @@ impl<S: ChunkScheme> Table<S> {
 
     pub fn close_transfer(&mut self, now: Timestamp, id: &CommitmentId, outbox: &mut Outbox<S>) {
         if let Some(position) = self.transfers.iter().position(|transfer| transfer.id == *id) {
-            self.transfers.remove(position).close(now, self.bodies.is_held(id), outbox);
+            let transfer = self.transfers.remove(position);
+            self.abandoned_ids.extend(transfer.lifecycle.is_stalled().then_some(*id));
+            if self.abandoned_ids.len() > ABANDONED_DOWNLOADS_MAX {
+                self.abandoned_ids.pop_first();
+            }
+            transfer.close(now, self.bodies.is_held(id), outbox);
         }
         outbox.push_output(Output::BodyChanged(*id));
     }

@@ -627,8 +627,7 @@ impl<S: ChunkScheme> Transfers<S> {
         match self.table.find_transfer(id) {
             _ if self.table.bodies.is_held(id) => BodyState::Held,
             Some(transfer) if transfer.lifecycle.is_stalled() => BodyState::Stalled,
-            // The download was closed for lack of progress.
-            None if self.table.bodies.find_body(id).is_some() => BodyState::Stalled,
+            None if self.table.is_abandoned(id) => BodyState::Stalled,
             _ => BodyState::Downloading,
         }
     }

@@ -44,7 +44,7 @@ fn large_witness_crosses_six_hops_on_time() {
 }
 
 #[test]
-fn several_cells_download_about_one_copy() {
+fn roster_nodes_download_about_one_copy() {
     let mut network = Network::start_managed(64);
     network.assert_on_time(&Block::new(PRODUCER, 1, 4 * MIB));
     let received_bytes: u64 =
@@ -126,11 +126,11 @@ fn stalled_nodes_dial_a_producer_whose_peers_collude() {
         // The claim to hold everything follows an empty offer, as it would from an honest node.
         let mut is_first_offer = true;
         network.set_filter(node, move |target, message| {
-            if let Message::Status(Status { have: Some(have), .. }) = message
+            if let Message::Offer(Offer { progress, .. }) = message
                 && target == PRODUCER
                 && std::mem::take(&mut is_first_offer)
             {
-                have.chunks = Default::default();
+                progress.chunks = Default::default();
             }
             true
         });
@@ -241,10 +241,11 @@ fn peer_cannot_demote_a_block_by_announcing_it_first_as_recovered() {
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
     network.record_messages(1);
     let block = Block::new(PRODUCER, 2, MIB);
-    let announcement = Box::new(*block.announcement);
-    network.inject_message(2, 1, &Message::Announce { announcement, is_live: false });
+    let announce =
+        wire::Announce { announcement: *block.announcement, sent_at_us: 0, age_us: u32::MAX };
+    network.inject_message(2, 1, &Message::Announce(Box::new(announce)));
     network.assert_on_time(&block);
     let is_live_announce =
-        |sent: &RawMessage| matches!(sent, Message::Announce { is_live: true, .. });
+        |sent: &RawMessage| matches!(sent, Message::Announce(it) if it.age_us != u32::MAX);
     assert_eq!(network.hosts[1].count_sent(is_live_announce), 2);
 }

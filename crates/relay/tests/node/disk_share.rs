@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::support::*;
 
 /// The smallest roster whose members take turns: each stores every second height.
-const NODE_COUNT: usize = 32;
+const RELAY_COUNT: usize = 32;
 const WITNESS_LEN: usize = 256 << 10;
 /// A memory cache of 1 MiB holds this many witnesses.
 const CACHED_BLOCK_COUNT: usize = 4;
@@ -22,7 +22,7 @@ fn list_stored_heights(node: &TestNode) -> BTreeSet<u64> {
 
 #[tokio::test]
 async fn stores_its_share_and_unread_bodies_and_catches_up_from_the_holders() {
-    let mut network = Network::create_managed(NODE_COUNT, &["eu", "us"]);
+    let mut network = Network::create_managed(RELAY_COUNT, &["eu", "us"]);
     network.nodes.iter_mut().for_each(|node| node.config.storage.memory_cache_mib = 1);
     network.start_all().await;
     network[STOPPED_INDEX].kill().await;
@@ -55,7 +55,7 @@ async fn stores_its_share_and_unread_bodies_and_catches_up_from_the_holders() {
     }
 
     // Without the producer and region "us", no running node has every body.
-    for index in (1..NODE_COUNT).step_by(2).chain([0]) {
+    for index in (1..RELAY_COUNT).step_by(2).chain([0]) {
         network[index].kill().await;
     }
     network[STOPPED_INDEX].start_ready().await;
