@@ -24,7 +24,7 @@ const DELAY_WEIGHT: f64 = 5.0;
 const REPEAT_SHARE_MAX: f64 = 0.75;
 /// Among the chunks to repeat, each send that the offers cannot show yet counts as this part of the peers.
 const SHARE_PER_SEND: f64 = 0.15;
-/// A peer with a smaller part of the median peer's chunks is behind.
+/// A peer with a smaller part of the upper quartile's chunks is behind.
 const PROGRESS_SHARE_MIN: f64 = 0.9;
 /// The hops from a recipient to the origin's other peers, as a multiple of `queue_us`.
 const SPREAD_QUEUES: f64 = 3.0;
@@ -95,6 +95,15 @@ impl ScatterContext<'_> {
                 && !exchange.is_complete()
                 && now < link.get_heard_time() + self.timing.deadline_us
         })
+    }
+
+    /// Returns the count of offered chunks below which a target is behind. Up to half may be faulty.
+    fn compute_progress_min(&self) -> f64 {
+        let incomplete = self.list_targets().filter(|(_, _, it)| !it.is_complete());
+        let mut counts: Vec<_> = incomplete.map(|(_, _, it)| it.get_offered_count()).collect();
+        counts.sort_unstable();
+        let count = counts.get(counts.len() * 3 / 4).copied().unwrap_or(0);
+        PROGRESS_SHARE_MIN * f64::from(count)
     }
 
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
@@ -325,7 +334,8 @@ impl Scatter {
                 return context.list_targets().all(|(_, _, it)| it.has_chunk(*index));
             }
             // Without a target, a chunk counts as sent once every peer has requested it.
-            let mut exchanges = context.availability.list_exchanges().peekable();
+            let mut exchanges =
+                context.availability.list_exchanges().filter(|(_, it)| !it.is_origin()).peekable();
             exchanges.peek().is_some()
                 && exchanges.all(|(peer, exchange)| !context.is_lacking(peer, exchange, *index))
         };
@@ -354,13 +364,14 @@ impl Scatter {
                 .filter(|index| self.repeats.1.contains(index))
                 .collect(),
         };
-        let mut offered_counts: Vec<_> = context
-            .list_targets()
-            .filter(|_| !is_first_pass)
-            .map(|(_, _, it)| it.get_offered_count())
-            .collect();
-        offered_counts.sort_unstable();
-        let typical_count = offered_counts.get(offered_counts.len() / 2).copied().unwrap_or(0);
+        // A peer that is far behind the others has enough to request, or is shunned by them.
+        let progress_min = if is_first_pass { 0.0 } else { context.compute_progress_min() };
+        let is_behind = |it: &Exchange| f64::from(it.get_offered_count()) < progress_min;
+        for (turn_at, peer) in &mut turns {
+            if context.availability.find_exchange(*peer).is_some_and(is_behind) {
+                *turn_at += context.timing.deadline_us as f64;
+            }
+        }
         while let Some(position) =
             (0..turns.len()).min_by(|&a, &b| turns[a].0.total_cmp(&turns[b].0))
         {
@@ -368,20 +379,13 @@ impl Scatter {
             let (link, exchange) =
                 (&context.links[peer], context.availability.find_exchange(peer)?);
             let is_lacking = |index: &u32| context.is_lacking(peer, exchange, *index);
-            // A peer that is far behind the others has enough to request, and a repeat would be a duplicate.
-            let is_behind = f64::from(exchange.get_offered_count())
-                < PROGRESS_SHARE_MIN * f64::from(typical_count);
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
                 let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);
                 // A peer reports each new chunk to an origin, so its silence is a report too.
-                let silent_at = if link.exchanges_forecasts() {
-                    now.saturating_sub(2 * context.timing.queue_us)
-                } else {
-                    0
-                };
+                let silent_at = now.saturating_sub(get_margin_us(context));
                 due_at + link.get_rtt_us() < link.get_heard_time().max(silent_at)
-                    && ((is_uplink_idle && !is_behind) || lost.contains(index))
+                    && ((is_uplink_idle && !is_behind(exchange)) || lost.contains(index))
                     && (link.get_queue_delay_us(crate::link::OUTBOUND) as f64)
                         < context.timing.queue_us as f64
             };

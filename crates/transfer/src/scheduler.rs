@@ -26,6 +26,9 @@ const BACKGROUND_WINDOW_SHARE: f64 = 0.1;
 /// The last chunks of a witness are requested again after this part of the timeout.
 const TIMEOUT_SHARE_MIN: f64 = 0.25;
 
+/// A node's only source may have this multiple of the usual queue.
+const QUEUE_FACTOR_MAX: f64 = 3.0;
+
 /// Duplicates that can be saved up, and how many useful chunks pay for one.
 const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
 const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
@@ -94,6 +97,11 @@ impl Holder<'_> {
             } else {
                 0.0
             }
+    }
+
+    /// A peer that must fill most of the downlink gets a longer queue, because few others can help.
+    fn get_queue_factor(&self) -> f64 {
+        (self.link.get_policy().downlink_share * QUEUE_FACTOR_MAX).max(1.0)
     }
 
     fn get_reply_us(&self) -> f64 {
@@ -467,7 +475,8 @@ impl Scheduler {
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()
-                    && (it.open_count == 0 || it.get_queue_us() <= queue_us_max)
+                    && (it.open_count == 0
+                        || it.get_queue_us() <= queue_us_max * it.get_queue_factor())
             };
             let best = holders
                 .iter_mut()

@@ -133,6 +133,20 @@ impl SendQueue {
         })
     }
 
+    /// Returns true if a running private peer waits for chunks, and those sent to it have been queued.
+    pub fn has_delayed_private_client(
+        &self,
+        now: Timestamp,
+        links: &Links,
+        timing: &Timing,
+    ) -> bool {
+        self.turns.iter().map(|peer| &links[*peer]).any(|link| {
+            link.get_service_class() == ServiceClass::Preferred
+                && link.get_queue_delay_us(OUTBOUND) > timing.queue_us / 2
+                && now < link.get_heard_time() + 2 * timing.queue_us
+        })
+    }
+
     /// Counts the chunks that were sent or are owed.
     pub fn count_booked(&self, links: &Links) -> u32 {
         self.list_competing(links).map(|(_, it)| it.promised.count_indexes()).sum::<u32>()

@@ -11,8 +11,9 @@ use crate::scatter::{Recipients, ScatterContext};
 use crate::send_queue::ReplyFilter;
 use crate::transfer::Transfer;
 
-/// One chunk in this many goes to catch-up if that waits, whatever the live witnesses need.
+/// One chunk in this many goes to catch-up if that waits, before `LIVE_WORK` and before `URGENT_WORK`.
 const BACKGROUND_PERIOD: u64 = 10;
+const URGENT_BACKGROUND_PERIOD: u64 = 50;
 
 /// One kind of work, which each transfer is asked for in turn.
 #[derive(Clone, Copy, Debug)]
@@ -26,18 +27,16 @@ const fn build_reply(class_max: ServiceClass, includes_background: bool) -> Work
     Work::Reply(ReplyFilter { class_max, includes_background })
 }
 
-/// A live witness gets all of these before the next one gets any.
-const LIVE_WORK: &[Work] = &[
+/// What few other nodes can send. Every live witness gets this before any gets `LIVE_WORK`.
+const URGENT_WORK: &[Work] = &[
     Work::Push,
     Work::Scatter { is_uplink_idle: false },
     build_reply(ServiceClass::Preferred, false),
-    Work::Scatter { is_uplink_idle: true },
-    build_reply(ServiceClass::Normal, false),
 ];
+const LIVE_WORK: &[Work] =
+    &[Work::Scatter { is_uplink_idle: true }, build_reply(ServiceClass::Normal, false)];
 const BACKGROUND_WORK: &[Work] =
     &[Work::Push, Work::Scatter { is_uplink_idle: false }, build_reply(ServiceClass::Normal, true)];
-/// Other nodes can answer requests for an earlier witness, but only its origin has the next one.
-const ORIGIN_WORK: &[Work] = &[Work::Scatter { is_uplink_idle: false }];
 const IDLE_WORK: &[Work] = &[Work::Scatter { is_uplink_idle: true }];
 const SPARE_WORK: &[Work] = &[build_reply(ServiceClass::Spare, true)];
 
@@ -86,13 +85,14 @@ impl Uplink {
             return;
         }
         let live_count = transfers.iter().take_while(|it| it.lifecycle.is_live()).count();
-        let is_background_due = self.sent_count.is_multiple_of(BACKGROUND_PERIOD);
+        let list_background = |period| match self.sent_count.is_multiple_of(period) {
+            true => live_count..transfers.len(),
+            false => 0..0,
+        };
         let stages = [
-            (
-                live_count..if is_background_due { transfers.len() } else { live_count },
-                BACKGROUND_WORK,
-            ),
-            (0..if live_count > 1 { live_count } else { 0 }, ORIGIN_WORK),
+            (list_background(URGENT_BACKGROUND_PERIOD), BACKGROUND_WORK),
+            (0..live_count, URGENT_WORK),
+            (list_background(BACKGROUND_PERIOD), BACKGROUND_WORK),
             (0..live_count, LIVE_WORK),
             (0..transfers.len(), BACKGROUND_WORK),
             (0..transfers.len(), IDLE_WORK),
@@ -110,6 +110,7 @@ impl Uplink {
                         self.select_chunk(now, *work, transfer, bodies, outbox)
                     {
                         transfer.send_chunk(now, peer, delivery, &chunk, outbox);
+                        drain_kernel_queue(now, &transfers[..live_count], outbox);
                         (self.sent_count, self.wake_at) = (self.sent_count + 1, Some(now));
                         return;
                     }
@@ -178,6 +179,19 @@ impl Uplink {
             .into_iter()
             .for_each(|index| outbox.push_output(Output::LoadChunk { id: *id, index }));
         selected
+    }
+}
+
+/// Slows the uplink by a third while a private peer's chunks are queued. The kernel serves its queue
+/// in equal turns, so only without a queue can one connection carry most of the link.
+fn drain_kernel_queue<S: ChunkScheme>(
+    now: Timestamp,
+    transfers: &[Transfer],
+    outbox: &mut Outbox<S>,
+) {
+    let Outbox { links, timing, .. } = outbox;
+    if transfers.iter().any(|it| it.queue.has_delayed_private_client(now, links, timing)) {
+        links.charge_uplink(now, CHUNK_LEN / 2, timing);
     }
 }
 

@@ -116,7 +116,7 @@ impl Links {
         self.charge_uplink(now, (len as f64 * ACKNOWLEDGEMENT_SHARE) as usize, timing);
     }
 
-    fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
+    pub fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
         let credit_us = timing.tick_us + (2 * self.loop_delay_us).min(4 * timing.queue_us);
         self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
         self.uplink.record_bytes(len);
