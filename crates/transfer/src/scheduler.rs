@@ -133,6 +133,8 @@ pub(crate) struct Scheduler {
     reply_count: usize,
     /// A late request is repeated before it is as good as lost.
     can_hedge: bool,
+    /// In this round, a live chunk that a near peer offers was not requested for lack of room.
+    has_deferred_requests: bool,
 }
 
 impl Scheduler {
@@ -147,6 +149,7 @@ impl Scheduler {
             has_live_download: false,
             reply_count: 0,
             can_hedge: true,
+            has_deferred_requests: false,
         }
     }
 
@@ -300,6 +303,7 @@ impl Scheduler {
         timing: &Timing,
     ) -> Vec<(PeerKey, CommitmentId)> {
         let has_live_download = !live_ids.is_empty();
+        self.has_deferred_requests = false;
         (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
         // While most requests are unanswered, the cause is more likely this node's link than its peers.
         let open_count: usize =
@@ -349,6 +353,10 @@ impl Scheduler {
             (false, true) => BACKGROUND_WINDOW_SHARE - background_load,
             (false, false) => 1.0 - live_load - background_load,
         }
+    }
+
+    pub fn has_deferred_requests(&self) -> bool {
+        self.has_deferred_requests
     }
 
     pub fn is_window_full(&self) -> bool {
@@ -471,7 +479,8 @@ impl Scheduler {
         let mut pending = self.list_pending(download, links, timing);
         let mut holders = self.list_holders(now, download, &pending, links, timing);
         let queue_us_max = (timing.queue_us as f64 * 1.5)
-            .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0));
+            .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0))
+            * links.get_window_factor();
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()
@@ -502,6 +511,11 @@ impl Scheduler {
             self.servers[holder.peer].requests.push_back(request);
             self.loads[usize::from(!is_live)] += self.get_load(&links[holder.peer], links, timing);
         }
+        let has_unrequested = |it: &Holder| {
+            !it.link.get_policy().is_fallback
+                && it.candidates.iter().any(|index| !pending.contains(*index))
+        };
+        self.has_deferred_requests |= download.is_live && holders.iter().any(has_unrequested);
         holders
             .into_iter()
             .filter(|it| !it.selected.is_empty())

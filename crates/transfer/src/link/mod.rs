@@ -49,7 +49,7 @@ pub(crate) struct Links {
     next_adjustment_at: Timestamp,
     /// How late this node's timer has recently fired, which is the wait for a core.
     loop_delay_us: u64,
-    /// The request window's queue, as a multiple of the usual one.
+    /// The queues that requests may build, in all and at each peer, as a multiple of the usual ones.
     window_factor: f64,
     /// The median queueing delay of the peers' latest frames.
     inbound_delay_us: u64,
@@ -131,6 +131,10 @@ impl Links {
 
     pub fn get_window_factor(&self) -> f64 {
         self.window_factor
+    }
+
+    pub fn record_deferred_requests(&mut self) {
+        self.downlink.record_backlog();
     }
 
     pub fn record_full_window(&mut self) {
@@ -216,7 +220,7 @@ impl Links {
         // An idle link says nothing about its rate. A small reduction expires, and a large one stays.
         let is_slow = self.is_downlink_congested();
         // Replies that wait for a core, here or at the peers, need a larger window to fill the link.
-        let step = if self.downlink.is_underused(now) && !is_slow { 1.25 } else { 0.9 };
+        let step = if self.downlink.is_underused(now) && !is_slow { 1.5 } else { 0.9 };
         self.window_factor = (self.window_factor * if is_downloading { step } else { 1.0 })
             .clamp(1.0, WINDOW_FACTOR_MAX);
         // Where this node moves no chunks, a queue is not its own.

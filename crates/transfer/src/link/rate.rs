@@ -7,7 +7,7 @@ use witness_commitment::CHUNK_LEN;
 use witness_primitives::{SECOND_US, Timestamp};
 
 /// A link that carries less than this part of its rate is underused.
-const USED_SHARE_MIN: f64 = 0.75;
+const USED_SHARE_MIN: f64 = 0.88;
 /// The estimate falls if a larger part of the peers sees a queue.
 const QUEUED_PEER_SHARE: f64 = 0.9;
 
@@ -25,6 +25,7 @@ struct Period {
     peer_count: u32,
     byte_count: u64,
     was_limiting: bool,
+    had_backlog: bool,
 }
 
 #[derive(Debug)]
@@ -58,16 +59,21 @@ impl RateEstimate {
         self.period.byte_count >= CHUNK_LEN as u64
     }
 
-    /// Returns true if work has waited in this period, and yet the link was far from full.
+    /// Returns true if work has waited in this period, and yet the link was not full.
     pub fn is_underused(&self, now: Timestamp) -> bool {
         let capacity_bytes = self.bytes_per_us.min(self.configured_bytes_per_us)
             * (now - self.period.started_at) as f64;
-        self.period.was_limiting
+        (self.period.was_limiting || self.period.had_backlog)
             && (self.period.byte_count as f64) < USED_SHARE_MIN * capacity_bytes
     }
 
     pub fn record_bytes(&mut self, len: usize) {
         self.period.byte_count += len as u64;
+    }
+
+    /// Notes that work has waited for another reason than the estimate.
+    pub fn record_backlog(&mut self) {
+        self.period.had_backlog = true;
     }
 
     /// Notes that work has waited because of the estimate.
