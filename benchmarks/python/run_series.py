@@ -28,6 +28,10 @@ TICK_MS = 1000 / os.sysconf("SC_CLK_TCK")
 EXIT_TIMEOUT_S = 2
 # The CPU time of the last block includes its execution, however short the interval.
 LAST_BLOCK_S = 2
+FIRST_PORT = 7400
+# Two for each of 1,000 nodes.
+PORTS_PER_RUN = 2000
+PORT_RANGE_COUNT = 4
 
 
 def find_program(run: Run, program_directory: Path) -> Path:
@@ -36,20 +40,26 @@ def find_program(run: Run, program_directory: Path) -> Path:
     return program_directory / run.system / ("witness-testnet" if run.is_testnet else "")
 
 
-def build_command(run: Run, options: argparse.Namespace, publish_time: int, work_directory: Path) -> list[str]:
+def compute_base_port(run_index: int) -> int:
+    """Consecutive runs get other ports: on another host, the previous program may still accept connections."""
+    return FIRST_PORT + run_index % PORT_RANGE_COUNT * PORTS_PER_RUN
+
+
+def build_command(
+    run: Run, options: argparse.Namespace, publish_time: int, port: int, work_directory: Path
+) -> list[str]:
     flags = {"host-pattern": options.host_pattern, "start-time": publish_time}
     command = [str(find_program(run, options.programs))]
     if run.is_testnet:
         scenario_path = work_directory / "scenario.toml"
         scenario_path.write_text(tomli_w.dumps(run.scenario))
-        command += ["run", str(scenario_path), "--external-links"]
+        command += ["run", str(scenario_path), "--external-links", f"--base-port={port}"]
         flags |= {"host-index": options.index, "data-directory": work_directory, "output": work_directory / "output"}
     else:
         flags |= {
             "index": options.index,
             "count": run.node_count,
-            # A port for each run: on another host, the previous program may still accept connections.
-            "port": 10_000 + publish_time % 1000,
+            "port": port,
             "block-count": run.block_count,
             "interval-ms": run.interval_ms,
             "size-mib": run.scenario["chain"]["witness_kib"][0] // 1024,
@@ -79,7 +89,7 @@ def wait_for_exit(process: subprocess.Popen[bytes], end_time: float) -> int:
     return process.wait()
 
 
-def perform_run(run: Run, options: argparse.Namespace, publish_time: int) -> int:
+def perform_run(run: Run, options: argparse.Namespace, publish_time: int, port: int) -> int:
     """Leaves host.json, log.gz, and a history or node.json in the run's directory. Returns the exit code."""
     if run.kernel:
         subprocess.run(["sysctl", "--quiet", f"--load={KERNEL_SETTINGS[run.kernel]}"], check=True)
@@ -90,7 +100,7 @@ def perform_run(run: Run, options: argparse.Namespace, publish_time: int) -> int
         log_path = work_directory / "program.log"
         stdout_path = log_path if run.is_testnet else output_directory / "node.json"
         with stdout_path.open("ab") as stdout, log_path.open("ab") as stderr:
-            command = build_command(run, options, publish_time, work_directory)
+            command = build_command(run, options, publish_time, port, work_directory)
             process = subprocess.Popen(command, stdout=stdout, stderr=stderr, env=os.environ | run.environment)
         first = sample_cpu_ms(process.pid, publish_time)
         last = sample_cpu_ms(process.pid, publish_time + (run.block_count - 1) * run.interval_ms / 1000 + LAST_BLOCK_S)
@@ -145,10 +155,10 @@ def main() -> None:
         print(f"{len(runs)} runs take {publish_times[-1] + runs[-1].duration_s - options.start_time} s")
         return
     failures = []
-    for run, publish_time in zip(runs, publish_times, strict=True):
+    for run_index, (run, publish_time) in enumerate(zip(runs, publish_times, strict=True)):
         # Setup begins at the same time on every host, when the previous run is over on all.
         time.sleep(max(0, publish_time - run.setup_s - options.extra_setup_s - time.time()))
-        if exit_code := perform_run(run, options, publish_time):
+        if exit_code := perform_run(run, options, publish_time, compute_base_port(run_index)):
             failures.append(f"run {run.specification!r} exited with {exit_code}")
     sys.exit("\n".join(failures) or None)
 
