@@ -17,6 +17,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [commitment-store](commitment-store.md) | Readiness by majority, catch-up by digests, no guess of the tip or of finality |
 | [peers](peers.md), [handshake-admission](handshake-admission.md) | Connection slots, dial backoff and byte budgets |
 | [roster-distribution](roster-distribution.md) | Signed rosters and addresses; observers |
+| [forgotten-tests](forgotten-tests.md) | Three test files that were not compiled, and the faults that they found |
 | [signer](signer.md) | One owner of the signing record; secp256k1 without a new layout |
 | [durability](durability.md), [disks](disks.md) | Nothing confirmed is lost; each node stores a share of the witnesses |
 | [hosts-as-they-are](hosts-as-they-are.md) | Logs, name resolution, signals and clocks |

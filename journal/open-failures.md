@@ -11,6 +11,8 @@
 | `load/slow-links` | 3,633; its bound is 3,589 | At 89% of the link, each block is 140 later than the one before. |
 | `mesh/*`, `hosts/*/mesh-faults` | 1,529 to 2,244 at `ee41a8b` | See the mesh entry. |
 
+A read of a body that no neighbor holds makes every node that joins the search download it, where the first core used one path. See [forgotten-tests](forgotten-tests.md).
+
 ## Found late
 
 The corpus draws mostly small networks, and passed while the aimed scenarios with 1,000 nodes took up to 7,756. They should have run after every change.

@@ -25,6 +25,8 @@ const ESTIMATE_DECAY: f64 = 0.5;
 const BACKGROUND_WINDOW_SHARE: f64 = 0.1;
 /// The last chunks of a witness are requested again after this part of the timeout.
 const TIMEOUT_SHARE_MIN: f64 = 0.25;
+/// At most this part of a witness counts as its last chunks, which bounds the duplicates of a small one.
+const LAST_CHUNKS_SHARE_MAX: f64 = 0.125;
 
 /// A node's only source may have this multiple of the usual queue.
 const QUEUE_FACTOR_MAX: f64 = 3.0;
@@ -367,7 +369,7 @@ impl Scheduler {
     fn list_pending(&self, download: &Download, links: &Links, timing: &Timing) -> ChunkSet {
         // For the last chunks the downlink is idle, and every delay adds to the witness's own.
         let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
-            .min(f64::from(download.availability.get_chunk_count()) * 0.25);
+            .min(f64::from(download.availability.get_chunk_count()) * LAST_CHUNKS_SHARE_MAX);
         let missing_count = f64::from(download.availability.get_missing_count());
         // Among failing peers, the last chunks must not wait for one untested peer after another.
         let failing_count = self.servers.values().filter(|server| server.is_failing).count();
