@@ -179,6 +179,15 @@ impl Scheduler {
         }
     }
 
+    /// Opens a live request for the first chunk, which `peer` does not offer yet.
+    pub fn add_parked_request(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId) {
+        let requests = &mut self.servers[peer].requests;
+        let depth = requests.len() as u32 + 1;
+        let request =
+            OpenRequest { id, index: 0, sent_at: now, depth, is_live: true, is_expired: false };
+        requests.push_back(request);
+    }
+
     pub fn get_source(&mut self, peer: PeerKey) -> &mut Source {
         &mut self.servers[peer].source
     }

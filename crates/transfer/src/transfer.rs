@@ -76,6 +76,11 @@ impl Transfer {
         self.scatter.as_ref().is_some_and(Scatter::has_unsent_chunks)
     }
 
+    /// Such a witness can be requested ahead of the data without a forecast.
+    pub fn is_single_chunk(&self) -> bool {
+        self.availability.get_chunk_count() == 1
+    }
+
     fn is_origin_for(&self, link: &Link) -> bool {
         self.scatter.is_some() && scatter::is_target(link)
     }
@@ -326,7 +331,7 @@ impl Transfer {
     ) -> FrameClass {
         self.receive_progress(now, peer, &request.progress, outbox);
         let is_excluded = self.availability.find_exchange(peer).is_some_and(|it| it.is_excluded());
-        let can_park = outbox.links[peer].exchanges_forecasts();
+        let can_park = outbox.links[peer].exchanges_forecasts() || self.is_single_chunk();
         let is_accepted = |index: &u32| {
             (self.availability.is_held(*index)
                 || (can_park && *index < self.availability.get_chunk_count()))

@@ -106,8 +106,13 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     /// Takes the extensions that both ends of the connection support.
-    pub fn set_features(&mut self, peer: PeerKey, extensions: Extensions, allows_padding: bool) {
-        self.outbox.links[peer].set_features(extensions, allows_padding);
+    pub fn set_extensions(&mut self, peer: PeerKey, extensions: Extensions) {
+        self.outbox.links[peer].set_extensions(extensions);
+    }
+
+    /// Lets the connection carry padding in both directions.
+    pub fn allow_padding(&mut self, peer: PeerKey) {
+        self.outbox.links[peer].allow_padding();
     }
 
     pub fn set_policy(&mut self, now: Timestamp, peer: PeerKey, policy: LinkPolicy) {
@@ -382,6 +387,17 @@ impl<S: ChunkScheme> Transfers<S> {
         };
         transfer.lifecycle.mark_spreading(now, now.saturating_sub(age_us), order);
         transfer.spread_announcement(now, Some(peer), &mut self.outbox);
+        // A single chunk needs no plan: it follows the announcement, at one one-way delay for each hop.
+        let link = &self.outbox.links[peer];
+        if transfer.is_single_chunk()
+            && link.get_policy().accepts_forecasts
+            && link.has_allowance()
+            && !self.scheduler.is_overdue(peer)
+            && !self.scheduler.has_open_request(peer, id)
+        {
+            self.scheduler.add_parked_request(now, peer, id);
+            transfer.send_request(now, peer, vec![0], &mut self.outbox);
+        }
         self.update_priorities(now, store);
         true
     }

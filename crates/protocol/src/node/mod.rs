@@ -136,6 +136,9 @@ impl<S: ChunkScheme> Node<S> {
             Hello { extensions: self.config.extensions, release: self.config.release.clone() };
         self.send_message(peer, Message::Hello(Box::new(hello)));
         self.transfers.add_peer(now, peer, identity);
+        if self.peers.has_padding_budget(now, peer) {
+            self.transfers.allow_padding(peer);
+        }
         self.topology.add_peer(now, peer, is_outbound);
         self.update_standing(now, peer);
         self.transfers.send_heartbeat(now, peer);
@@ -145,9 +148,9 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn receive_hello(&mut self, now: Timestamp, peer: PeerKey, hello: &Hello) {
+    fn receive_hello(&mut self, peer: PeerKey, hello: &Hello) {
         let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
-        self.transfers.set_features(peer, extensions, self.peers.has_padding_budget(now, peer));
+        self.transfers.set_extensions(peer, extensions);
         if extensions.contains(Extensions::ROSTER) {
             self.roster_exchange.add_peer(&self.peers, peer);
         }
@@ -169,7 +172,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         let outcome = match message {
             Message::Hello(hello) => {
-                self.receive_hello(now, peer, &hello);
+                self.receive_hello(peer, &hello);
                 self.request_chain_update(peer);
                 Ok(FrameClass::Control)
             }

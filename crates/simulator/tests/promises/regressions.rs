@@ -39,6 +39,22 @@ fn first_block_crosses_an_ocean_between_nodes_without_extensions() {
     );
 }
 
+/// With an offer and a request for each hop, the last node would take 2 s.
+#[test]
+fn single_chunk_follows_its_announcement() {
+    check_scenario(&format!(
+        r#"
+        seed = 1
+        chain = {{ block_count = 1, witness_kib = [1], producer_indexes = [0] }}
+        topology.kind = "line"
+        relay.base_protocol_fraction = 1.0
+        groups = [{} {{ region = "eu", node_count = 1 }}]
+        links = [{{ between = ["eu", "ap"], rtt_ms = 227 }}]
+        "#,
+        r#"{ region = "eu", node_count = 1 }, { region = "ap", node_count = 1 },"#.repeat(3)
+    ));
+}
+
 /// In a ring, the whole arc behind the withholder must be served from its other end.
 #[test]
 fn chunks_take_the_detour_around_a_withholder() {

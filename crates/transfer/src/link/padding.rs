@@ -42,6 +42,10 @@ impl Padding {
             .then_some(step_bytes as u32)
     }
 
+    pub fn is_unrequested(&self) -> bool {
+        self.requested_bytes == 0
+    }
+
     pub fn record_request(&mut self, len: u32, rtt_us: u64) {
         self.step_bytes = len.into();
         (self.step_started_at, self.rtt_us) = (None, rtt_us);

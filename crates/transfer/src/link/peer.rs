@@ -125,8 +125,12 @@ impl Link {
         self.policy = policy;
     }
 
-    pub fn set_features(&mut self, extensions: Extensions, allows_padding: bool) {
-        (self.extensions, self.allows_padding) = (extensions, allows_padding);
+    pub fn set_extensions(&mut self, extensions: Extensions) {
+        self.extensions = extensions;
+    }
+
+    pub fn allow_padding(&mut self) {
+        self.allows_padding = true;
     }
 
     pub fn supports_push(&self) -> bool {
@@ -296,9 +300,10 @@ impl Link {
         (path_bytes * self.policy.downlink_share).max(path_bytes.min(2.0 * CHUNK_LEN as f64)) as u64
     }
 
+    /// The first step does not wait for a measured round trip, which would cost one round of slow start.
     pub(super) fn get_padding_step(&self, now: Timestamp, link_bytes_per_us: f64) -> Option<u32> {
         let is_padded = self.allows_padding
-            && self.get_measured_rtt_us().is_some()
+            && (self.get_measured_rtt_us().is_some() || self.padding.is_unrequested())
             && self.is_in_good_standing
             && self.policy.downlink_share > 0.0;
         self.padding
