@@ -46,7 +46,9 @@ impl Plan {
         let links = build_links(&scenario, &regions);
         let nodes = build_nodes(&scenario, &regions)?;
         let (blocks, schedule_updates) = build_chain(&scenario, &regions, &nodes, &disruptions)?;
-        Ok(Self { scenario, regions, links, nodes, blocks, schedule_updates, disruptions })
+        let plan = Self { scenario, regions, links, nodes, blocks, schedule_updates, disruptions };
+        plan.check_rosters()?;
+        Ok(plan)
     }
 
     /// Parses and resolves TOML text.

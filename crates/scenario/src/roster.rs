@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use witness_protocol::{Roster, RosterNode};
 
-use crate::{Node, Plan, PublicKeys};
+use crate::{Node, Plan, PublicKeys, ScenarioError};
 
 impl crate::Scenario {
     /// As [`Plan::is_observer`], for a public `node`.
@@ -16,6 +16,16 @@ impl crate::Scenario {
 }
 
 impl Plan {
+    pub(crate) fn check_rosters(&self) -> Result<(), ScenarioError> {
+        let is_empty = |roster_index: &usize| {
+            self.nodes.iter().all(|it| it.is_private || self.is_omitted(it.index, *roster_index))
+        };
+        (0..self.scenario.rosters.len()).find(is_empty).map_or(Ok(()), |index| {
+            let key = format!("rosters[{index}].omitted_indexes");
+            Err(ScenarioError::new(key, "must leave at least one public node"))
+        })
+    }
+
     /// Returns the roster of the nodes' `roster_file`. `get_address` takes a node index.
     pub fn build_roster(&self, keys: &PublicKeys, get_address: impl Fn(usize) -> String) -> Roster {
         self.build_roster_at(0, keys, get_address)

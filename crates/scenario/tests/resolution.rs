@@ -176,3 +176,16 @@ fn floor_is_the_binding_rate_plus_the_farthest_delay() {
     assert_eq!(get_floor_ms(chain, line), 563.0);
     assert_eq!(get_floor_ms(&chain.replace("[0]", "[3]"), line), 1037.0);
 }
+
+#[test]
+fn roster_without_a_public_node_is_refused() {
+    let scenario = r#"
+        seed = 3005056
+        groups = [{ region = "eu", node_count = 3 }]
+        topology = { kind = "managed", sentry_fraction = 0.4 }
+        chain = { block_count = 3, witness_kib = [1] }
+        rosters = [{}, { at_ms = 1000, omitted_indexes = [1, 2] }]
+        "#;
+    let error = Plan::parse(scenario).unwrap_err().to_string();
+    assert!(error.contains("rosters[1].omitted_indexes: must leave"), "{error}");
+}
