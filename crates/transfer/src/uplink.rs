@@ -117,7 +117,13 @@ impl Uplink {
                 }
             }
         }
-        if let Some((peer, len)) = outbox.links.take_padding_frame() {
+        // Padding would compete with a live witness for the peer's downlink.
+        let is_downloading = |peer| {
+            let mut exchanges =
+                transfers[..live_count].iter().filter_map(|it| it.availability.find_exchange(peer));
+            exchanges.any(|exchange| !exchange.is_complete())
+        };
+        if let Some((peer, len)) = outbox.links.take_padding_frame(is_downloading) {
             outbox.send_message(now, peer, Message::Padding { len });
             self.wake(now);
         }

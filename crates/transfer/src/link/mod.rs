@@ -261,8 +261,13 @@ impl Links {
     }
 
     /// Returns a peer that awaits padding, and the length of its next frame.
-    pub fn take_padding_frame(&mut self) -> Option<(PeerKey, u32)> {
-        self.links.iter_mut().find_map(|(peer, link)| Some((peer, link.take_padding_frame()?)))
+    pub fn take_padding_frame(
+        &mut self,
+        is_busy: impl Fn(PeerKey) -> bool,
+    ) -> Option<(PeerKey, u32)> {
+        let mut links =
+            self.links.iter_mut().filter(|(peer, link)| link.awaits_padding() && !is_busy(*peer));
+        links.find_map(|(peer, link)| Some((peer, link.take_padding_frame()?)))
     }
 }
 

@@ -66,6 +66,10 @@ impl Padding {
         self.granted_bytes = (self.granted_bytes + u64::from(len)).min(PADDING_BYTES_MAX);
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.granted_bytes > self.sent_bytes
+    }
+
     /// Returns the length of the next frame, if the peer awaits one.
     pub fn take_frame_len(&mut self) -> Option<u32> {
         let len = (self.granted_bytes - self.sent_bytes).min(CHUNK_LEN as u64);

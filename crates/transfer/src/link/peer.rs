@@ -326,6 +326,10 @@ impl Link {
         }
     }
 
+    pub(super) fn awaits_padding(&self) -> bool {
+        self.padding.is_awaited()
+    }
+
     pub(super) fn take_padding_frame(&mut self) -> Option<u32> {
         if self.is_blocked { None } else { self.padding.take_frame_len() }
     }
