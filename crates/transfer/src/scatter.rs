@@ -20,6 +20,8 @@ const DELAY_DECAY: f64 = 0.25;
 const NORMAL_DELAY_QUEUES: f64 = 5.0;
 /// A recipient's turn is postponed by this multiple of its excess delay.
 const DELAY_WEIGHT: f64 = 5.0;
+/// A chunk for a distant peer reaches the last node this part of a round trip later.
+const DETOUR_RTT_SHARE: f64 = 0.6;
 /// A chunk that a larger part of the peers offers is not repeated.
 const REPEAT_SHARE_MAX: f64 = 0.75;
 /// Among the chunks to repeat, each send that the offers cannot show yet counts as this part of the peers.
@@ -104,6 +106,15 @@ impl ScatterContext<'_> {
         counts.sort_unstable();
         let count = counts.get(counts.len() * 3 / 4).copied().unwrap_or(0);
         PROGRESS_SHARE_MIN * f64::from(count)
+    }
+
+    /// Returns true if hardly any peer offers the chunk, besides those that claim every chunk.
+    /// While these are a minority, their claims may be false.
+    fn is_rare(&self, index: u32) -> bool {
+        let exchanges = || self.availability.list_exchanges();
+        let complete_count = exchanges().filter(|(_, it)| it.is_complete()).count();
+        usize::from(self.availability.get_holder_count(index))
+            < complete_count.min(exchanges().count() / 2) + CONFIRMATION_COUNT
     }
 
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
@@ -261,7 +272,9 @@ impl Scatter {
                     - path_us
                     - NORMAL_DELAY_QUEUES * timing.queue_us as f64)
                     .max(0.0);
-                let distance_us = (link.get_rtt_us() as f64 - remaining_us).max(0.0);
+                // A repeat also waits for its confirmation, which takes the whole round trip.
+                let rtt_share = if self.unsent.is_empty() { 1.0 } else { DETOUR_RTT_SHARE };
+                let distance_us = (link.get_rtt_us() as f64 * rtt_share - remaining_us).max(0.0);
                 // A peer that has just connected may have just started, with all its connections in slow start.
                 let startup_us =
                     (link.get_open_time() + timing.deadline_us).saturating_sub(now) as f64;
@@ -414,10 +427,7 @@ impl Scatter {
                 *turn_at = ((*turn_at).max(now) + context.timing.queue_us.min(turn_us as u64))
                     .min(now + context.timing.deadline_us / 4);
                 // A chunk that has spread is missing only around this peer.
-                // Up to half of the peers may offer a chunk that they do not have.
-                let peer_count = context.availability.list_exchanges().count() as f64;
-                let is_rare =
-                    f64::from(context.availability.get_holder_count(index)) < 0.55 * peer_count;
+                let is_rare = context.is_rare(index);
                 let is_lost = is_first_pass || is_rare || lost.contains(&index);
                 return Some((
                     peer,
