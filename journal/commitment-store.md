@@ -25,7 +25,7 @@ one round trip, and the rest follows.
 ## What catch-up has to drop
 
 `d7c1c22` kept 1,024 unscheduled announcements per peer, and dropped a fifth sibling. Any buffer has a cap, so the fault
-only moves. The store keeps none: it notes the *heights* at which it dropped something, and repeats catch-up for them when
+only moves. So no buffer decides anything (one was added later, see [the sweep](sweep.md)): the store notes the *heights* at which it dropped something, and repeats catch-up for them when
 the reason ends (a header, a schedule, a raised witness limit, room in the store). Until then a new commitment there is
 tentative. The witness limit and the full store were two more cases of the kind that no reproduction had.
 

@@ -32,7 +32,7 @@ At `ee41a8b`, 97 hosts with 2 cores, one run of four blocks each (median / worst
 ## An independent check
 
 A black-box check of `ee41a8b` with 12 processes recorded 566 blocks and 6,843 reads, through crashes, pauses, old disks, reorgs, roster changes and a signer failover. None was wrong, missed or late.
-It did not use floods, network delay or power loss. Two of its findings are not fixed: a damaged body delays a streamed read by 2 s, and `status` advises freeing disk space when the real cause is stalled finality.
+It did not use floods, network delay or power loss. It also found that a damaged body delayed a streamed read by 2 s, and that `status` advised freeing disk space when finality had stalled. `22193bd` fixes both.
 
 ## Unseen seeds
 

@@ -33,9 +33,6 @@ error: its observers had no peers to dial.
 | A producer without extensions took 3.5 to 4.8 s for 20 MiB | All peers requested the same chunks first | Each starts at its own offset: worst block 1,389 ms |
 | `processes/floods` took 1.5 to 2 s | Queries of stalled peers counted as activity, so the scatter never ended and the origin was never asked | They no longer count |
 
-A sentry with neither headers nor a chain feed admits four blocks of one signer at a height, and nothing
-tells it that a fifth is real. The nodes behind it never get that block (1000230, 1000749, 1000810). This is not fixed.
-
 ## A chain that is faster than the link
 
 `hosts/97/load-520-ms` offered 103% of the link for 24 blocks. The first guess was that no system can meet the deadline there. That was wrong:
@@ -51,15 +48,61 @@ The swarm took 592 ms a block, which is the target of 90%: 782 ms for the first 
 The corpus had only reported goodput. It now fails below 0.8 in `link-overload` and 0.6 in `cpu-overload`. Both limits only detect a collapse:
 they lie below the measured 0.88 and 0.68 (seeds 0 and 1), which miss the target of 0.9.
 
-## Open failures
+## A lost disk beside a late schedule
 
-Shortly before `1441c28`, `sweep --count 3000 --seed 2000000` failed 26 scenarios. Among them:
+Seed 2001816 broke P1. A node in a ring accepted side A of an equivocation and forwarded it, and its disk was rolled back. One peer
+knew A and was paused. The other had dropped A because its schedule was late, and its empty reply ended catch-up. The node then accepted B.
 
-| Seeds | Failure | Cause |
+| Option | Outcome |
+|---|---|
+| A reply counts only up to the end of its sender's schedule (`e6f2b1a`) | Kept, but **the seed still failed**, 746 ms later: the peer got its schedule, learned B from its other neighbor, and then counted |
+| A peer holds announcements that precede its schedule (`23128c3`) | Kept, and the seed passes. The peer remembers A for the node that sent it. The cap of 4,096 takes from the sender with the most, and reconciliation covers the rest |
+| The node waits for every peer | Rejected unbuilt: one dead peer would stop it for good |
+
+A node whose schedule is the longest must still start. So it becomes ready for the heights that peers cover, and a second round waits for the rest,
+until a peer has the schedule or all have replied. A choice is still lost if every peer that received it is unreachable during catch-up.
+
+## A fifth sibling
+
+The limit of four blocks per signer and height stopped delivery in three ways (`23128c3`).
+
+| Seeds | Cause | Rule now |
 |---|---|---|
-| 2001816 | **P1**, `changed_commitment` | A node in a ring accepts one side of an equivocation, and its disk is rolled back. One peer is paused. The other is ready, but its schedule is late, so it has dropped that announcement. After the timeout its empty reply ends catch-up, and the node later accepts the other side. A reply should count only for heights that its sender's schedule covers |
-| 2000530 | `failed_publish` | A producer floods a height, and after a reorg may not sign a fifth block there before its header |
-| 2000081, 2000150, 2002275 | `undelivered`, in long chains with a block every 50 ms | Unknown |
+| 1000230, 1000749, 1000810 | A sentry without headers never learned that a fifth block was real | It admits up to 1,024, within the signer's quota |
+| 2000530 | A producer refused to sign a fifth block before its header | It refuses only where catch-up may have dropped that block |
+| 273 (late) | Siblings with a header counted, so the fifth was not fetched before its own | Only those without a header count |
 
-At that time, `sweep --count 300 --seed 1 --deadline` had 25 late blocks of 816, in 17 scenarios. Many of those have
-no wire extension on any node, and so neither pushes nor padding.
+The first rule alone was wrong: in seed 3000435, sentries fetched a flood of 300 siblings as live witnesses, the next two blocks took over 25 s,
+and one node never got one. Such siblings now count as old (`25d46df`). Letting private peers vouch for a block was rejected unbuilt:
+it needs one mechanism for each direction.
+
+## Short block intervals
+
+In seed 3001608 a producer without pushes had one paused peer. Each scatter waited 500 ms for that peer, one after another, so they filled the
+transfer table. A query could replace only a transfer of another query, so blocks took up to 50 s, and some were never delivered.
+Such scatters now time out together, and a query may replace a finished transfer (`b9c22bc`). The same blocks take about 20 ms.
+
+## Late blocks in CI's 300 seeds
+
+At `b4eee01`, 15 scenarios had 22 late blocks of 816. Twelve of them had nodes without wire extensions, which got no padding.
+Slow start needs seven round trips for 1 MiB, so no scheduler can be on time across 227 ms. With single extensions given to those nodes:
+
+| Extensions of those nodes | Late scenarios of the 15 |
+|---|---|
+| none, after the rules above | 11 |
+| padding | 2 |
+| padding and push; those and forecasts | 3; 3 |
+
+So padding is now a base frame (`d6d9901`): a promise must not depend on something that two versions may fail to negotiate. The scenarios are unchanged,
+but `base_protocol_fraction` no longer removes padding.
+
+| Seed | Before | Rule | After |
+|---|---|---|---|
+| 166: 1 KiB over eight hops | 2,360 | In a mesh, a single chunk is requested from the first peer that announces it (`81938c5`) | 1,009 |
+| 109: a producer has just restarted, 227 ms away | 1,545 | The first step of padding does not wait for a measured round trip (same commit) | 1,449 |
+| 109 | 1,545 | Not kept: background requests avoid a connection in slow start | 1,545 |
+| 255: 3.6 MB of padding in flight to a throttled node | 2,539 | Padding pauses while its receiver downloads a live witness (`a6214fc`) | 474 |
+| 74: a sentry at 10 Mbit/s repeats one chunk 17 times | 1,197 to 2,246, by commit | Not kept: the pause between repeats doubles after three | 1,624, from 1,197 |
+
+The 300 seeds are a regression set, and no proof of the deadline. In 2,000 fresh seeds before these rules, 896 of 73,734 due blocks were late.
+Changes of the scheduler made three other seeds of the 300 late within half an hour.
