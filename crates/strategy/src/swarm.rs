@@ -234,6 +234,7 @@ impl Strategy for Swarm {
             let is_near = region == own_region && is_expected;
             let policy = LinkPolicy {
                 is_neighbor,
+                is_unsolicited: !is_own && !self.sample.contains(&link.identity),
                 is_scatter_target: is_expected || self.sample.contains(&link.identity),
                 push_group: is_expected.then_some(PushGroup { index: region, push_count }),
                 is_fallback: !is_near,

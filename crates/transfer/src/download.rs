@@ -47,7 +47,10 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
                 transfer.send_request(now, peer, indexes, outbox);
             }
         }
+        // On a slow link, the replies may wait behind the chunks of another witness.
+        let is_queued = outbox.links.is_downlink_congested() && scheduler.is_window_full();
         if (needs_memory && !has_memory)
+            || is_queued
             || (is_behind_another && (has_memory || transfer.lifecycle.is_live()))
         {
             transfer.lifecycle.record_wait(now);

@@ -35,6 +35,8 @@ const SPREAD_QUEUES: f64 = 3.0;
 const CONFIRMATION_COUNT: usize = 3;
 /// A peer is probed once it has this many chunks to pass on.
 const PROBE_ASSIGNMENT_COUNT: usize = 4;
+/// The lowest delay of this many acknowledgements is taken for the queue in the origin's own link.
+const ACKNOWLEDGEMENT_SAMPLE_COUNT: usize = 8;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
 const CANDIDATES_MAX: usize = 64;
 /// A peer's next turn is at most this far ahead in the uplink, so a fast origin keeps to near peers.
@@ -47,6 +49,7 @@ struct Assignment {
     sent_at: Timestamp,
     /// The chunk has spread at this holder count.
     holder_count: u16,
+    is_acknowledged: bool,
 }
 
 /// What the origin remembers of its peers from one witness to the next.
@@ -153,6 +156,8 @@ pub(crate) struct Scatter {
     probes: PeerMap<Timestamp>,
     /// The chunks that may be repeated, the most urgent first, and when that list was made.
     repeats: (Timestamp, Vec<u32>),
+    /// How long the latest acknowledgements took beyond their round trips.
+    acknowledgement_delays_us: VecDeque<u64>,
     /// When a chunk was last added or sent, or a peer last offered a new one.
     active_at: Timestamp,
     /// When `unsent` last became nonempty, or one of its chunks was sent.
@@ -167,6 +172,7 @@ impl Scatter {
             assignments: PeerMap::new(),
             probes: PeerMap::new(),
             repeats: (0, Vec::new()),
+            acknowledgement_delays_us: VecDeque::new(),
             active_at: now,
             advanced_at: now,
         }
@@ -178,6 +184,25 @@ impl Scatter {
         }
         self.unsent.push_back(index);
         self.active_at = now;
+    }
+
+    /// Takes new offers of `peer`, which acknowledge the chunks that it was given.
+    pub fn record_offers(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        exchange: &Exchange,
+        link: &Link,
+    ) {
+        self.record_activity(now);
+        for assignment in self.assignments.get_mut(peer).into_iter().flatten() {
+            if !assignment.is_acknowledged && exchange.has_chunk(assignment.index) {
+                assignment.is_acknowledged = true;
+                let delays_us = &mut self.acknowledgement_delays_us;
+                delays_us.push_front((now - assignment.sent_at).saturating_sub(link.get_rtt_us()));
+                delays_us.truncate(ACKNOWLEDGEMENT_SAMPLE_COUNT);
+            }
+        }
     }
 
     pub fn record_activity(&mut self, now: Timestamp) {
@@ -311,9 +336,13 @@ impl Scatter {
         let peer_count = context.availability.list_exchanges().count() as f64;
         let get_share =
             |index: u32| f64::from(context.availability.get_holder_count(index)) / peer_count;
+        // A chunk that waits in this node's own link is not lost, and a repeat would lengthen the queue.
+        let queue_us = self.acknowledgement_delays_us.iter().copied().min().unwrap_or(0);
+        let offer_us = context.timing.offer_us;
+        let interval_us = offer_us.max(2 * queue_us.saturating_sub(offer_us));
         let is_candidate = |&(index, chunk): &(u32, &ChunkRecord)| {
             chunk.send_count > 0
-                && now > chunk.sent_at + context.timing.offer_us
+                && now > chunk.sent_at + interval_us
                 && now > chunk.acknowledged_at + get_margin_us(context)
                 && get_share(index) <= REPEAT_SHARE_MAX
         };
@@ -458,7 +487,12 @@ impl Scatter {
         let added_count = lacking.take(CONFIRMATION_COUNT).count() as u16;
         let holder_count = context.availability.get_holder_count(index) + added_count;
         let assignments = self.assignments.entry(peer).expect("peer is connected").or_default();
-        assignments.push_back(Assignment { index, sent_at: now, holder_count });
+        assignments.push_back(Assignment {
+            index,
+            sent_at: now,
+            holder_count,
+            is_acknowledged: false,
+        });
     }
 }
 

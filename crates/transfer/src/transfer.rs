@@ -286,7 +286,11 @@ impl Transfer {
             self.availability.add_offers(peer, progress, link.get_heard_time(), now + wait_us);
         self.lifecycle.record_use(now);
         if is_new {
-            self.scatter.iter_mut().for_each(|scatter| scatter.record_activity(now));
+            if let Some((scatter, exchange)) =
+                self.scatter.as_mut().zip(self.availability.find_exchange(peer))
+            {
+                scatter.record_offers(now, peer, exchange, link);
+            }
             outbox.reject_requests(
                 now,
                 peer,

@@ -37,6 +37,8 @@ pub struct PushGroup {
 pub struct LinkPolicy {
     /// The two ends exchange every witness. Otherwise only those that one of them scatters.
     pub is_neighbor: bool,
+    /// The peer dialed on its own initiative. Faulty nodes can be the majority of such peers.
+    pub is_unsolicited: bool,
     /// The peer gets a share of the witnesses that this node scatters.
     pub is_scatter_target: bool,
     /// The group in which the peer takes turns to get the chunks that are scattered to this node.
@@ -173,7 +175,7 @@ impl Link {
 
     /// Observers and peers in bad standing can report any delay, and outnumber the other peers.
     pub(super) fn has_vote(&self) -> bool {
-        self.get_service_class() != ServiceClass::Spare
+        !self.policy.is_unsolicited && self.get_service_class() != ServiceClass::Spare
     }
 
     pub fn get_measured_rtt_us(&self) -> Option<u64> {
