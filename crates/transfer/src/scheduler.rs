@@ -23,6 +23,8 @@ const SAMPLE_WEIGHT: f64 = 0.4;
 const ESTIMATE_DECAY: f64 = 0.5;
 /// The part of the window that background downloads get beside live ones.
 const BACKGROUND_WINDOW_SHARE: f64 = 0.1;
+/// The part of a very wide window that must be free before it is refilled.
+const REFILL_SHARE: f64 = 0.2;
 /// The last chunks of a witness are requested again after this part of the timeout.
 const TIMEOUT_SHARE_MIN: f64 = 0.25;
 /// At most this part of a witness counts as its last chunks, which bounds the duplicates of a small one.
@@ -484,7 +486,11 @@ impl Scheduler {
         links: &Links,
         timing: &Timing,
     ) -> Vec<(PeerKey, Vec<u32>)> {
-        if self.get_room(download.is_live) <= 0.0 {
+        // A wide window shows that frames wait for a core, so it is refilled with fewer and longer ones.
+        let batch_len = links.get_window_factor() as usize;
+        let room_min = REFILL_SHARE * (1.0 - 1.0 / links.get_window_factor());
+        if self.get_room(download.is_live) <= if download.is_live { room_min } else { 0.0 } {
+            self.has_deferred_requests |= download.is_live;
             return Vec::new();
         }
         let mut pending = self.list_pending(download, links, timing);
@@ -492,16 +498,18 @@ impl Scheduler {
         let queue_us_max = (timing.queue_us as f64 * 1.5)
             .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0))
             * links.get_window_factor();
+        let has_partial_batch = |it: &Holder| !it.selected.len().is_multiple_of(batch_len);
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()
                     && (it.open_count == 0
+                        || has_partial_batch(it)
                         || it.get_queue_us() <= queue_us_max * it.get_queue_factor())
             };
-            let best = holders
-                .iter_mut()
-                .filter(is_open)
-                .min_by(|a, b| a.get_reply_us().total_cmp(&b.get_reply_us()));
+            let best = holders.iter_mut().filter(is_open).min_by(|a, b| {
+                (has_partial_batch(b).cmp(&has_partial_batch(a)))
+                    .then(a.get_reply_us().total_cmp(&b.get_reply_us()))
+            });
             let Some(holder) = best else { break };
             let Some(index) =
                 std::iter::from_fn(|| holder.candidates.pop()).find(|index| pending.insert(*index))
