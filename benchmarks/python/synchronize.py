@@ -48,6 +48,9 @@ def request_time(endpoint: socket.socket, index: int, timeout_s: float) -> tuple
             while True:
                 _, _, send_time, reference_time, start_time = DATAGRAM.unpack(endpoint.recv(DATAGRAM.size))
                 round_trip_s = time.time() - send_time
+                if not samples:
+                    # Host 0 may have started later than this host, and wait its whole timeout for a missing one.
+                    deadline = time.time() + timeout_s + START_DELAY_S
                 samples.append((round_trip_s, reference_time - send_time - round_trip_s / 2))
                 if start_time:
                     return start_time, min(samples)[1]
