@@ -18,8 +18,8 @@ const HEADER_STALE_US: u64 = 10 * SECOND_US;
 pub(crate) struct Chain {
     schedule: Schedule,
     finalized_height: Option<u64>,
-    /// The producer that each header names, and when it arrived.
-    headers: BTreeMap<BlockId, (PublicKey, Timestamp)>,
+    /// The producer that each header names.
+    headers: BTreeMap<BlockId, PublicKey>,
     header_count_max: usize,
     /// Newest first. Arrival decides, not height, so a reorg of any depth takes effect at once.
     recent_headers: VecDeque<CommitmentKey>,
@@ -88,7 +88,7 @@ impl Chain {
         if self.headers.len() >= self.header_count_max {
             self.headers.pop_first();
         }
-        self.headers.insert(key.get_block(), (key.producer, now));
+        self.headers.insert(key.get_block(), key.producer);
         self.recent_headers.push_front(key);
         self.recent_headers.truncate(RECENT_HEADER_COUNT);
         self.fresh_until = Some(now + HEADER_STALE_US);
@@ -104,16 +104,16 @@ impl Chain {
     }
 
     pub fn has_header(&self, key: &CommitmentKey) -> bool {
-        self.get_header(key.get_block()).is_some_and(|(producer, _)| producer == key.producer)
+        self.get_header_producer(key.get_block()) == Some(key.producer)
     }
 
-    pub fn get_header(&self, block: BlockId) -> Option<(PublicKey, Timestamp)> {
+    pub fn get_header_producer(&self, block: BlockId) -> Option<PublicKey> {
         self.headers.get(&block).copied()
     }
 
     pub fn list_headers(&self, heights: Heights) -> impl DoubleEndedIterator<Item = CommitmentKey> {
         let headers = self.headers.range(heights.to_blocks());
-        headers.map(|(block, (producer, _))| CommitmentKey::new(*block, *producer))
+        headers.map(|(block, producer)| CommitmentKey::new(*block, *producer))
     }
 
     /// Returns the height of the header that arrived last.

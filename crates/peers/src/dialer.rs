@@ -66,14 +66,6 @@ impl Dialer {
         self.targets.keys().copied()
     }
 
-    pub fn has_failed(&self, now: Timestamp, identity: &PublicKey) -> bool {
-        self.find_attempts(now, identity).is_some_and(|attempts| attempts.has_failed)
-    }
-
-    pub fn is_first_dial_pending(&self) -> bool {
-        self.pending.keys().any(|it| self.attempts.get(it).is_some_and(|it| it.count == 1))
-    }
-
     fn find_attempts(&self, now: Timestamp, identity: &PublicKey) -> Option<&Attempts> {
         self.attempts.get(identity).filter(|it| now < it.retry_at + ATTEMPTS_LIFETIME_US)
     }

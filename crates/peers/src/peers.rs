@@ -123,11 +123,6 @@ impl Peers {
         self.is_congested = is_congested;
     }
 
-    /// Returns when the latest pause of this process ended.
-    pub fn get_resume_time(&self) -> Option<Timestamp> {
-        self.resumed_at
-    }
-
     pub fn get_rosters(&self) -> &Rosters {
         &self.rosters
     }
@@ -209,17 +204,6 @@ impl Peers {
 
     pub fn is_target(&self, identity: &PublicKey) -> bool {
         self.dialer.is_target(identity)
-    }
-
-    /// Returns true if `identity` is banned, or a recent dial of it failed. A new dial may then be
-    /// delayed, so a strategy should prefer another node.
-    pub fn is_unreachable(&self, now: Timestamp, identity: &PublicKey) -> bool {
-        self.is_banned(now, identity) || self.dialer.has_failed(now, identity)
-    }
-
-    /// Returns true while the first dial of some target is unanswered.
-    pub fn is_first_dial_pending(&self) -> bool {
-        self.dialer.is_first_dial_pending()
     }
 
     pub fn handle_dial_failure(&mut self, now: Timestamp, identity: PublicKey) {

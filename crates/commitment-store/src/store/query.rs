@@ -1,7 +1,6 @@
 //! Reading the store: what may be served and delivered, and the state of a block.
 
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
-use witness_primitives::Timestamp;
 
 use crate::heights::Heights;
 use crate::limits::BLOCKS_PER_HEIGHT_MAX;
@@ -48,15 +47,6 @@ impl CommitmentStore {
         Some((choice.id, choice.announcement))
     }
 
-    /// Iterates over the choices of scheduled signers above finality, by ascending height.
-    pub fn list_open_choices(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = (CommitmentId, VerifiedAnnouncement)> {
-        let entries = self.table.list_entries(self.chain.get_open_heights().to_blocks());
-        let scheduled = entries.filter(|(key, _)| self.chain.is_scheduled(key));
-        scheduled.filter_map(|(_, entry)| entry.choice).map(|it| (it.id, it.announcement))
-    }
-
     /// `body` describes the body of [`Self::find_choice`], and is ignored if there is none.
     pub fn get_state(&self, block: BlockId, body: BodyState) -> WitnessState {
         if body == BodyState::Held && self.get_deliverable(block).is_some() {
@@ -69,7 +59,7 @@ impl CommitmentStore {
             return WitnessState::AwaitingSchedule;
         };
         let has_header = self.chain.has_header(&key);
-        let is_header_other = !has_header && self.chain.get_header(block).is_some();
+        let is_header_other = !has_header && self.chain.get_header_producer(block).is_some();
         match self.table.get_entry(&key) {
             None if self.quota.is_expired(&key) => WitnessState::Pruned,
             None if !has_header && self.table.list_entries(block..=block).next().is_some() => {
@@ -109,11 +99,6 @@ impl CommitmentStore {
     /// Returns true if the validator has supplied a header for `block` with the scheduled producer.
     pub fn has_header(&self, block: BlockId) -> bool {
         self.chain.get_scheduled_key(block).is_some_and(|key| self.chain.has_header(&key))
-    }
-
-    /// Returns when the header of `block` arrived.
-    pub fn get_header_time(&self, block: BlockId) -> Option<Timestamp> {
-        self.chain.get_header(block).map(|(_, added_at)| added_at)
     }
 
     /// Iterates over the headers from `first_height`, by ascending height.

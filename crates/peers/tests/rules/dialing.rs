@@ -55,8 +55,8 @@ fn strategy_that_replaces_each_unreachable_target_causes_no_storm() {
 #[test]
 fn unreachable_targets_delay_no_first_dial() {
     let mut host = start_with_targets(160);
-    host.answer_dials(30 * SECOND_US, |_| false);
-    assert!(host.peers.is_unreachable(host.now, &get_identity(160)));
+    let dial_count = host.answer_dials(30 * SECOND_US, |_| false);
+    assert!(dial_count > 160 + 256, "{dial_count} dials did not exhaust the retry budget");
     host.take_outputs();
     (161..561).for_each(|index| host.peers.add_target(host.now, get_identity(index)));
     assert_eq!(host.take_dials().len(), 400);
@@ -129,7 +129,7 @@ fn own_pause_is_no_silence() {
     let (mut host, _) = start_connected();
     host.now += 60 * SECOND_US;
     host.peers.handle_timeout(host.now);
-    assert_eq!((host.take_outputs(), host.peers.get_resume_time()), (vec![], Some(host.now)));
+    assert_eq!(host.take_outputs(), []);
     assert_eq!(host.accept_node(1), Err(CloseReason::Unneeded));
 }
 

@@ -14,7 +14,7 @@ mod chain_state;
 
 const REGIONS: [&str; 3] = ["eu", "us", "ap"];
 
-/// Less than the heartbeats of a cell need. Such a throttle always ends, and the node must recover.
+/// Less than a roster node's heartbeats need. Such a throttle always ends, and the node must recover.
 const SUB_HEARTBEAT_MBIT: f64 = 0.5;
 
 const FLOODER_COUNT_MAX: f64 = 8.0;
@@ -119,7 +119,7 @@ impl Generator {
     }
 
     fn draw_groups(&mut self, kind: TopologyKind) -> Vec<GroupSection> {
-        // A region of more than about 40 nodes has several cells.
+        // In a region of 50 nodes, not all are neighbors.
         let node_count_max = match kind {
             TopologyKind::Managed => self.choose(&[4, 4, 8, 8, 8, 16, 16, 50]),
             TopologyKind::Random => 10,
