@@ -34,3 +34,9 @@ and a witness becomes live only once. The origin also sends a new witness before
 The first run on hosts had a median of 1,754, where `d7c1c22` took 1,306 and the bare relay 1,283. A few hosts lost half of their cores to other machines.
 Their replies took far longer than the 20 ms for which the request window was sized, so they pulled at half the rate of their link. The simulator did not
 show this. Batches that were half as large again gave 1,322.
+
+## A scatter that timed out while it waited
+
+The corpus's new limit on goodput caught one block of 25,232 ms (simulated: `link-overload`, seed 1, 122 nodes, at `c6fcf33` with the scheduler of `8af2f9f`).
+A scatter counted as waiting only while an earlier one had unsent chunks. Here the earlier one filled the uplink with repeats for 600 ms, so the later one
+timed out before its first chunk, and all nodes requested that witness from the origin alone. Repeats now count too, and the same block takes 1,904.

@@ -162,6 +162,8 @@ pub(crate) struct Scatter {
     active_at: Timestamp,
     /// When `unsent` last became nonempty, or one of its chunks was sent.
     advanced_at: Timestamp,
+    /// When a chunk was last sent or repeated.
+    sent_at: Option<Timestamp>,
 }
 
 impl Scatter {
@@ -175,6 +177,7 @@ impl Scatter {
             acknowledgement_delays_us: VecDeque::new(),
             active_at: now,
             advanced_at: now,
+            sent_at: None,
         }
     }
 
@@ -231,6 +234,11 @@ impl Scatter {
 
     pub fn has_unsent_chunks(&self) -> bool {
         !self.unsent.is_empty()
+    }
+
+    /// Returns true if the scatter takes the uplink before later ones, also with repeats.
+    pub fn is_using_uplink(&self, now: Timestamp, timing: &Timing) -> bool {
+        self.has_unsent_chunks() || self.sent_at.is_some_and(|it| now < it + timing.queue_us)
     }
 
     /// Returns true if nothing more can be gained, so that peers should request what they still lack.
@@ -474,6 +482,7 @@ impl Scatter {
             self.unsent.remove(position);
             self.advanced_at = now;
         }
+        self.sent_at = Some(now);
         self.repeats.1.retain(|other| *other != index);
         let chunk = &mut self.chunks[index as usize];
         if chunk.send_count == 0 {

@@ -236,7 +236,7 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         if is_waiting && scatter.has_unsent_chunks() {
             scatter.record_activity(now);
         }
-        is_behind_another |= has_recipient && scatter.has_unsent_chunks();
+        is_behind_another |= has_recipient && scatter.is_using_uplink(now, &outbox.timing);
         slot.take_if(|scatter| scatter.is_finished(now, availability, &outbox.timing));
     }
 }
