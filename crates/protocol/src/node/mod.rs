@@ -165,6 +165,7 @@ impl<S: ChunkScheme> Node<S> {
     fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
         let len = get_frame_len::<S>(&message);
         self.peers.record_frame(now, peer);
+        self.charge_excess_bitmap(now, peer, &message);
         if let Message::Offer(Offer { progress, .. }) | Message::Request(Request { progress, .. }) =
             &message
         {
@@ -202,6 +203,22 @@ impl<S: ChunkScheme> Node<S> {
             message => self.transfers.handle_message(now, peer, message, &self.store),
         };
         self.charge_frame(now, peer, len, outcome);
+    }
+
+    /// Charges the words of an offer that lie beyond its witness, also in a frame that is useful.
+    fn charge_excess_bitmap(&mut self, now: Timestamp, peer: PeerKey, message: &Message<S::Raw>) {
+        let progress = match message {
+            Message::Offer(Offer { progress, .. })
+            | Message::Request(Request { progress, .. })
+            | Message::Chunk { progress, .. } => progress,
+            Message::Forecast(forecast) => &forecast.offer.progress,
+            _ => return,
+        };
+        let Some(announcement) = self.store.find_announcement(&progress.id) else { return };
+        let word_count_max = announcement.commitment.get_chunk_count().div_ceil(64) as usize;
+        if let excess_count @ 1.. = progress.chunks.words.len().saturating_sub(word_count_max) {
+            self.peers.charge_frame(now, peer, 8 * excess_count as u64, FrameClass::Useless);
+        }
     }
 
     fn receive_announce(

@@ -343,3 +343,25 @@ fn requests_for_stored_bodies_do_not_close_a_live_transfer() {
     let withdrawal = Message::Withdraw(block.get_commitment_id());
     assert_eq!(network.hosts[1].count_sent(|sent| *sent == withdrawal), 0);
 }
+
+#[test]
+fn new_offers_with_oversized_bitmaps_are_capped() {
+    let mut network = Network::start_line(3);
+    network.hosts[2].is_faulty = true;
+    network.set_filter(2, |_, message| matches!(message, Message::Heartbeat(_)));
+    network.hosts[1].read_byte_counts.clear();
+    for height in 1..=10 {
+        let block = Block::new(PRODUCER, height, 4 * MIB);
+        network.publish_block(&block);
+        network.advance_time(300);
+        for index in 0..63 {
+            let words = std::iter::once(1 << index).chain([0; 8000]).collect();
+            let chunks = ChunkSummary { full_word_count: 0, words };
+            let offer = build_offer(block.get_commitment_id(), chunks);
+            network.inject_message(2, 1, &Message::Offer(offer));
+        }
+        network.advance_time(1700);
+    }
+    let read_bytes = network.hosts[1].read_byte_counts[&2];
+    assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "{read_bytes} bytes");
+}

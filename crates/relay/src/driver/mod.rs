@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tracing::debug;
 use witness_commitment::{CHUNK_LEN, PublicKey};
-use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message};
+use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message, get_frame_len};
 use witness_protocol::{Blake3Chunks, ConnectionId, Event, Timestamp};
 
 use crate::engine_handle::EngineHandle;
@@ -237,11 +237,12 @@ impl Driver {
                 |peer: &&mut Peer| peer.connection.is_readable() && peer.paused_until <= now;
             let Some(peer) = self.peers.get_mut(&id).filter(is_due) else { continue };
             let engine = &self.relay.engine;
+            let mut skipped_len = 0;
             let result = peer.connection.read_frames(peer.read_len_max, |frame| {
-                let event = decode_frame(id, frame);
+                let event = decode_frame(id, frame, &mut skipped_len);
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             });
-            if let len @ 1.. = peer.connection.take_surplus_len() {
+            if let len @ 1.. = skipped_len + peer.connection.take_surplus_len() {
                 let event = Event::BytesDiscarded { identity: peer.identity, len };
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             }
@@ -312,10 +313,18 @@ impl Peer {
     }
 }
 
-fn decode_frame(connection: ConnectionId, frame: Frame) -> Event<Blake3Chunks> {
+/// Adds to `skipped_len` the bytes that the message lacks, which the core cannot charge.
+fn decode_frame(
+    connection: ConnectionId,
+    frame: Frame,
+    skipped_len: &mut usize,
+) -> Event<Blake3Chunks> {
     let len = FRAME_PREFIX_LEN + frame.as_ref().map_or(0, |frame| frame.len());
     match frame.and_then(decode_message) {
-        Ok(message) => Event::Message { connection, message },
+        Ok(message) => {
+            *skipped_len += len.saturating_sub(get_frame_len::<Blake3Chunks>(&message));
+            Event::Message { connection, message }
+        }
         Err(error) => Event::MalformedFrame { connection, len, reason: error.to_string() },
     }
 }

@@ -116,3 +116,20 @@ async fn holds_one_frame_and_one_record_for_each_of_430_connections() {
     let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
     assert!(growth_kib < 56 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
+
+#[tokio::test]
+async fn charges_the_bytes_after_the_last_known_field() {
+    let mut network = Network::create(1);
+    let peer = TestPeer::admitted_by(&mut network[0]);
+    network[0].start().await;
+    let mut connection = peer.dial_node(&network[0]).await;
+    // A `Withdraw` of an unknown ID, which ends after 32 of these bytes.
+    let frame = [&(1 + CHUNK_LEN as u32).to_be_bytes()[..], &[10], &[0; CHUNK_LEN]].concat();
+    connection.0.stream.write_all(&frame.repeat(4)).await.unwrap();
+    connection.0.stream.flush().await.unwrap();
+    wait_until("the bytes count as useless", async || {
+        let infos = network[0].client.list_peers().await.unwrap();
+        infos.iter().any(|info| info.useless_bytes_received >= 4 * (CHUNK_LEN as u64 - 32))
+    })
+    .await;
+}
