@@ -37,12 +37,7 @@ impl Strategy for Mesh {
         let plan_link = |link: &LinkView| match plan_client_link(link) {
             // A producer whose peers are all private has nobody else to scatter to.
             Some(client) => LinkPolicy { is_scatter_target: peer_count == 0, ..client },
-            None => LinkPolicy {
-                sends_forecasts: link.remote_use.accepts_forecasts,
-                // An only peer must take every chunk, which is more than its push credit allows on a long path.
-                is_scatter_target: peer_count > 1 || !link.remote_use.accepts_forecasts,
-                ..policy
-            },
+            None => LinkPolicy { sends_forecasts: link.remote_use.accepts_forecasts, ..policy },
         };
         view.links.iter().map(|link| (plan_link(link), true)).collect()
     }

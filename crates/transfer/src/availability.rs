@@ -40,6 +40,10 @@ impl Exchange {
         self.offered.contains(index)
     }
 
+    pub fn get_offered_word(&self, word_index: usize) -> u64 {
+        self.offered.get_word(word_index)
+    }
+
     pub fn get_offered_count(&self) -> u32 {
         self.offered_count
     }

@@ -63,7 +63,9 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     if delivery == Delivery::Reply {
         scheduler.record_chunk(is_new);
     }
-    if !is_new {
+    // An origin requests chunks back to test its peers.
+    let is_probe = delivery == Delivery::Reply && transfer.scatter.is_some();
+    if !is_new && !is_probe {
         // The origin repeats a chunk because its other peers lack it.
         if delivery == Delivery::Scatter {
             transfer.forward_chunk(now, peer, index, outbox);
@@ -77,6 +79,9 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
             chunk_index: index,
         }));
     };
+    if !is_new {
+        return Ok(FrameClass::Wasted);
+    }
     if transfer.lifecycle.is_stalled() {
         outbox.push_output(Output::BodyChanged(id));
     }
@@ -89,6 +94,9 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     let transfer = table.find_transfer_mut(&id).expect("reserving memory keeps this transfer");
     transfer.availability.add_held(index);
+    if transfer.forecasts.list_origins().any(|origin| origin == peer) {
+        transfer.queue.expedite_chunk(index);
+    }
     // The next offer cancels the other requests for this chunk.
     scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
     // Peers request nothing from an origin, so it scatters each chunk that only its source offers.
@@ -100,6 +108,8 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     if transfer.is_complete() {
         transfer.lifecycle.record_completion(now);
+        // An origin holds its next witnesses back until most of its peers have this one.
+        transfer.forecasts.list_origins().for_each(|peer| transfer.availability.owe_offer(peer));
         outbox.push_output(Output::BodyCompleted(commitment));
     }
     Ok(FrameClass::Useful)

@@ -33,8 +33,6 @@ const SPREAD_QUEUES: f64 = 3.0;
 
 /// A chunk has spread once this many more peers offer it than when it was sent.
 const CONFIRMATION_COUNT: usize = 3;
-/// A peer is probed once it has this many chunks to pass on.
-const PROBE_ASSIGNMENT_COUNT: usize = 4;
 /// The lowest delay of this many acknowledgements is taken for the queue in the origin's own link.
 const ACKNOWLEDGEMENT_SAMPLE_COUNT: usize = 8;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
@@ -127,7 +125,7 @@ impl ScatterContext<'_> {
 
 /// Returns true if an origin scatters to `link`. Any other peer requests chunks as usual.
 pub(crate) fn is_target(link: &Link) -> bool {
-    link.get_policy().is_scatter_target && link.has_push_credit()
+    link.get_policy().is_scatter_target && link.has_push_credit() && !link.exchanges_forecasts()
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -152,8 +150,6 @@ pub(crate) struct Scatter {
     unsent: VecDeque<u32>,
     chunks: Vec<ChunkRecord>,
     assignments: PeerMap<VecDeque<Assignment>>,
-    /// When the reply of each probed peer is due, or `Timestamp::MAX` once it has arrived.
-    probes: PeerMap<Timestamp>,
     /// The chunks that may be repeated, the most urgent first, and when that list was made.
     repeats: (Timestamp, Vec<u32>),
     /// How long the latest acknowledgements took beyond their round trips.
@@ -172,7 +168,6 @@ impl Scatter {
             unsent: VecDeque::new(),
             chunks: vec![ChunkRecord::default(); chunk_count as usize],
             assignments: PeerMap::new(),
-            probes: PeerMap::new(),
             repeats: (0, Vec::new()),
             acknowledgement_delays_us: VecDeque::new(),
             active_at: now,
@@ -212,24 +207,16 @@ impl Scatter {
         self.active_at = now;
     }
 
-    /// Returns the chunk to request back from `peer`, once for each witness.
-    pub fn start_probe(&mut self, peer: PeerKey, due_at: Timestamp) -> Option<u32> {
-        let assignment = self.assignments.get(peer)?.get(PROBE_ASSIGNMENT_COUNT - 1)?;
-        if self.probes.contains_key(peer) || self.unsent.is_empty() {
-            return None;
-        }
-        self.probes.insert(peer, due_at);
-        Some(assignment.index)
+    pub fn list_unsent(&self) -> impl Iterator<Item = u32> {
+        self.unsent.iter().copied()
     }
 
-    pub fn finish_probe(&mut self, peer: PeerKey) {
-        if let Some(due_at) = self.probes.get_mut(peer) {
-            *due_at = Timestamp::MAX;
-        }
-    }
-
-    fn is_probe_overdue(&self, now: Timestamp, peer: PeerKey) -> bool {
-        self.probes.get(peer).is_some_and(|due_at| now > *due_at)
+    /// Notes that the origin's plan for a fixed mesh has sent chunk `index`.
+    pub fn record_first_copy(&mut self, now: Timestamp, index: u32) {
+        self.unsent.retain(|other| *other != index);
+        let chunk = &mut self.chunks[index as usize];
+        (chunk.send_count, chunk.sent_at, chunk.acknowledged_at) = (1, now, now);
+        (self.active_at, self.advanced_at) = (now, now);
     }
 
     pub fn has_unsent_chunks(&self) -> bool {
@@ -273,14 +260,8 @@ impl Scatter {
         // A sentry has yet to receive most of what it will scatter.
         let remaining_count = self.unsent.len() + availability.get_missing_count() as usize;
         let remaining_us = remaining_count as f64 * chunk_us;
-        let has_responsive_peer = context
-            .list_targets()
-            .any(|(peer, _, it)| !it.is_complete() && !self.is_probe_overdue(now, peer));
         let mut turns = Vec::new();
         for (peer, link, exchange) in context.list_targets() {
-            if has_responsive_peer && self.is_probe_overdue(now, peer) {
-                continue;
-            }
             let (turn_at, delay_us) = recipients.get_record(peer);
             let get_age_us = |assignment: &Assignment| {
                 (now - assignment.sent_at).saturating_sub(link.get_rtt_us()) as f64
@@ -298,11 +279,7 @@ impl Scatter {
                 bound_us = assignments.front().map_or(0.0, get_age_us);
             }
             if !link.is_blocked() && !exchange.is_complete() {
-                // In a fixed mesh, a chunk needs several hops to reach the origin's other peers.
-                let path_us =
-                    if link.exchanges_forecasts() { timing.deadline_us as f64 / 8.0 } else { 0.0 };
                 let excess_us = (delay_us.max(bound_us)
-                    - path_us
                     - NORMAL_DELAY_QUEUES * timing.queue_us as f64)
                     .max(0.0);
                 // A repeat also waits for its confirmation, which takes the whole round trip.

@@ -226,11 +226,11 @@ impl Scheduler {
         }
         let position = server.requests.iter().position(|it| it.index == index && it.id == id);
         let Some(request) = position.and_then(|position| server.requests.remove(position)) else {
-            return server.source.finish_request(
-                now,
-                (id, index),
-                matches!(ending, Ending::Served),
-            );
+            let is_served = matches!(ending, Ending::Served);
+            if is_served {
+                server.source.record_delivery(now, link, timing);
+            }
+            return server.source.finish_request((id, index), is_served);
         };
         server.has_served = match ending {
             Ending::Served => !request.is_expired,
@@ -279,7 +279,6 @@ impl Scheduler {
     pub fn decay_estimates(&mut self, elapsed_us: u64, links: &Links, timing: &Timing) {
         let weight = (elapsed_us as f64 / timing.deadline_us as f64 * ESTIMATE_DECAY).min(1.0);
         for (peer, server) in &mut self.servers {
-            server.source.decay_estimate(weight);
             if let Some(service_us) = &mut server.service_us {
                 *service_us +=
                     (get_service_us(&links[peer], None, links, timing) - *service_us) * weight;

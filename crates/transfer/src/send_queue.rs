@@ -23,6 +23,8 @@ struct Client {
     is_background: bool,
     /// The peer has started over, so it may be asking for the same chunks again and again.
     is_repeating: bool,
+    /// The peer uploads so slowly that a chunk for it would hardly reach any other node.
+    is_deferred: bool,
     /// The peer has voided its offers, so it may be repeating them.
     was_reset: bool,
 }
@@ -65,6 +67,10 @@ impl SendQueue {
         client.map_or(Vec::new(), |client| client.requests.into())
     }
 
+    pub fn set_deferred(&mut self, peer: PeerKey, is_deferred: bool) {
+        self.get_client(peer).is_deferred = is_deferred;
+    }
+
     pub fn was_reset(&self, peer: PeerKey) -> bool {
         self.clients.get(peer).is_some_and(|client| client.was_reset)
     }
@@ -79,6 +85,10 @@ impl SendQueue {
 
     pub fn is_promised(&self, peer: PeerKey, index: u32) -> bool {
         self.clients.get(peer).is_some_and(|client| client.promised.contains(index))
+    }
+
+    pub fn was_sent(&self, peer: PeerKey, index: u32) -> bool {
+        self.is_promised(peer, index) && !self.clients[peer].requests.contains(&index)
     }
 
     /// Returns false if `peer` has already requested the chunk, or was sent it.
@@ -98,6 +108,16 @@ impl SendQueue {
             self.turns.push_back(peer);
         }
         true
+    }
+
+    /// Moves the requests for `index` to the front, because few other nodes can answer them.
+    pub fn expedite_chunk(&mut self, index: u32) {
+        for client in self.clients.values_mut() {
+            if let Some(position) = client.requests.iter().position(|it| *it == index) {
+                client.requests.remove(position);
+                client.requests.push_front(index);
+            }
+        }
     }
 
     /// Removes and returns the open requests of `peer` for chunks that it now offers itself.
@@ -129,7 +149,9 @@ impl SendQueue {
     /// Iterates over the clients whose requests can delay those of others.
     fn list_competing(&self, links: &Links) -> impl Iterator<Item = (PeerKey, &Client)> {
         self.clients.iter().filter(|(peer, client)| {
-            !client.is_repeating && links[*peer].get_service_class() != ServiceClass::Spare
+            !client.is_repeating
+                && !client.is_deferred
+                && links[*peer].get_service_class() != ServiceClass::Spare
         })
     }
 
@@ -147,18 +169,11 @@ impl SendQueue {
         })
     }
 
-    /// Counts the chunks that were sent or are owed.
-    pub fn count_booked(&self, links: &Links) -> u32 {
-        self.list_competing(links).map(|(_, it)| it.promised.count_indexes()).sum::<u32>()
-            + self.pushes.len() as u32
-    }
-
-    /// Counts the chunks that wait only for the uplink.
-    pub fn count_ready(&self, availability: &Availability, links: &Links) -> usize {
-        let clients = self.list_competing(links).filter(|(peer, _)| !links[*peer].is_blocked());
-        let requests = clients.flat_map(|(_, client)| &client.requests);
-        requests.filter(|index| availability.is_held(**index)).count()
-            + self.pushes.iter().filter(|(peer, _)| !links[*peer].is_blocked()).count()
+    /// Iterates over the chunks that are owed, with their peers.
+    pub fn list_owed(&self, links: &Links) -> impl Iterator<Item = (PeerKey, u32)> {
+        let clients = self.list_competing(links);
+        let requests = clients.flat_map(|(peer, it)| it.requests.iter().map(move |it| (peer, *it)));
+        requests.chain(self.pushes.iter().copied())
     }
 
     /// Queues a chunk for some peers of each push group, the farthest first, up to one copy of the
@@ -235,7 +250,7 @@ impl SendQueue {
         let (turn_position, position, chunk) =
             self.turns.iter().enumerate().find_map(|(turn_position, &peer)| {
                 let (client, link) = (&self.clients[peer], &links[peer]);
-                let class = if client.is_repeating {
+                let class = if client.is_repeating || client.is_deferred {
                     ServiceClass::Spare
                 } else {
                     link.get_service_class()

@@ -82,7 +82,10 @@ impl Transfer {
     }
 
     fn is_origin_for(&self, link: &Link) -> bool {
-        self.scatter.is_some() && scatter::is_target(link)
+        match link.exchanges_forecasts() {
+            true => self.is_scattering(),
+            false => self.scatter.is_some() && scatter::is_target(link),
+        }
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {

@@ -137,7 +137,9 @@ impl Uplink {
         bodies: &mut Bodies<S>,
         outbox: &mut Outbox<S>,
     ) -> Option<(PeerKey, Delivery, S::Verified)> {
-        let Transfer { id, servable: Some(servable), availability, queue, scatter, .. } = transfer
+        let Transfer {
+            id, servable: Some(servable), availability, queue, scatter, forecasts, ..
+        } = transfer
         else {
             return None;
         };
@@ -158,6 +160,9 @@ impl Uplink {
             Work::Reply(filter) => queue
                 .pop_reply(filter, availability, links, get_chunk)
                 .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
+            Work::Scatter { .. } if forecasts.origin.is_active(scatter.as_ref()?) => {
+                forecasts.origin.select_chunk(now, scatter.as_mut()?, queue, links, get_chunk)
+            }
             Work::Scatter { is_uplink_idle } => {
                 let scatter = scatter.as_mut()?;
                 if self.scatter_pacer.get_idle_time() > now {
@@ -231,8 +236,9 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
     let has_recipient = outbox.links.list_links().any(|(_, link)| is_recipient(link));
     for position in 0..transfers.len() {
         let is_waiting = is_behind_another || is_held_back(&transfers[..=position], outbox);
-        let Transfer { scatter: slot, availability, .. } = &mut transfers[position];
+        let Transfer { scatter: slot, availability, forecasts, .. } = &mut transfers[position];
         let Some(scatter) = slot else { continue };
+        forecasts.origin.set_waiting(is_waiting);
         if is_waiting && scatter.has_unsent_chunks() {
             scatter.record_activity(now);
         }

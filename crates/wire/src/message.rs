@@ -163,24 +163,27 @@ impl_field!(Request { progress, is_live, indexes });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Forecast {
     pub offer: Offer,
-    /// How long a chunk that is requested now will wait for the sender's uplink.
-    pub backlog_us: u32,
+    pub backlog_interval_us: u32,
+    /// The queue that the sender expects in its uplink at the end of each interval from now.
+    pub backlogs_us: Vec<u32>,
     /// Each replaces the earlier forecast for its index. A wrong one is no offense.
     pub chunks: Vec<ExpectedChunk>,
     /// The sender's open requests that are to be rejected, unless their chunks have been sent.
     pub cancelled_indexes: Vec<u32>,
 }
 
-impl_field!(Forecast { offer, backlog_us, chunks, cancelled_indexes });
+impl_field!(Forecast { offer, backlog_interval_us, backlogs_us, chunks, cancelled_indexes });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExpectedChunk {
     pub index: u32,
     /// Counted from the sending of the frame.
     pub due_in_us: u32,
+    /// Grows when the chunk is planned anew from a node that holds it.
+    pub generation: u8,
 }
 
-impl_field!(ExpectedChunk { index, due_in_us });
+impl_field!(ExpectedChunk { index, due_in_us, generation });
 
 /// Ends requests without a chunk. It also acknowledges a cancel.
 #[derive(Clone, Debug, PartialEq, Eq)]

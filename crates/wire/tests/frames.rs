@@ -95,13 +95,19 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
     let generate_indexes = || vec(any::<u32>(), 0..50);
     let offer = (generate_progress(), any::<bool>(), any::<bool>())
         .prop_map(|(progress, is_query, is_stalled)| Offer { progress, is_query, is_stalled });
-    let chunk =
-        any::<(u32, u32)>().prop_map(|(index, due_in_us)| ExpectedChunk { index, due_in_us });
-    let forecast = (generate_progress(), any::<u32>(), vec(chunk, 0..20), generate_indexes())
-        .prop_map(|(progress, backlog_us, chunks, cancelled_indexes)| {
-            let offer = Offer { progress, is_query: false, is_stalled: false };
-            Forecast { offer, backlog_us, chunks, cancelled_indexes }
-        });
+    let chunk = any::<(u32, u32, u8)>().prop_map(|(index, due_in_us, generation)| ExpectedChunk {
+        index,
+        due_in_us,
+        generation,
+    });
+    let forecast =
+        (generate_progress(), any::<(u32, Vec<u32>)>(), vec(chunk, 0..20), generate_indexes())
+            .prop_map(
+                |(progress, (backlog_interval_us, backlogs_us), chunks, cancelled_indexes)| {
+                    let offer = Offer { progress, is_query: false, is_stalled: false };
+                    Forecast { offer, backlog_interval_us, backlogs_us, chunks, cancelled_indexes }
+                },
+            );
     let request = (generate_progress(), any::<bool>(), generate_indexes())
         .prop_map(|(progress, is_live, indexes)| Request { progress, is_live, indexes });
     let delivery = select(&[Delivery::Reply, Delivery::Push, Delivery::Scatter]);

@@ -50,7 +50,9 @@ fn falsify_message(random: &mut ChaCha8Rng, message: &mut RawMessage) {
         }
         Message::Forecast(forecast) => {
             falsify_offer(random, &mut forecast.offer);
-            falsify_number(random, &mut forecast.backlog_us);
+            falsify_number(random, &mut forecast.backlog_interval_us);
+            forecast.backlogs_us.push(0);
+            forecast.backlogs_us.iter_mut().for_each(|it| falsify_number(random, it));
             forecast.chunks.iter_mut().for_each(|it| falsify_number(random, &mut it.due_in_us));
         }
         Message::Chunk { progress, delivery, .. } => {

@@ -1,26 +1,63 @@
-//! One round of requests ahead of the data: each chunk goes to a peer that can deliver it early.
+//! One round of requests ahead of the data. Each chunk goes to the peer with the lowest cost: the
+//! expected arrival, plus a price for load, plus a penalty for risk.
+//!
+//! Constants that end in `QUEUES` are multiples of `queue_us`.
 
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkSet;
 
-use super::PeerForecast;
-use super::source::PlannedRequest;
-use crate::link::Links;
+use super::peer::PeerForecast;
+use super::source::{PlannedRequest, Source};
+use super::timeline::{INTERVAL_COUNT, Series, Timeline};
+use super::{Arrival, FRAME_CHUNKS_MAX};
+use crate::link::{INBOUND, Links};
 use crate::scheduler::Scheduler;
 use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 /// The open requests at a peer that claims the whole witness and has delivered nothing since.
 const UNPROVEN_REQUESTS_MAX: usize = 4;
+/// The price of a peer is this factor times the square of its share of the downlink, up to a limit.
+const PRICE_QUEUES: f64 = 24.0;
+const PRICE_QUEUES_MAX: f64 = 10.0;
+/// The penalties: for each unit of service time, and for each unit of an unexplained silence.
+const SERVICE_WEIGHT: f64 = 4.0;
+const SILENCE_WEIGHT: f64 = 8.0;
+/// A peer that has delivered nothing gets this part of the download's age as a penalty.
+const UNTESTED_WEIGHT: f64 = 0.1;
+const UNPROVEN_QUEUES: f64 = 8.0;
+/// After its first copies, an origin's uplink is for the chunks that no other node has.
+const ORIGIN_QUEUES: f64 = 5.0;
+/// The penalty of a forecast against an offer. It doubles for a second request.
+const FORECAST_QUEUES: f64 = 1.0;
+/// A forecast that has passed without an offer is expected to slip by this multiple of its age.
+const SLIP_WEIGHT: f64 = 2.0;
+/// What a second request must gain: normally, and for the last chunks.
+const MARGIN_QUEUES: f64 = 8.0;
+const LAST_MARGIN_QUEUES: f64 = 2.0;
+/// The margin falls by this part of the time for which the request is overdue.
+const OVERDUE_WEIGHT: f64 = 0.2;
+/// The part of the price that counts against a second request.
+const REPLACEMENT_PRICE_SHARE: f64 = 0.5;
+/// The part of the penalty by which a request is postponed.
+const POSTPONED_PENALTY_SHARE: f64 = 0.25;
+/// The part of the price by which the request for an offered chunk is postponed.
+const HELD_PRICE_SHARE: f64 = 0.25;
+/// The least lead time beyond a round trip.
+const LEAD_QUEUES_MIN: f64 = 5.0;
+/// A chunk is planned this much later for each peer that could supply it at about the same time.
+const SUPPLIER_QUEUES: f64 = 1.0;
+/// The queue that the expected chunks may cause in the downlink.
+const DOWNLINK_QUEUES: f64 = 1.0;
 
 /// The request by which a chunk is expected.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Due {
     pub peer: PeerKey,
-    pub arrives_at: f64,
+    pub arrival: Arrival,
     /// The arrival may be forecast to other peers.
     pub is_credible: bool,
-    /// Another peer is asked only if it can deliver before this time.
+    /// Another peer is asked only if its cost is below this time.
     replace_before: f64,
 }
 
@@ -31,13 +68,14 @@ pub(super) struct Changes {
     pub cancelled_indexes: Vec<u32>,
 }
 
-/// The peers that could supply one chunk.
+/// What a new request at the supplier at `position` would achieve.
 #[derive(Clone, Copy, Debug)]
-struct Choice {
-    /// A peer counts less the longer its queue is.
-    supplier_count: f64,
-    /// The earliest time at which one of them would deliver it, after its other candidates.
-    best_at: f64,
+struct Bid {
+    position: usize,
+    ready_at: f64,
+    arrives_at: f64,
+    price_us: f64,
+    cost: f64,
 }
 
 /// One peer during one round.
@@ -45,301 +83,319 @@ struct Supplier<'a> {
     peer: PeerKey,
     forecast: &'a PeerForecast,
     rtt_us: f64,
-    /// The expected wait of a new request, once the peer has the chunk.
-    queue_us: f64,
-    /// The time between two requests.
-    interval_us: f64,
+    heard_at: f64,
+    delay_us: f64,
     service_us: f64,
-    /// The chunks that it could supply.
-    candidates: Vec<u32>,
+    penalty_us: f64,
+    /// This node's requests by the time at which they are ready, and what follows from them.
+    timeline: Timeline,
+    waits_us: Series,
+    prices_us: Series,
+    /// The chunks with an open request, and how many of all open requests are not replaced.
     open: ChunkSet,
+    open_count: usize,
+    open_count_max: usize,
     is_credible: bool,
-    /// How many more requests the peer may get.
-    request_count_max: usize,
     changes: Changes,
 }
 
 impl Supplier<'_> {
-    fn get_arrival_time(&self, now: f64, index: u32) -> f64 {
-        self.forecast.ready_at[index as usize].max(now + self.rtt_us) + self.queue_us
+    fn update_prices(&mut self, links: &Links, timing: &Timing) {
+        let chunk_us = links.get_download_chunk_us();
+        self.waits_us = self.timeline.compute_backlogs_us(self.service_us);
+        self.prices_us = self.timeline.compute_shares(chunk_us).map(|share| {
+            let in_flight_count = (share * self.rtt_us / 2.0 / chunk_us) as u32;
+            (PRICE_QUEUES * share * share).min(PRICE_QUEUES_MAX) * timing.queue_us as f64
+                + links[self.peer].get_slow_start_us(INBOUND, in_flight_count + 1)
+        });
+    }
+
+    /// Returns when the reply to a request of `now` could arrive without a retransmission.
+    fn get_earliest_time(&self, now: f64) -> f64 {
+        now + self.rtt_us + self.delay_us / 2.0
+    }
+
+    /// Returns by how much chunk `index` is likely to miss `ready_at`.
+    fn get_slip_us(&self, index: u32, ready_at: f64) -> f64 {
+        let age_us = if self.forecast.is_held(index) { 0.0 } else { self.heard_at - ready_at };
+        SLIP_WEIGHT * age_us.max(0.0)
     }
 }
 
 pub(super) struct Planner<'a> {
     now: f64,
-    period_us: f64,
+    queue_us: f64,
     transfer: &'a Transfer,
     links: &'a Links,
     timing: &'a Timing,
     suppliers: Vec<Supplier<'a>>,
     /// By chunk index.
-    due: Vec<Option<Due>>,
+    dues: Vec<Option<Due>>,
 }
 
 impl<'a> Planner<'a> {
     /// Estimates when each open request will be answered.
     pub fn new(
         now: Timestamp,
-        period_us: u64,
         transfer: &'a Transfer,
         peers: &[PeerKey],
         scheduler: &mut Scheduler,
         links: &'a Links,
         timing: &'a Timing,
     ) -> Self {
-        let due = vec![None; transfer.availability.get_chunk_count() as usize];
-        let (now, period_us) = (now as f64, period_us as f64);
-        let mut planner =
-            Self { now, period_us, transfer, links, timing, suppliers: Vec::new(), due };
-        peers.iter().for_each(|peer| planner.add_supplier(*peer, scheduler));
+        let dues = vec![None; transfer.availability.get_chunk_count() as usize];
+        let (now, queue_us, suppliers) = (now as f64, timing.queue_us as f64, Vec::new());
+        let mut planner = Self { now, queue_us, transfer, links, timing, suppliers, dues };
+        let margin_us = planner.get_margin_us(scheduler);
+        for &peer in peers {
+            let source = scheduler.get_source(peer);
+            let mut supplier = planner.build_supplier(peer, source);
+            planner.estimate_arrivals(&mut supplier, source, margin_us);
+            supplier.update_prices(links, timing);
+            planner.suppliers.push(supplier);
+        }
         planner
     }
 
-    fn add_supplier(&mut self, peer: PeerKey, scheduler: &mut Scheduler) {
-        let Self { now, transfer, links, timing, .. } = *self;
-        let (state, unit_us) = (&transfer.forecasts.peers[peer], timing.queue_us as f64);
-        let exchange = transfer.availability.find_exchange(peer).expect("peer was listed");
-        // A second request must gain this much. In a congested downlink it would only queue too.
-        let margin_us = match scheduler.has_duplicate_budget() && !links.is_downlink_congested() {
-            true => 5.0 * unit_us,
-            false => timing.deadline_us as f64 / 4.0,
-        };
-        // A reply may be waiting in this node's own downlink.
-        let inbound_us = (now - unit_us - links.get_reply_clock() as f64).max(0.0);
-        let margin_us = margin_us + 3.0 * inbound_us;
-        let (source, rtt_us) = (scheduler.get_source(peer), links[peer].get_rtt_us() as f64);
+    /// Returns what a second request must gain, if the first one may still be answered.
+    fn get_margin_us(&self, scheduler: &Scheduler) -> f64 {
+        let Self { now, queue_us, transfer, links, timing, .. } = *self;
+        // A reply may be waiting in this node's own downlink, where a second one would queue too.
+        let inbound_us = 3.0 * (now - queue_us - links.get_reply_clock() as f64).max(0.0);
+        if !scheduler.has_duplicate_budget() || links.is_downlink_congested() {
+            return timing.deadline_us as f64 / 4.0 + inbound_us;
+        }
+        let missing_us =
+            f64::from(transfer.availability.get_missing_count()) * links.get_download_chunk_us();
+        (2.0 * missing_us).clamp(LAST_MARGIN_QUEUES * queue_us, MARGIN_QUEUES * queue_us)
+            + inbound_us
+    }
+
+    /// Updates the timers of the requests at `peer`, and its estimates.
+    fn build_supplier(&self, peer: PeerKey, source: &mut Source) -> Supplier<'a> {
+        let Self { now, queue_us, transfer, links, timing, .. } = *self;
+        let (forecast, link) = (&transfer.forecasts.peers[peer], &links[peer]);
+        let (mut open, mut replaced_count) = (ChunkSet::default(), 0);
         for request in source.requests.iter_mut().filter(|it| it.id == transfer.id) {
-            request.ready_at = state.ready_at[request.index as usize].max(request.earliest_at);
-            let silent_from =
-                if exchange.has_chunk(request.index) { 0 } else { links[peer].get_heard_time() };
-            request.started_at = request.ready_at.max(silent_from as f64);
+            request.ready_at = forecast.get_arrival(request.index).time.max(request.earliest_at);
+            request.started_at =
+                if forecast.is_held(request.index) { request.ready_at } else { f64::INFINITY };
+            open.insert(request.index);
+            replaced_count += usize::from(request.is_replaced);
         }
         source.requests.sort_by(|first, second| first.ready_at.total_cmp(&second.ready_at));
-        let service_us = source.get_service_us(now);
-        let is_credible = state.claimed_at.is_none_or(|it| source.has_delivered_since(it))
+        let (heard_at, opened_at) = (link.get_heard_time() as f64, transfer.forecasts.opened_at);
+        source.measure_service(heard_at, timing);
+        let open_count = source.requests.iter().filter(|it| !it.is_replaced).count();
+        let is_credible = forecast.claimed_at.is_none_or(|it| source.has_delivered_since(it))
             || transfer.availability.list_exchanges().count() == 1;
-        let is_withholding = !is_credible && source.get_wait_us(now) > 2.0 * unit_us + inbound_us;
-        let open_count = source.list_indexes(transfer.id).count();
-        let open_count_max = match (is_credible, is_withholding) {
+        // Early in a download, a peer without requests is worth a test.
+        let is_untested = !source.has_delivered_since(opened_at)
+            && (open_count > 0 || now - opened_at > timing.deadline_us as f64 / 4.0);
+        let penalty_us = SERVICE_WEIGHT * source.get_service_us()
+            + SILENCE_WEIGHT * source.get_silence_us(now, opened_at, link, links, timing)
+            + f64::from(is_untested) * UNTESTED_WEIGHT * (now - opened_at)
+            + f64::from(!is_credible) * UNPROVEN_QUEUES * queue_us
+            + f64::from(forecast.was_origin && !forecast.is_origin) * ORIGIN_QUEUES * queue_us;
+        // A replaced request is credit until the peer answers it, whatever its witness.
+        let credit_count =
+            link.get_allowance_count().saturating_sub(source.requests.len() - open_count);
+        let open_count_max = match is_credible {
+            false => UNPROVEN_REQUESTS_MAX.saturating_sub(replaced_count).min(credit_count),
             // A peer that must fill the whole downlink needs more than its allowance on a long path.
-            (true, _) if links[peer].get_policy().downlink_share >= 1.0 => usize::MAX,
-            (true, _) => links[peer].get_allowance_count(),
-            (false, false) => UNPROVEN_REQUESTS_MAX,
-            (false, true) => 1,
+            true if link.get_policy().downlink_share >= 1.0 && credit_count > 0 => usize::MAX,
+            true => credit_count,
         };
-        let (mut arrives_at, mut waiting_us) = (now, service_us);
-        for request in &source.requests {
-            waiting_us += if request.started_at < now && request.started_at == request.ready_at {
-                service_us
-            } else {
-                0.0
-            };
-            if request.is_replaced || is_withholding {
-                continue;
-            }
-            arrives_at = arrives_at.max(request.ready_at) + service_us;
-            if request.id == transfer.id && !transfer.availability.is_held(request.index) {
-                // A peer that keeps postponing a chunk cannot keep its request.
-                let late_us = (now - request.planned_at).max(0.0) / 2.0;
-                let replace_before = arrives_at + late_us - margin_us;
-                self.due[request.index as usize] =
-                    Some(Due { peer, arrives_at, is_credible, replace_before });
-            }
-        }
-        let backlog_us = state.backlog.0 - (now - state.backlog.1 as f64);
-        let queue_us = waiting_us.max(backlog_us);
-        // The report of a queue takes a round trip, so a distant peer is loaded more cautiously.
-        let share = (0.7 / (1.0 + rtt_us / (5.0 * unit_us)))
-            .max(links[peer].get_policy().downlink_share.powf(1.5));
-        let open = source.requests.iter().filter(|it| it.id == transfer.id).map(|it| it.index);
-        self.suppliers.push(Supplier {
+        Supplier {
             peer,
-            forecast: state,
-            rtt_us,
-            queue_us,
-            interval_us: links.get_download_chunk_us() / share,
-            service_us,
-            candidates: Vec::new(),
-            open: open.collect(),
+            forecast,
+            rtt_us: link.get_rtt_us() as f64,
+            heard_at,
+            delay_us: source.get_delay_us(),
+            service_us: source.get_service_us(),
+            penalty_us,
+            timeline: Timeline::new(now, timing),
+            waits_us: [0.0; INTERVAL_COUNT],
+            prices_us: [0.0; INTERVAL_COUNT],
+            open,
+            open_count,
+            open_count_max,
             is_credible,
-            request_count_max: open_count_max.saturating_sub(open_count),
             changes: Changes::default(),
-        });
-    }
-
-    /// Requests chunks from each peer, beginning with the one that answers soonest.
-    pub fn select_requests(&mut self, scheduler: &mut Scheduler) {
-        let choices = self.list_candidates(&scheduler.list_unplanned(self.transfer.id));
-        let mut downlink = DownlinkPlan::new(self.now, self.links, self.timing);
-        for due in self.due.iter().flatten() {
-            downlink.reserve_chunk(due.arrives_at);
-        }
-        // The forecast must reach the farthest peer in time for that peer's own request.
-        let rtt_us_max = self.suppliers.iter().map(|it| it.rtt_us).fold(0.0, f64::max);
-        let mut horizon_at = self.now + rtt_us_max + 4.0 * self.timing.queue_us as f64;
-        // A small witness builds no queue, so a later choice of peers would be no better.
-        let chunk_count = f64::from(self.transfer.availability.get_chunk_count());
-        if chunk_count * self.links.get_download_chunk_us() < self.timing.queue_us as f64 {
-            horizon_at += self.timing.deadline_us as f64;
-        }
-        self.suppliers.sort_by(|a, b| (a.rtt_us + a.queue_us).total_cmp(&(b.rtt_us + b.queue_us)));
-        for position in 0..self.suppliers.len() {
-            let indexes = self.rank_candidates(&self.suppliers[position], &choices, horizon_at);
-            self.request_chunks(position, indexes, &mut downlink, scheduler);
         }
     }
 
-    /// Finds the chunks that each peer could supply, other than `excluded`, and its request rate.
-    fn list_candidates(&mut self, excluded: &ChunkSet) -> Vec<Choice> {
-        let Self { now, transfer: Transfer { availability, forecasts, .. }, links, timing, .. } =
-            *self;
-        let missing: Vec<_> = (0..availability.get_chunk_count())
-            .filter(|index| !availability.is_held(*index) && !excluded.contains(*index))
-            .collect();
-        let mut choices =
-            vec![Choice { supplier_count: 0.0, best_at: f64::INFINITY }; self.due.len()];
-        for supplier in self.suppliers.iter_mut().filter(|it| links[it.peer].has_allowance()) {
-            let exchange = availability.find_exchange(supplier.peer).expect("peer was listed");
-            let is_candidate = |&index: &u32| {
-                let limit = self.due[index as usize].map_or(f64::INFINITY, |it| it.replace_before);
-                // A forecast that precedes all of this node's own cannot depend on them, so
-                // requests form no cycle. Babel calls this the feasibility condition.
-                let is_feasible = supplier.forecast.ready_at[index as usize]
-                    - supplier.rtt_us / 2.0
-                    < forecasts.promised_at[index as usize];
-                supplier.get_arrival_time(now, index) < limit
-                    && (is_feasible || exchange.has_chunk(index))
-                    && !supplier.open.contains(index)
-                    && !supplier.forecast.rejected.contains(index)
-            };
-            supplier.candidates = missing.iter().copied().filter(is_candidate).collect();
-            let candidate_count = supplier.candidates.len() as f64;
-            // A peer whose chunks nobody else supplies may fill the whole downlink.
-            let idle_interval_us =
-                (supplier.interval_us.min(timing.deadline_us as f64 / 3.0 / candidate_count))
-                    .max(links.get_download_chunk_us());
-            let pressure =
-                supplier.queue_us / (2.0 * timing.queue_us as f64 + supplier.rtt_us / 5.0);
-            supplier.interval_us =
-                (idle_interval_us * (1.0 + pressure * pressure)).max(supplier.service_us / 2.0);
-            let wait_us = candidate_count * supplier.interval_us / 2.0;
-            for &index in supplier.candidates.iter().filter(|_| supplier.is_credible) {
-                let choice = &mut choices[index as usize];
-                choice.supplier_count += idle_interval_us / supplier.interval_us;
-                choice.best_at =
-                    choice.best_at.min(supplier.get_arrival_time(now, index) + wait_us);
-            }
-        }
-        choices
-    }
-
-    /// Returns the chunks that no other peer would deliver much earlier than `supplier`. Rare ones
-    /// go first, and then those that the peer has first.
-    fn rank_candidates(
-        &self,
-        supplier: &Supplier,
-        choices: &[Choice],
-        horizon_at: f64,
-    ) -> Vec<u32> {
-        let (now, unit_us) = (self.now, self.timing.queue_us as f64);
-        let is_timely = |&index: &u32| {
-            supplier.forecast.ready_at[index as usize] <= horizon_at
-                && supplier.get_arrival_time(now, index)
-                    <= choices[index as usize].best_at + unit_us
-        };
-        let mut indexes: Vec<_> = supplier.candidates.iter().copied().filter(is_timely).collect();
-        indexes.sort_by_cached_key(|&index| {
-            let penalty_us = choices[index as usize].supplier_count * 8.0 * unit_us;
-            (supplier.forecast.ready_at[index as usize] + penalty_us) as u64
-        });
-        indexes.truncate(super::FRAME_CHUNKS_MAX.div_ceil(self.suppliers.len()));
-        indexes
-    }
-
-    /// Requests as many of `indexes` as the rate of the supplier at `position` and the downlink allow.
-    fn request_chunks(
-        &mut self,
-        position: usize,
-        indexes: Vec<u32>,
-        downlink: &mut DownlinkPlan,
-        scheduler: &mut Scheduler,
-    ) {
-        let (now, id) = (self.now, self.transfer.id);
-        let Supplier {
-            peer, interval_us, rtt_us, forecast, is_credible, request_count_max, ..
-        } = self.suppliers[position];
-        let mut paced_at =
-            scheduler.get_source(peer).paced_at.max(now - interval_us - 1.5 * self.period_us);
-        for index in indexes {
-            let request_count = self.suppliers[position].changes.requested_indexes.len();
-            if paced_at + interval_us > now + self.period_us || request_count >= request_count_max {
-                break;
-            }
-            let arrives_at = self.suppliers[position].get_arrival_time(now, index);
-            let due = &mut self.due[index as usize];
-            if due.is_some_and(|it| arrives_at >= it.replace_before)
-                || !downlink.reserve_chunk(arrives_at)
-            {
+    fn estimate_arrivals(&mut self, supplier: &mut Supplier, source: &Source, margin_us: f64) {
+        let Self { now, queue_us, transfer, links, timing, .. } = *self;
+        let Supplier { peer, forecast, rtt_us, delay_us, is_credible, .. } = *supplier;
+        let requests = source.requests.iter().filter(|it| it.id == transfer.id);
+        let asked_at = requests.map(|it| it.earliest_at).fold(now, f64::min);
+        let silence_us = source.get_silence_us(now, asked_at, &links[peer], links, timing);
+        let mut served_at = supplier.heard_at.max(now - delay_us - queue_us);
+        for request in source.requests.iter().filter(|it| !it.is_replaced) {
+            let PlannedRequest { id, index, ready_at, planned_at, .. } = *request;
+            served_at = served_at.max(ready_at) + supplier.service_us;
+            supplier.timeline.add_chunk(ready_at);
+            if id != transfer.id || transfer.availability.is_held(index) {
                 continue;
             }
-            if let Some(previous) =
-                due.replace(Due { peer, arrives_at, is_credible, replace_before: 0.0 })
-            {
-                scheduler.get_source(previous.peer).replace_request(id, index);
-                let replaced = self.suppliers.iter_mut().filter(|it| it.peer == previous.peer);
-                replaced.for_each(|it| it.changes.cancelled_indexes.push(index));
+            let queued_at = ready_at
+                + forecast.get_backlog_us(ready_at)
+                + supplier.get_slip_us(index, ready_at);
+            let time = (served_at.max(queued_at) + delay_us).max(now) + SILENCE_WEIGHT * silence_us;
+            // A cancel that arrives before the peer has the chunk causes no duplicate.
+            let can_cancel = ready_at > now + rtt_us + delay_us + queue_us;
+            let margin_us = if can_cancel { MARGIN_QUEUES * queue_us } else { margin_us };
+            // A peer that keeps postponing a chunk cannot keep its request.
+            let replace_before = time - margin_us + OVERDUE_WEIGHT * (now - planned_at).max(0.0);
+            let arrival = Arrival { time, generation: self.get_generation(forecast, index) };
+            self.dues[index as usize] = Some(Due { peer, arrival, is_credible, replace_before });
+        }
+    }
+
+    /// Returns the generation of a request. One at a holder of the chunk may have any.
+    fn get_generation(&self, forecast: &PeerForecast, index: u32) -> u8 {
+        let promised = self.transfer.forecasts.promises[index as usize].generation;
+        forecast.get_arrival(index).generation.max(promised * u8::from(forecast.is_held(index)))
+    }
+
+    /// Returns `None` if the supplier cannot be asked for chunk `index`, or costs `limit` or more.
+    fn compute_bid(&self, position: usize, index: u32, limit: f64) -> Option<Bid> {
+        let supplier = &self.suppliers[position];
+        let Supplier { forecast, rtt_us, penalty_us, .. } = *supplier;
+        let arrival = forecast.get_arrival(index);
+        let ready_at = arrival.time.max(supplier.get_earliest_time(self.now));
+        if ready_at + penalty_us >= limit
+            || supplier.open_count >= supplier.open_count_max
+            || supplier.open.contains(index)
+            || forecast.is_rejected(index)
+        {
+            return None;
+        }
+        let mut cost = penalty_us + supplier.get_slip_us(index, arrival.time);
+        if !forecast.is_held(index) {
+            // A forecast that precedes all of this node's own cannot depend on them, so requests
+            // form no cycle. Babel calls this the feasibility condition.
+            let at_peer = Arrival { time: arrival.time - rtt_us / 2.0, ..arrival };
+            if !at_peer.precedes(self.transfer.forecasts.promises[index as usize]) {
+                return None;
             }
-            paced_at += interval_us;
-            let (source, earliest_at) = (scheduler.get_source(peer), now + rtt_us);
-            source.paced_at = paced_at;
-            source.requests.push(PlannedRequest {
-                id,
+            let request_count = 1.0 + f64::from(self.dues[index as usize].is_some());
+            cost += request_count * FORECAST_QUEUES * self.queue_us;
+        }
+        let interval = supplier.timeline.get_position(ready_at);
+        let wait_us = supplier.waits_us[interval].max(forecast.get_backlog_us(ready_at));
+        let arrives_at = ready_at + wait_us + supplier.service_us + supplier.delay_us;
+        let price_us = if forecast.is_origin { 0.0 } else { supplier.prices_us[interval] };
+        let bid =
+            Bid { position, ready_at, arrives_at, price_us, cost: cost + arrives_at + price_us };
+        (cost + arrives_at + REPLACEMENT_PRICE_SHARE * price_us < limit).then_some(bid)
+    }
+
+    /// Returns the cheapest request that would improve on the present one.
+    fn select_bid(&self, index: u32) -> Option<Bid> {
+        let limit = self.dues[index as usize].map_or(f64::INFINITY, |it| it.replace_before);
+        (0..self.suppliers.len())
+            .filter_map(|position| self.compute_bid(position, index, limit))
+            .min_by(|first, second| first.cost.total_cmp(&second.cost))
+    }
+
+    /// Returns the chunks that have a bid, other than `excluded`. Early and rare ones go first.
+    fn list_candidates(&self, excluded: &ChunkSet) -> Vec<u32> {
+        let Transfer { availability, forecasts, .. } = self.transfer;
+        let rank_chunk = |index: u32| {
+            let ready_at = self.select_bid(index)?.ready_at;
+            let is_alternative = |it: &&Supplier| {
+                it.is_credible
+                    && it.forecast.get_arrival(index).time < ready_at + 3.0 * self.queue_us
+            };
+            let supplier_count = self.suppliers.iter().filter(is_alternative).count() as f64;
+            // Nodes that lack the same chunks begin with different ones.
+            let hash = (index ^ forecasts.opened_at as u32).wrapping_mul(0x9e37_79b9);
+            Some((
+                (ready_at + supplier_count * SUPPLIER_QUEUES * self.queue_us) as u64,
+                hash,
                 index,
-                earliest_at,
-                ready_at: forecast.ready_at[index as usize].max(earliest_at),
-                started_at: arrives_at,
-                planned_at: arrives_at,
-                is_replaced: false,
-            });
-            self.suppliers[position].changes.requested_indexes.push(index);
+            ))
+        };
+        let mut ranked: Vec<_> = (0..availability.get_chunk_count())
+            .filter(|index| !availability.is_held(*index) && !excluded.contains(*index))
+            .filter_map(rank_chunk)
+            .collect();
+        ranked.sort_unstable();
+        ranked.into_iter().take(FRAME_CHUNKS_MAX).map(|(.., index)| index).collect()
+    }
+
+    /// Returns false while there is time to wait for the forecast of a cheaper peer.
+    fn is_bid_due(&self, index: u32, bid: Bid) -> bool {
+        let supplier = &self.suppliers[bid.position];
+        let lead_us_min =
+            supplier.rtt_us + 2.0 * supplier.delay_us + LEAD_QUEUES_MIN * self.queue_us;
+        let lead_us = self.transfer.forecasts.get_lead_us(self.now, self.timing).max(lead_us_min);
+        let price_us =
+            bid.price_us * if supplier.forecast.is_held(index) { HELD_PRICE_SHARE } else { 1.0 };
+        let is_only_choice = self.links[supplier.peer].get_policy().downlink_share >= 1.0;
+        let due_at = match is_only_choice || supplier.open_count == 0 {
+            true => bid.ready_at,
+            false => bid.arrives_at + price_us + POSTPONED_PENALTY_SHARE * supplier.penalty_us,
+        };
+        due_at <= self.now + lead_us || supplier.forecast.is_origin
+    }
+
+    /// Requests the chunks whose bids are due. Returns true if the downlink had no room for one.
+    pub fn select_requests(&mut self, scheduler: &mut Scheduler) -> bool {
+        let (chunk_us, mut is_downlink_full) = (self.links.get_download_chunk_us(), false);
+        let mut downlink = Timeline::new(self.now, self.timing);
+        self.dues.iter().flatten().for_each(|due| downlink.add_chunk(due.arrival.time));
+        let mut backlogs_us = downlink.compute_backlogs_us(chunk_us);
+        for index in self.list_candidates(&scheduler.list_unplanned(self.transfer.id)) {
+            let Some(bid) = self.select_bid(index).filter(|bid| self.is_bid_due(index, *bid))
+            else {
+                continue;
+            };
+            if backlogs_us[downlink.get_position(bid.arrives_at)] > DOWNLINK_QUEUES * self.queue_us
+            {
+                is_downlink_full = true;
+                continue;
+            }
+            self.request_chunk(index, bid, scheduler);
+            downlink.add_chunk(bid.arrives_at);
+            backlogs_us = downlink.compute_backlogs_us(chunk_us);
+        }
+        is_downlink_full
+    }
+
+    fn request_chunk(&mut self, index: u32, bid: Bid, scheduler: &mut Scheduler) {
+        let Supplier { peer, forecast, is_credible, .. } = self.suppliers[bid.position];
+        // A repair from a holder depends on no forecast, so every peer may build on it.
+        let is_repair = forecast.is_held(index)
+            && self.transfer.forecasts.promises[index as usize].time.is_finite();
+        let generation = self.get_generation(forecast, index).saturating_add(is_repair.into());
+        let (supplier, id) = (&mut self.suppliers[bid.position], self.transfer.id);
+        scheduler.get_source(peer).requests.push(PlannedRequest {
+            id,
+            index,
+            earliest_at: supplier.get_earliest_time(self.now),
+            ready_at: bid.ready_at,
+            started_at: f64::INFINITY,
+            planned_at: bid.arrives_at,
+            is_replaced: false,
+        });
+        supplier.changes.requested_indexes.push(index);
+        supplier.open_count += 1;
+        supplier.timeline.add_chunk(bid.ready_at);
+        supplier.update_prices(self.links, self.timing);
+        let arrival = Arrival { time: bid.arrives_at, generation };
+        let due = Due { peer, arrival, is_credible, replace_before: 0.0 };
+        if let Some(previous) = self.dues[index as usize].replace(due) {
+            scheduler.get_source(previous.peer).replace_request(id, index);
+            let replaced = self.suppliers.iter_mut().filter(|it| it.peer == previous.peer);
+            replaced.for_each(|it| it.changes.cancelled_indexes.push(index));
         }
     }
 
     /// Returns the expected arrivals by chunk index, and what each peer must be sent.
     pub fn finish_round(self) -> (Vec<Option<Due>>, Vec<(PeerKey, Changes)>) {
-        (self.due, self.suppliers.into_iter().map(|it| (it.peer, it.changes)).collect())
-    }
-}
-
-/// How much of each future interval the downlink needs for the chunks that are expected in it.
-struct DownlinkPlan {
-    now: f64,
-    interval_us: f64,
-    chunk_us: f64,
-    loads_us: Vec<f64>,
-}
-
-impl DownlinkPlan {
-    /// Some chunks come later than expected, so an interval takes this multiple of its capacity.
-    const OVERBOOKING_FACTOR: f64 = 1.1;
-
-    fn new(now: f64, links: &Links, timing: &Timing) -> Self {
-        let interval_us = 2 * timing.queue_us;
-        let loads_us = vec![0.0; (timing.deadline_us / interval_us) as usize + 1];
-        Self {
-            now,
-            interval_us: interval_us as f64,
-            chunk_us: links.get_download_chunk_us(),
-            loads_us,
-        }
-    }
-
-    /// Returns false if the downlink has no room for one more chunk at `arrives_at`.
-    fn reserve_chunk(&mut self, arrives_at: f64) -> bool {
-        let position =
-            (((arrives_at - self.now) / self.interval_us) as usize).min(self.loads_us.len() - 1);
-        let has_room = self.loads_us[position] <= self.interval_us * Self::OVERBOOKING_FACTOR;
-        self.loads_us[position] += self.chunk_us;
-        has_room
+        (self.dues, self.suppliers.into_iter().map(|it| (it.peer, it.changes)).collect())
     }
 }

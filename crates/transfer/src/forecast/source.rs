@@ -1,11 +1,25 @@
-//! One peer as the server of requests that may be parked. Its estimate outlives a witness.
+//! One peer as the server of requests that may be parked. Its estimates outlive a witness.
 
 use witness_commitment::CommitmentId;
 
-/// The weight of the estimate before any sample, in samples.
-const PRIOR_SAMPLE_COUNT: f64 = 4.0;
-/// Older samples lose their weight.
-const SAMPLE_COUNT_MAX: f64 = 12.0;
+use crate::link::{INBOUND, Link, Links};
+use crate::timing::Timing;
+
+/// The weight of the service time at the start of a witness, in replies.
+const PRIOR_REPLY_COUNT: f64 = 2.0;
+/// Older replies lose their weight.
+const REPLY_COUNT_MAX: f64 = 32.0;
+/// The service time is a mean over this multiple of `queue_us`, during which a reply was due.
+const SERVICE_MEMORY_QUEUES: f64 = 5.0;
+/// The chunks over which the mean and the peak of the delay decay.
+const DELAY_SAMPLE_COUNT: f64 = 32.0;
+const PEAK_SAMPLE_COUNT: f64 = 256.0;
+/// The first estimates of the mean and the peak on a path with packet loss, in round trips.
+const LOSS_DELAY_RTTS: f64 = 0.7;
+const LOSS_PEAK_RTTS: f64 = 2.3;
+/// A silence is normal up to this multiple of `queue_us`, plus this multiple of the peak delay.
+const SILENCE_QUEUES: f64 = 3.0;
+const SILENCE_PEAKS: f64 = 1.5;
 
 /// An open request. Times are in microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -16,7 +30,7 @@ pub(super) struct PlannedRequest {
     pub earliest_at: f64,
     /// When the chunk would arrive if the peer had no queue.
     pub ready_at: f64,
-    /// When its timer starts. That runs only while the peer holds the chunk or is silent.
+    /// When its timer starts, or infinite while the peer lacks the chunk.
     pub started_at: f64,
     /// When the chunk was expected at the time of the request.
     pub planned_at: f64,
@@ -28,14 +42,17 @@ pub(super) struct PlannedRequest {
 pub(crate) struct Source {
     /// Each ends only by a chunk, a reject or the end of the connection.
     pub(super) requests: Vec<PlannedRequest>,
-    /// The time of the latest request, had all been sent at their intervals.
-    pub(super) paced_at: f64,
-    /// The mean time between two replies while one is due.
-    service_us: f64,
-    sample_count: f64,
-    served_at: f64,
-    /// The latest chunk. Unlike `served_at`, a cancel does not change it.
+    /// The time for which a reply was due, and the replies in it. Both decay as the time grows.
+    busy_us: f64,
+    reply_count: f64,
+    /// `busy_us` includes the peer's frames up to this time.
+    measured_at: f64,
+    /// The mean and the recent maximum of what queues and retransmissions add to a chunk's transit.
+    delay_us: f64,
+    peak_delay_us: f64,
     delivered_at: f64,
+    /// The peer did not return the latest probe of this origin in time.
+    pub(super) has_failed_probe: bool,
 }
 
 impl Source {
@@ -49,7 +66,7 @@ impl Source {
         self.requests.push(PlannedRequest {
             id,
             index,
-            earliest_at: 0.0,
+            earliest_at: f64::INFINITY,
             ready_at: 0.0,
             started_at: f64::INFINITY,
             planned_at: 0.0,
@@ -62,31 +79,23 @@ impl Source {
     }
 
     /// Ends one request. Returns false if it was not open.
-    pub fn finish_request(
-        &mut self,
-        now: u64,
-        (id, index): (CommitmentId, u32),
-        is_served: bool,
-    ) -> bool {
-        let Some(position) = self.requests.iter().position(|it| it.index == index && it.id == id)
-        else {
-            return false;
-        };
-        if is_served {
-            self.delivered_at = now as f64;
-            self.service_us = self.add_sample(self.get_wait_us(now as f64));
-            self.sample_count = (self.sample_count + 1.0).min(SAMPLE_COUNT_MAX);
-            self.served_at = now as f64;
-        } else if self.requests[position].is_replaced
-            && self.get_wait_us(now as f64) > self.service_us
-        {
-            // Otherwise a peer that only acknowledges cancels would look idle again.
-            self.sample_count /= 4.0;
-            self.service_us = self.add_sample(self.get_wait_us(now as f64));
-            self.served_at = now as f64;
+    pub fn finish_request(&mut self, (id, index): (CommitmentId, u32), is_served: bool) -> bool {
+        let position = self.requests.iter().position(|it| it.index == index && it.id == id);
+        if is_served && position.is_some() {
+            self.reply_count += 1.0;
+            self.scale_weight((REPLY_COUNT_MAX / self.reply_count).min(1.0));
         }
-        self.requests.remove(position);
-        true
+        position.map(|position| self.requests.remove(position)).is_some()
+    }
+
+    /// Takes the transit of a chunk that has just arrived over `link`.
+    pub fn record_delivery(&mut self, now: u64, link: &Link, timing: &Timing) {
+        // A retransmission takes up to two round trips. A longer delay is a pause of one end.
+        let delay_us_max = 2 * link.get_rtt_us() + 2 * timing.queue_us;
+        let delay_us = link.get_queue_delay_us(INBOUND).min(delay_us_max) as f64;
+        self.delay_us += (delay_us - self.delay_us) / DELAY_SAMPLE_COUNT;
+        self.peak_delay_us = delay_us.max(self.peak_delay_us * (1.0 - 1.0 / PEAK_SAMPLE_COUNT));
+        self.delivered_at = now as f64;
     }
 
     /// Notes that the chunk has been requested from another peer. This request stays open.
@@ -97,29 +106,63 @@ impl Source {
 
     /// Stops the timers of the requests for `id`, and no longer expects their chunks.
     pub(super) fn abandon_requests(&mut self, id: CommitmentId) {
-        for request in self.requests.iter_mut().filter(|it| it.id == id && !it.is_replaced) {
+        for request in self.requests.iter_mut().filter(|it| it.id == id) {
             (request.started_at, request.is_replaced) = (f64::INFINITY, true);
         }
     }
 
-    /// Lets the estimate fade by `weight`, so that a peer which has recovered is tried again.
-    pub fn decay_estimate(&mut self, weight: f64) {
-        self.service_us *= 1.0 - weight;
-        self.sample_count *= 1.0 - (weight * 4.0).min(1.0);
+    /// Bounds the service time for a new witness, so that a peer which has recovered is tried again.
+    pub(super) fn reset_estimate(&mut self, link: &Link, links: &Links, timing: &Timing) {
+        if self.delivered_at == 0.0 && links.has_packet_loss() {
+            let rtt_us = link.get_rtt_us() as f64;
+            (self.delay_us, self.peak_delay_us) =
+                (LOSS_DELAY_RTTS * rtt_us, LOSS_PEAK_RTTS * rtt_us);
+        }
+        let service_us = self.get_service_us().min(timing.queue_us as f64);
+        self.reply_count = PRIOR_REPLY_COUNT;
+        self.busy_us = service_us * self.reply_count;
     }
 
-    /// Returns how long the next reply has been due.
-    pub(super) fn get_wait_us(&self, now: f64) -> f64 {
-        let ready_at = self.requests.iter().map(|it| it.started_at).fold(now, f64::min);
-        now - ready_at.max(self.served_at)
+    fn scale_weight(&mut self, factor: f64) {
+        self.busy_us *= factor;
+        self.reply_count *= factor;
     }
 
-    fn add_sample(&self, sample_us: f64) -> f64 {
-        self.service_us + (sample_us - self.service_us) / (self.sample_count + PRIOR_SAMPLE_COUNT)
+    /// Adds the time for which a reply was due before `heard_at`, the time of the peer's latest
+    /// frame. So neither a retransmission nor a queue in this node's downlink counts as service time.
+    pub(super) fn measure_service(&mut self, heard_at: f64, timing: &Timing) {
+        let started_at = self.requests.iter().map(|it| it.started_at).fold(heard_at, f64::min);
+        let memory_us = SERVICE_MEMORY_QUEUES * timing.queue_us as f64;
+        let busy_us = (heard_at - started_at.max(self.measured_at)).clamp(0.0, memory_us / 2.0);
+        self.measured_at = heard_at;
+        if self.get_service_us() < timing.deadline_us as f64 / 3.0 {
+            self.scale_weight(1.0 - busy_us / memory_us);
+            self.busy_us += busy_us;
+        }
     }
 
-    /// Returns the expected time between two replies. The present wait is a lower bound for the next sample.
-    pub(super) fn get_service_us(&self, now: f64) -> f64 {
-        self.add_sample(self.get_wait_us(now)).max(self.service_us)
+    /// Returns the expected time between two replies while one is due.
+    pub(super) fn get_service_us(&self) -> f64 {
+        self.busy_us / self.reply_count.max(f64::MIN_POSITIVE)
+    }
+
+    pub(super) fn get_delay_us(&self) -> f64 {
+        self.delay_us
+    }
+
+    /// Returns by how much the peer's silence after `since` exceeds what the path explains.
+    pub(super) fn get_silence_us(
+        &self,
+        now: f64,
+        since: f64,
+        link: &Link,
+        links: &Links,
+        timing: &Timing,
+    ) -> f64 {
+        let tolerance_us = SILENCE_QUEUES * timing.queue_us as f64
+            + SILENCE_PEAKS * self.peak_delay_us
+            + 2.0 * links.get_loop_delay_us() as f64;
+        let drained_at = now.min((links.get_reply_clock() + timing.queue_us) as f64);
+        (drained_at - since.max(link.get_heard_time() as f64) - tolerance_us).max(0.0)
     }
 }

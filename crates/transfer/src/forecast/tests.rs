@@ -1,19 +1,21 @@
 use witness_commitment::CommitmentId;
 
+use super::peer::REPORTS_PER_CHUNK_MAX;
 use super::source::PlannedRequest;
 use super::*;
 
-const TOLERANCE_US: f64 = 40_000.0;
+const ID: CommitmentId = CommitmentId { height: 1, digest: [0; 24] };
 
-fn build_id() -> CommitmentId {
-    CommitmentId { height: 1, digest: [0; 24] }
+/// Its `queue_us` is 20 ms.
+fn build_timing() -> Timing {
+    Timing::new(1_500_000, 1000)
 }
 
 /// Returns a source with requests for the chunks below `chunk_count`, all due at `ready_at`.
 fn build_source(chunk_count: u32, ready_at: f64) -> Source {
     let mut source = Source::default();
     source.requests.extend((0..chunk_count).map(|index| PlannedRequest {
-        id: build_id(),
+        id: ID,
         index,
         earliest_at: 0.0,
         ready_at,
@@ -24,70 +26,94 @@ fn build_source(chunk_count: u32, ready_at: f64) -> Source {
     source
 }
 
-fn report_arrival(forecast: &mut PeerForecast, index: u32, arrives_at: f64) -> Option<u32> {
-    forecast
-        .take_reports(0.0, TOLERANCE_US, [(index, arrives_at)].into_iter())
-        .first()
-        .map(|it| it.due_in_us)
+/// Returns the service time after a frame every 10 ms up to `end_ms`.
+fn measure_service_us(source: &mut Source, end_ms: u32) -> f64 {
+    for time_ms in (0..=end_ms).step_by(10) {
+        source.measure_service(f64::from(time_ms) * 1e3, &build_timing());
+    }
+    source.get_service_us()
+}
+
+fn report_arrival(forecast: &mut PeerForecast, index: u32, arrival: Arrival) -> Option<u32> {
+    let reports = forecast.take_reports(0.0, [(index, arrival)].into_iter(), &build_timing());
+    reports.first().map(|it| it.due_in_us)
+}
+
+fn build_arrival(time: f64, generation: u8) -> Arrival {
+    Arrival { time, generation }
 }
 
 #[test]
 fn request_grants_credit_for_one_chunk_also_after_its_replacement() {
     let mut source = build_source(2, 0.0);
-    source.replace_request(build_id(), 0);
-    assert_eq!(source.list_indexes(build_id()).collect::<Vec<_>>(), [1]);
-    assert!(source.finish_request(10, (build_id(), 0), true));
-    assert!(!source.finish_request(20, (build_id(), 0), true));
-    assert!(!source.finish_request(20, (build_id(), 2), true));
+    source.replace_request(ID, 0);
+    assert_eq!(source.list_indexes(ID).collect::<Vec<_>>(), [1]);
+    assert!(source.finish_request((ID, 0), true));
+    assert!(!source.finish_request((ID, 0), true));
+    assert!(!source.finish_request((ID, 2), true));
 }
 
 #[test]
 fn timer_runs_only_once_the_chunk_is_due() {
-    let source = build_source(1, 200_000.0);
-    assert_eq!(source.get_service_us(200_000.0), 0.0);
-    assert_eq!(source.get_service_us(300_000.0), 25_000.0);
+    let service_us = [200, 300].map(|end_ms| {
+        let mut source = build_source(2, 200_000.0);
+        source.finish_request((ID, 0), true);
+        measure_service_us(&mut source, end_ms)
+    });
+    assert_eq!(service_us[0], 0.0);
+    assert!(service_us[1] > 100_000.0, "{service_us:?}");
 }
 
 #[test]
-fn silence_counts_less_after_many_prompt_replies() {
-    let mut source = build_source(41, 0.0);
-    for index in 0..40 {
-        source.finish_request(0, (build_id(), index), true);
-    }
-    assert!(
-        3.0 * source.get_service_us(100_000.0) < build_source(1, 0.0).get_service_us(100_000.0)
-    );
+fn wait_counts_less_after_many_prompt_replies() {
+    let service_us = [1, 30].map(|reply_count| {
+        let mut source = build_source(reply_count + 1, 0.0);
+        (0..reply_count).for_each(|index| assert!(source.finish_request((ID, index), true)));
+        measure_service_us(&mut source, 50)
+    });
+    assert!(service_us[0] > 10.0 * service_us[1], "{service_us:?}");
 }
 
 #[test]
 fn abandoned_request_keeps_its_credit_and_stops_its_timer() {
     let mut source = build_source(1, 0.0);
-    source.abandon_requests(build_id());
-    assert_eq!(source.get_service_us(1e6), 0.0);
-    assert!(source.finish_request(1_000_000, (build_id(), 0), true));
+    source.abandon_requests(ID);
+    assert_eq!(measure_service_us(&mut source, 1000), 0.0);
+    assert!(source.finish_request((ID, 0), true));
 }
 
 #[test]
 fn forecast_is_corrected_beyond_the_tolerance_and_retracted_once() {
     let mut forecast = PeerForecast::new(1);
-    let reports = [f64::INFINITY, 100e3, 155e3, 165e3, f64::INFINITY, f64::INFINITY]
-        .map(|arrives_at| report_arrival(&mut forecast, 0, arrives_at));
-    assert_eq!(reports, [None, Some(100_000), None, Some(165_000), Some(u32::MAX), None]);
+    let reports = [f64::INFINITY, 100e3, 135e3, 145e3, f64::INFINITY, f64::INFINITY]
+        .map(|time| report_arrival(&mut forecast, 0, build_arrival(time, 0)));
+    assert_eq!(reports, [None, Some(100_000), None, Some(145_000), Some(u32::MAX), None]);
+}
+
+#[test]
+fn new_generation_is_reported_and_precedes_an_earlier_time() {
+    let (mut forecast, first, second) =
+        (PeerForecast::new(1), build_arrival(100e3, 1), build_arrival(101e3, 2));
+    report_arrival(&mut forecast, 0, first);
+    assert_eq!(report_arrival(&mut forecast, 0, second), Some(101_000));
+    assert!(second.precedes(first) && !first.precedes(second) && !first.precedes(first));
+    assert!(build_arrival(99e3, 1).precedes(first));
 }
 
 #[test]
 fn only_first_reports_are_sent_beyond_half_of_the_limit() {
     let mut forecast = PeerForecast::new(2);
-    report_arrival(&mut forecast, 0, 100e3);
-    forecast.sent_count = REPORTS_PER_CHUNK_MAX;
-    assert_eq!(report_arrival(&mut forecast, 0, 500e3), None);
-    assert_eq!(report_arrival(&mut forecast, 1, 500e3), Some(500_000));
+    report_arrival(&mut forecast, 0, build_arrival(100e3, 0));
+    forecast.record_send(0, REPORTS_PER_CHUNK_MAX);
+    assert_eq!(report_arrival(&mut forecast, 0, build_arrival(500e3, 0)), None);
+    assert_eq!(report_arrival(&mut forecast, 1, build_arrival(500e3, 0)), Some(500_000));
 }
 
 #[test]
-fn acknowledged_cancel_keeps_the_wait_as_a_sample() {
-    let mut source = build_source(1, 0.0);
-    source.replace_request(build_id(), 0);
-    source.finish_request(100_000, (build_id(), 0), false);
-    assert_eq!(source.get_service_us(100_000.0), 25_000.0);
+fn backlog_carries_over_and_drains() {
+    let mut timeline = Timeline::new(0.0, &build_timing());
+    (0..80).for_each(|_| timeline.add_chunk(40_000.0));
+    timeline.add_chunk(f64::INFINITY);
+    let backlogs_us = timeline.compute_backlogs_us(1000.0);
+    assert_eq!(backlogs_us[..4], [0.0, 48_750.0, 17_500.0, 0.0]);
 }

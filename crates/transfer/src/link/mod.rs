@@ -28,6 +28,9 @@ const WINDOW_FACTOR_MAX: f64 = 4.0;
 /// A node declines pushes while its downlink is below this part of the configured rate.
 const PUSH_RATE_SHARE_MIN: f64 = 0.15;
 
+/// This many gaps in the padding show packet loss.
+const LOSS_GAP_COUNT: u32 = 3;
+
 /// The directions of a connection, as indexes.
 pub(crate) const INBOUND: usize = 0;
 pub(crate) const OUTBOUND: usize = 1;
@@ -243,6 +246,12 @@ impl Links {
         if is_slow && (is_downloading || !is_uploading) {
             self.uplink.limit_rate(self.downlink.get_bytes_per_us() * 1.25);
         }
+    }
+
+    /// Returns true if the padding has shown retransmissions. One peer alone cannot cause that.
+    pub fn has_packet_loss(&self) -> bool {
+        let counts = self.links.values().map(Link::get_padding_gap_count);
+        counts.map(|count| count.min(LOSS_GAP_COUNT - 1)).sum::<u32>() >= LOSS_GAP_COUNT
     }
 
     /// Returns the length of the padding to request from `peer`, if any.

@@ -11,10 +11,16 @@ use witness_primitives::{KIB, MIB, MILLISECOND_US, Timestamp};
 pub(super) const INITIAL_WINDOW_BYTES: u64 = 14 * KIB;
 /// The most that one connection carries in each direction.
 const PADDING_BYTES_MAX: u64 = 12 * MIB;
+/// The round trips that a step may take, with the retransmission of a lost packet.
+const STEP_RTTS: f64 = 4.0;
 /// The time that a step may wait for the link, beyond its round trips.
 const STEP_MARGIN_US: u64 = 200 * MILLISECOND_US;
 /// The pause after a late step, in round trips.
 const BACKOFF_RTT_COUNT: u64 = 64;
+/// Before this many bytes, the window is so small that one frame can take a round trip.
+const GAP_BYTES_MIN: u64 = 512 * KIB;
+/// A shorter gap may be a wait for the link or for a core.
+const GAP_US_MIN: u64 = 30 * MILLISECOND_US;
 
 #[derive(Debug, Default)]
 pub(super) struct Padding {
@@ -28,6 +34,9 @@ pub(super) struct Padding {
     step_started_at: Option<Timestamp>,
     rtt_us: u64,
     next_step_at: Timestamp,
+    received_at: Timestamp,
+    /// The gaps between two frames of one step that only a retransmission explains.
+    gap_count: u32,
 }
 
 impl Padding {
@@ -54,12 +63,24 @@ impl Padding {
 
     /// Returns false if `len` exceeds what was requested.
     pub fn receive_bytes(&mut self, now: Timestamp, len: u32) -> bool {
-        if now > *self.step_started_at.get_or_insert(now) + 2 * self.rtt_us + STEP_MARGIN_US {
+        let is_gap = self.step_started_at.is_some()
+            && self.received_bytes >= GAP_BYTES_MIN
+            && now > self.received_at + (self.rtt_us * 3 / 4).max(GAP_US_MIN);
+        (self.gap_count, self.received_at) = (self.gap_count + u32::from(is_gap), now);
+        if now
+            > *self.step_started_at.get_or_insert(now)
+                + (STEP_RTTS * self.rtt_us as f64) as u64
+                + STEP_MARGIN_US
+        {
             (self.step_bytes, self.next_step_at) = (0, now + BACKOFF_RTT_COUNT * self.rtt_us);
         }
         let is_requested = self.received_bytes + u64::from(len) <= self.requested_bytes;
         self.received_bytes += if is_requested { len.into() } else { 0 };
         is_requested
+    }
+
+    pub fn get_gap_count(&self) -> u32 {
+        self.gap_count
     }
 
     pub fn receive_request(&mut self, len: u32) {

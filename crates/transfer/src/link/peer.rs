@@ -322,6 +322,10 @@ impl Link {
         self.padding.receive_bytes(now, len)
     }
 
+    pub(super) fn get_padding_gap_count(&self) -> u32 {
+        self.padding.get_gap_count()
+    }
+
     pub fn receive_padding_request(&mut self, len: u32) {
         if self.allows_padding {
             self.padding.receive_request(len);

@@ -1,0 +1,297 @@
+//! An origin in a fixed mesh chooses each chunk's recipient ahead of time, and forecasts the chunk
+//! to that peer. It requests one chunk back from each peer, which shows whether the peer uploads.
+//!
+//! Constants that end in `QUEUES` are multiples of `queue_us`.
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::{PeerKey, PeerMap, Timestamp};
+use witness_wire::{ChunkScheme, Delivery};
+
+use super::Arrival;
+use crate::link::{Link, Links, OUTBOUND};
+use crate::outbox::Outbox;
+use crate::scatter::{self, Scatter};
+use crate::scheduler::Scheduler;
+use crate::send_queue::SendQueue;
+use crate::timing::Timing;
+use crate::transfer::Transfer;
+
+/// The last of a peer's first this many chunks is the probe.
+const PROBE_CHUNK_COUNT: u32 = 4;
+/// The reply counts as wasted, so a probe must leave the peer this many chunks of its allowance.
+const RESERVED_ALLOWANCE_COUNT: usize = 96;
+/// A probe is overdue this long after the peer has offered the chunk.
+const PROBE_QUEUES: f64 = 3.0;
+/// An origin plans this much further ahead than other nodes.
+const EXTRA_LEAD_QUEUES: f64 = 2.0;
+/// A recipient passes a chunk on within this time.
+const FORWARD_QUEUES: f64 = 4.0;
+/// A chunk that is unsent this long after its planned time gets a new recipient.
+const OVERDUE_QUEUES: f64 = 6.0;
+/// A chunk that is planned less far ahead is pushed on, because requests for it would be late.
+const PUSH_QUEUES: f64 = 5.0;
+/// The cost of a recipient: the copies that it uploads of each of its chunks, a part of its queue, a
+/// part of its round trip with the delay of retransmissions, and a penalty while it is blocked.
+const COPY_COUNT: f64 = 4.0;
+const BACKLOG_WEIGHT: f64 = 0.7;
+const RTT_WEIGHT: f64 = 0.12;
+const DELAY_WEIGHT: f64 = 0.5;
+const BLOCKED_QUEUES: f64 = 4.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Assignment {
+    peer: PeerKey,
+    planned_at: f64,
+    /// When the chunk is expected to be sent, or when it was.
+    send_at: f64,
+    is_sent: bool,
+    needs_push: bool,
+}
+
+#[derive(Debug, Default)]
+struct Recipient {
+    assigned_count: u32,
+    /// The chunk that was requested back, until it arrives.
+    probe_index: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct OriginPlan {
+    /// By chunk index: the present assignment, and how many there have been.
+    assignments: Vec<Option<Assignment>>,
+    generations: Vec<u8>,
+    recipients: PeerMap<Recipient>,
+    has_recipient: bool,
+    /// An earlier witness goes first.
+    is_waiting: bool,
+}
+
+fn is_recipient(link: &Link) -> bool {
+    scatter::is_target(link) || (link.exchanges_forecasts() && link.get_policy().is_scatter_target)
+}
+
+impl OriginPlan {
+    /// Returns true if the plan sends the first copies, and not `scatter`.
+    pub fn is_active(&self, scatter: &Scatter) -> bool {
+        self.has_recipient && scatter.has_unsent_chunks()
+    }
+
+    pub fn set_waiting(&mut self, is_waiting: bool) {
+        self.is_waiting = is_waiting;
+    }
+
+    pub(super) fn remove_peer(&mut self, peer: PeerKey) {
+        self.recipients.remove(peer);
+    }
+
+    pub(super) fn get_forecast(&self, peer: PeerKey, index: u32) -> Arrival {
+        let assignment = self.assignments.get(index as usize).copied().flatten();
+        assignment.filter(|it| it.peer == peer).map_or(Arrival::UNKNOWN, |it| Arrival {
+            time: it.send_at,
+            generation: self.generations[index as usize],
+        })
+    }
+
+    /// Returns the first unsent chunk that its recipient can take.
+    pub fn select_chunk<V>(
+        &mut self,
+        now: Timestamp,
+        scatter: &mut Scatter,
+        queue: &mut SendQueue,
+        links: &Links,
+        mut get_chunk: impl FnMut(u32) -> Option<V>,
+    ) -> Option<(PeerKey, Delivery, V)> {
+        let can_send = |&(index, Assignment { peer, .. }): &(u32, Assignment)| {
+            links.find_link(peer).is_some_and(|link| {
+                !link.is_blocked()
+                    && !queue.was_sent(peer, index)
+                    && (link.has_push_credit() || queue.is_promised(peer, index))
+            })
+        };
+        let (index, Assignment { peer, needs_push, .. }) = (scatter.list_unsent())
+            .filter_map(|index| Some((index, self.assignments[index as usize]?)))
+            .find(can_send)?;
+        let chunk = get_chunk(index)?;
+        let delivery = match queue.remove_requests(peer, &[index]).is_empty() {
+            false => Delivery::Reply,
+            true if needs_push => Delivery::Scatter,
+            true => Delivery::Push,
+        };
+        queue.promise_chunk(peer, index);
+        scatter.record_first_copy(now, index);
+        let assignment = self.assignments[index as usize].as_mut()?;
+        (assignment.is_sent, assignment.send_at) = (true, now as f64);
+        Some((peer, delivery, chunk))
+    }
+}
+
+impl Transfer {
+    /// Assigns the chunks that will be sent within the lead time, and probes their recipients.
+    pub(super) fn plan_first_copies<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        scheduler: &mut Scheduler,
+        outbox: &mut Outbox<S>,
+    ) {
+        let Outbox { links, timing, .. } = &*outbox;
+        let chunk_count = self.availability.get_chunk_count() as usize;
+        self.forecasts.origin.assignments.resize(chunk_count, None);
+        self.forecasts.origin.generations.resize(chunk_count, 0);
+        let peers = self.list_responsive(now as f64, scheduler, links, timing);
+        self.forecasts.origin.has_recipient = !peers.is_empty();
+        self.revoke_assignments(now, &peers, scheduler, links, timing);
+        for (peer, index) in self.assign_chunks(now, &peers, scheduler, links, timing) {
+            let (source, link) = (scheduler.get_source(peer), &outbox.links[peer]);
+            if link.exchanges_forecasts()
+                && link.get_allowance_count() > RESERVED_ALLOWANCE_COUNT + source.requests.len()
+            {
+                source.add_probe(self.id, index);
+                self.forecasts.origin.recipients[peer].probe_index = Some(index);
+                self.send_request(now, peer, vec![index], outbox);
+            }
+        }
+    }
+
+    /// Returns the recipients that may get chunks. It is all of them if none is responsive.
+    fn list_responsive(
+        &mut self,
+        now: f64,
+        scheduler: &mut Scheduler,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<PeerKey> {
+        let (queue_us, mut peers, mut responsive) =
+            (timing.queue_us as f64, Vec::new(), Vec::new());
+        for (peer, exchange) in self.availability.list_exchanges() {
+            let (link, source) = (&links[peer], scheduler.get_source(peer));
+            if !is_recipient(link) || exchange.is_excluded() || exchange.is_complete() {
+                continue;
+            }
+            let recipient = self.forecasts.origin.recipients.entry(peer);
+            let recipient = recipient.expect("peer is connected").or_default();
+            if let Some((index, state)) = recipient.probe_index.zip(self.forecasts.peers.get(peer))
+                && state.is_held(index)
+            {
+                let due_at =
+                    state.get_arrival(index).time + PROBE_QUEUES * queue_us + source.get_delay_us();
+                let overdue_us = link.get_heard_time() as f64 - due_at;
+                if source.requests.iter().any(|it| it.id == self.id && it.index == index) {
+                    source.has_failed_probe |= overdue_us > 0.0;
+                } else {
+                    source.has_failed_probe = overdue_us > 2.0 * queue_us;
+                    recipient.probe_index = None;
+                }
+            }
+            let asked_at = self.forecasts.opened_at + link.get_rtt_us() as f64;
+            peers.push(peer);
+            if source.get_silence_us(now, asked_at, link, links, timing) <= queue_us
+                && (!source.has_failed_probe || recipient.assigned_count < PROBE_CHUNK_COUNT)
+            {
+                responsive.push(peer);
+            }
+        }
+        if responsive.is_empty() { peers } else { responsive }
+    }
+
+    /// Frees the chunks of recipients that are not among `peers`, and those that are overdue.
+    fn revoke_assignments(
+        &mut self,
+        now: Timestamp,
+        peers: &[PeerKey],
+        scheduler: &mut Scheduler,
+        links: &Links,
+        timing: &Timing,
+    ) {
+        let Self { scatter: Some(scatter), forecasts, availability, .. } = self else { return };
+        let (plan, queue_us) = (&mut forecasts.origin, timing.queue_us as f64);
+        for (index, slot) in (0..).zip(&mut plan.assignments) {
+            let Some(Assignment { peer, planned_at, send_at, is_sent, .. }) = *slot else {
+                continue;
+            };
+            let is_probe =
+                plan.recipients.get(peer).is_some_and(|it| it.probe_index == Some(index));
+            let is_overdue = !is_sent && now as f64 > planned_at + OVERDUE_QUEUES * queue_us;
+            let is_valid = peers.contains(&peer) || (is_probe && !is_sent);
+            if is_valid && (!is_overdue || peers == [peer]) {
+                continue;
+            }
+            *slot = None;
+            // A peer that has only fallen silent has passed on what it got some time before.
+            let was_forwarded = links.find_link(peer).is_some_and(|link| {
+                let exchange = availability.find_exchange(peer);
+                let forwarded_at = send_at + link.get_rtt_us() as f64 + FORWARD_QUEUES * queue_us;
+                !scheduler.get_source(peer).has_failed_probe
+                    && exchange.is_some_and(|it| !it.is_excluded() && !it.is_complete())
+                    && forwarded_at < link.get_heard_time() as f64
+            });
+            let mut exchanges = peers.iter().filter_map(|it| availability.find_exchange(*it));
+            if is_sent && !was_forwarded && !exchanges.any(|it| it.has_chunk(index)) {
+                scatter.add_chunk(now, index);
+            }
+        }
+    }
+
+    /// Updates the send times, and gives each free chunk within the lead time to the cheapest of
+    /// `peers`. Returns the chunks that are to be requested back.
+    fn assign_chunks(
+        &mut self,
+        now: Timestamp,
+        peers: &[PeerKey],
+        scheduler: &mut Scheduler,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<(PeerKey, u32)> {
+        let Self { scatter: Some(scatter), forecasts, availability, queue, .. } = self else {
+            return Vec::new();
+        };
+        let (queue_us, chunk_us) =
+            (timing.queue_us as f64, CHUNK_LEN as f64 / links.get_uplink_bytes_per_us());
+        let lead_us = forecasts.get_lead_us(now as f64, timing) + EXTRA_LEAD_QUEUES * queue_us;
+        let (plan, mut probes, mut wait_us) = (&mut forecasts.origin, Vec::new(), 0.0);
+        for index in scatter.list_unsent().collect::<Vec<_>>() {
+            // A recipient may have requested the chunk, or has it from another origin.
+            let has_chunk = |peer: &PeerKey| {
+                availability.find_exchange(*peer).is_some_and(|it| it.has_chunk(index))
+                    || queue.was_sent(*peer, index)
+            };
+            let (slot, send_at) = (&mut plan.assignments[index as usize], now as f64 + wait_us);
+            if peers.iter().any(has_chunk) {
+                scatter.record_first_copy(now, index);
+                slot.iter_mut().for_each(|assignment| assignment.is_sent = true);
+                continue;
+            }
+            wait_us += chunk_us;
+            slot.iter_mut().for_each(|assignment| assignment.send_at = send_at);
+            if slot.is_some() || wait_us > lead_us.max(chunk_us) || plan.is_waiting {
+                continue;
+            }
+            let compute_cost = |&peer: &PeerKey| {
+                let (link, source) = (&links[peer], scheduler.get_source(peer));
+                let count = plan.recipients[peer].assigned_count;
+                let backlog_us =
+                    forecasts.peers.get(peer).map_or(0.0, |it| it.get_peak_backlog_us());
+                // A peer that has just connected may have all its connections in slow start.
+                let startup_us =
+                    (link.get_open_time() + 2 * timing.deadline_us).saturating_sub(now);
+                let is_suspect = source.has_failed_probe && count >= PROBE_CHUNK_COUNT;
+                let cost_us = f64::from(count) * COPY_COUNT * chunk_us
+                    + BACKLOG_WEIGHT * backlog_us
+                    + RTT_WEIGHT * link.get_rtt_us() as f64
+                    + DELAY_WEIGHT * source.get_delay_us()
+                    + link.get_slow_start_us(OUTBOUND, 1 + count / 4)
+                    + f64::from(link.is_blocked()) * BLOCKED_QUEUES * queue_us;
+                (is_suspect, cost_us as u64 + startup_us, peer)
+            };
+            let Some((.., peer)) = peers.iter().map(compute_cost).min() else { break };
+            let needs_push = !links[peer].exchanges_forecasts() || wait_us < PUSH_QUEUES * queue_us;
+            *slot =
+                Some(Assignment { peer, planned_at: send_at, send_at, is_sent: false, needs_push });
+            plan.generations[index as usize] = plan.generations[index as usize].saturating_add(1);
+            plan.recipients[peer].assigned_count += 1;
+            if plan.recipients[peer].assigned_count == PROBE_CHUNK_COUNT {
+                probes.push((peer, index));
+            }
+        }
+        probes
+    }
+}
