@@ -1,6 +1,7 @@
 //! Signed rosters, announced addresses and observers.
 
 use std::fs;
+use std::time::Duration;
 
 use witness_client::types::{Roster, RosterNode};
 use witness_protocol::PeerRole;
@@ -150,10 +151,12 @@ async fn peers_dial_an_announced_address() {
     assert_delivery(&network, 1, &[1, 2]).await;
     // A stopped process cannot dial, so only the peer's own dials name the new address.
     wait_until("the peer dials the announced address", async || {
-        network[2].send_signal(rustix::process::Signal::STOP);
-        wait_for_output(&network[1], "peers", "LAST DIAL").await;
+        // No output shows when the announcement has arrived, or when the next dial has ended.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        network[2].stop().await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         let output = run_command(&network[1], "peers").1;
-        network[2].send_signal(rustix::process::Signal::CONT);
+        network[2].start_ready().await;
         output.contains(&format!("{address}: "))
     })
     .await;
