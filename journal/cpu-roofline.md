@@ -40,12 +40,33 @@ only from 256 to 240.
 
 The bare relay took 233 on that host, of which 44 were `memmove`. The tunnel took 428 with either.
 
+### Counts
+
+One relay and one block of 960 chunks, on hosts with 2 cores and AVX-512. The counts are from [frame traces](busy-hosts.md), and the times from one profile.
+
+| Term | The least possible | Measured |
+|---|---|---|
+| Passes over each byte in user space | decrypt, hash, encrypt | those three: 8, 10 and 11 ms |
+| Copies in the kernel | from peers, to peers, to the validator | those three: 3, 2 and 6 ms, and 9 for their pages |
+| Chunks received, and sent | 960 each | about 1,000 each |
+| Control frames, in each direction | one offer and one request for each peer: about 75 | about 1,250, of which 600 are requests |
+| Rounds of the event loop | 270, at 2 ms | 450 to 1,100, because the pacer's timer ends a sleep |
+| System calls | about 1,000, at 128 KiB each | not counted; one for each frame would be 4,500 |
+| Page faults | none | none, except in the first four blocks after a restart under load |
+| Disk write | the node's share of the witnesses | 1 to 2 ms, with direct I/O |
+| **CPU time** | **about 50 ms** | **170 on that host, and 200 at the median host** |
+
+The remaining three quarters have no single large term. The largest symbol is the wake-up of the tunnel after each write (11 ms).
+The validator stand-in takes another 45 ms, of which 13 are its own BLAKE3 pass.
+
 ## Tried
 
 | Change | Result |
 |---|---|
 | Responses written in pieces of 1 MiB | API thread 23 ms, against 24 in `d7c1c22`. Not kept: it halved the response slots |
 | Batches of 54 chunks, not 36, and offers every 36 ms, not 15 | 283 to 255; control frames 1,251 to 867; the median node holds a block at 792 ms, not 858 |
+| Rounds of 4 ms, which may also pass the core's timeout by 2 ms | 226 to 198 with 2 cores at the same latency; 181 to 174 with 1 core. Not kept: it delays each hop of a mesh, and the simulated scenarios were not checked with it |
+| A third fewer control frames, at the same number of rounds | 214 and 215: no gain with 2 cores |
 
 Not tried: kernel TLS, io_uring, a Unix socket or shared memory toward the validator, and a second event loop. Without
 AVX-512, aws-lc uses 128-bit AES instructions, while ring 0.17.14 has a routine for AVX2.

@@ -27,7 +27,7 @@ which took a block every 625 ms from 1,530 to 1,080. It made the tests `overstat
 ## Hosts
 
 At `ee41a8b`, 97 hosts with 2 cores, one run of four blocks each (median / worst): `d7c1c22` 1,186 / 1,269; the swarm 1,373 / 1,576; without the rate estimate 1,395 / 1,452; with larger batches
-1,470 / 1,512; with a window 2.5 times as large 1,390 / 1,411. So neither the window nor the batches explain the gap, against the guess in [overload](overload.md). Its cause is open.
+1,470 / 1,512; with a window 2.5 times as large 1,390 / 1,411. So neither the window nor the batches explain the gap, against the guess in [overload](overload.md). The cause was the cap on each peer's queue: see [busy hosts](busy-hosts.md).
 
 ## An independent check
 

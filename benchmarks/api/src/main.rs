@@ -1,6 +1,6 @@
 //! Times publishing, reading, relaying and starting with real relay processes on loopback.
 //!
-//! It prints CSV, and fails on the first incorrect answer. `docs/scaling.md` describes the rows.
+//! It prints CSV, and fails on the first incorrect answer. `benchmarks/README.md` describes the rows.
 
 mod block;
 mod interface;
