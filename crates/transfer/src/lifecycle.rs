@@ -112,6 +112,11 @@ impl Lifecycle {
         self.stall_count > 0
     }
 
+    /// Returns the time since the latest progress of a stalled download, or 0.
+    pub fn get_stalled_us(&self, now: Timestamp) -> u64 {
+        if self.is_stalled() { now - self.progressed_at } else { 0 }
+    }
+
     pub fn mark_spreading(
         &mut self,
         now: Timestamp,

@@ -19,7 +19,7 @@ use crate::transfer::Transfer;
 const TRANSFERS_MAX: usize = 64;
 /// Transfers that exist only for one peer. A further one replaces that peer's least recently used.
 const TRANSFERS_PER_CLIENT_MAX: usize = 8;
-/// Two keep the link busy while one of them waits for its last chunks.
+/// Two keep the link busy while one of them waits for its last chunks. Single chunks do not count.
 const BACKGROUND_DOWNLOADS_MAX: usize = 2;
 /// Beyond it, the lowest abandoned download is forgotten.
 const ABANDONED_DOWNLOADS_MAX: usize = 1024;
@@ -34,6 +34,15 @@ enum EvictionRank {
     InUse,
     /// Being downloaded or scattered, at a lower priority.
     InProgress,
+}
+
+fn is_spare(transfer: &Transfer) -> bool {
+    match transfer.is_complete() {
+        true => !transfer.has_unsent_chunks(),
+        false => {
+            transfer.lifecycle.get_priority().0 == Class::Background && transfer.scatter.is_none()
+        }
+    }
 }
 
 pub(crate) struct Table<S: ChunkScheme> {
@@ -78,6 +87,11 @@ impl<S: ChunkScheme> Table<S> {
         self.transfers.sort_by_key(|transfer| transfer.lifecycle.get_priority());
     }
 
+    /// Returns true if one more transfer would replace no download that this node needs.
+    pub fn has_spare_slot(&self) -> bool {
+        self.transfers.len() < TRANSFERS_MAX || self.transfers.iter().any(is_spare)
+    }
+
     /// Returns the transfer of `announcement`, which is opened if necessary and if there is room.
     pub fn open_transfer(
         &mut self,
@@ -101,7 +115,8 @@ impl<S: ChunkScheme> Table<S> {
                     None => it.lifecycle.get_priority().0 != Class::Current && it.scatter.is_none(),
                 };
                 let get_rank = |it: &&Transfer| {
-                    (std::cmp::Reverse(it.lifecycle.get_priority().0), it.lifecycle.get_use_time())
+                    let class = it.lifecycle.get_priority().0;
+                    (!is_spare(it), std::cmp::Reverse(class), it.lifecycle.get_use_time())
                 };
                 let replaced_id =
                     self.transfers.iter().filter(is_replaceable).min_by_key(get_rank)?.id;
@@ -194,6 +209,7 @@ impl<S: ChunkScheme> Table<S> {
         let is_for_peer = transfer.lifecycle.get_client().is_some();
         let is_ahead = |it: &&Transfer| {
             it.is_downloading()
+                && !it.is_single_chunk()
                 && !it.lifecycle.is_live()
                 && it.lifecycle.get_priority().0 <= priority.0
                 && self.bodies.find_body(&it.id).is_some()

@@ -24,8 +24,10 @@ use crate::timing::{Timing, convert_rate};
 use crate::transfer::{Transfer, build_announce, classify_rejection};
 use crate::uplink::Uplink;
 
-/// Demanded witnesses that are open and not stalled. Further demands wait.
+/// Demanded witnesses of several chunks that are open and not stalled. Further demands wait.
 const DEMANDED_TRANSFERS_MAX: usize = 4;
+/// All open demanded witnesses. Each sends queries, and more would replace each other in the table.
+const SEARCHES_MAX: usize = 16;
 /// A live witness this far above the latest header is fetched only within its signer's share.
 const SPECULATIVE_HEIGHT_COUNT: u64 = 16;
 
@@ -500,19 +502,42 @@ impl<S: ChunkScheme> Transfers<S> {
             self.table.bodies.record_use(now, &id);
             return self.admission.remove_demand(&block);
         }
-        let is_active = |it: &&Transfer| {
-            it.is_downloading()
-                && !it.lifecycle.is_live()
-                && self.admission.is_demanded(it.get_commitment())
-        };
         let has_room =
-            self.table.list_transfers().iter().filter(is_active).count() < DEMANDED_TRANSFERS_MAX;
+            self.list_searches().filter(|it| it.is_downloading() && !it.is_single_chunk()).count()
+                < DEMANDED_TRANSFERS_MAX;
+        let is_new = self.table.find_transfer(&id).is_none();
         if has_room
+            && (!is_new || self.make_room_for_search(now))
             && let Some(transfer) =
                 self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
         {
             transfer.invite_peers_once(now, &mut self.outbox);
+            if is_new {
+                self.update_priorities(now, store);
+            }
         }
+    }
+
+    /// Iterates over the incomplete transfers that are open only for a client of this node.
+    fn list_searches(&self) -> impl Iterator<Item = &Transfer> {
+        self.table.list_transfers().iter().filter(|it| {
+            !it.is_complete()
+                && !it.lifecycle.is_live()
+                && self.admission.is_demanded(it.get_commitment())
+        })
+    }
+
+    /// Returns true if one more may open. One that has stalled for a whole deadline gives way.
+    fn make_room_for_search(&mut self, now: Timestamp) -> bool {
+        if self.list_searches().count() < SEARCHES_MAX && self.table.has_spare_slot() {
+            return true;
+        }
+        let stalled_us_min = self.outbox.timing.deadline_us;
+        let stalled =
+            self.list_searches().find(|it| it.lifecycle.get_stalled_us(now) > stalled_us_min);
+        let Some(id) = stalled.map(|transfer| transfer.id) else { return false };
+        self.table.close_transfer(now, &id, &mut self.outbox);
+        true
     }
 
     /// Drops a body whose commitment is no longer on record.
@@ -606,7 +631,14 @@ impl<S: ChunkScheme> Transfers<S> {
             self.admission.record_completion(&transfer.id);
         }
         self.table.bodies.expire_disk_reads(now);
-        for block in self.admission.list_demands() {
+        let mut demands = self.admission.list_demands();
+        // Demands take turns, so that witnesses which nobody holds cannot block the others.
+        if self.list_searches().count() >= SEARCHES_MAX {
+            let first_index =
+                (now / timing.deadline_us) as usize * SEARCHES_MAX % demands.len().max(1);
+            demands.rotate_left(first_index);
+        }
+        for block in demands {
             self.open_demanded(now, block, store);
         }
         self.update_priorities(now, store);
