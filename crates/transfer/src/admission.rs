@@ -36,6 +36,11 @@ fn get_share_us(commitment: &Commitment, bytes_per_us: f64) -> u64 {
     (commitment.witness_len as f64 / bytes_per_us * LINK_SHARE_DIVISOR) as u64
 }
 
+/// A transfer costs control frames on every link, however small its witness is.
+fn get_speculative_cost_us(timing: &Timing) -> u64 {
+    timing.deadline_us / 4
+}
+
 impl Admission {
     pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
         // An order by height would let one signer's future heights displace the next block.
@@ -93,10 +98,16 @@ impl Admission {
             return None;
         }
         let order = (*clock).clamp(now, order_max);
-        // A transfer costs control frames on every link, however small its witness is.
-        let cost_us_min = if is_speculative { timing.deadline_us / 4 } else { 0 };
+        let cost_us_min = if is_speculative { get_speculative_cost_us(timing) } else { 0 };
         *clock = order + get_share_us(commitment, bytes_per_us).max(cost_us_min);
         Some(order)
+    }
+
+    /// A header confirms one block of `producer`, which therefore was no flood.
+    pub fn refund_signer(&mut self, producer: &PublicKey, timing: &Timing) {
+        if let Some(clock) = self.signer_clocks.get_mut(producer) {
+            *clock = clock.saturating_sub(get_speculative_cost_us(timing));
+        }
     }
 
     /// Returns true if the witness may be fetched for a peer.

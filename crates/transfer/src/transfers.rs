@@ -477,6 +477,11 @@ impl<S: ChunkScheme> Transfers<S> {
         }
     }
 
+    /// Notes a new header that names `producer`.
+    pub fn record_header(&mut self, producer: &PublicKey) {
+        self.admission.refund_signer(producer, &self.outbox.timing);
+    }
+
     /// Notes that a client waits for `block`, so that a missing body is fetched.
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
         self.table.store_unread_bodies();

@@ -52,6 +52,19 @@ fn paused_peer_does_not_fill_the_transfers_of_a_producer_without_pushes() {
     );
 }
 
+/// Each block is 20 heights above the latest header, so it is fetched within its signer's share.
+#[test]
+fn headers_renew_the_share_of_a_signer_that_is_ahead_of_them() {
+    check_scenario(
+        r#"name = "late-headers"
+        seed = 1
+        groups = [{ region = "eu", node_count = 2 }, { region = "ap", node_count = 4 }]
+        links = [{ between = ["eu", "ap"], rtt_ms = 227 }]
+        topology.kind = "line"
+        chain = { block_count = 300, block_interval_ms = 50, rotation_block_count = 300, witness_kib = [1], header_delay_ms = { min = 1000, max = 1000 }, producer_indexes = [0] }"#,
+    );
+}
+
 #[test]
 fn network_in_which_half_of_the_nodes_lack_every_extension_is_on_time() {
     for topology in [r#"{ kind = "managed" }"#, r#"{ kind = "random", degree = 4 }"#] {
