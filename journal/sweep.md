@@ -82,6 +82,21 @@ In seed 3001608 a producer without pushes had one paused peer. Each scatter wait
 transfer table. A query could replace only a transfer of another query, so blocks took up to 50 s, and some were never delivered.
 Such scatters now time out together, and a query may replace a finished transfer (`b9c22bc`). The same blocks take about 20 ms.
 
+`sweep --count 10000 --seed 3002000` at `b9c22bc` failed six scenarios. Three had a roster without nodes, which the generator now refuses. The other
+three had a block every 50 ms, and never delivered some. Late headers put every block more than 16 heights ahead, where a signer gets four
+transfers per deadline, so the rest had to be demanded. Stalled demands then replaced each other in the table 700 times a second.
+Blocks that took over 6 s:
+
+| Rule | 3002520 | 3003866 | 3006198 |
+|---|---|---|---|
+| At most 16 open demands | 1,201 | 466 | 1,146 |
+| Also: they replace no needed download, and single chunks have no smaller cap (`aaac116`) | 338 | 152 | 1,773 |
+| Only: each header refunds one transfer to its signer (`db95490`) | 23 | not run | 6 |
+| Both commits | 0 | not run | 6 |
+
+I treated the symptom first. The cap alone made 3006198 worse, because neighbors search for different blocks at one time. A backlog of hundreds of blocks
+behind several hops still drains slowly, and these seeds still have late blocks. The first commit has no test of its own.
+
 ## Late blocks in CI's 300 seeds
 
 At `b4eee01`, 15 scenarios had 22 late blocks of 816. Twelve of them had nodes without wire extensions, which got no padding.

@@ -45,9 +45,12 @@ impl EvidenceLog {
     }
 
     /// Removes the oldest item of the most frequent offender, so a flood erases only its own items.
+    /// Identities may cost nothing, so proofs have half of the log for themselves.
     fn remove_excess_item(&mut self, outputs: &mut VecDeque<Output>) {
         let mut offenders: BTreeMap<PublicKey, (usize, u64)> = BTreeMap::new();
-        for item in self.items.values() {
+        let proof_count = self.items.values().filter(|item| item.is_proof).count();
+        let removes_proof = proof_count > EVIDENCE_ITEMS_MAX / 2;
+        for item in self.items.values().filter(|item| item.is_proof == removes_proof) {
             offenders.entry(item.offender).or_insert((0, item.id)).0 += 1;
         }
         let excess = offenders.into_values().max_by_key(|&(count, id)| (count, u64::MAX - id));

@@ -17,7 +17,8 @@ pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;
 pub const COMMITMENTS_MAX: usize = 131_072;
 /// Finalized commitments are kept for this many heights, and for as long as their bodies.
 pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
-/// Beyond it, the oldest item of the offender with the most items is removed.
+/// Beyond it, the oldest item of the offender with the most items is removed. A proof is removed
+/// only while proofs fill more than half.
 pub const EVIDENCE_ITEMS_MAX: usize = 1024;
 
 /// Heights on each side of the latest header to which no signer's quota applies.

@@ -193,3 +193,19 @@ fn new_branch_of_a_deep_reorg_is_current_and_passes_a_node_without_headers() {
     network.advance_time(11_000);
     assert_eq!(branch.map(|it| get_relevance(&network, it)), [Unconfirmed; 3]);
 }
+
+#[test]
+fn offenses_of_many_identities_do_not_erase_a_proof() {
+    let mut network = Network::configure_line(2).start();
+    network.publish_block(sign_block(1));
+    network.inject_announcement(0, 1, sign_conflict(1));
+    for index in 0..2 * limits::EVIDENCE_ITEMS_MAX as u64 {
+        let mut identity = PublicKey([0; 32]);
+        identity.0[..8].copy_from_slice(&index.to_be_bytes());
+        let offense = Offense::MalformedFrame { reason: String::new() };
+        network.call_store(1, |store, _| store.record_evidence(identity, offense));
+    }
+    let items = network.get_store(1).list_evidence(0, usize::MAX);
+    assert_eq!(items.len(), limits::EVIDENCE_ITEMS_MAX);
+    assert!(items[0].is_proof);
+}

@@ -51,7 +51,9 @@ impl<S: ChunkScheme> Node<S> {
                     self.topology.remove_peer(peer);
                 }
             }
+            // The next output may free the key of a peer for which frames are queued.
             self.route_store_outputs(now, None);
+            self.route_transfer_outputs(now);
         }
     }
 

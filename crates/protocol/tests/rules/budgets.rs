@@ -92,6 +92,20 @@ fn flood_of_any_well_formed_message_is_capped() {
             request: roster_request,
             bytes: vec![0; 60_000].into(),
         }))),
+        Message::Roster(Box::new(wire::RosterMessage::Status(wire::RosterStatus {
+            offers: Vec::new(),
+            address_digest: witness_commitment::Hash([7; 32]),
+        }))),
+        Message::Roster(Box::new(wire::RosterMessage::Addresses(Vec::new()))),
+        Message::Forecast(wire::Forecast {
+            offer: build_offer(id, build_bitmap(1)),
+            backlog_interval_us: 1,
+            backlogs_us: vec![0; 8],
+            chunks: vec![wire::ExpectedChunk { index: 0, due_in_us: 0, generation: 0 }; 2000],
+            cancelled_indexes: vec![0; 2000],
+        }),
+        Message::ChainRequest(wire::ChainRequest { item_count_max: u16::MAX }),
+        Message::ChainUpdate(Box::default()),
         Message::Unknown { frame_type: 200, len: CHUNK_LEN as u32 },
     ];
     for (index, message) in messages.chunks(1).enumerate() {

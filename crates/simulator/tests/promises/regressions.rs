@@ -3,6 +3,10 @@
 use std::fs;
 use std::path::Path;
 
+use witness_checker::Event;
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
 use crate::check_scenario;
 
 #[test]
@@ -124,6 +128,19 @@ fn node_on_a_slow_link_meets_the_deadline() {
         let scenario = build_throttled_scenario(topology, "[512, 1280, 1280, 1280]", 30_000);
         assert!(check_scenario(&scenario).blocks.iter().all(|block| block.due_node_count == 31));
     }
+}
+
+#[test]
+fn node_on_a_slow_link_fetches_the_tip_first() {
+    let scenario = build_throttled_scenario(r#"{ kind = "managed" }"#, "[3072, 256]", 30_000);
+    let history = run_scenario(&Plan::parse(&scenario).unwrap()).unwrap();
+    let mut held_ms = [0; 8];
+    for record in &history.records {
+        if let Event::WitnessHeld { block } = record.event {
+            held_ms[block] = record.time_us / 1000 - block as i64 * 2000;
+        }
+    }
+    assert!(held_ms[2..].chunks(2).all(|pair| pair[0] < 4000 && pair[1] < 1000), "{held_ms:?}");
 }
 
 #[test]

@@ -71,7 +71,8 @@ fn meets_deadline_on_slow_links() {
 #[test]
 fn meets_deadline_in_a_distant_region_of_four_nodes() {
     let links = r#"links = [{ between = ["eu", "ap"], rtt_ms = 220 }]"#;
-    simulate_blocks(&[("eu", 9), ("ap", 4)], links);
+    let worst_ms = simulate_blocks(&[("eu", 9), ("ap", 4)], links).worst_last_node_ms.unwrap();
+    assert!(worst_ms < 850.0, "worst_ms is {worst_ms}");
 }
 
 /// Simulates one block of 60 MiB. `node_counts` are those of Frankfurt, Singapore and Tokyo.
