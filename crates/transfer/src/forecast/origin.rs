@@ -8,7 +8,7 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkScheme, Delivery};
 
 use super::Arrival;
-use crate::link::{Link, Links, OUTBOUND};
+use crate::link::{INBOUND, Link, Links, OUTBOUND};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::scheduler::Scheduler;
@@ -18,12 +18,16 @@ use crate::transfer::Transfer;
 
 /// The last of a peer's first this many chunks is the probe.
 const PROBE_CHUNK_COUNT: u32 = 4;
+/// A smaller witness has been sent before a probe returns.
+const PROBED_WITNESS_CHUNKS_MIN: usize = 64;
 /// The reply counts as wasted, so a probe must leave the peer this many chunks of its allowance.
 const RESERVED_ALLOWANCE_COUNT: usize = 96;
 /// A probe is overdue this long after the peer has offered the chunk.
 const PROBE_QUEUES: f64 = 3.0;
 /// An origin plans this much further ahead than other nodes.
 const EXTRA_LEAD_QUEUES: f64 = 2.0;
+/// A witness is small if a copy for every peer takes no longer than this.
+const SMALL_WITNESS_QUEUES: f64 = 3.0;
 /// A recipient passes a chunk on within this time.
 const FORWARD_QUEUES: f64 = 4.0;
 /// A chunk that is unsent this long after its planned time gets a new recipient.
@@ -62,6 +66,8 @@ pub(crate) struct OriginPlan {
     generations: Vec<u8>,
     recipients: PeerMap<Recipient>,
     has_recipient: bool,
+    /// When the first copies end, if the witness is so small that every peer may request all of it.
+    second_copies_at: Option<f64>,
     /// An earlier witness goes first.
     is_waiting: bool,
 }
@@ -86,8 +92,10 @@ impl OriginPlan {
 
     pub(super) fn get_forecast(&self, peer: PeerKey, index: u32) -> Arrival {
         let assignment = self.assignments.get(index as usize).copied().flatten();
-        assignment.filter(|it| it.peer == peer).map_or(Arrival::UNKNOWN, |it| Arrival {
-            time: it.send_at,
+        let time = assignment
+            .and_then(|it| if it.peer == peer { Some(it.send_at) } else { self.second_copies_at });
+        time.map_or(Arrival::UNKNOWN, |time| Arrival {
+            time,
             generation: self.generations[index as usize],
         })
     }
@@ -142,7 +150,10 @@ impl Transfer {
         self.revoke_assignments(now, &peers, scheduler, links, timing);
         for (peer, index) in self.assign_chunks(now, &peers, scheduler, links, timing) {
             let (source, link) = (scheduler.get_source(peer), &outbox.links[peer]);
+            // In slow start, the reply would hold up the peer's requests for several round trips.
             if link.exchanges_forecasts()
+                && chunk_count >= PROBED_WITNESS_CHUNKS_MIN
+                && link.get_slow_start_us(INBOUND, 1) == 0.0
                 && link.get_allowance_count() > RESERVED_ALLOWANCE_COUNT + source.requests.len()
             {
                 source.add_probe(self.id, index);
@@ -292,6 +303,10 @@ impl Transfer {
                 probes.push((peer, index));
             }
         }
+        let copies_us =
+            (plan.assignments.len() * plan.recipients.values().count()) as f64 * chunk_us;
+        plan.second_copies_at =
+            (copies_us <= SMALL_WITNESS_QUEUES * queue_us).then_some(now as f64 + wait_us);
         probes
     }
 }
