@@ -389,9 +389,12 @@ impl Scheduler {
         } else {
             (missing_count / (window_count * 1.33)).clamp(TIMEOUT_SHARE_MIN, 1.0)
         };
-        let sources = self.servers.values().filter(|_| download.is_live);
+        // Only a peer without forecasts needs to know which chunks the planner expects.
+        let is_mixed = links.list_links().any(|(_, link)| !link.exchanges_forecasts());
+        let sources = self.servers.values().filter(|_| download.is_live && is_mixed);
+        let overdue_at = links.get_reply_clock() as f64 - timing.deadline_us as f64 / 8.0;
         let mut pending: ChunkSet =
-            sources.flat_map(|it| it.source.list_indexes(download.id)).collect();
+            sources.flat_map(|it| it.source.list_timely(download.id, overdue_at)).collect();
         for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty())
         {
             let link = &links[peer];

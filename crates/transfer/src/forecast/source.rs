@@ -61,6 +61,13 @@ impl Source {
         self.requests.iter().filter(move |it| !it.is_replaced && it.id == id).map(|it| it.index)
     }
 
+    /// Iterates over those of [`Self::list_indexes`] that were planned to arrive after `time`. The
+    /// others may be requested from peers that exchange no forecasts.
+    pub fn list_timely(&self, id: CommitmentId, time: f64) -> impl Iterator<Item = u32> {
+        let requests = self.requests.iter().filter(move |it| !it.is_replaced && it.id == id);
+        requests.filter(move |it| it.planned_at > time).map(|it| it.index)
+    }
+
     /// Grants credit for a chunk that this node already holds. The request has no timer.
     pub(super) fn add_probe(&mut self, id: CommitmentId, index: u32) {
         self.requests.push(PlannedRequest {
