@@ -65,11 +65,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     // An origin requests chunks back to test its peers.
     let is_probe = delivery == Delivery::Reply && transfer.scatter.is_some();
-    if !is_new && !is_probe {
-        // The origin repeats a chunk because its other peers lack it.
-        if delivery == Delivery::Scatter {
-            transfer.forward_chunk(now, peer, index, outbox);
-        }
+    if !is_new && !is_probe && delivery != Delivery::Scatter {
         return Ok(FrameClass::Wasted);
     }
     let Ok(verified) = S::verify_chunk(&commitment, chunk) else {
@@ -80,6 +76,10 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
         }));
     };
     if !is_new {
+        // The origin repeats a chunk because its other peers lack it.
+        if delivery == Delivery::Scatter {
+            transfer.forward_chunk(now, peer, index, outbox);
+        }
         return Ok(FrameClass::Wasted);
     }
     if transfer.lifecycle.is_stalled() {

@@ -33,6 +33,13 @@ const LAST_CHUNKS_SHARE_MAX: f64 = 0.125;
 /// A node's only source may have this multiple of the usual queue.
 const QUEUE_FACTOR_MAX: f64 = 3.0;
 
+/// The part of a peer's round trip that is added to the limit of its queue.
+const QUEUE_RTT_SHARE: f64 = 0.3;
+/// The queues grow only while the rest of a witness takes this many times as long as they do.
+const REMAINING_QUEUES_MIN: f64 = 6.0;
+/// A peer's requests take at most this multiple of the part of the downlink that it has filled.
+const PEER_RATE_MARGIN: f64 = 2.0;
+
 /// Duplicates that can be saved up, and how many useful chunks pay for one.
 const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
 const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
@@ -74,8 +81,6 @@ struct Server {
     service_us: Option<f64>,
     /// The oldest request is as good as lost.
     is_failing: bool,
-    /// The latest request that tested the peer was answered in time.
-    has_served: bool,
     /// The requests for live chunks, if the peer exchanges forecasts.
     source: Source,
 }
@@ -88,6 +93,8 @@ struct Holder<'a> {
     is_live: bool,
     service_us: f64,
     open_count: u32,
+    /// The further requests that the peer's credit covers.
+    credit_count: usize,
     /// The best last.
     candidates: Vec<u32>,
     selected: Vec<u32>,
@@ -103,9 +110,11 @@ impl Holder<'_> {
             }
     }
 
-    /// A peer that must fill most of the downlink gets a longer queue, because few others can help.
-    fn get_queue_factor(&self) -> f64 {
-        (self.link.get_policy().downlink_share * QUEUE_FACTOR_MAX).max(1.0)
+    /// Returns this peer's limit for the usual `queue_us`. It is longer if the peer must fill most
+    /// of the downlink, and on a long path, which needs more open requests for the same rate.
+    fn scale_queue_us(&self, queue_us: f64) -> f64 {
+        queue_us * (self.link.get_policy().downlink_share * QUEUE_FACTOR_MAX).max(1.0)
+            + QUEUE_RTT_SHARE * self.link.get_rtt_us() as f64
     }
 
     fn get_reply_us(&self) -> f64 {
@@ -133,8 +142,6 @@ pub(crate) struct Scheduler {
     /// The parts of the window that open live and background requests take.
     loads: [f64; 2],
     has_live_download: bool,
-    /// The replies since the node last had nothing to download.
-    reply_count: usize,
     /// A late request is repeated before it is as good as lost.
     can_hedge: bool,
     /// In this round, a live chunk that a near peer offers was not requested for lack of room.
@@ -151,7 +158,7 @@ impl Scheduler {
             duplicate_balance: DUPLICATE_CHUNKS_MAX,
             loads: [0.0; 2],
             has_live_download: false,
-            reply_count: 0,
+
             can_hedge: true,
             has_deferred_requests: false,
         }
@@ -232,11 +239,6 @@ impl Scheduler {
             }
             return server.source.finish_request((id, index), is_served);
         };
-        server.has_served = match ending {
-            Ending::Served => !request.is_expired,
-            Ending::Cancelled => server.has_served && !request.is_expired,
-            Ending::Refused => false,
-        };
         let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us());
         let delay_us = match ending {
             Ending::Served => Some(elapsed_us),
@@ -260,7 +262,6 @@ impl Scheduler {
 
     /// Pays into the duplicate budget for a new chunk, and from it for one that was already held.
     pub fn record_chunk(&mut self, is_new: bool) {
-        self.reply_count += 1;
         let change = if is_new { 1.0 / USEFUL_CHUNKS_PER_DUPLICATE } else { -1.0 };
         self.duplicate_balance =
             (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
@@ -317,15 +318,7 @@ impl Scheduler {
         let has_live_download = !live_ids.is_empty();
         self.has_deferred_requests = false;
         (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
-        // While most requests are unanswered, the cause is more likely this node's link than its peers.
-        let open_count: usize =
-            self.servers.values().filter(|it| !it.is_failing).map(|it| it.requests.len()).sum();
-        if open_count == 0 && !has_live_download {
-            self.reply_count = 0;
-        }
-        self.can_hedge = self.has_duplicate_budget()
-            && open_count <= self.reply_count + 2
-            && !links.is_downlink_congested();
+        self.can_hedge = self.has_duplicate_budget() && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
         for (peer, link) in links.list_links() {
             if self.servers[peer].requests.is_empty() {
@@ -333,6 +326,13 @@ impl Scheduler {
             }
 
             let load = self.get_load(link, links, timing);
+            let server = &self.servers[peer];
+            let bound_us = get_service_bound_us(now, server.requests.front(), link);
+            let load_max = get_load_max(
+                get_service_us(link, server.service_us, links, timing).max(bound_us),
+                links,
+            );
+            let mut peer_loads = [0.0_f64; 2];
             let lifetime_us = link.get_rtt_us() + self.get_timeout_us(link, links, timing) as u64;
             for request in
                 self.servers[peer].requests.iter_mut().filter(|request| !request.is_expired)
@@ -343,8 +343,10 @@ impl Scheduler {
                     request.sent_at = now;
                 }
                 request.is_expired = links.get_reply_clock() > request.sent_at + lifetime_us;
-                self.loads[usize::from(!request.is_live)] += load;
+                let index = usize::from(!request.is_live);
+                peer_loads[index] = (peer_loads[index] + load).min(load_max.max(0.0));
             }
+            self.loads = [0, 1].map(|index| self.loads[index] + peer_loads[index]);
             let server = &mut self.servers[peer];
             let oldest = server.requests[0];
             let is_failing = oldest.is_expired
@@ -381,9 +383,6 @@ impl Scheduler {
         let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
             .min(f64::from(download.availability.get_chunk_count()) * LAST_CHUNKS_SHARE_MAX);
         let missing_count = f64::from(download.availability.get_missing_count());
-        // Among failing peers, the last chunks must not wait for one untested peer after another.
-        let failing_count = self.servers.values().filter(|server| server.is_failing).count();
-        let needs_tested_peer = missing_count < window_count * 0.5 && failing_count >= 3;
         let urgency = if !self.can_hedge {
             1.0
         } else {
@@ -398,11 +397,12 @@ impl Scheduler {
         for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty())
         {
             let link = &links[peer];
-            let rtt_us = link.get_rtt_us() as f64
+            // A peer can claim any round trip, and must not reserve a chunk for that long.
+            let rtt_us = link.get_rtt_us().min(timing.deadline_us / 5) as f64
                 * if link.get_policy().is_fallback { urgency } else { 1.0 };
             let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
-            let is_excluded = (needs_tested_peer && !server.has_served)
-                || download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
+            let is_excluded =
+                download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
             for request in server
                 .requests
                 .iter()
@@ -458,12 +458,8 @@ impl Scheduler {
             candidates.sort_unstable_by_key(|index| {
                 std::cmp::Reverse((index + chunk_count - first_index) % chunk_count)
             });
-            let rtt_us = link.get_rtt_us();
             let competing = || server.requests.iter().filter(|request| request.is_live || !is_live);
-            // An unanswered request is a lower bound for the next sample.
-            let bound_us = competing().next().map_or(0.0, |it| {
-                (now - it.sent_at).saturating_sub(rtt_us) as f64 / f64::from(it.depth)
-            });
+            let bound_us = get_service_bound_us(now, competing().next(), link);
             let service_us = get_service_us(link, server.service_us, links, timing).max(bound_us);
             let open_count = competing().count() as u32;
             holders.push(Holder {
@@ -472,6 +468,7 @@ impl Scheduler {
                 is_live,
                 service_us,
                 open_count,
+                credit_count: link.get_allowance_count().saturating_sub(server.requests.len()),
                 candidates,
                 selected: Vec::new(),
             });
@@ -489,8 +486,15 @@ impl Scheduler {
         timing: &Timing,
     ) -> Vec<(PeerKey, Vec<u32>)> {
         // A wide window shows that frames wait for a core, so it is refilled with fewer and longer ones.
-        let batch_len = links.get_window_factor() as usize;
-        let room_min = REFILL_SHARE * (1.0 - 1.0 / links.get_window_factor());
+        // The last chunks must not wait in long queues, so the factor falls toward the end.
+        let remaining_us =
+            f64::from(download.availability.get_missing_count()) * links.get_download_chunk_us();
+        let window_factor = links
+            .get_window_factor()
+            .min(remaining_us / (REMAINING_QUEUES_MIN * timing.queue_us as f64))
+            .max(1.0);
+        let batch_len = window_factor as usize;
+        let room_min = REFILL_SHARE * (1.0 - 1.0 / window_factor);
         if self.get_room(download.is_live) <= if download.is_live { room_min } else { 0.0 } {
             self.has_deferred_requests |= download.is_live;
             return Vec::new();
@@ -499,14 +503,15 @@ impl Scheduler {
         let mut holders = self.list_holders(now, download, &pending, links, timing);
         let queue_us_max = (timing.queue_us as f64 * 1.5)
             .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0))
-            * links.get_window_factor();
+            * window_factor;
         let has_partial_batch = |it: &Holder| !it.selected.len().is_multiple_of(batch_len);
         while self.get_room(download.is_live) > 0.0 {
             let is_open = |it: &&mut Holder| {
                 !it.candidates.is_empty()
+                    && it.selected.len() < it.credit_count
                     && (it.open_count == 0
                         || has_partial_batch(it)
-                        || it.get_queue_us() <= queue_us_max * it.get_queue_factor())
+                        || it.get_queue_us() <= it.scale_queue_us(queue_us_max))
             };
             let best = holders.iter_mut().filter(is_open).min_by(|a, b| {
                 (has_partial_batch(b).cmp(&has_partial_batch(a)))
@@ -530,7 +535,10 @@ impl Scheduler {
                 is_expired: false,
             };
             self.servers[holder.peer].requests.push_back(request);
-            self.loads[usize::from(!is_live)] += self.get_load(&links[holder.peer], links, timing);
+            let load = self.get_load(holder.link, links, timing);
+            let unused_load =
+                get_load_max(holder.service_us, links) - load * f64::from(holder.open_count - 1);
+            self.loads[usize::from(!is_live)] += unused_load.clamp(0.0, load);
         }
         let has_unrequested = |it: &Holder| {
             !it.link.get_policy().is_fallback
@@ -555,4 +563,20 @@ fn get_service_us(link: &Link, measured_us: Option<f64>, links: &Links, timing: 
         (full_rate_us / link.get_policy().downlink_share.max(0.01)).min(queue_us * 0.4);
     let penalty_us = if link.is_in_good_standing() { 0.0 } else { timing.deadline_us as f64 / 4.0 };
     measured_us.unwrap_or(default_us).max(full_rate_us) + penalty_us
+}
+
+/// Returns the lower bound for a peer's next sample that its `oldest` unanswered request gives.
+fn get_service_bound_us(now: Timestamp, oldest: Option<&OpenRequest>, link: &Link) -> f64 {
+    oldest.map_or(0.0, |it| {
+        (now - it.sent_at).saturating_sub(link.get_rtt_us()) as f64 / f64::from(it.depth)
+    })
+}
+
+/// Returns the largest part of the window that the requests to one peer take. A slow peer fills
+/// little of the downlink, and must leave room for others, unless the downlink is the cause.
+fn get_load_max(service_us: f64, links: &Links) -> f64 {
+    if links.has_inbound_queue() {
+        return f64::INFINITY;
+    }
+    PEER_RATE_MARGIN * links.get_download_chunk_us() / service_us
 }

@@ -39,8 +39,11 @@ pub(crate) struct ReplyFilter {
 #[derive(Debug, Default)]
 pub(crate) struct SendQueue {
     pushes: VecDeque<(PeerKey, u32)>,
-    /// Bounds what other nodes can make this one push.
-    push_count: u32,
+    /// The peer that announced the witness first, which is most likely its origin.
+    first_announcer: Option<PeerKey>,
+    /// The pushes for the chunks of all other peers, and for those of `first_announcer`. Any peer can
+    /// scatter, so each count is bounded, and no other peer can use up the origin's share.
+    push_counts: [u32; 2],
     clients: PeerMap<Client>,
     /// The peers with open requests, in the order of their next turns.
     turns: VecDeque<PeerKey>,
@@ -49,6 +52,10 @@ pub(crate) struct SendQueue {
 impl SendQueue {
     fn get_client(&mut self, peer: PeerKey) -> &mut Client {
         self.clients.entry(peer).expect("peer is connected").or_default()
+    }
+
+    pub fn set_first_announcer(&mut self, peer: Option<PeerKey>) {
+        self.first_announcer = peer;
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
@@ -176,11 +183,11 @@ impl SendQueue {
         requests.chain(self.pushes.iter().copied())
     }
 
-    /// Queues a chunk for some peers of each push group, the farthest first, up to one copy of the
-    /// witness in all. Peers take turns, and those whose offers have fallen behind are passed over.
+    /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those whose offers have fallen behind are passed over.
     pub fn add_pushes(
         &mut self,
         now: Timestamp,
+        source: PeerKey,
         index: u32,
         availability: &Availability,
         links: &Links,
@@ -214,10 +221,10 @@ impl SendQueue {
             .map(|(.., peer)| *peer)
             .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
-        targets.truncate(
-            availability.get_chunk_count().max(64).saturating_sub(self.push_count) as usize
-        );
-        self.push_count += targets.len() as u32;
+        let push_count = &mut self.push_counts[usize::from(self.first_announcer == Some(source))];
+        targets
+            .truncate(availability.get_chunk_count().max(64).saturating_sub(*push_count) as usize);
+        *push_count += targets.len() as u32;
         targets.iter().for_each(|peer| self.get_client(*peer).push_count += 1);
         self.pushes.extend(targets.into_iter().map(|peer| (peer, index)));
     }

@@ -229,6 +229,7 @@ impl Transfer {
             self.send_announce(now, peer, outbox);
         }
         source.map(|source| self.availability.add_peer(source));
+        self.queue.set_first_announcer(source);
         self.invite_peers(now, outbox);
     }
 
@@ -368,6 +369,7 @@ impl Transfer {
         if outbox.links[source].get_policy().service_class != ServiceClass::Preferred {
             return self.queue.add_pushes(
                 now,
+                source,
                 index,
                 &self.availability,
                 &outbox.links,

@@ -122,3 +122,51 @@ fn private_peer_cannot_delay_its_sentry_by_handing_over_a_foreign_witness() {
     }
     network.assert_delivered(&block);
 }
+
+#[test]
+fn claimed_round_trip_does_not_reserve_chunks_beyond_the_deadline() {
+    let mut network = Network::configure_managed(10);
+    network.hosts[9].is_faulty = true;
+    network.set_filter(9, |target, message| {
+        if let Message::Heartbeat(link)
+        | Message::Offer(wire::Offer { progress: wire::Progress { link, .. }, .. })
+        | Message::Request(wire::Request { progress: wire::Progress { link, .. }, .. }) = message
+        {
+            link.delay_us = link.delay_us.map(|it| it.wrapping_add(1_900_000));
+        }
+        target != 1 || !matches!(message, Message::Chunk { .. } | Message::Reject(_))
+    });
+    let mut network = network.start();
+    network.advance_time(30_000);
+    let block = Block::new(PRODUCER, 1, 60 * MIB);
+
+    network.publish_block(&block);
+    network.advance_time(25);
+    let offer = build_offer(block.get_commitment_id(), ChunkSummary::build_full(960));
+    network.inject_message(9, 1, &Message::Offer(offer));
+    network.advance_time(1000);
+
+    assert!(network.is_held(1, &block));
+}
+
+#[test]
+fn scatter_of_another_peer_leaves_the_pushes_for_the_origin() {
+    let mut network = Network::start_managed(12);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    network.hosts[11].is_faulty = true;
+    let block = Block::new(PRODUCER, 2, 8 * MIB);
+    network.publish_block(&block);
+    network.advance_time(12);
+    let mut message = block.build_chunk_message(127);
+    if let Message::Chunk { delivery, .. } = &mut message {
+        *delivery = wire::Delivery::Scatter;
+    }
+
+    (0..70).for_each(|_| network.inject_message(11, 1, &message));
+    network.record_messages(1);
+    network.advance_time(1500);
+
+    let push_count = network.hosts[1]
+        .count_sent(|it| matches!(it, Message::Chunk { delivery: wire::Delivery::Push, .. }));
+    assert!(push_count >= 20, "{push_count} pushes");
+}

@@ -157,6 +157,10 @@ impl Links {
         self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * SLOW_RATE_SHARE
     }
 
+    pub fn has_inbound_queue(&self) -> bool {
+        self.inbound_delay_us > 0 || self.is_downlink_congested()
+    }
+
     pub fn get_loop_delay_us(&self) -> u64 {
         self.loop_delay_us
     }
