@@ -35,8 +35,8 @@ const QUEUE_FACTOR_MAX: f64 = 3.0;
 
 /// The part of a peer's round trip that is added to the limit of its queue.
 const QUEUE_RTT_SHARE: f64 = 0.3;
-/// The queues grow only while the rest of a witness takes this many times as long as they do.
-const REMAINING_QUEUES_MIN: f64 = 6.0;
+/// Each multiple of the usual queue requires this many missing chunks.
+const MISSING_CHUNKS_PER_FACTOR: f64 = 200.0;
 /// A peer's requests take at most this multiple of the part of the downlink that it has filled.
 const PEER_RATE_MARGIN: f64 = 2.0;
 
@@ -89,8 +89,8 @@ struct Server {
 struct Holder<'a> {
     peer: PeerKey,
     link: &'a Link,
-    /// A live witness avoids connections in slow start. Any other can wait for them to open.
-    is_live: bool,
+    /// Background downloads can wait for a connection's slow start, except for their last chunks.
+    is_urgent: bool,
     service_us: f64,
     open_count: u32,
     /// The further requests that the peer's credit covers.
@@ -103,7 +103,7 @@ struct Holder<'a> {
 impl Holder<'_> {
     fn get_queue_us(&self) -> f64 {
         self.service_us * f64::from(self.open_count + 1)
-            + if self.is_live {
+            + if self.is_urgent {
                 self.link.get_slow_start_us(INBOUND, self.open_count + 1)
             } else {
                 0.0
@@ -465,7 +465,7 @@ impl Scheduler {
             holders.push(Holder {
                 peer,
                 link,
-                is_live,
+                is_urgent: is_live || 4 * availability.get_missing_count() < chunk_count,
                 service_us,
                 open_count,
                 credit_count: link.get_allowance_count().saturating_sub(server.requests.len()),
@@ -487,12 +487,9 @@ impl Scheduler {
     ) -> Vec<(PeerKey, Vec<u32>)> {
         // A wide window shows that frames wait for a core, so it is refilled with fewer and longer ones.
         // The last chunks must not wait in long queues, so the factor falls toward the end.
-        let remaining_us =
-            f64::from(download.availability.get_missing_count()) * links.get_download_chunk_us();
-        let window_factor = links
-            .get_window_factor()
-            .min(remaining_us / (REMAINING_QUEUES_MIN * timing.queue_us as f64))
-            .max(1.0);
+        let factor_max =
+            f64::from(download.availability.get_missing_count()) / MISSING_CHUNKS_PER_FACTOR;
+        let window_factor = links.get_window_factor().min(factor_max).max(1.0);
         let batch_len = window_factor as usize;
         let room_min = REFILL_SHARE * (1.0 - 1.0 / window_factor);
         if self.get_room(download.is_live) <= if download.is_live { room_min } else { 0.0 } {
