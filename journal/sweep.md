@@ -121,3 +121,9 @@ but `base_protocol_fraction` no longer removes padding.
 
 The 300 seeds are a regression set, and no proof of the deadline. In 2,000 fresh seeds before these rules, 896 of 73,734 due blocks were late.
 Changes of the scheduler made three other seeds of the 300 late within half an hour.
+
+## Open failures
+
+- No run of 10,000 fresh seeds has passed in full. At `db95490`, 2,000 from seed 3020000 passed, with 462 of 39,755 due blocks late. So did 3003866 and 3006198.
+- Seed 3002520 did not finish within 200 s at `f80db38` on a busy machine. It took 46 s just before the mesh planner was replaced. The cause is unknown.
+- `sweep --count 300 --seed 1 --deadline` fails at `db95490` in two meshes: seed 109 (1,576 ms) and seed 188 (1,533 and 1,510). Both were on time at `a6214fc`.
