@@ -35,6 +35,8 @@ const SLIP_WEIGHT: f64 = 2.0;
 /// What a second request must gain: normally, and for the last chunks.
 const MARGIN_QUEUES: f64 = 8.0;
 const LAST_MARGIN_QUEUES: f64 = 2.0;
+/// The part of a witness that counts as its last chunks.
+const LAST_CHUNKS_SHARE: f64 = 0.15;
 /// The margin falls by this part of the time for which the request is overdue.
 const OVERDUE_WEIGHT: f64 = 0.2;
 /// The part of the price that counts against a second request.
@@ -165,10 +167,9 @@ impl<'a> Planner<'a> {
         if !scheduler.has_duplicate_budget() || links.is_downlink_congested() {
             return timing.deadline_us as f64 / 4.0 + inbound_us;
         }
-        let missing_us =
-            f64::from(transfer.availability.get_missing_count()) * links.get_download_chunk_us();
-        (2.0 * missing_us).clamp(LAST_MARGIN_QUEUES * queue_us, MARGIN_QUEUES * queue_us)
-            + inbound_us
+        let missing_count = f64::from(transfer.availability.get_missing_count());
+        let share = missing_count / (LAST_CHUNKS_SHARE * self.dues.len() as f64);
+        (share * MARGIN_QUEUES).clamp(LAST_MARGIN_QUEUES, MARGIN_QUEUES) * queue_us + inbound_us
     }
 
     /// Updates the timers of the requests at `peer`, and its estimates.
