@@ -10,6 +10,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | Entry | Decision |
 |---|---|
 | [swarm](swarm.md) | The producer scatters, receivers push once, and one scheduler pulls the rest |
+| [late-blocks](late-blocks.md) | The causes of late blocks, and each rule switched off alone |
 | [mesh-push](mesh-push.md) | Dissemination without a roster |
 | [overload](overload.md) | Priorities and backpressure above capacity |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
