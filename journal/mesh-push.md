@@ -119,7 +119,7 @@ of 36 to 39 runs with 100 nodes of degree 6: six faults at 20%, or 0.1% loss. It
 
 | Tried and removed | Pool |
 |---|---|
-| A Bloom filter of the path, not the feasibility condition | +45. Nodes moved from one stale forecast to the next, as in BGP's path hunting: 1,400 repeated requests per node |
+| A Bloom filter of the path, not the feasibility condition | +50. Nodes moved from one stale forecast to the next, as in BGP's path hunting: 1,400 repeated requests per node |
 | Serving the lowest index first; also across peers | +55; +68. The requester expects its own order, and repeats what waits |
 | Serving the rarest chunk first | +34 |
 | A price for the peer's reported load or peak queue, also for early chunks only | within ±10 |
@@ -142,6 +142,8 @@ Three factorial experiments of 400 to 520 runs found no constant worth more than
 |---|---|---|---|
 | Corpus seeds 100 to 119, up to 200 nodes: median, worst, late of 75. Seven were looked at while tuning | 1468, 3302, 32 | 1276, 1963, 10 | |
 | `mesh/trickle`; `hosts/97/mesh-faults` | 1660; 1545 | 1429; 1353 | 1500 |
+| `mesh/no-faults`, 1,000 nodes; `hosts/97/mesh` | 1358; 1299 | 1334; 1228 | 1500 |
+| `mesh/region-loss` | 1464 | just under 1500 | 1500 |
 | Corrupting nodes | 1331 | **1285** | 1280 |
 | Trickling near the producer | 1970 | **1640** | 1500 |
 | `mesh/packet-loss` | 2046 to 2281 | **1529 to 1898** | 1500 |
