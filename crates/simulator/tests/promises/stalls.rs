@@ -79,3 +79,16 @@ fn network_in_which_half_of_the_nodes_lack_every_extension_is_on_time() {
         ));
     }
 }
+
+/// Keepalive forecasts of all live witnesses together must fit the receiver's control budget.
+#[test]
+fn many_small_live_witnesses_do_not_exhaust_the_control_budget_of_a_mesh_link() {
+    check_scenario(
+        r#"name = "small-witnesses"
+        seed = 1
+        groups = [{ region = "eu", node_count = 2 }, { region = "ap", node_count = 2 }]
+        links = [{ between = ["eu", "ap"], rtt_ms = 227 }]
+        topology.kind = "line"
+        chain = { block_count = 700, block_interval_ms = 20, rotation_block_count = 700, witness_kib = [1], producer_indexes = [0] }"#,
+    );
+}

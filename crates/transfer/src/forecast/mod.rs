@@ -279,7 +279,13 @@ impl Transfer {
         };
         let arrivals = (0..).zip(if has_news { dues } else { &[] }).filter_map(get_arrival);
         let chunks = peers[peer].take_reports(now as f64, arrivals, timing);
-        if is_frame_due || !chunks.is_empty() || !cancelled_indexes.is_empty() {
+        // Without the budget, many small live witnesses would make the peer pause its reads.
+        let mut try_charge_frame =
+            || peers[peer].has_frame_allowance() || outbox.links[peer].try_charge_keepalive(now);
+        if !chunks.is_empty()
+            || !cancelled_indexes.is_empty()
+            || (is_frame_due && try_charge_frame())
+        {
             peers[peer].record_send(now, chunks.len());
             let backlog_interval_us = get_interval_us(timing) as u32;
             let (offer, backlogs_us) =

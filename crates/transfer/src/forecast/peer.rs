@@ -184,6 +184,11 @@ impl PeerForecast {
         arrivals.filter_map(take_report).take(FRAME_CHUNKS_MAX).collect()
     }
 
+    /// Returns true if the peer would count a further frame without reports as useful.
+    pub fn has_frame_allowance(&self) -> bool {
+        self.sent_count + FRAME_REPORT_COUNT <= REPORTS_PER_CHUNK_MAX * self.sent.len()
+    }
+
     pub fn get_send_time(&self) -> Timestamp {
         self.sent_at
     }

@@ -1,7 +1,7 @@
 //! One connection: what the strategy uses it for, its delays, and its push credit.
 
 use witness_commitment::{CHUNK_LEN, PublicKey};
-use witness_primitives::{MILLISECOND_US, Timestamp};
+use witness_primitives::{MILLISECOND_US, Timestamp, TokenBucket};
 use witness_wire::{Extensions, LinkReport};
 
 use super::delay::DelayMeter;
@@ -12,6 +12,9 @@ use super::{INBOUND, OUTBOUND};
 const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
 /// About what one event loop receives and forwards. Windows for a higher rate would stay unused.
 const EVENT_LOOP_BYTES_PER_US: f64 = 470.0;
+/// Keepalive forecasts that the peer counts as control frames. They use at most half of its budget.
+const KEEPALIVE_BURST_FRAMES: u64 = 1024;
+const KEEPALIVE_FRAMES_PER_S: u64 = 50;
 
 /// The order in which peers' requests are answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,6 +89,7 @@ pub(crate) struct Link {
     push_limit_sent_at_us: Option<u32>,
     /// This node asks for no further pushes. Credit that it has granted stays valid.
     declines_pushes: bool,
+    keepalive_budget: TokenBucket<KEEPALIVE_BURST_FRAMES, KEEPALIVE_FRAMES_PER_S>,
 }
 
 impl Link {
@@ -112,6 +116,7 @@ impl Link {
             received_push_limit: 0,
             push_limit_sent_at_us: None,
             declines_pushes: false,
+            keepalive_budget: TokenBucket::default(),
         }
     }
 
@@ -167,6 +172,11 @@ impl Link {
 
     pub fn get_allowance_count(&self) -> usize {
         self.allowance_count as usize
+    }
+
+    /// Charges one keepalive forecast to the budget that all witnesses share. Returns false if it is empty.
+    pub fn try_charge_keepalive(&mut self, now: Timestamp) -> bool {
+        self.keepalive_budget.try_charge(now, 1)
     }
 
     pub fn get_service_class(&self) -> ServiceClass {
