@@ -171,8 +171,8 @@ impl SendQueue {
     ) -> bool {
         self.turns.iter().map(|peer| &links[*peer]).any(|link| {
             link.get_service_class() == ServiceClass::Preferred
-                && link.get_queue_delay_us(OUTBOUND) > timing.queue_us / 2
-                && now < link.get_heard_time() + 2 * timing.queue_us
+                && (link.is_blocked() || link.get_queue_delay_us(OUTBOUND) > timing.queue_us / 2)
+                && now < link.get_activity_time() + 2 * timing.queue_us
         })
     }
 

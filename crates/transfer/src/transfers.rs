@@ -131,7 +131,7 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn set_blocked(&mut self, now: Timestamp, peer: PeerKey, is_blocked: bool) {
-        self.outbox.links[peer].set_blocked(is_blocked);
+        self.outbox.links[peer].set_blocked(now, is_blocked);
         self.uplink.wake(now);
     }
 

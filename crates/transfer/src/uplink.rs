@@ -110,7 +110,9 @@ impl Uplink {
                         self.select_chunk(now, *work, transfer, bodies, outbox)
                     {
                         transfer.send_chunk(now, peer, delivery, &chunk, outbox);
-                        drain_kernel_queue(now, &transfers[..live_count], outbox);
+                        if outbox.links[peer].get_service_class() != ServiceClass::Preferred {
+                            drain_kernel_queue(now, &transfers[..live_count], outbox);
+                        }
                         (self.sent_count, self.wake_at) = (self.sent_count + 1, Some(now));
                         return;
                     }
@@ -165,6 +167,16 @@ impl Uplink {
             }
             Work::Scatter { is_uplink_idle } => {
                 let scatter = scatter.as_mut()?;
+                if is_uplink_idle
+                    && let Some(copy) = forecasts.origin.select_further_copy(
+                        availability,
+                        queue,
+                        links,
+                        &mut get_chunk,
+                    )
+                {
+                    return Some(copy);
+                }
                 if self.scatter_pacer.get_idle_time() > now {
                     self.wake_at = Some(self.scatter_pacer.get_idle_time());
                     return None;
@@ -193,7 +205,7 @@ impl Uplink {
     }
 }
 
-/// Slows the uplink by a third while a private peer's chunks are queued. The kernel serves its queue
+/// Halves the rate for other peers while a private peer's chunks are queued. The kernel serves its queue
 /// in equal turns, so only without a queue can one connection carry most of the link.
 fn drain_kernel_queue<S: ChunkScheme>(
     now: Timestamp,
@@ -202,7 +214,7 @@ fn drain_kernel_queue<S: ChunkScheme>(
 ) {
     let Outbox { links, timing, .. } = outbox;
     if transfers.iter().any(|it| it.queue.has_delayed_private_client(now, links, timing)) {
-        links.charge_uplink(now, CHUNK_LEN / 2, timing);
+        links.charge_uplink(now, CHUNK_LEN, timing);
     }
 }
 

@@ -63,6 +63,7 @@ pub(crate) struct Link {
     policy: LinkPolicy,
     extensions: Extensions,
     is_blocked: bool,
+    unblocked_at: Timestamp,
     is_in_good_standing: bool,
     delay: DelayMeter,
     /// The lowest inbound and outbound queueing delay of the current period.
@@ -99,6 +100,7 @@ impl Link {
             policy: LinkPolicy::default(),
             extensions: Extensions::default(),
             is_blocked: false,
+            unblocked_at: 0,
             is_in_good_standing: true,
             delay: DelayMeter::default(),
             queue_delays_us: [None; 2],
@@ -152,7 +154,15 @@ impl Link {
         self.is_blocked
     }
 
-    pub fn set_blocked(&mut self, is_blocked: bool) {
+    /// Returns when the peer last sent a frame, or read enough to unblock the connection.
+    pub fn get_activity_time(&self) -> Timestamp {
+        self.heard_at.max(self.unblocked_at)
+    }
+
+    pub fn set_blocked(&mut self, now: Timestamp, is_blocked: bool) {
+        if !is_blocked {
+            self.unblocked_at = now;
+        }
         self.is_blocked = is_blocked;
     }
 
