@@ -167,16 +167,6 @@ impl Uplink {
             }
             Work::Scatter { is_uplink_idle } => {
                 let scatter = scatter.as_mut()?;
-                if is_uplink_idle
-                    && let Some(copy) = forecasts.origin.select_further_copy(
-                        availability,
-                        queue,
-                        links,
-                        &mut get_chunk,
-                    )
-                {
-                    return Some(copy);
-                }
                 if self.scatter_pacer.get_idle_time() > now {
                     self.wake_at = Some(self.scatter_pacer.get_idle_time());
                     return None;

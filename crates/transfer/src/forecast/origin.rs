@@ -3,14 +3,11 @@
 //!
 //! Constants that end in `QUEUES` are multiples of `queue_us`.
 
-use std::collections::VecDeque;
-
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkScheme, Delivery};
 
 use super::Arrival;
-use crate::availability::Availability;
 use crate::link::{INBOUND, Link, Links, OUTBOUND};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
@@ -31,9 +28,6 @@ const PROBE_QUEUES: f64 = 3.0;
 const EXTRA_LEAD_QUEUES: f64 = 2.0;
 /// A witness is small if a copy for every peer takes no longer than this.
 const SMALL_WITNESS_QUEUES: f64 = 3.0;
-/// This part of a witness, which is sent last, goes to this many peers if the uplink is idle.
-const LAST_SHARE: f64 = 0.4;
-const LAST_COPY_COUNT: f64 = 2.0;
 /// A recipient passes a chunk on within this time.
 const FORWARD_QUEUES: f64 = 4.0;
 /// A chunk that is unsent this long after its planned time gets a new recipient.
@@ -71,10 +65,7 @@ pub(crate) struct OriginPlan {
     assignments: Vec<Option<Assignment>>,
     generations: Vec<u8>,
     recipients: PeerMap<Recipient>,
-    /// The peers that got chunks in the latest round.
-    responsive_peers: Vec<PeerKey>,
-    /// The latest first copies, which are also pushed to the other responsive peers.
-    last_indexes: VecDeque<u32>,
+    has_recipient: bool,
     /// When the first copies end, if the witness is so small that every peer may request all of it.
     second_copies_at: Option<f64>,
     /// An earlier witness goes first.
@@ -88,7 +79,7 @@ fn is_recipient(link: &Link) -> bool {
 impl OriginPlan {
     /// Returns true if the plan sends the first copies, and not `scatter`.
     pub fn is_active(&self, scatter: &Scatter) -> bool {
-        !self.responsive_peers.is_empty() && scatter.has_unsent_chunks()
+        self.has_recipient && scatter.has_unsent_chunks()
     }
 
     pub fn set_waiting(&mut self, is_waiting: bool) {
@@ -97,7 +88,6 @@ impl OriginPlan {
 
     pub(super) fn remove_peer(&mut self, peer: PeerKey) {
         self.recipients.remove(peer);
-        self.responsive_peers.retain(|other| *other != peer);
     }
 
     pub(super) fn get_forecast(&self, peer: PeerKey, index: u32) -> Arrival {
@@ -139,38 +129,7 @@ impl OriginPlan {
         scatter.record_first_copy(now, index);
         let assignment = self.assignments[index as usize].as_mut()?;
         (assignment.is_sent, assignment.send_at) = (true, now as f64);
-        self.last_indexes.push_front(index);
-        self.last_indexes.truncate((self.assignments.len() as f64 * LAST_SHARE) as usize);
         Some((peer, delivery, chunk))
-    }
-
-    /// Returns a further copy of the latest chunk that a responsive peer lacks. The last chunks
-    /// decide when the witness is complete, and spread sooner from several peers than from one.
-    pub fn select_further_copy<V>(
-        &mut self,
-        availability: &Availability,
-        queue: &mut SendQueue,
-        links: &Links,
-        mut get_chunk: impl FnMut(u32) -> Option<V>,
-    ) -> Option<(PeerKey, Delivery, V)> {
-        let can_take = |peer: PeerKey, index: u32| {
-            links[peer].has_push_credit()
-                && !links[peer].is_blocked()
-                && links[peer].get_slow_start_us(OUTBOUND, 1) == 0.0
-                && !queue.is_promised(peer, index)
-                && availability
-                    .find_exchange(peer)
-                    .is_some_and(|it| !it.is_excluded() && !it.has_chunk(index))
-                && self.responsive_peers.iter().filter(|it| queue.is_promised(**it, index)).count()
-                    < LAST_COPY_COUNT as usize
-        };
-        let (peer, index) = self.last_indexes.iter().find_map(|&index| {
-            Some((*self.responsive_peers.iter().find(|it| can_take(**it, index))?, index))
-        })?;
-        let chunk = get_chunk(index)?;
-        queue.promise_chunk(peer, index);
-        self.responsive_peers.rotate_left(1);
-        Some((peer, Delivery::Push, chunk))
     }
 }
 
@@ -187,7 +146,7 @@ impl Transfer {
         self.forecasts.origin.assignments.resize(chunk_count, None);
         self.forecasts.origin.generations.resize(chunk_count, 0);
         let peers = self.list_responsive(now as f64, scheduler, links, timing);
-        self.forecasts.origin.responsive_peers.clone_from(&peers);
+        self.forecasts.origin.has_recipient = !peers.is_empty();
         self.revoke_assignments(now, &peers, scheduler, links, timing);
         for (peer, index) in self.assign_chunks(now, &peers, scheduler, links, timing) {
             let (source, link) = (scheduler.get_source(peer), &outbox.links[peer]);
