@@ -10,7 +10,7 @@ the worst block of the file's own seed. Any change moves such a figure by about 
 | `attacks/busiest-corrupt` | 3,523 | Each earlier send lowered a chunk's rank for good, so lost chunks fell behind 64 common ones. | Only sends that the offers cannot show yet count. | 1,520 |
 | The same | 1,520 to 2,287 | Shunned peers were behind, so they got no optional repeats, kept the earliest turns, and took every lost chunk. | A peer that is behind gets its turn last. | 1,270 |
 | `sentries/private-producer-and-pause` | 1,700 | A sentry's queue of unsent chunks is always short, so it took every chunk for the last one and scattered only to its own region. One node there pushed 900 chunks. | Chunks that a sentry has yet to receive count as remaining. | 1,425 |
-| `sentries/busiest-faulty` | 5,919 | A constant delay of 25 ms in the only sentry's kernel queue was read as service time, which held the queue at five requests. Then an older witness's ordinary replies went first. | An only source gets a longer queue. The uplink slows while a private peer's chunks queue. Pushes, scatters and private peers of all live witnesses precede ordinary replies. | 1,369 |
+| `sentries/busiest-faulty` | 5,919 | A constant delay of 25 ms in the only sentry's kernel queue was read as service time, which held the queue at five requests. Then an older witness's ordinary replies went first. | An only source gets a longer queue. Other peers get half the rate while a private peer's chunks queue. Pushes, scatters and private peers of all live witnesses precede ordinary replies. | 1,371 |
 | `load/slow-links` | 3,633 | At 300 Mbit/s one unfinished witness already held the next back. | The end of one witness always overlaps the next. | 2,494, no longer growing |
 | `sentries/distant-region-faulty` | 1,979 | Forty slow neighbors filled the window, while distant peers with the whole witness were not asked. | A peer takes at most twice the part of the window that it has filled; long paths get longer queues; queues shrink toward the end. | 1,355 |
 | Sweep seed 74 | 2,246 | A sentry throttled to 10 Mbit/s repeated one chunk 17 times into its own queue. | Repeats are spaced by the lowest recent delay of an acknowledgement. | 1,419 |

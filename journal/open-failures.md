@@ -1,17 +1,34 @@
-# What the swarm still fails
+# What the core still fails
 
-`.ci/run` does not pass at `d224aa9`. Figures are simulated, in ms, against the deadline of 1,500. [The sweep](sweep.md) and [meshes](mesh-push.md) have their own lists.
+These cases break the deadline of promise P3, or a margin. **CI passes only because it lists them as known failures.** The checker still reports
+each one, and no scenario, seed or limit was changed. Figures are simulated, in ms, at `3161a9e`.
 
-| Scenario | Worst | Cause |
-|---|---|---|
-| `attacks/busiest-corrupt` | 3,523 | Not traced. Every node is late, so the witness leaves the producer slowly. |
-| `sentries/busiest-faulty` | 5,536 | One private node requests only as fast as a trickling sentry answers, after its other one sent a bad chunk. |
-| `sentries/private-producer-and-pause` | 1,740 at `ee41a8b` | Not traced. |
-| `load/uneven-links` | 1,654 | Slow nodes let their window grow. With the downlink estimate and the window held at their configured size: 1,537. |
-| `load/slow-links` | 3,633; its bound is 3,589 | At 89% of the link, each block is 140 later than the one before. |
-| `mesh/*`, `hosts/*/mesh-faults` | 1,529 to 2,244 at `ee41a8b` | See the mesh entry. |
+| Case | Worst | Limit | `d7c1c22` | In CI | Cause |
+|---|---|---|---|---|---|
+| Test `first_block_with_trickling_nodes_near_the_producer_is_on_time` | 1,640 | 1,500 | **passed** | ignored; bounded at 1,700 | Half of the producer's peers trickle. The uplinks behind the others queue 200 to 370 ms. |
+| Test `first_block_with_corrupting_nodes_has_a_margin` | 1,285 | 1,280 | **passed** | ignored; the deadline is checked | The same queues. |
+| Sweep seed 188 | about 1,830 | 1,500 | passed it without its reorg | without `--deadline` | A mesh with CUBIC and windows that decay. The planner takes a connection in slow start for a fast one with loss. |
+| `mesh/packet-loss` | 1,898 | 1,500 | about 1,700, not in its CI | bounded at 2,000 | A long hop with loss takes three times its delay. |
+| `hosts/1000/mesh-faults` | 1,754 | 1,500 | similar cases took 1,650 | bounded at 1,850 | Probably cold connections of returning nodes. Not traced. |
+| `load/uneven-links` | 1,530 to 1,600 | 1,500 | 1,580, not in its CI | bounded at 1,665 | The announcement and the bytes alone take 1,482. See [late blocks](late-blocks.md). |
 
+`mesh/region-loss` passes by less than 1 ms, so any change to the core can fail it. Sweep seed 3002520, with blocks every 50 ms, delivers everything but takes up to 62 s.
 A read of a body that no neighbor holds makes every node that joins the search download it, where the first core used one path. See [forgotten-tests](forgotten-tests.md).
+
+## Tried for the meshes
+
+The mean is over 14 cases of 100 nodes, with a standard error of about 15. The baseline is 1,435.
+
+| Rule | Mean |
+|---|---|
+| Lost chunks are sent again first, not last | 1,423 |
+| Distant clients, near clients or the longest queue are served first | 1,436; 1,494; 1,449 |
+| A further price for the supplier's queue, or for its round trip | 1,453; 1,455 |
+| A margin of 3 or 14 queues, not 8, for a request that can be cancelled | 1,458; 1,464 |
+| The last two fifths of a witness go to a second peer (`5e10d65`) | 1,376 against 1,384 on 36 other cases; removed |
+
+Of 262 random settings of all constants, none brought the trickling test below 1,519. Any change moves a case by about 50, so a longer search would have found constants
+that pass these seeds and gain nothing. That was not done. The stripe trees of `d7c1c22` balanced uplinks before the block, and a design that does so is the likely cure.
 
 ## Found late
 
@@ -34,7 +51,7 @@ At `ee41a8b`, 97 hosts with 2 cores, one run of four blocks each (median / worst
 A black-box check of `ee41a8b` with 12 processes recorded 566 blocks and 6,843 reads, through crashes, pauses, old disks, reorgs, roster changes and a signer failover. None was wrong, missed or late.
 It did not use floods, network delay or power loss. It also found that a damaged body delayed a streamed read by 2 s, and that `status` advised freeing disk space when finality had stalled. `22193bd` fixes both.
 
-## Unseen seeds
+## Unseen seeds, before the fixes
 
 The corpus at `e6c8748` from seed 900000, for the families that finished. [The corpus entry](corpus.md) has the first core on the same seeds.
 
@@ -51,7 +68,7 @@ The corpus at `e6c8748` from seed 900000, for the families that finished. [The c
 | sustained | 10 | 160 | 979 | 1097 | 1099 | 0 | 0 | 1.02 | 1.17 | 1349 | 206 | 18 | - | - | 0 |
 | ten-gigabit | 30 | 90 | 325 | 405 | 405 | 90 | 0 | 1.08 | 2.43 | 661 | 137 | 26 | - | - | 0 |
 
-## Rules to reconsider
+## Structure
 
-The rules for slow links, tested peers and a single voter were each added for failing tests or scenario files, and not all were measured alone on the corpus.
-The window factor has shown no clear gain. `forecast/` has a request selection and a peer estimate beside the scheduler's, and `transfers.rs` both routes events and decides which transfers open.
+`forecast/` is a second request scheduler with its own peer estimate. `transfers.rs` both routes events and decides which transfers open. A review counted about
+15,400 lines in the core, against a target of 8,000 and the first core's 14,253.
