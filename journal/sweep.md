@@ -97,6 +97,25 @@ Blocks that took over 6 s:
 I treated the symptom first. The cap alone made 3006198 worse, because neighbors search for different blocks at one time. A backlog of hundreds of blocks
 behind several hops still drains slowly, and these seeds still have late blocks. The first commit has no test of its own.
 
+## Keepalive forecasts
+
+With the mesh planner, seed 3002520 never delivered 848 blocks. The first guess was the planner's cap on open requests. That was wrong: the dumps that I read
+had at most 25 of about 140 open. But peers lost their good standing, and only on links with forecasts. Each live witness sent an empty forecast every 19 ms.
+A receiver counts two of them per chunk as useful, so dozens of one-chunk witnesses exhausted its control budget, and it paused its reads.
+
+| Option | Outcome |
+|---|---|
+| No keepalives for a single chunk | Rejected unbuilt: two chunks would fail alike |
+| A keepalive only after a silence of the whole link | Rejected unbuilt: it changes the timing of ordinary runs |
+| Those beyond the useful ones share a budget for each link: 1,024, and 50 a second (`e96457b`) | Kept |
+
+| Scenario | Before | After |
+|---|---|---|
+| Four nodes in a line, 227 ms, 700 blocks at 20 ms (the regression test): worst block | 56,485 ms | 358 ms |
+| The same with 500 ms and 1,000 blocks | 49,900 ms | 27,293 ms |
+| Seed 3002520: blocks that some due node never got | 848 | 0 |
+| `hosts/97/mesh-faults`, `hosts/97/roster-faults`: every block's time | | unchanged |
+
 ## Late blocks in CI's 300 seeds
 
 At `b4eee01`, 15 scenarios had 22 late blocks of 816. Twelve of them had nodes without wire extensions, which got no padding.
@@ -125,5 +144,7 @@ Changes of the scheduler made three other seeds of the 300 late within half an h
 ## Open failures
 
 - No run of 10,000 fresh seeds has passed in full. At `db95490`, 2,000 from seed 3020000 passed, with 462 of 39,755 due blocks late. So did 3003866 and 3006198.
-- Seed 3002520 did not finish within 200 s at `f80db38` on a busy machine. It took 46 s just before the mesh planner was replaced. The cause is unknown.
+- At `e96457b`, all 3,750 seeds from 4000000 to 4003749 passed without `--deadline`, with 191 of 114,340 due blocks late.
+- Seed 3002520 delivers every block, but 322 of 2,142 take over 6 s, and the worst 62 s. No peer is out of good standing in dumps taken every 10 s. Nodes have
+  over 100 demands, and up to 50 of them are open at once, against `SEARCHES_MAX` of 16. The cause of this backlog, and of the 27 s above, is unknown.
 - `sweep --count 300 --seed 1 --deadline` fails at `db95490` in two meshes: seed 109 (1,576 ms) and seed 188 (1,533 and 1,510). Both were on time at `a6214fc`.
