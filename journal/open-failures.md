@@ -70,5 +70,5 @@ The corpus at `e6c8748` from seed 900000, for the families that finished. [The c
 
 ## Structure
 
-`forecast/` is a second request scheduler with its own peer estimate. `transfers.rs` both routes events and decides which transfers open. A review counted about
+`forecast/` is a second request scheduler with its own peer estimate. A review counted about
 15,400 lines in the core, against a target of 8,000 and the first core's 14,253.

@@ -11,7 +11,8 @@
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `bodies` |
 //!
-//! `admission`, `lifecycle` and `table` decide which witnesses are transferred and in which order.
+//! `admission`, `selection`, `lifecycle` and `table` decide which witnesses are transferred, and in
+//! which order.
 
 #![forbid(unsafe_code)]
 
@@ -26,6 +27,7 @@ mod outbox;
 mod receive;
 mod scatter;
 mod scheduler;
+mod selection;
 mod send_queue;
 mod table;
 mod timing;

@@ -14,20 +14,17 @@ use witness_wire::{
 
 use crate::admission::Admission;
 use crate::bodies::Bodies;
-use crate::lifecycle::{Class, Standing};
-use crate::link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links, ServiceClass};
+use crate::lifecycle::Class;
+use crate::link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links};
 use crate::outbox::{Outbox, Output};
 use crate::receive::{self, Arrival};
 use crate::scheduler::{Ending, Scheduler};
+use crate::selection::Selection;
 use crate::table::Table;
 use crate::timing::{Timing, convert_rate};
 use crate::transfer::{Transfer, build_announce, classify_rejection};
 use crate::uplink::Uplink;
 
-/// Demanded witnesses of several chunks that are open and not stalled. Further demands wait.
-const DEMANDED_TRANSFERS_MAX: usize = 4;
-/// All open demanded witnesses. Each sends queries, and more would replace each other in the table.
-const SEARCHES_MAX: usize = 16;
 /// A live witness this far above the latest header is fetched only within its signer's share.
 const SPECULATIVE_HEIGHT_COUNT: u64 = 16;
 
@@ -236,7 +233,8 @@ impl<S: ChunkScheme> Transfers<S> {
     ) -> FrameClass {
         self.receive_report(now, peer, &offer.progress.link);
         let id = offer.progress.id;
-        if self.table.find_transfer(&id).is_none() && !self.open_for_offer(now, peer, offer, store)
+        if self.table.find_transfer(&id).is_none()
+            && !self.build_selection(store).open_for_offer(now, peer, offer)
         {
             return FrameClass::Control;
         }
@@ -248,45 +246,6 @@ impl<S: ChunkScheme> Transfers<S> {
         }
         transfer.invite_peers_once(now, &mut self.outbox);
         class
-    }
-
-    /// Opens a transfer to serve the sender of `offer`, to fetch the body for it, or to take what it
-    /// offers of a witness that this node has missed.
-    fn open_for_offer(
-        &mut self,
-        now: Timestamp,
-        peer: PeerKey,
-        offer: &Offer,
-        store: &CommitmentStore,
-    ) -> bool {
-        let id = offer.progress.id;
-        let Some(announcement) = store.find_announcement(&id) else { return false };
-        let (commitment, links) = (&announcement.commitment, &self.outbox.links);
-        let class = links[peer].get_service_class();
-        let is_asked = (offer.is_stalled && class != ServiceClass::Spare)
-            || (offer.is_query && class == ServiceClass::Preferred);
-        let is_missed = !offer.progress.chunks.is_empty() && self.admission.is_recent(&id);
-        let is_needed = match self.table.bodies.is_held(&id) {
-            true => offer.is_query || offer.is_stalled,
-            false => {
-                let is_trusted = class == ServiceClass::Preferred && !offer.is_stalled;
-                (is_asked && is_trusted)
-                    || ((is_asked || is_missed)
-                        && self.admission.admit_proxy(
-                            now,
-                            id,
-                            commitment,
-                            links.get_uplink_bytes_per_us(),
-                            &self.outbox.timing,
-                        ))
-            }
-        };
-        let client = Some(peer).filter(|_| !is_missed);
-        is_needed
-            && self
-                .table
-                .open_transfer(now, (id, announcement), client, store, &mut self.outbox)
-                .is_some()
     }
 
     fn receive_request(
@@ -451,98 +410,35 @@ impl<S: ChunkScheme> Transfers<S> {
         self.update_priorities(now, store);
     }
 
+    /// Notes a new header that names `producer`.
+    pub fn record_header(&mut self, producer: &PublicKey) {
+        self.admission.refund_signer(producer, &self.outbox.timing);
+    }
+
     /// Takes a header, a schedule or an accepted commitment into account.
     pub fn update_priorities(&mut self, now: Timestamp, store: &CommitmentStore) {
-        for transfer in self.table.list_transfers_mut().0 {
-            let commitment = transfer.get_commitment();
-            let standing = Standing {
-                relevance: store.get_relevance(commitment),
-                has_header: store.has_header(commitment.into()),
-                is_demanded: !transfer.is_complete() && self.admission.is_demanded(commitment),
-                is_origin: transfer.scatter.is_some(),
-                majority_completed_at: transfer.availability.get_majority_completion(),
-            };
-            transfer.servable = store.get_servable(&transfer.id);
-            transfer.lifecycle.update_class(now, standing, &self.outbox.timing);
-        }
-        let is_void = |transfer: &&Transfer| store.find_announcement(&transfer.id).is_none();
-        for id in
-            self.table.list_transfers().iter().filter(is_void).map(|it| it.id).collect::<Vec<_>>()
-        {
-            self.table.close_transfer(now, &id, &mut self.outbox);
-        }
-        self.table.sort_transfers();
+        self.build_selection(store).update_priorities(now);
         if self.is_active(now) {
             self.activate(now);
         }
     }
 
-    /// Notes a new header that names `producer`.
-    pub fn record_header(&mut self, producer: &PublicKey) {
-        self.admission.refund_signer(producer, &self.outbox.timing);
+    /// Fetches a witness of one of the latest headers that this node has only just learned of.
+    pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
+        self.build_selection(store).fetch_if_missed(now, block);
+    }
+
+    fn build_selection<'a>(&'a mut self, store: &'a CommitmentStore) -> Selection<'a, S> {
+        let Self { admission, table, outbox, .. } = self;
+        Selection { admission, table, outbox, store }
     }
 
     /// Notes that a client waits for `block`, so that a missing body is fetched.
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
         self.table.store_unread_bodies();
         self.admission.add_demand(now, block);
-        self.open_demanded(now, block, store);
+        self.build_selection(store).open_demanded(now, block);
         self.update_priorities(now, store);
-    }
-
-    /// Fetches a witness of one of the latest headers that this node has only just learned of.
-    pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
-        let is_missed = |(id, announcement): (CommitmentId, VerifiedAnnouncement)| {
-            self.admission.is_recent(&id)
-                && store.get_relevance(&announcement.commitment) != Relevance::Old
-        };
-        if store.has_header(block) && store.find_choice(block).is_some_and(is_missed) {
-            self.admission.add_demand(now, block);
-        }
-    }
-
-    fn open_demanded(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
-        let Some((id, announcement)) = store.find_choice(block) else { return };
-        if self.table.bodies.is_held(&id) {
-            self.table.bodies.record_use(now, &id);
-            return self.admission.remove_demand(&block);
-        }
-        let has_room =
-            self.list_searches().filter(|it| it.is_downloading() && !it.is_single_chunk()).count()
-                < DEMANDED_TRANSFERS_MAX;
-        let is_new = self.table.find_transfer(&id).is_none();
-        if has_room
-            && (!is_new || self.make_room_for_search(now))
-            && let Some(transfer) =
-                self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
-        {
-            transfer.invite_peers_once(now, &mut self.outbox);
-            if is_new {
-                self.update_priorities(now, store);
-            }
-        }
-    }
-
-    /// Iterates over the incomplete transfers that are open only for a client of this node.
-    fn list_searches(&self) -> impl Iterator<Item = &Transfer> {
-        self.table.list_transfers().iter().filter(|it| {
-            !it.is_complete()
-                && !it.lifecycle.is_live()
-                && self.admission.is_demanded(it.get_commitment())
-        })
-    }
-
-    /// Returns true if one more may open. One that has stalled for a whole deadline gives way.
-    fn make_room_for_search(&mut self, now: Timestamp) -> bool {
-        if self.list_searches().count() < SEARCHES_MAX && self.table.has_spare_slot() {
-            return true;
-        }
-        let stalled_us_min = self.outbox.timing.deadline_us;
-        let stalled =
-            self.list_searches().find(|it| it.lifecycle.get_stalled_us(now) > stalled_us_min);
-        let Some(id) = stalled.map(|transfer| transfer.id) else { return false };
-        self.table.close_transfer(now, &id, &mut self.outbox);
-        true
     }
 
     /// Drops a body whose commitment is no longer on record.
@@ -636,16 +532,7 @@ impl<S: ChunkScheme> Transfers<S> {
             self.admission.record_completion(&transfer.id);
         }
         self.table.bodies.expire_disk_reads(now);
-        let mut demands = self.admission.list_demands();
-        // Demands take turns, so that witnesses which nobody holds cannot block the others.
-        if self.list_searches().count() >= SEARCHES_MAX {
-            let first_index =
-                (now / timing.deadline_us) as usize * SEARCHES_MAX % demands.len().max(1);
-            demands.rotate_left(first_index);
-        }
-        for block in demands {
-            self.open_demanded(now, block, store);
-        }
+        self.build_selection(store).open_all_demanded(now);
         self.update_priorities(now, store);
         for id in self.table.close_idle_transfers(now, &mut self.outbox) {
             self.admission.finish_search(&id);
