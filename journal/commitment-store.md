@@ -22,6 +22,23 @@ ran; otherwise a pause of the node itself ends it before the queued replies are 
 Heights are confirmed from the top, so a node with an empty disk and 5,000 unfinalized blocks delivers the live block after
 one round trip, and the rest follows.
 
+### Readiness is a property of a height
+
+`e6f2b1a` counted a peer only up to the end of its schedule, and left four ways for a restored producer to sign twice while the peers
+that knew the block were stopped. The first two were reproduced on real processes.
+
+| Fault | Rule now |
+|---|---|
+| A round confirmed the heights above the node's *own* schedule, so a turn that was posted after readiness was never checked | Those heights stay in a round |
+| A node replied `Ready` for heights that it had deferred, so two restored nodes confirmed each other | A reply carries `last_stage_height`; a request for deferred heights gets the stage of their round |
+| Lagging peers formed the majority, and one restored peer covered the height | Each member of the majority must cover it |
+| A restored sentry was all of its producer's peers, so "all peers have replied" held | That rule needs a majority whose stage applies to all heights |
+
+Rejected: lowering `last_scheduled_height` instead of adding a field. Nodes that start together would each report the others' old
+limit and never raise it. Also rejected: starting a round only when the schedule grows, which would delay new turns in a healthy
+network. There, the round for all higher heights ends just after the start. The price is paid where a peer has been down since the
+start: the round stays open, peers in the same state are polled once a second, and each new turn waits for the rules.
+
 ## What catch-up has to drop
 
 `d7c1c22` kept 1,024 unscheduled announcements per peer, and dropped a fifth sibling. Any buffer has a cap, so the fault

@@ -170,6 +170,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             Message::SyncReply(Box::new(SyncReply {
                 stage: [SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]
                     [usize::from(stage % 3)],
+                last_stage_height: [u64::MAX, 0, 1, 100][usize::from((stage >> 4) & 3)],
                 last_scheduled_height: [u64::MAX, 0, 1, 100][usize::from(stage >> 6)],
                 equivocations: Vec::new(),
                 announcements: witnesses.into_iter().map(get_announcement).collect(),

@@ -107,6 +107,8 @@ impl Field for SyncStage {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SyncReply {
     pub stage: SyncStage,
+    /// The highest height to which `stage` applies. Above it, the sender is still catching up.
+    pub last_stage_height: u64,
     /// The end of the sender's schedule. It has recorded no commitment above it.
     pub last_scheduled_height: u64,
     pub equivocations: Vec<Equivocation>,
@@ -118,8 +120,21 @@ pub struct SyncReply {
 impl SyncReply {
     /// Returns the reply of a ready peer that has every schedule and no commitment.
     pub fn build_empty() -> Self {
-        Self { stage: SyncStage::Ready, last_scheduled_height: u64::MAX, ..Self::default() }
+        let (last_stage_height, last_scheduled_height) = (u64::MAX, u64::MAX);
+        Self {
+            stage: SyncStage::Ready,
+            last_stage_height,
+            last_scheduled_height,
+            ..Self::default()
+        }
     }
 }
 
-impl_field!(SyncReply { stage, last_scheduled_height, equivocations, announcements, next_block });
+impl_field!(SyncReply {
+    stage,
+    last_stage_height,
+    last_scheduled_height,
+    equivocations,
+    announcements,
+    next_block
+});

@@ -73,16 +73,22 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
     );
     let stage = select(&[SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]);
     let reply = (
-        (stage, any::<u64>()),
+        (stage, any::<u64>(), any::<u64>()),
         vec(generate_equivocation(), 0..3),
         vec(generate_announcement(), 0..4),
         option::of(generate_block()),
     )
-        .prop_map(
-            |((stage, last_scheduled_height), equivocations, announcements, next_block)| {
-                SyncReply { stage, last_scheduled_height, equivocations, announcements, next_block }
-            },
-        );
+        .prop_map(|(coverage, equivocations, announcements, next_block)| {
+            let (stage, last_stage_height, last_scheduled_height) = coverage;
+            SyncReply {
+                stage,
+                last_stage_height,
+                last_scheduled_height,
+                equivocations,
+                announcements,
+                next_block,
+            }
+        });
     prop_oneof![
         announce.prop_map(Box::new).prop_map(Message::Announce),
         generate_equivocation().prop_map(Box::new).prop_map(Message::Equivocation),

@@ -217,7 +217,7 @@ impl CommitmentStore {
     }
 
     fn send_replies(&mut self, now: Timestamp) {
-        let state = (&self.chain, &mut self.table, self.catch_up.get_stage());
+        let state = (&self.chain, &mut self.table, &self.catch_up);
         self.server.send_replies(now, state, &mut self.outputs);
     }
 

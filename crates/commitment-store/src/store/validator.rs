@@ -108,7 +108,7 @@ impl CommitmentStore {
         if self.get_waiting_for() == Some(WaitingFor::Schedule) {
             return Err(WaitingFor::Schedule);
         }
-        self.finalize_choices(|catch_up, _| catch_up.end_round());
+        self.finalize_choices(|catch_up, _| catch_up.force_confirmation());
         Ok(())
     }
 

@@ -6,12 +6,16 @@
 //! 1. Three ready peers have covered it, or all peers have and are ready.
 //! 2. One ready peer has covered it, the timeout has passed, and no peer that is still sending
 //!    pages has yet to reach it.
-//! 3. A majority of the peers have completed a pass and have each heard a majority of theirs, and
-//!    either all peers have replied, or one has covered it and the timeout has passed. A whole
-//!    network starts this way.
+//! 3. A majority of the peers have covered it and have each heard a majority of theirs, and either
+//!    all peers have replied or the timeout has passed. A whole network starts this way.
 //!
-//! A peer covers no height above its schedule, because it has dropped those announcements. If only
-//! such heights are left, the node is ready, and a further round confirms them.
+//! A peer covers no height above its schedule, because it has dropped those announcements, and none
+//! above its `last_stage_height`. Rules 1 to 3 confirm no height above this node's own schedule
+//! either. If only such heights are left, the node is ready, and a further round confirms them as
+//! the schedules grow. One rule confirms all heights at once:
+//!
+//! 4. All peers have replied, and a majority of them have no unconfirmed height left or have heard
+//!    all of their peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +36,7 @@ const CLOCK_STEP_US_MAX: u64 = 200 * MILLISECOND_US;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Page {
     pub stage: SyncStage,
+    pub last_stage_height: u64,
     pub last_scheduled_height: u64,
     /// The lowest covered height, or `None` if the pass is complete.
     pub covered_from: Option<u64>,
@@ -43,10 +48,12 @@ pub(crate) struct Page {
 struct Vote {
     /// The heights that a pass of this peer has covered while the peer was ready.
     ready_heights: Option<Heights>,
-    /// The highest stage of a complete pass.
-    stage: Option<SyncStage>,
-    /// The highest `last_scheduled_height` of a complete pass.
+    /// The highest `last_scheduled_height` of a complete pass. `None` until the peer has replied.
     last_height: Option<u64>,
+    /// The highest height that a complete pass has covered at `HeardMajority` or above.
+    last_majority_height: Option<u64>,
+    /// The highest stage of a complete pass that applied to all heights of the round.
+    round_stage: Option<SyncStage>,
     /// During a pass: the lowest covered height, and when a page last covered a known commitment.
     progress: Option<(u64, Timestamp)>,
 }
@@ -70,9 +77,15 @@ impl Round {
         self.heights.last.min(chain.get_last_scheduled_height())
     }
 
-    /// Returns true if a peer has completed a pass that covers `height`.
-    fn is_covered(&self, height: u64) -> bool {
-        self.votes.values().any(|vote| vote.last_height >= Some(height))
+    /// Removes and returns the heights up to `last_height`. The votes and the open passes also
+    /// cover the remaining heights, so only the timeouts restart.
+    fn remove_heights_through(&mut self, last_height: u64, clock: Timestamp) -> Heights {
+        let removed = Heights::new(self.heights.first, last_height);
+        self.heights = Heights::new(last_height + 1, self.heights.last);
+        let mut ready_heights = self.votes.values().filter_map(|vote| vote.ready_heights);
+        self.first_ready_reply_at = ready_heights.any(|it| it.last > last_height).then_some(clock);
+        self.majority_at = None;
+        removed
     }
 }
 
@@ -80,6 +93,8 @@ impl Round {
 pub(crate) struct CatchUp {
     round: Option<Round>,
     round_number: u64,
+    /// Unconfirmed heights outside the round. The next round covers them.
+    deferred_heights: Option<Heights>,
     is_ready: bool,
     private_peers: BTreeSet<PublicKey>,
     /// Without private peers. `None` until the node has set it.
@@ -97,6 +112,7 @@ impl CatchUp {
         Self {
             round: Some(Round::new(Heights::ALL)),
             round_number: 0,
+            deferred_heights: None,
             is_ready: false,
             private_peers,
             known_peer_count: None,
@@ -115,7 +131,11 @@ impl CatchUp {
     }
 
     pub fn is_confirmed(&self, height: u64) -> bool {
-        self.round.as_ref().is_none_or(|round| !round.heights.contains(height))
+        !self.list_unconfirmed_heights().any(|heights| heights.contains(height))
+    }
+
+    fn list_unconfirmed_heights(&self) -> impl Iterator<Item = Heights> {
+        self.round.iter().map(|round| round.heights).chain(self.deferred_heights)
     }
 
     /// Returns the heights above those of the round.
@@ -123,15 +143,18 @@ impl CatchUp {
         Some(Heights::new(self.round.as_ref()?.heights.last.checked_add(1)?, u64::MAX))
     }
 
-    pub fn get_stage(&self) -> SyncStage {
-        match &self.round {
-            Some(round) if !self.is_ready => {
-                match self.has_majority(round, SyncStage::CatchingUp) {
-                    true => SyncStage::HeardMajority,
-                    false => SyncStage::CatchingUp,
-                }
-            }
-            _ => SyncStage::Ready,
+    /// Returns this node's stage at `first_height`, and the highest height to which it applies.
+    pub fn get_stage(&self, first_height: u64) -> (SyncStage, u64) {
+        let unconfirmed = self.list_unconfirmed_heights().filter(|it| it.last >= first_height);
+        let round = match (&self.round, unconfirmed.map(|it| it.first).min()) {
+            (Some(round), _) if !self.is_ready => round,
+            (Some(round), Some(height)) if height <= first_height => round,
+            (_, height) => return (SyncStage::Ready, height.map_or(u64::MAX, |it| it - 1)),
+        };
+        match self.find_majority_value(round, |vote| vote.last_height) {
+            None => (SyncStage::CatchingUp, u64::MAX),
+            Some(_) if self.has_all_replies(round) => (SyncStage::HeardMajority, u64::MAX),
+            Some(height) => (SyncStage::HeardMajority, height),
         }
     }
 
@@ -139,7 +162,7 @@ impl CatchUp {
     pub fn get_needed_pass(&self, identity: &PublicKey, chain: &Chain) -> Option<(u64, Heights)> {
         let round = self.round.as_ref()?;
         let is_complete = round.votes.get(identity).is_some_and(|vote| {
-            vote.stage == Some(SyncStage::Ready)
+            vote.round_stage == Some(SyncStage::Ready)
                 && vote.last_height >= Some(round.get_last_height(chain))
         });
         (!is_complete).then_some((self.round_number, round.heights))
@@ -180,9 +203,10 @@ impl CatchUp {
         let Some(round) = self.round.as_mut().filter(|_| round_number == self.round_number) else {
             return;
         };
-        let Page { stage, last_scheduled_height, covered_from, is_progress } = page;
+        let Page { stage, last_stage_height, last_scheduled_height, covered_from, is_progress } =
+            page;
         let (vote, clock) = (round.votes.entry(identity).or_default(), self.clock.0);
-        let last_height = last_scheduled_height.min(round.heights.last);
+        let last_height = last_scheduled_height.min(last_stage_height).min(round.heights.last);
         if stage == SyncStage::Ready && covered_from <= Some(last_height) {
             let covered = Heights::new(covered_from.unwrap_or(0), last_height);
             let earlier =
@@ -194,40 +218,62 @@ impl CatchUp {
         }
         match covered_from {
             None => {
-                vote.stage = vote.stage.max(Some(stage));
-                vote.last_height = vote.last_height.max(Some(last_height));
+                vote.last_height = vote.last_height.max(Some(last_scheduled_height));
+                if stage >= SyncStage::HeardMajority {
+                    vote.last_majority_height = vote.last_majority_height.max(Some(last_height));
+                }
+                if last_stage_height >= round.heights.last {
+                    vote.round_stage = vote.round_stage.max(Some(stage));
+                }
                 vote.progress = None;
             }
             // A repeated pass must not extend the timeout again.
             Some(height) if is_progress && vote.progress.is_none_or(|(from, _)| height < from) => {
-                vote.progress = Some((height, clock)).filter(|_| vote.stage.is_none());
+                vote.progress = Some((height, clock)).filter(|_| vote.last_height.is_none());
             }
             Some(_) => {}
         }
     }
 
-    /// Returns how many peers form the electorate, and how many of them completed a pass at `stage`.
-    fn count_votes(&self, round: &Round, stage: SyncStage) -> (usize, usize) {
+    /// Returns how many peers form the electorate, and their votes.
+    fn list_votes<'a>(&'a self, round: &'a Round) -> (usize, impl Iterator<Item = &'a Vote>) {
         let is_private = self.known_peer_count == Some(0);
-        let votes = round.votes.iter().filter(|(identity, vote)| {
-            self.private_peers.contains(identity) == is_private && vote.stage >= Some(stage)
-        });
+        let votes = (round.votes.iter())
+            .filter(move |(identity, _)| self.private_peers.contains(identity) == is_private);
         let total = if is_private { Some(self.private_peers.len()) } else { self.known_peer_count };
-        (total.unwrap_or(usize::MAX), votes.count())
+        (total.unwrap_or(usize::MAX), votes.map(|(_, vote)| vote))
     }
 
-    fn has_majority(&self, round: &Round, stage: SyncStage) -> bool {
-        let (total, count) = self.count_votes(round, stage);
-        count > total / 2
+    fn has_all_replies(&self, round: &Round) -> bool {
+        let (total, votes) = self.list_votes(round);
+        votes.filter(|vote| vote.last_height.is_some()).count() >= total
     }
 
-    /// Returns the lowest height from which the rules confirm every height up to `last_height`.
+    /// Returns the highest result of `get_value` that a majority of the electorate has reached.
+    fn find_majority_value<T: Ord>(
+        &self,
+        round: &Round,
+        get_value: impl Fn(&Vote) -> Option<T>,
+    ) -> Option<T> {
+        let (total, votes) = self.list_votes(round);
+        let mut values: Vec<T> = votes.filter_map(get_value).collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(total / 2)
+    }
+
+    /// Returns true if rule 4 holds, or if the node has no peers.
+    fn is_round_complete(&self, round: &Round) -> bool {
+        let stage = self.find_majority_value(round, |vote| vote.round_stage);
+        self.list_votes(round).0 == 0
+            || (stage >= Some(SyncStage::HeardMajority) && self.has_all_replies(round))
+    }
+
+    /// Returns the lowest height from which rules 1 to 3 confirm every height up to `last_height`.
     fn find_confirmed_height(&self, round: &Round, last_height: u64) -> Option<u64> {
-        let (total, reply_count) = self.count_votes(round, SyncStage::CatchingUp);
         let has_elapsed = |since: Timestamp| self.clock.0 >= since + TIMEOUT_US;
-        if total == 0
-            || (self.has_majority(round, SyncStage::HeardMajority) && reply_count >= total)
-        {
+        let has_majority =
+            self.find_majority_value(round, |vote| vote.last_majority_height) >= Some(last_height);
+        if has_majority && self.has_all_replies(round) {
             return Some(0);
         }
         let ready_heights = round.votes.values().filter_map(|vote| vote.ready_heights);
@@ -236,15 +282,14 @@ impl CatchUp {
         ready_from.sort_unstable();
         let peer_count = self.known_peer_count?.saturating_add(self.private_peers.len());
         let by_quorum = ready_from.get(peer_count.min(READY_PEER_COUNT) - 1).copied();
-        let by_timeout =
-            if round.majority_at.is_some_and(has_elapsed) && round.is_covered(last_height) {
-                Some(0)
-            } else {
-                ready_from
-                    .first()
-                    .copied()
-                    .filter(|_| round.first_ready_reply_at.is_some_and(has_elapsed))
-            };
+        let by_timeout = if round.majority_at.is_some_and(has_elapsed) && has_majority {
+            Some(0)
+        } else {
+            ready_from
+                .first()
+                .copied()
+                .filter(|_| round.first_ready_reply_at.is_some_and(has_elapsed))
+        };
         let active = round.votes.values().filter_map(|vote| vote.progress);
         let active_from = active.filter(|(_, at)| !has_elapsed(*at)).map(|(from, _)| from).max();
         by_quorum.into_iter().chain(by_timeout.map(|from| from.max(active_from.unwrap_or(0)))).min()
@@ -257,44 +302,67 @@ impl CatchUp {
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> Option<Heights> {
         let round = self.round.as_ref()?;
-        if self.has_majority(round, SyncStage::HeardMajority)
-            && round.is_covered(round.heights.first)
-        {
+        if self.is_round_complete(round) {
+            return self.end_round(u64::MAX);
+        }
+        let majority_height = self.find_majority_value(round, |vote| vote.last_majority_height);
+        if majority_height >= Some(round.heights.first) {
             self.round.as_mut()?.majority_at.get_or_insert(self.clock.0);
         }
         let round = self.round.as_ref()?;
         let first_height = round.heights.first.max(chain.get_open_heights().first);
-        let last_height = round.get_last_height(chain);
+        let last_height =
+            Some(round.get_last_height(chain)).filter(|it| *it >= round.heights.first)?;
         let Some(height) = self.find_confirmed_height(round, last_height) else {
-            return self.defer_uncovered_heights(first_height, last_height);
+            return self.end_round(self.find_covered_end(round, first_height, last_height)?);
         };
         if height <= first_height {
-            return self.end_round();
+            return self.end_round(last_height);
         }
-        let heights = &mut self.round.as_mut()?.heights;
-        let confirmed = heights.intersect(Heights::new(height, u64::MAX))?;
-        heights.last = height - 1;
+        let confirmed = (height <= last_height).then(|| Heights::new(height, last_height))?;
+        self.defer_heights_above(last_height);
+        self.round.as_mut()?.heights.last = height - 1;
         Some(confirmed)
     }
 
-    /// Ends the round if the rules confirm its heights up to the end of some peers' schedules, and
-    /// starts one for the rest. Returns the confirmed heights.
-    fn defer_uncovered_heights(&mut self, first_height: u64, last_height: u64) -> Option<Heights> {
-        let round = self.round.as_ref()?;
-        let ends: BTreeSet<u64> = round.votes.values().filter_map(|it| it.last_height).collect();
-        let is_confirmed = |end: &&u64| {
-            self.find_confirmed_height(round, **end).is_some_and(|height| height <= first_height)
-        };
-        let lower_ends = ends.range(..last_height).rev();
-        let end = *lower_ends.take_while(|end| **end >= round.heights.first).find(is_confirmed)?;
-        let confirmed = Heights::new(self.end_round()?.first, end);
-        self.start_round(Heights::new(end + 1, last_height));
-        Some(confirmed)
+    /// Returns the highest end of a peer's coverage below `last_height` up to which the rules
+    /// confirm all heights from `first_height`.
+    fn find_covered_end(&self, round: &Round, first_height: u64, last_height: u64) -> Option<u64> {
+        let ends: BTreeSet<u64> =
+            round.votes.values().filter_map(|it| it.last_majority_height).collect();
+        ends.range(round.heights.first..last_height).rev().copied().find(|end| {
+            self.find_confirmed_height(round, *end).is_some_and(|height| height <= first_height)
+        })
     }
 
-    /// Returns the heights that were not confirmed yet.
-    pub fn end_round(&mut self) -> Option<Heights> {
+    /// Moves the heights of the round above `last_height` to `deferred_heights`.
+    fn defer_heights_above(&mut self, last_height: u64) {
+        if let Some(round) = self.round.as_mut().filter(|it| it.heights.last > last_height) {
+            let heights = Heights::new(last_height + 1, round.heights.last);
+            self.deferred_heights = Some(heights.join(self.deferred_heights));
+            round.heights.last = last_height;
+        }
+    }
+
+    /// Confirms and returns the heights of the round up to `last_height`. Heights that remain
+    /// unconfirmed form the next round.
+    fn end_round(&mut self, last_height: u64) -> Option<Heights> {
         self.is_ready = true;
-        self.round.take().map(|round| round.heights)
+        let round = self.round.as_mut()?;
+        if round.heights.last > last_height && self.deferred_heights.is_none() {
+            return Some(round.remove_heights_through(last_height, self.clock.0));
+        }
+        self.defer_heights_above(last_height);
+        let confirmed = self.round.take()?.heights;
+        if let Some(heights) = self.deferred_heights.take() {
+            self.start_round(heights);
+        }
+        Some(confirmed)
+    }
+
+    /// Confirms all heights, and returns a range that contains those that were unconfirmed.
+    pub fn force_confirmation(&mut self) -> Option<Heights> {
+        self.is_ready = true;
+        Some(self.round.take()?.heights.join(self.deferred_heights.take()))
     }
 }

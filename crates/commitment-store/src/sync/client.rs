@@ -31,15 +31,22 @@ struct Pass {
     round_number: Option<u64>,
     /// The lowest stage among its replies.
     stage: SyncStage,
+    /// The lowest `last_stage_height` among its replies.
+    last_stage_height: u64,
     /// The lowest `last_scheduled_height` among its replies.
     last_scheduled_height: u64,
 }
 
 impl Pass {
     fn new(heights: Heights, round_number: Option<u64>) -> Self {
-        let last_block = BlockId::build_last(heights.last);
-        let (stage, last_scheduled_height) = (SyncStage::Ready, u64::MAX);
-        Self { first_height: heights.first, last_block, round_number, stage, last_scheduled_height }
+        Self {
+            first_height: heights.first,
+            last_block: BlockId::build_last(heights.last),
+            round_number,
+            stage: SyncStage::Ready,
+            last_stage_height: u64::MAX,
+            last_scheduled_height: u64::MAX,
+        }
     }
 }
 
@@ -184,6 +191,7 @@ impl SyncClient {
         }
         let next_block = next_block.filter(|block| block.height >= pass.first_height);
         pass.stage = pass.stage.min(reply.stage);
+        pass.last_stage_height = pass.last_stage_height.min(reply.last_stage_height);
         pass.last_scheduled_height = pass.last_scheduled_height.min(reply.last_scheduled_height);
         if let Some(number) = pass.round_number {
             let has_entry = |next: BlockId| {
@@ -191,6 +199,7 @@ impl SyncClient {
             };
             let page = Page {
                 stage: pass.stage,
+                last_stage_height: pass.last_stage_height,
                 last_scheduled_height: pass.last_scheduled_height,
                 covered_from: next_block.map(|block| block.height.saturating_add(1)),
                 is_progress: next_block.is_some_and(has_entry),

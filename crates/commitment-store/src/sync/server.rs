@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::PublicKey;
 use witness_primitives::{PeerKey, Timestamp, TokenBucket};
-use witness_wire::{SyncReply, SyncRequest, SyncStage};
+use witness_wire::{SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
-use super::{ANNOUNCEMENT_COST, DIGEST_COST, FRAME_COST, ReadBudget, count_signatures};
+use super::{ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, ReadBudget, count_signatures};
 use crate::chain::Chain;
 use crate::limits::*;
 use crate::table::Table;
@@ -62,7 +62,7 @@ impl SyncServer {
     pub fn send_replies(
         &mut self,
         now: Timestamp,
-        (chain, table, stage): (&Chain, &mut Table, SyncStage),
+        (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
         outputs: &mut VecDeque<Output>,
     ) {
         self.requests.retain(|(peer, identity, request)| {
@@ -81,7 +81,9 @@ impl SyncServer {
                 false => self.shared_budget.charge(now, cost),
             }
             let last_scheduled_height = chain.get_last_scheduled_height();
-            let reply = Box::new(SyncReply { stage, last_scheduled_height, ..reply });
+            let (stage, last_stage_height) = catch_up.get_stage(request.first_height);
+            let reply =
+                Box::new(SyncReply { stage, last_stage_height, last_scheduled_height, ..reply });
             outputs.push_back(Output::Send(*peer, StoreMessage::SyncReply(reply)));
             false
         });

@@ -300,3 +300,110 @@ fn peer_remembers_a_choice_that_preceded_its_schedule() {
     assert!(network.is_accepted(0, &sign_block(5)));
     assert_eq!(network.get_accepted(1, &sign_block(6)), None);
 }
+
+/// Nodes 0 and 3 lost their disks. Node 1 has an old schedule, and the others, which know block 5, are paused.
+#[test]
+fn restored_nodes_do_not_confirm_deferred_heights_to_each_other() {
+    let links = [(0, 1), (0, 2), (0, 3), (3, 1), (3, 2), (0, 4), (0, 5), (3, 4), (3, 5)];
+    let mut network = Network::configure(6, &links);
+    let schedule = Schedule::default().merge_update(&build_update(1, 1, 4, PRODUCER), 0).unwrap();
+    network.hosts[1].disk.schedule = schedule;
+    let mut network = network.start();
+    [4, 5].into_iter().for_each(|height| network.publish_block(sign_block(height)));
+    [0, 3].into_iter().for_each(|node| network.wipe_node(node));
+    [2, 4, 5].into_iter().for_each(|node| network.hosts[node].is_paused = true);
+    [0, 3].into_iter().for_each(|node| network.start_node(node));
+    network.advance_time(10_000);
+    assert!(network.get_store(0).check_publish(get_block(&sign_block(5))).is_err());
+}
+
+fn build_schedule(last_height: u64) -> Schedule {
+    Schedule::default().merge_update(&build_update(1, 1, last_height, PRODUCER), 0).unwrap()
+}
+
+fn can_publish(network: &Network, node: usize, height: u64) -> bool {
+    network.get_store(node).check_publish(get_block(&sign_block(height))).is_ok()
+}
+
+/// Node 0 has accepted block 5, and the first `restored_count` nodes lose their disks. The last node
+/// knows that block and is paused. The schedule of the other nodes ends at height 4.
+fn assert_restored_producer_waits(
+    mut network: Network,
+    restored_count: usize,
+    is_schedule_late: bool,
+) {
+    let informed = network.hosts.len() - 1;
+    (restored_count..informed)
+        .for_each(|node| network.hosts[node].disk.schedule = build_schedule(4));
+    let mut network = network.start();
+    network.publish_block(sign_block(5));
+    (0..restored_count).for_each(|node| network.wipe_node(node));
+    network.hosts[informed].is_paused = true;
+    for node in 0..restored_count {
+        network.hosts[node].disk.schedule = build_schedule(if is_schedule_late { 4 } else { 10 });
+        network.start_node(node);
+    }
+    network.wait_until_ready(0);
+    for node in 0..restored_count {
+        network.update_schedule(node, &build_update(1, 1, 10, PRODUCER));
+    }
+    network.advance_time(60_000);
+    assert!(can_publish(&network, 0, 4));
+    assert!(!can_publish(&network, 0, 5), "is_schedule_late is {is_schedule_late}");
+
+    network.hosts[informed].is_paused = false;
+    network.wait_until(|network| can_publish(network, 0, 5));
+    assert!(network.is_accepted(0, &sign_block(5)));
+}
+
+#[test]
+fn heights_that_are_scheduled_after_readiness_need_confirmation() {
+    assert_restored_producer_waits(Network::configure_full_mesh(5), 1, true);
+}
+
+#[test]
+fn lagging_peers_do_not_form_a_majority_with_a_restored_one() {
+    for is_schedule_late in [false, true] {
+        assert_restored_producer_waits(Network::configure_full_mesh(6), 2, is_schedule_late);
+    }
+}
+
+#[test]
+fn restored_sentry_does_not_confirm_deferred_heights_to_its_producer() {
+    for is_schedule_late in [false, true] {
+        let mut network = Network::configure(5, &[(0, 1), (1, 2), (1, 3), (1, 4)]);
+        network.hosts[1].config.private_peers = [get_identity(0)].into();
+        assert_restored_producer_waits(network, 2, is_schedule_late);
+    }
+}
+
+/// Starts the first `started_count` of 10 nodes with a schedule that ends at height 4.
+fn start_with_short_schedule(started_count: usize) -> Network {
+    let mut network = Network::configure_full_mesh(10);
+    for node in 0..started_count {
+        network.hosts[node].disk.schedule = build_schedule(4);
+        network.start_node(node);
+    }
+    network.advance_time(10_000);
+    network
+}
+
+#[test]
+fn new_turn_needs_no_confirmation_after_all_peers_have_replied() {
+    let mut network = start_with_short_schedule(10);
+    network.update_schedule(0, &build_update(1, 1, 10, PRODUCER));
+    assert!(can_publish(&network, 0, 5));
+}
+
+#[test]
+fn network_without_a_fifth_of_its_nodes_confirms_each_new_turn() {
+    let mut network = start_with_short_schedule(8);
+    for last_height in [10, 20] {
+        for node in 0..8 {
+            network.update_schedule(node, &build_update(1, 1, last_height, PRODUCER));
+        }
+        let elapsed_ms =
+            network.wait_until(|it| (0..8).all(|node| can_publish(it, node, last_height)));
+        assert!(elapsed_ms <= 3500, "elapsed_ms is {elapsed_ms}");
+    }
+}
