@@ -30,7 +30,7 @@ const _: () = assert!(WITNESS_MIB_MAX << 20 <= (CHUNK_LEN as u64) << PATH_HASHES
 const CHUNKS_PER_WRITE: usize = 16;
 
 pub(super) fn get_file_len(witness_len: u64) -> u64 {
-    witness_len + witness_len.div_ceil(CHUNK_LEN as u64) * PATH_ENTRY_LEN as u64
+    witness_len.saturating_add(witness_len.div_ceil(CHUNK_LEN as u64) * PATH_ENTRY_LEN as u64)
 }
 
 /// Writes the whole witness `chunks` to a new file, and returns that file, not yet synced.
@@ -140,6 +140,13 @@ mod tests {
     use witness_commitment::split_witness;
 
     use super::*;
+
+    #[test]
+    fn reports_an_error_for_a_witness_len_whose_file_len_overflows() {
+        assert_eq!(get_file_len(u64::MAX), u64::MAX);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(BodyReader::open(file.path(), u64::MAX).unwrap().read_announcement().is_err());
+    }
 
     #[test]
     fn reads_back_each_chunk_with_its_path() {

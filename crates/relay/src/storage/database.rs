@@ -57,13 +57,18 @@ impl From<redb::Error> for DatabaseError {
     fn from(error: redb::Error) -> Self {
         match error {
             redb::Error::DatabaseAlreadyOpen => Self::Locked,
-            redb::Error::Io(error)
-                if !matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) =>
-            {
-                Self::Io(error)
-            }
+            redb::Error::Io(error) if !is_damage_error(&error) => Self::Io(error),
             error => Self::Damaged(error.to_string()),
         }
+    }
+}
+
+fn is_damage_error(error: &io::Error) -> bool {
+    match error.kind() {
+        ErrorKind::InvalidData | ErrorKind::UnexpectedEof => true,
+        // The in-memory copy reports an offset beyond its end this way. EINVAL is no damage.
+        ErrorKind::InvalidInput => error.raw_os_error().is_none(),
+        _ => false,
     }
 }
 
@@ -381,6 +386,15 @@ mod tests {
             }
         }
         assert!(damaged_count > 20, "only {damaged_count} flips hit live data");
+    }
+
+    #[test]
+    fn classifies_an_offset_beyond_the_copy_as_damage_and_einval_as_io() {
+        let classify_error = |error| DatabaseError::from(redb::Error::Io(error));
+        let range_error = InMemoryBackend::new().read(1, &mut [0]).unwrap_err();
+        assert!(matches!(classify_error(range_error.into()), DatabaseError::Damaged(_)));
+        let os_error = io::Error::from_raw_os_error(libc::EINVAL);
+        assert!(matches!(classify_error(os_error), DatabaseError::Io(_)));
     }
 
     #[test]
