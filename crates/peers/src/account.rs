@@ -1,7 +1,7 @@
 //! The budgets, ban and totals of one identity. They survive reconnects.
 
 use witness_commitment::CHUNK_LEN;
-use witness_primitives::{FrameClass, KIB, SECOND_US, Timestamp, TokenBucket};
+use witness_primitives::{FrameClass, KIB, MILLISECOND_US, SECOND_US, Timestamp, TokenBucket};
 
 use crate::PeerCounters;
 use crate::limits::*;
@@ -11,6 +11,9 @@ const HANDSHAKE_COST_BYTES: u64 = 8 * KIB;
 /// The share of the wasted budget that may be outstanding. A peer that wastes all of its credit,
 /// as a producer does with one bad block, keeps enough to earn more with its next block.
 const CREDIT_PERCENT: u64 = 80;
+/// A wasted chunk suspends probe credit for this long. Further ones in that time used earlier credit,
+/// so a backlog of late chunks does not exhaust the probe budget.
+const PROBE_DELAY_US: u64 = 100 * MILLISECOND_US;
 /// The share of the wasted budget that surplus frames may use. The rest is credit for the next block.
 const SURPLUS_PERCENT: u64 = 70;
 /// Consecutive surplus announcements for one height that show a backlog. An honest node forwards a
@@ -35,6 +38,8 @@ pub(crate) struct Account {
     control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
     useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     wasted: TokenBucket<WASTED_BURST_BYTES, WASTED_BYTES_PER_S>,
+    probes: TokenBucket<PROBE_BURST_BYTES, PROBE_BYTES_PER_S>,
+    probe_allowed_from: Timestamp,
     invalid: TokenBucket<INVALID_BURST_BYTES, INVALID_BYTES_PER_S>,
     padding: TokenBucket<PADDING_BURST_BYTES, PADDING_BYTES_PER_S>,
     /// Pays for wasted bytes before `wasted` does.
@@ -100,6 +105,10 @@ impl Account {
     }
 
     fn charge_wasted(&mut self, now: Timestamp, len: u64) {
+        if self.get_budget_credit_bytes(now) < CHUNK_LEN as u64 && self.has_probe_credit(now) {
+            self.probes.charge(now, CHUNK_LEN as u64);
+        }
+        self.probe_allowed_from = now + PROBE_DELAY_US;
         self.wasted.charge(now, len.saturating_sub(self.earned_bytes));
         self.earned_bytes = self.earned_bytes.saturating_sub(len);
     }
@@ -108,9 +117,13 @@ impl Account {
         self.in_good_standing_from = self.in_good_standing_from.max(until);
     }
 
-    pub fn record_useful_chunk(&mut self, len: u64) {
+    pub fn record_useful_chunk(&mut self, now: Timestamp, len: u64) {
         self.counters.useful_bytes_received += len;
-        self.earned_bytes = (self.earned_bytes + len / 2).min(EARNED_BYTES_MAX);
+        let earned_bytes = self.earned_bytes + len / 2;
+        self.earned_bytes = earned_bytes.min(EARNED_BYTES_MAX);
+        if self.is_wasted_budget_exhausted(now) {
+            self.wasted.refund(earned_bytes - self.earned_bytes);
+        }
         self.padding.refund(len);
     }
 
@@ -150,7 +163,21 @@ impl Account {
     }
 
     pub fn get_credit_bytes(&self, now: Timestamp) -> u64 {
+        let probe_bytes = if self.has_probe_credit(now) { CHUNK_LEN as u64 } else { 0 };
+        self.get_budget_credit_bytes(now).max(probe_bytes)
+    }
+
+    fn get_budget_credit_bytes(&self, now: Timestamp) -> u64 {
         (self.wasted.get_balance(now) + self.earned_bytes) * CREDIT_PERCENT / 100
+    }
+
+    fn has_probe_credit(&self, now: Timestamp) -> bool {
+        now >= self.probe_allowed_from && self.probes.get_balance(now) >= CHUNK_LEN as u64
+    }
+
+    /// Returns true if the wasted budget, without `earned_bytes`, is credit for less than one chunk.
+    pub fn is_wasted_budget_exhausted(&self, now: Timestamp) -> bool {
+        self.wasted.get_balance(now) * CREDIT_PERCENT / 100 < CHUNK_LEN as u64
     }
 
     /// Returns the time before which nothing may be read from this identity.

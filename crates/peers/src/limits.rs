@@ -43,9 +43,13 @@ pub const USELESS_RESERVED_BYTES: u64 = 256 * KIB;
 /// add up. At zero, reads pause for each identity that is beyond its reserved part.
 pub const SHARED_USELESS_BURST_BYTES: u64 = 4 * MIB;
 pub const SHARED_USELESS_BYTES_PER_S: u64 = MIB;
-/// Late, duplicate and invalid chunks within credit. At zero, the peer gets no new credit.
+/// Late, duplicate and invalid chunks within credit. At zero, the peer gets only probe credit.
 pub const WASTED_BURST_BYTES: u64 = 10 * MIB;
 pub const WASTED_BYTES_PER_S: u64 = 24 * KIB;
+/// Credit for one chunk while the wasted budget is exhausted, so that the peer can earn more. A
+/// wasted probe is charged to both budgets. At zero, the peer gets no new credit.
+pub const PROBE_BURST_BYTES: u64 = 2 * CHUNK_LEN as u64;
+pub const PROBE_BYTES_PER_S: u64 = 8 * KIB;
 /// What useful chunks can add to the wasted budget, at half of their length.
 pub const EARNED_BYTES_MAX: u64 = 8 * MIB;
 /// Padding in both directions, which each new connection would otherwise repeat. Useful chunks
@@ -60,5 +64,8 @@ pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
 const _: () = {
     let rate = CONTROL_BYTES_PER_S + USELESS_BYTES_PER_S + WASTED_BYTES_PER_S;
     assert!(rate <= 64 * KIB);
-    assert!(CONTROL_BURST_BYTES + USELESS_BURST_BYTES + WASTED_BURST_BYTES + 60 * rate < 16 * MIB);
+    // One probe can cover two requests: one for a live witness, and one for another.
+    assert!(2 * PROBE_BYTES_PER_S < WASTED_BYTES_PER_S);
+    let burst = CONTROL_BURST_BYTES + USELESS_BURST_BYTES + WASTED_BURST_BYTES;
+    assert!(burst + 2 * PROBE_BURST_BYTES + 60 * rate <= 16 * MIB);
 };

@@ -455,7 +455,7 @@ impl Peers {
         if let Some(connection) = self.connections.get_open_mut(peer) {
             connection.record_useful_chunk(now);
         }
-        self.charge_account(now, peer, |account| account.record_useful_chunk(len));
+        self.charge_account(now, peer, |account| account.record_useful_chunk(now, len));
     }
 
     /// Counts a chunk of `len` bytes that was sent to the peer.
@@ -512,6 +512,11 @@ impl Peers {
             Some(it) if self.get_role(peer) != PeerRole::Observer => it.get_credit_bytes(now),
             _ => 0,
         }
+    }
+
+    /// Returns true while the peer's only credit is a probe, or what its useful chunks have earned.
+    pub fn is_wasted_budget_exhausted(&self, now: Timestamp, peer: PeerKey) -> bool {
+        self.get_account(peer).is_some_and(|account| account.is_wasted_budget_exhausted(now))
     }
 
     /// Returns false while the peer floods, and for a while after an offense.

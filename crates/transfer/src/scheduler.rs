@@ -462,13 +462,15 @@ impl Scheduler {
             let bound_us = get_service_bound_us(now, competing().next(), link);
             let service_us = get_service_us(link, server.service_us, links, timing).max(bound_us);
             let open_count = competing().count() as u32;
+            let used_count = server.requests.len()
+                + if link.is_allowance_strict() { server.abandoned.len() } else { 0 };
             holders.push(Holder {
                 peer,
                 link,
                 is_urgent: is_live || 4 * availability.get_missing_count() < chunk_count,
                 service_us,
                 open_count,
-                credit_count: link.get_allowance_count().saturating_sub(server.requests.len()),
+                credit_count: link.get_allowance_count().saturating_sub(used_count),
                 candidates,
                 selected: Vec::new(),
             });

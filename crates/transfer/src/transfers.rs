@@ -123,8 +123,15 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     /// `credit_bytes` is what the peer may still waste. A peer in bad standing is served last.
-    pub fn set_standing(&mut self, peer: PeerKey, credit_bytes: u64, is_in_good_standing: bool) {
-        self.outbox.links[peer].set_standing(credit_bytes, is_in_good_standing);
+    /// With `is_strict`, no kind of request may exceed `credit_bytes`.
+    pub fn set_standing(
+        &mut self,
+        peer: PeerKey,
+        credit_bytes: u64,
+        is_strict: bool,
+        is_in_good_standing: bool,
+    ) {
+        self.outbox.links[peer].set_standing(credit_bytes, is_strict, is_in_good_standing);
     }
 
     pub fn set_blocked(&mut self, now: Timestamp, peer: PeerKey, is_blocked: bool) {
@@ -353,6 +360,7 @@ impl<S: ChunkScheme> Transfers<S> {
         if transfer.is_single_chunk()
             && link.get_policy().accepts_forecasts
             && link.has_allowance()
+            && !link.is_allowance_strict()
             && !self.scheduler.is_overdue(peer)
             && !self.scheduler.has_open_request(peer, id)
         {

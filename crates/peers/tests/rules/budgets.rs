@@ -10,7 +10,9 @@ fn start_connected() -> (Host, PeerKey) {
 /// Wastes the peer's whole credit, and returns its size.
 fn waste_credit(host: &mut Host, peer: PeerKey) -> u64 {
     let len = host.peers.get_credit_bytes(host.now, peer) / CHUNK_LEN * CHUNK_LEN;
-    host.peers.charge_frame(host.now, peer, len, FrameClass::Wasted);
+    if len > 0 {
+        host.peers.charge_frame(host.now, peer, len, FrameClass::Wasted);
+    }
     len
 }
 
@@ -25,6 +27,31 @@ fn late_chunks_within_credit_never_pause_a_peer() {
 
     host.peers.record_useful_chunk(host.now, peer, 10 * MIB);
     assert_eq!(host.peers.get_credit_bytes(host.now, peer), 4 * MIB);
+}
+
+#[test]
+fn exhausted_peer_gets_one_chunk_of_credit_and_repays_its_debt_with_useful_chunks() {
+    let (mut host, peer) = start_connected();
+    (0..480).for_each(|_| host.peers.charge_frame(host.now, peer, CHUNK_LEN, FrameClass::Wasted));
+    host.run_for(SECOND_US / 5);
+    assert_eq!(host.peers.get_credit_bytes(host.now, peer), CHUNK_LEN);
+    assert!(host.peers.is_wasted_budget_exhausted(host.now, peer));
+
+    (0..960).for_each(|_| host.peers.record_useful_chunk(host.now, peer, CHUNK_LEN));
+    assert!(!host.peers.is_wasted_budget_exhausted(host.now, peer));
+    assert!((6 * MIB..7 * MIB).contains(&host.peers.get_credit_bytes(host.now, peer)));
+}
+
+#[test]
+fn wasted_probes_are_capped() {
+    let (mut host, peer) = start_connected();
+    host.peers.charge_frame(host.now, peer, 30 * MIB, FrameClass::Wasted);
+    let mut wasted_bytes = 0;
+    for _ in 0..60 * SECOND_US / TICK_US {
+        host.run_for(TICK_US);
+        wasted_bytes += waste_credit(&mut host, peer);
+    }
+    assert_eq!(wasted_bytes, 9 * CHUNK_LEN);
 }
 
 #[test]

@@ -159,7 +159,8 @@ impl<S: ChunkScheme> Node<S> {
     fn update_standing(&mut self, now: Timestamp, peer: PeerKey) {
         let (credit_bytes, is_good) =
             (self.peers.get_credit_bytes(now, peer), self.peers.is_in_good_standing(now, peer));
-        self.transfers.set_standing(peer, credit_bytes, is_good);
+        let is_strict = self.peers.is_wasted_budget_exhausted(now, peer);
+        self.transfers.set_standing(peer, credit_bytes, is_strict, is_good);
     }
 
     fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {

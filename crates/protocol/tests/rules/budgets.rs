@@ -1,5 +1,8 @@
 //! P5: a peer's invalid and useless traffic is capped, and memory stays bounded.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
 use crate::harness::*;
@@ -119,6 +122,35 @@ fn flood_of_any_well_formed_message_is_capped() {
         let padding_bytes = network.get_node(1).get_counters().padding_bytes_sent;
         assert!(padding_bytes <= 128 * MIB as u64, "message {index}: sent {padding_bytes} bytes");
     }
+}
+
+#[test]
+fn only_source_is_used_again_after_its_late_chunks_exhaust_the_wasted_budget() {
+    let mut network = Network::configure_mesh(3, &[(0, 1), (0, 2), (1, 2)]).start();
+    network.assert_on_time(&Block::new(PRODUCER, 1, 4 * MIB));
+    let delayed_messages = Rc::new(RefCell::new(Vec::new()));
+    let queue = delayed_messages.clone();
+    network.set_filter(PRODUCER, move |target, message| {
+        let is_delayed = target == 1 && matches!(message, Message::Chunk { .. });
+        queue.borrow_mut().extend(is_delayed.then(|| message.clone()));
+        !is_delayed
+    });
+    for height in 2..=4 {
+        let block = Block::new(PRODUCER, height, 40 * MIB);
+        network.publish_block(&block);
+        network.advance_time(3000);
+        network.assert_delivered(&block);
+    }
+    network.set_filter(PRODUCER, |_, _| true);
+    let delayed_count = delayed_messages.borrow().len();
+    assert!(delayed_count * CHUNK_LEN > 12 * MIB, "{delayed_count} delayed chunks");
+    delayed_messages.take().iter().for_each(|it| network.inject_message(PRODUCER, 1, it));
+    network.advance_time(1000);
+    assert_eq!(network.get_peer(1, PRODUCER).penalty_count, 0);
+
+    network.crash_node(2);
+    network.assert_on_time(&Block::new(PRODUCER, 5, 20 * MIB));
+    network.assert_on_time(&Block::new(PRODUCER, 6, KIB));
 }
 
 #[test]

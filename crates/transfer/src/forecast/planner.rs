@@ -203,6 +203,7 @@ impl<'a> Planner<'a> {
             link.get_allowance_count().saturating_sub(source.requests.len() - open_count);
         let open_count_max = match is_credible {
             false => UNPROVEN_REQUESTS_MAX.saturating_sub(replaced_count).min(credit_count),
+            true if link.is_allowance_strict() => credit_count,
             // A peer that must fill the whole downlink needs more than its allowance on a long path.
             true if link.get_policy().downlink_share >= 1.0 && credit_count > 0 => usize::MAX,
             true => credit_count,

@@ -81,6 +81,8 @@ pub(crate) struct Link {
     carried_bytes: [u64; 2],
     /// The chunks that the peer may still waste within its budget.
     allowance_count: u32,
+    /// The peer has exhausted its budget, so no kind of request may exceed `allowance_count`.
+    is_allowance_strict: bool,
     /// Chunks pushed in each direction and their limits, all modulo 2^32.
     sent_push_count: u32,
     sent_push_limit: u32,
@@ -112,6 +114,7 @@ impl Link {
             opened_at: now,
             carried_bytes: [0; 2],
             allowance_count: 0,
+            is_allowance_strict: false,
             sent_push_count: 0,
             sent_push_limit: 0,
             received_push_count: 0,
@@ -166,7 +169,8 @@ impl Link {
         self.is_blocked = is_blocked;
     }
 
-    pub fn set_standing(&mut self, credit_bytes: u64, is_in_good_standing: bool) {
+    pub fn set_standing(&mut self, credit_bytes: u64, is_strict: bool, is_in_good_standing: bool) {
+        self.is_allowance_strict = is_strict;
         self.allowance_count = (credit_bytes / CHUNK_LEN as u64) as u32;
         self.is_in_good_standing = is_in_good_standing;
     }
@@ -178,6 +182,10 @@ impl Link {
     /// Returns false while the peer has wasted so many bytes that it gets no new request.
     pub fn has_allowance(&self) -> bool {
         self.allowance_count > 0
+    }
+
+    pub fn is_allowance_strict(&self) -> bool {
+        self.is_allowance_strict
     }
 
     pub fn get_allowance_count(&self) -> usize {
