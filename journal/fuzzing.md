@@ -29,6 +29,9 @@ A third round, for wire protocol 2, ran every target for 621 s with AddressSanit
 nothing. Inputs: `body_file` 564,412, `commitment` 2,192,731, `database` 158,982, `frames` 3,689,118,
 `handshake` 160,107, `node` 66,053, `stored_records` 128,939, `text_formats` 1,122,362.
 
+A run on `66a1243` found two defects. `database`: a damaged header caused a read beyond the in-memory copy, which counted as an I/O error
+and not as damage. `body_file`: the file length overflowed for a witness length near 2^64, which the cache's file names cannot hold.
+
 `node` is the weakest: a few hundred inputs a second, because each verifies signatures and hashes chunks. It deserves
 hours. The scenario and history readers of the test tools have no target.
 

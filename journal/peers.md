@@ -70,6 +70,18 @@ The healed link was paused because late chunks were useless bytes. They are now 
 80% of that balance, not all of it: otherwise one bad block could leave its producer without credit for a single chunk
 for 2.7 s, which is its next block.
 
+That was not enough. Pushes come on top of requests, and a peer that must fill the whole downlink has no limit on open requests.
+So a healed link delivered about 20 MB late, the budget went into debt, and earning needed a useful chunk, which needed credit:
+a node got nothing from its only source for minutes. The options:
+
+- Fit all credit into the budget. A single source on a long path needs more than 8 MiB in flight. Not measured.
+- Forgive the debt. One chunk of credit still takes 3.3 s, and a peer could repeat the excess each time.
+- Probe credit (chosen): one chunk, from 100 ms after the last wasted one, twice and then every 8 s. Each useful chunk adds 0.4
+  chunks of credit, so the window needs about 15 round trips to recover. While the budget is exhausted, every request counts against the credit.
+
+`hosts/97/mesh-faults` and `roster-faults` have the same times as before. Still open, by reading: before the budget is exhausted, the unlimited
+requests let one backlog exceed P5's 16 MiB. It is repaid before the limit is lifted again.
+
 Padding was outside these buckets, and each reconnect could repeat it. It has its own budget per identity (24 MiB, then
 4 KiB/s, refilled by useful chunks); at zero, new connections do not negotiate the extension (`b6d8e46`).
 
