@@ -142,6 +142,8 @@ pub(crate) struct Scheduler {
     /// The parts of the window that open live and background requests take.
     loads: [f64; 2],
     has_live_download: bool,
+    /// The replies since the node last had nothing to download.
+    reply_count: usize,
     /// A late request is repeated before it is as good as lost.
     can_hedge: bool,
     /// In this round, a live chunk that a near peer offers was not requested for lack of room.
@@ -159,6 +161,7 @@ impl Scheduler {
             loads: [0.0; 2],
             has_live_download: false,
 
+            reply_count: 0,
             can_hedge: true,
             has_deferred_requests: false,
         }
@@ -262,6 +265,7 @@ impl Scheduler {
 
     /// Pays into the duplicate budget for a new chunk, and from it for one that was already held.
     pub fn record_chunk(&mut self, is_new: bool) {
+        self.reply_count += 1;
         let change = if is_new { 1.0 / USEFUL_CHUNKS_PER_DUPLICATE } else { -1.0 };
         self.duplicate_balance =
             (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
@@ -318,7 +322,15 @@ impl Scheduler {
         let has_live_download = !live_ids.is_empty();
         self.has_deferred_requests = false;
         (self.loads, self.has_live_download) = ([0.0; 2], has_live_download);
-        self.can_hedge = self.has_duplicate_budget() && !links.is_downlink_congested();
+        // While most requests are unanswered, the cause is more likely this node's link than its peers.
+        let open_count: usize =
+            self.servers.values().filter(|it| !it.is_failing).map(|it| it.requests.len()).sum();
+        if open_count == 0 && !has_live_download {
+            self.reply_count = 0;
+        }
+        self.can_hedge = self.has_duplicate_budget()
+            && open_count <= self.reply_count + 2
+            && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
         for (peer, link) in links.list_links() {
             if self.servers[peer].requests.is_empty() {
