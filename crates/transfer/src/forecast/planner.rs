@@ -164,10 +164,15 @@ impl<'a> Planner<'a> {
         let Self { now, queue_us, transfer, links, timing, .. } = *self;
         // A reply may be waiting in this node's own downlink, where a second one would queue too.
         let inbound_us = 3.0 * (now - queue_us - links.get_reply_clock() as f64).max(0.0);
-        if !scheduler.has_duplicate_budget() || links.is_downlink_congested() {
+        let missing_count = f64::from(transfer.availability.get_missing_count());
+        if links.is_downlink_congested() {
+            // A second reply gains nothing before a slow downlink has carried the other chunks.
+            let remaining_us = missing_count * links.get_download_chunk_us();
+            return (timing.deadline_us as f64 / 4.0).max(remaining_us) + inbound_us;
+        }
+        if !scheduler.has_duplicate_budget() {
             return timing.deadline_us as f64 / 4.0 + inbound_us;
         }
-        let missing_count = f64::from(transfer.availability.get_missing_count());
         let share = missing_count / (LAST_CHUNKS_SHARE * self.dues.len() as f64);
         (share * MARGIN_QUEUES).clamp(LAST_MARGIN_QUEUES, MARGIN_QUEUES) * queue_us + inbound_us
     }
