@@ -56,5 +56,6 @@ These mechanisms were removed. The faults that they answered still apply.
 
 All were run by language models. These cover the code up to `d7c1c22`: [review](review.md), [style-review](style-review.md),
 [final-check](final-check.md), [new-user-trial](new-user-trial.md).
+[independent-check](independent-check.md) covers the present core.
 
 [open-failures.md](open-failures.md) lists the scenarios that the present core still fails.
