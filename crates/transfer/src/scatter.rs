@@ -10,7 +10,7 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::Delivery;
 
 use crate::availability::{Availability, Exchange};
-use crate::link::{Link, Links, ServiceClass};
+use crate::link::{Link, Links};
 use crate::send_queue::SendQueue;
 use crate::timing::Timing;
 
@@ -88,16 +88,6 @@ impl ScatterContext<'_> {
             .list_exchanges()
             .map(|(peer, exchange)| (peer, &self.links[peer], exchange));
         exchanges.filter(|(_, link, exchange)| is_target(link) && !exchange.is_excluded())
-    }
-
-    fn has_downloading_private_peer(&self, now: Timestamp) -> bool {
-        self.availability.list_exchanges().any(|(peer, exchange)| {
-            let link = &self.links[peer];
-            link.get_service_class() == ServiceClass::Preferred
-                && !is_target(link)
-                && !exchange.is_complete()
-                && now < link.get_heard_time() + self.timing.deadline_us
-        })
     }
 
     /// Returns the count of offered chunks below which a target is behind. Up to half may be faulty.
@@ -374,11 +364,8 @@ impl Scatter {
         if !is_first_pass && self.repeats.1.is_empty() {
             return None;
         }
-        // Optional repeats would delay the replies to a private peer, which has few other sources,
-        // or the chunks that a sentry has yet to receive.
-        let is_uplink_idle = is_uplink_idle
-            && !context.has_downloading_private_peer(now)
-            && context.availability.get_missing_count() == 0;
+        // Optional repeats would delay the chunks that a sentry has yet to receive.
+        let is_uplink_idle = is_uplink_idle && context.availability.get_missing_count() == 0;
         let mut turns = self.list_turns(now, context, recipients);
         let lost: Vec<u32> = match is_first_pass {
             true => Vec::new(),

@@ -40,6 +40,9 @@ const MISSING_CHUNKS_PER_FACTOR: f64 = 200.0;
 /// A peer's requests take at most this multiple of the part of the downlink that it has filled.
 const PEER_RATE_MARGIN: f64 = 2.0;
 
+/// After about this many replies, a slow downlink would have shown in the rate estimate.
+const PROVING_REPLY_COUNT: usize = 16;
+
 /// Duplicates that can be saved up, and how many useful chunks pay for one.
 const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
 const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
@@ -329,7 +332,7 @@ impl Scheduler {
             self.reply_count = 0;
         }
         self.can_hedge = self.has_duplicate_budget()
-            && open_count <= self.reply_count + 2
+            && open_count.min(PROVING_REPLY_COUNT) <= self.reply_count + 2
             && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
         for (peer, link) in links.list_links() {
