@@ -46,9 +46,18 @@ Corpus seeds 0 to 5, up to 150 nodes, at `fc6a204`. Each cell is the mean over t
 | Suspending recipients that do not acknowledge | 1,106 | 918 | 1,155 | stays: a producer with one throttled sentry takes 1,784 without it, and 859 with it |
 | A longer queue at an only source; draining for private peers | 1,106 | 920 | 1,145; 1,133 | stay, for `busiest-faulty` only; the corpus has no such case |
 | Asking only tested peers for the last chunks | 1,108 | 914 | 1,152 | **removed** |
-| No hedging while most requests are unanswered | 1,098 | 912 | 1,127 | **removed** |
+| No hedging while most requests are unanswered | 1,098 | 912 | 1,127 | removed, then restored: see below |
 
 Not switched off alone: the rules for slow links in `link/`, and those of fixed meshes.
+
+Removing the rule on hedging was wrong, because the corpus has no throttled nodes. A node at 10 Mbit/s then missed its first block with 15 of 24 seeds, against 3 with the
+rule. Restored whole, it made `lone-among-withholders` and `neighbors-trickle-late` late (1,578 and 1,566), so it now applies only to the first 14 replies.
+
+Unseen sentry seeds (910000 to 910034) had 17 late blocks of 153. A producer that was also a sentry made no optional repeats while any private peer was incomplete, so chunks that
+were falsely confirmed waited for a stall. Removing that rule (`10d0e84`) put 4 of 8 late cases on time. The others still take 1,543 to 2,623 and are not traced. Those seeds are no longer unseen.
+
+A slow node in a mesh requested 81 chunks again while they queued in its own downlink. `2e9696c` prevents that, but over 60 seeds it gains nothing measurable (10 late blocks against 11),
+so `hedging-on-a-full-downlink` passes at its seed partly by chance.
 
 ## False claims
 

@@ -1,19 +1,30 @@
 # What the core still fails
 
 These cases break the deadline of promise P3, or a margin. **CI passes only because it lists them as known failures.** The checker still reports
-each one, and no scenario, seed or limit was changed. Figures are simulated, in ms, at `3161a9e`.
+each one, and no scenario, seed or limit was changed. Figures are simulated, in ms, at `3161a9e` or `2e9696c`.
 
 | Case | Worst | Limit | `d7c1c22` | In CI | Cause |
 |---|---|---|---|---|---|
 | Test `first_block_with_trickling_nodes_near_the_producer_is_on_time` | 1,640 | 1,500 | **passed** | ignored; bounded at 1,700 | Half of the producer's peers trickle. The uplinks behind the others queue 200 to 370 ms. |
 | Test `first_block_with_corrupting_nodes_has_a_margin` | 1,285 | 1,280 | **passed** | ignored; the deadline is checked | The same queues. |
+| Test `restarted_nodes_use_all_peers_once_their_connections_are_warm` | 1,309 | 1,250 | **passed** | ignored; bounded at 1,400 | A returning node still downloads the previous block. It took 1,101 before `cea131e`. |
+| `mesh/region-loss` | 1,608 | 1,500 | not compared | bounded at 1,750 | The same queues as above. It took just under 1,500 before `cea131e`. |
+| Sweep seed 74 | 1,560 | 1,500 | not compared | without `--deadline` | Both sentries of the producer have 10 Mbit/s, and repeat chunks into their own queues. Half of its seeds are late. |
 | Sweep seed 188 | about 1,830 | 1,500 | passed it without its reorg | without `--deadline` | A mesh with CUBIC and windows that decay. The planner takes a connection in slow start for a fast one with loss. |
 | `mesh/packet-loss` | 1,898 | 1,500 | about 1,700, not in its CI | bounded at 2,000 | A long hop with loss takes three times its delay. |
 | `hosts/1000/mesh-faults` | 1,754 | 1,500 | similar cases took 1,650 | bounded at 1,850 | Probably cold connections of returning nodes. Not traced. |
 | `load/uneven-links` | 1,530 to 1,600 | 1,500 | 1,580, not in its CI | bounded at 1,665 | The announcement and the bytes alone take 1,482. See [late blocks](late-blocks.md). |
 
-`mesh/region-loss` passes by less than 1 ms, so any change to the core can fail it. Sweep seed 3002520, with blocks every 50 ms, delivers everything but takes up to 62 s.
+Many other cases pass by less than 100 ms. Eight more bytes in a start-up frame (`cea131e`) were enough to move several across their limits.
+Sweep seed 3002520, with blocks every 50 ms, delivers everything but takes up to 62 s.
 A read of a body that no neighbor holds makes every node that joins the search download it, where the first core used one path. See [forgotten-tests](forgotten-tests.md).
+
+## Safety
+
+- **P1.** A producer that has lost both its disk and its signing record can sign a second witness if every peer that knows the block is stopped and all others lack that turn of the schedule.
+  `has_all_replies` counts replies from any roster node against the number of the node's own neighbors. Counting by identity is the likely fix; it was not made, because one dead neighbor
+  would then delay every new turn. See [the independent check](independent-check.md).
+- **P5**, by reading. A peer that must fill the whole downlink has no limit on its open requests until its budget is exhausted, so one late backlog can exceed 16 MiB.
 
 ## Tried for the meshes
 
