@@ -100,3 +100,27 @@ Set 3, 1 core:
 - With one core and faults, both late blocks follow the return of the crashed nodes, on the host with the most steal time.
 - Ten runs with other parameters were lost, because the hosts had an outdated `run_series.py`. Its `--dry-run` does not
   start the programs, so try each new kind of run on loopback first.
+
+## The series of `78af703`
+
+[Performance](../docs/performance.md) has its tables. Late blocks were not traced, because the runs had no probe.
+
+- With a block every 750 ms, an earlier build with doubled transfer durations took 1,012 / 1,120 on other hosts, against 1,403 / 1,659 here. Whether the build or the hosts made the difference is open.
+- In both runs above capacity, the series stopped the producer's host before its final audit had read every witness. The checker therefore reports `lost_witness` with "no read", and
+  `incomplete_history`. Those runs say nothing about the producer's disk.
+
+## 1,000 hosts
+
+One run of `1000/roster-faults` with 2 cores. A rehearsal on 264 hosts with 1 core and witnesses of at most 30 MiB, at `288c792`, had no late block: the worst took 1,485 with a roster and 1,427 in a mesh.
+The simulator predicted at most 1,286. The hosts took up to 6,431, and 8 of 12 blocks were late.
+
+- In blocks 0, 1, 3, 6, 8 and 9 every due node was late. The logs that were read show the announcement within 0.4 s, and then a download of up to 3.9 s. That suggests that the witness left the producer slowly.
+  Block 0 had no fault. Blocks 0, 3, 6 and 9 are each the first of a producer.
+- Every relay was ready within 0.82 s of its start. Steal time per block was 230 ms at the median host, 603 at the 90th percentile and 1,880 at most. The producer of blocks 6 to 8 lost 920, and that of block 0 lost 279.
+- The worst times of blocks 9 to 11 are at that producer of blocks 6 to 8, after its turn.
+- A producer connects to 400 nodes. This test network delays the first packet to a new peer by up to seconds above 256 hosts, which may have kept those connections cold or raised their measured round trips.
+  A fall of the producer's rate estimate would fit too. Neither was checked: only the last 2 KiB of each log were kept.
+- Setting the round trip between Virginia and California reported an error, although the setting was listed afterwards.
+
+Starting the hosts took 697 s, setting the round trips 234 s, and copying the programs about 125 s. The estimate for the last two was 155 s, so the mesh and the bare relay no longer fitted the
+time that was paid for. The next attempt should use 300 to 400 hosts with 2 cores and 60 MiB first, and record the producer's peers, rate estimate and frames.

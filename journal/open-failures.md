@@ -54,8 +54,8 @@ which took a block every 625 ms from 1,530 to 1,080. It made the tests `overstat
 
 ## Hosts
 
-At `ee41a8b`, 97 hosts with 2 cores, one run of four blocks each (median / worst): `d7c1c22` 1,186 / 1,269; the swarm 1,373 / 1,576; without the rate estimate 1,395 / 1,452; with larger batches
-1,470 / 1,512; with a window 2.5 times as large 1,390 / 1,411. So neither the window nor the batches explain the gap, against the guess in [overload](overload.md). The cause was the cap on each peer's queue: see [busy hosts](busy-hosts.md).
+At `78af703`, 1,000 hosts missed the deadline in 8 of 12 blocks, by up to 6,431 ms; [the series](host-series.md#1000-hosts) has what is known. On 97 hosts, sentries
+and a mesh miss it with faults. [Performance](../docs/performance.md) has all figures, and [busy hosts](busy-hosts.md) the cause of the earlier gap to `d7c1c22`.
 
 ## An independent check
 
