@@ -114,11 +114,13 @@ Set 3, 1 core:
 One run of `1000/roster-faults` with 2 cores. A rehearsal on 264 hosts with 1 core and witnesses of at most 30 MiB, at `288c792`, had no late block: the worst took 1,485 with a roster and 1,427 in a mesh.
 The simulator predicted at most 1,286. The hosts took up to 6,431, and 8 of 12 blocks were late.
 
-- In blocks 0, 1, 3, 6, 8 and 9 every due node was late. The logs that were read show the announcement within 0.4 s, and then a download of up to 3.9 s. That suggests that the witness left the producer slowly.
+- In blocks 0, 1, 3, 6, 8 and 9 every due node was late. The logs that were read show the announcement within 0.5 s, and then a download of up to 3.9 s at most nodes.
   Block 0 had no fault. Blocks 0, 3, 6 and 9 are each the first of a producer.
+- **The producer sent too slowly.** That of block 0 had sent 33 MiB after 1.8 s and 69 after 3.8 s: 18 MiB/s on a link of 112. Its relay used a quarter of a core, it had 445 open descriptors,
+  and its padding had ended before the block. That of block 6 sent 48 MiB in its first 2 s. Those of blocks 3 and 9 sent 97 and 86. What limited them is not known.
 - Every relay was ready within 0.82 s of its start. Steal time per block was 230 ms at the median host, 603 at the 90th percentile and 1,880 at most. The producer of blocks 6 to 8 lost 920, and that of block 0 lost 279.
 - The worst times of blocks 9 to 11 are at that producer of blocks 6 to 8, after its turn.
-- A producer connects to 400 nodes. This test network delays the first packet to a new peer by up to seconds above 256 hosts, which may have kept those connections cold or raised their measured round trips.
+- A producer connects to 400 nodes. This test network delays the first packet to a new peer by up to seconds above 256 hosts, which may have distorted their measured delays.
   A fall of the producer's rate estimate would fit too. Neither was checked: only the last 2 KiB of each log were kept.
 - Setting the round trip between Virginia and California reported an error, although the setting was listed afterwards.
 
