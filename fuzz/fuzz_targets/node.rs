@@ -172,6 +172,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
                     [usize::from(stage % 3)],
                 last_stage_height: [u64::MAX, 0, 1, 100][usize::from((stage >> 4) & 3)],
                 last_scheduled_height: [u64::MAX, 0, 1, 100][usize::from(stage >> 6)],
+                is_lagging: stage & 8 != 0,
                 equivocations: Vec::new(),
                 announcements: witnesses.into_iter().map(get_announcement).collect(),
                 next_block: next_height.map(|height| BlockId::build_last(height.get_value())),

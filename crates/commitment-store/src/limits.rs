@@ -35,6 +35,7 @@ pub const FORWARD_BURST_COMMITMENTS: u64 = 64;
 pub const FORWARD_COMMITMENTS_PER_S: u64 = 2;
 
 /// Signatures in one `SyncReply`, which take 6 ms to verify. A longer answer is split into pages.
+/// As many of the requester's own announcements may be returned with them.
 pub const SYNC_PAGE_SIGNATURES_MAX: usize = 128;
 /// Commitments and buckets that one `SyncReply` examines. The rest is left to the next page.
 pub const SYNC_PAGE_STEPS_MAX: usize = 1024;
@@ -51,5 +52,6 @@ pub const SYNC_PEER_BYTES_PER_S: u64 = 16 * KIB;
 pub const SYNC_SHARED_BURST_BYTES: u64 = 8 * MIB;
 pub const SYNC_SHARED_BYTES_PER_S: u64 = 4 * MIB;
 
-const _: () =
-    assert!((SYNC_PAGE_SIGNATURES_MAX + 3) * (Announcement::ENCODED_LEN + 3) + 64 < FRAME_LEN_MAX);
+const _: () = assert!(
+    (2 * SYNC_PAGE_SIGNATURES_MAX + 3) * (Announcement::ENCODED_LEN + 3) + 64 < FRAME_LEN_MAX
+);

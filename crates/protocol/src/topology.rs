@@ -121,14 +121,14 @@ impl Topology {
         self.strategy.is_holder(height)
     }
 
-    /// Counts the peers that this node dials for good.
-    pub fn count_neighbors(&self, config: &NodeConfig) -> usize {
+    /// Lists the peers that this node dials permanently.
+    pub fn list_neighbors(&self, config: &NodeConfig) -> BTreeSet<PublicKey> {
         let configured = config
             .peers
             .iter()
             .map(|peer| peer.identity)
             .filter(|identity| *identity != config.identity);
-        configured.chain(self.strategy.list_neighbors()).collect::<BTreeSet<_>>().len()
+        configured.chain(self.strategy.list_neighbors()).collect()
     }
 
     pub fn get_plan_time(&self) -> Timestamp {

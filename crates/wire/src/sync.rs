@@ -89,20 +89,6 @@ pub enum SyncStage {
     Ready = 2,
 }
 
-impl Field for SyncStage {
-    fn encode_field(&self, output: &mut impl Output) {
-        (*self as u8).encode_field(output);
-    }
-
-    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
-        Ok(match input.try_get_u8()? {
-            1 => Self::HeardMajority,
-            2 => Self::Ready,
-            _ => Self::CatchingUp,
-        })
-    }
-}
-
 /// One page of the answer to a [`SyncRequest`], from the highest block down.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SyncReply {
@@ -111,6 +97,8 @@ pub struct SyncReply {
     pub last_stage_height: u64,
     /// The end of the sender's schedule. It has recorded no commitment above it.
     pub last_scheduled_height: u64,
+    /// The sender has seen an announcement above its schedule that may be at a requested height.
+    pub is_lagging: bool,
     pub equivocations: Vec<Equivocation>,
     pub announcements: Vec<Announcement>,
     /// The `last_block` with which to request the next page.
@@ -130,11 +118,33 @@ impl SyncReply {
     }
 }
 
-impl_field!(SyncReply {
-    stage,
-    last_stage_height,
-    last_scheduled_height,
-    equivocations,
-    announcements,
-    next_block
-});
+/// The bit of the stage byte that holds `is_lagging`.
+const LAGGING_FLAG: u8 = 0x80;
+
+impl Field for SyncReply {
+    fn encode_field(&self, output: &mut impl Output) {
+        (self.stage as u8 | if self.is_lagging { LAGGING_FLAG } else { 0 }).encode_field(output);
+        self.last_stage_height.encode_field(output);
+        self.last_scheduled_height.encode_field(output);
+        self.equivocations.encode_field(output);
+        self.announcements.encode_field(output);
+        self.next_block.encode_field(output);
+    }
+
+    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
+        let stage_byte = input.try_get_u8()?;
+        Ok(Self {
+            stage: match stage_byte & !LAGGING_FLAG {
+                1 => SyncStage::HeardMajority,
+                2 => SyncStage::Ready,
+                _ => SyncStage::CatchingUp,
+            },
+            is_lagging: stage_byte & LAGGING_FLAG != 0,
+            last_stage_height: Field::decode_field(input)?,
+            last_scheduled_height: Field::decode_field(input)?,
+            equivocations: Field::decode_field(input)?,
+            announcements: Field::decode_field(input)?,
+            next_block: Field::decode_field(input)?,
+        })
+    }
+}

@@ -73,17 +73,18 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
     );
     let stage = select(&[SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]);
     let reply = (
-        (stage, any::<u64>(), any::<u64>()),
+        (stage, any::<u64>(), any::<u64>(), any::<bool>()),
         vec(generate_equivocation(), 0..3),
         vec(generate_announcement(), 0..4),
         option::of(generate_block()),
     )
         .prop_map(|(coverage, equivocations, announcements, next_block)| {
-            let (stage, last_stage_height, last_scheduled_height) = coverage;
+            let (stage, last_stage_height, last_scheduled_height, is_lagging) = coverage;
             SyncReply {
                 stage,
                 last_stage_height,
                 last_scheduled_height,
+                is_lagging,
                 equivocations,
                 announcements,
                 next_block,

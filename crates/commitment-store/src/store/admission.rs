@@ -29,7 +29,7 @@ impl CommitmentStore {
         if !self.chain.is_scheduled(&(&announcement.commitment).into())
             && let Some(identity) = self.client.get_identity(peer)
         {
-            self.unscheduled.add_announcement(identity, *announcement);
+            self.unscheduled.add_announcement(identity, peer, *announcement);
         }
         self.receive_announcement(now, Some(peer), announcement, Channel::Flood)
     }

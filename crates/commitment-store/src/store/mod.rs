@@ -5,7 +5,7 @@ mod query;
 mod retention;
 mod validator;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
 use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
@@ -26,7 +26,7 @@ const CONNECT_HEIGHT_COUNT: u64 = 256;
 
 /// The commitments of one node.
 ///
-/// After `new`, call `set_known_peer_count`, and `set_body_held` for each stored body. Call
+/// After `new`, call `set_known_peers`, and `set_body_held` for each stored body. Call
 /// `handle_timeout` about every 50 ms. After any `&mut self` call, call `poll_output` until it
 /// returns `None`. `now` must not decrease.
 #[derive(Debug)]
@@ -106,11 +106,10 @@ impl CommitmentStore {
         self.outputs.pop_front()
     }
 
-    /// Sets how many peers this node stays connected to if all are up: its configured peers and its
-    /// neighbors in the roster, without `private_peers`. It is not the size of the roster. Where
-    /// no peer is ready, catch-up needs a majority of `count`.
-    pub fn set_known_peer_count(&mut self, now: Timestamp, count: usize) {
-        self.catch_up.set_known_peer_count(count);
+    /// Sets the peers that this node stays connected to if all are up: its configured peers and its
+    /// neighbors in the roster. Only they and `private_peers` count toward the quorums of catch-up.
+    pub fn set_known_peers(&mut self, now: Timestamp, identities: &BTreeSet<PublicKey>) {
+        self.catch_up.set_known_peers(identities);
         self.confirm_heights(now);
     }
 
@@ -218,7 +217,7 @@ impl CommitmentStore {
 
     fn send_replies(&mut self, now: Timestamp) {
         let state = (&self.chain, &mut self.table, &self.catch_up);
-        self.server.send_replies(now, state, &mut self.outputs);
+        self.server.send_replies(now, state, &self.unscheduled, &mut self.outputs);
     }
 
     /// Asks every peer for `heights`, at which commitments that were refused may be admissible now.

@@ -52,6 +52,7 @@ impl CommitmentStore {
                 self.query_block(now, key);
             }
         }
+        self.client.reset_backoff(now);
         // Reconciliation comes first, because it may reopen catch-up for these heights.
         self.reconcile_heights(now, heights);
         self.admit_unscheduled(now);

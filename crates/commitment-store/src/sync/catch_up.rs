@@ -3,19 +3,24 @@
 //! A *round* covers a range of heights: all of them after a start, and later those for which an
 //! earlier round had to drop an item. A height is confirmed when one of these holds:
 //!
-//! 1. Three ready peers have covered it, or all peers have and are ready.
+//! 1. Three ready known peers have covered it, or all known peers have and are ready.
 //! 2. One ready peer has covered it, the timeout has passed, and no peer that is still sending
 //!    pages has yet to reach it.
-//! 3. A majority of the peers have covered it and have each heard a majority of theirs, and either
-//!    all peers have replied or the timeout has passed. A whole network starts this way.
+//! 3. A majority of the known peers have covered it and have each heard a majority of theirs, and
+//!    either all known peers have replied or the timeout has passed. A whole network starts this way.
 //!
-//! A peer covers no height above its schedule, because it has dropped those announcements, and none
-//! above its `last_stage_height`. Rules 1 to 3 confirm no height above this node's own schedule
-//! either. If only such heights are left, the node is ready, and a further round confirms them as
-//! the schedules grow. One rule confirms all heights at once:
+//! The *known* peers are those that this node chose. Any other roster node can dial it.
 //!
-//! 4. All peers have replied, and a majority of them have no unconfirmed height left or have heard
-//!    all of their peers.
+//! A peer covers no height above its schedule, because it has not recorded those announcements, and
+//! none above its `last_stage_height`. Rules 1 to 3 confirm no height above this node's own schedule
+//! either. If only such heights are left, the node is ready. Two further rules confirm them, unless
+//! a peer is *lagging*: it has seen an announcement there that its schedule does not cover.
+//!
+//! 4. All known peers have replied, and a majority of them report a stage for all heights.
+//! 5. No scheduled height is left, the timeout has passed, and a ready peer or a majority of the
+//!    known peers report a stage for all heights.
+//!
+//! While a peer is lagging, rules 1 to 3 confirm those heights as the schedules grow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +43,7 @@ pub(crate) struct Page {
     pub stage: SyncStage,
     pub last_stage_height: u64,
     pub last_scheduled_height: u64,
+    pub is_lagging: bool,
     /// The lowest covered height, or `None` if the pass is complete.
     pub covered_from: Option<u64>,
     /// False for a page that any peer could repeat without end.
@@ -54,8 +60,17 @@ struct Vote {
     last_majority_height: Option<u64>,
     /// The highest stage of a complete pass that applied to all heights of the round.
     round_stage: Option<SyncStage>,
+    /// Only a complete pass without the flag clears it.
+    is_lagging: bool,
     /// During a pass: the lowest covered height, and when a page last covered a known commitment.
     progress: Option<(u64, Timestamp)>,
+}
+
+impl Vote {
+    /// Returns the lowest height from which the peer has covered all up to `last_height` while ready.
+    fn get_first_ready_height(&self, last_height: u64) -> Option<u64> {
+        self.ready_heights.filter(|it| it.last >= last_height).map(|it| it.first)
+    }
 }
 
 #[derive(Debug)]
@@ -65,11 +80,19 @@ struct Round {
     votes: BTreeMap<PublicKey, Vote>,
     first_ready_reply_at: Option<Timestamp>,
     majority_at: Option<Timestamp>,
+    /// When a ready peer or a majority had first replied. It never restarts.
+    first_quorum_at: Option<Timestamp>,
 }
 
 impl Round {
     fn new(heights: Heights) -> Self {
-        Self { heights, votes: BTreeMap::new(), first_ready_reply_at: None, majority_at: None }
+        Self {
+            heights,
+            votes: BTreeMap::new(),
+            first_ready_reply_at: None,
+            majority_at: None,
+            first_quorum_at: None,
+        }
     }
 
     /// Returns the highest height of the round at which a commitment can be admitted.
@@ -98,7 +121,7 @@ pub(crate) struct CatchUp {
     is_ready: bool,
     private_peers: BTreeSet<PublicKey>,
     /// Without private peers. `None` until the node has set it.
-    known_peer_count: Option<usize>,
+    known_peers: Option<BTreeSet<PublicKey>>,
     /// Covers every item that a round dropped for the schedule, its length or the store's size.
     dropped_heights: Option<Heights>,
     /// The heights at which a round dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
@@ -115,15 +138,15 @@ impl CatchUp {
             deferred_heights: None,
             is_ready: false,
             private_peers,
-            known_peer_count: None,
+            known_peers: None,
             dropped_heights: None,
             overfull_heights: BTreeSet::new(),
             clock: (0, now),
         }
     }
 
-    pub fn set_known_peer_count(&mut self, count: usize) {
-        self.known_peer_count = Some(count);
+    pub fn set_known_peers(&mut self, identities: &BTreeSet<PublicKey>) {
+        self.known_peers = Some(identities - &self.private_peers);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -144,16 +167,18 @@ impl CatchUp {
     }
 
     /// Returns this node's stage at `first_height`, and the highest height to which it applies.
-    pub fn get_stage(&self, first_height: u64) -> (SyncStage, u64) {
+    pub fn get_stage(&self, chain: &Chain, first_height: u64) -> (SyncStage, u64) {
         let unconfirmed = self.list_unconfirmed_heights().filter(|it| it.last >= first_height);
         let round = match (&self.round, unconfirmed.map(|it| it.first).min()) {
             (Some(round), _) if !self.is_ready => round,
             (Some(round), Some(height)) if height <= first_height => round,
             (_, height) => return (SyncStage::Ready, height.map_or(u64::MAX, |it| it - 1)),
         };
+        let applies_to_all_heights =
+            self.deferred_heights.is_none() && self.may_confirm_uncovered_heights(round, chain);
         match self.find_majority_value(round, |vote| vote.last_height) {
             None => (SyncStage::CatchingUp, u64::MAX),
-            Some(_) if self.has_all_replies(round) => (SyncStage::HeardMajority, u64::MAX),
+            Some(_) if applies_to_all_heights => (SyncStage::HeardMajority, u64::MAX),
             Some(height) => (SyncStage::HeardMajority, height),
         }
     }
@@ -163,6 +188,7 @@ impl CatchUp {
         let round = self.round.as_ref()?;
         let is_complete = round.votes.get(identity).is_some_and(|vote| {
             vote.round_stage == Some(SyncStage::Ready)
+                && !vote.is_lagging
                 && vote.last_height >= Some(round.get_last_height(chain))
         });
         (!is_complete).then_some((self.round_number, round.heights))
@@ -177,6 +203,10 @@ impl CatchUp {
 
     pub fn mark_dropped(&mut self, heights: Heights) {
         self.dropped_heights = Some(heights.join(self.dropped_heights));
+    }
+
+    pub fn get_last_dropped_height(&self) -> Option<u64> {
+        self.dropped_heights.map(|heights| heights.last)
     }
 
     /// Starts a round for the dropped items within `heights`, which may be admissible now.
@@ -203,8 +233,14 @@ impl CatchUp {
         let Some(round) = self.round.as_mut().filter(|_| round_number == self.round_number) else {
             return;
         };
-        let Page { stage, last_stage_height, last_scheduled_height, covered_from, is_progress } =
-            page;
+        let Page {
+            stage,
+            last_stage_height,
+            last_scheduled_height,
+            is_lagging,
+            covered_from,
+            is_progress,
+        } = page;
         let (vote, clock) = (round.votes.entry(identity).or_default(), self.clock.0);
         let last_height = last_scheduled_height.min(last_stage_height).min(round.heights.last);
         if stage == SyncStage::Ready && covered_from <= Some(last_height) {
@@ -216,6 +252,7 @@ impl CatchUp {
         if stage == SyncStage::Ready && last_height >= round.heights.first {
             round.first_ready_reply_at.get_or_insert(clock);
         }
+        vote.is_lagging = is_lagging || (vote.is_lagging && covered_from.is_some());
         match covered_from {
             None => {
                 vote.last_height = vote.last_height.max(Some(last_scheduled_height));
@@ -235,13 +272,19 @@ impl CatchUp {
         }
     }
 
-    /// Returns how many peers form the electorate, and their votes.
+    /// Returns how many peers form the electorate, and their votes. Private peers form it only if
+    /// the node has no others.
     fn list_votes<'a>(&'a self, round: &'a Round) -> (usize, impl Iterator<Item = &'a Vote>) {
-        let is_private = self.known_peer_count == Some(0);
-        let votes = (round.votes.iter())
-            .filter(move |(identity, _)| self.private_peers.contains(identity) == is_private);
-        let total = if is_private { Some(self.private_peers.len()) } else { self.known_peer_count };
-        (total.unwrap_or(usize::MAX), votes.map(|(_, vote)| vote))
+        let electorate = self
+            .known_peers
+            .as_ref()
+            .map(|it| if it.is_empty() { &self.private_peers } else { it });
+        let votes = electorate.into_iter().flatten().filter_map(|it| round.votes.get(it));
+        (electorate.map_or(usize::MAX, BTreeSet::len), votes)
+    }
+
+    fn has_timed_out(&self, since: Timestamp) -> bool {
+        self.clock.0 >= since + TIMEOUT_US
     }
 
     fn has_all_replies(&self, round: &Round) -> bool {
@@ -261,33 +304,52 @@ impl CatchUp {
         values.into_iter().nth_back(total / 2)
     }
 
-    /// Returns true if rule 4 holds, or if the node has no peers.
-    fn is_round_complete(&self, round: &Round) -> bool {
+    /// Returns true if only unscheduled heights are left, and the timeout of rule 5 has passed.
+    fn has_timed_out_above_schedule(&self, round: &Round, chain: &Chain) -> bool {
+        round.heights.first > chain.get_last_scheduled_height()
+            && round.first_quorum_at.is_some_and(|since| self.has_timed_out(since))
+    }
+
+    /// Returns true if rule 4 or 5 lacks nothing but the stages of the peers.
+    fn may_confirm_uncovered_heights(&self, round: &Round, chain: &Chain) -> bool {
+        !round.votes.values().any(|vote| vote.is_lagging)
+            && (self.has_all_replies(round) || self.has_timed_out_above_schedule(round, chain))
+    }
+
+    /// Returns true if rule 4 or 5 holds, or if the node has no peers.
+    fn is_round_complete(&self, round: &Round, chain: &Chain) -> bool {
         let stage = self.find_majority_value(round, |vote| vote.round_stage);
+        let has_stage = stage >= Some(SyncStage::HeardMajority)
+            || (self.has_timed_out_above_schedule(round, chain)
+                && round.votes.values().any(|vote| vote.round_stage == Some(SyncStage::Ready)));
         self.list_votes(round).0 == 0
-            || (stage >= Some(SyncStage::HeardMajority) && self.has_all_replies(round))
+            || (has_stage && self.may_confirm_uncovered_heights(round, chain))
+    }
+
+    /// Returns the lowest height from which rule 1 confirms every height up to `last_height`.
+    fn find_quorum_height(&self, round: &Round, last_height: u64) -> Option<u64> {
+        let peers = self.known_peers.as_ref()?.iter().chain(&self.private_peers);
+        let quorum_size = peers.clone().take(READY_PEER_COUNT).count();
+        let mut heights: Vec<u64> = peers
+            .filter_map(|it| round.votes.get(it)?.get_first_ready_height(last_height))
+            .collect();
+        heights.sort_unstable();
+        heights.get(quorum_size - 1).copied()
     }
 
     /// Returns the lowest height from which rules 1 to 3 confirm every height up to `last_height`.
     fn find_confirmed_height(&self, round: &Round, last_height: u64) -> Option<u64> {
-        let has_elapsed = |since: Timestamp| self.clock.0 >= since + TIMEOUT_US;
+        let has_elapsed = |since| self.has_timed_out(since);
         let has_majority =
             self.find_majority_value(round, |vote| vote.last_majority_height) >= Some(last_height);
         if has_majority && self.has_all_replies(round) {
             return Some(0);
         }
-        let ready_heights = round.votes.values().filter_map(|vote| vote.ready_heights);
-        let mut ready_from: Vec<u64> =
-            ready_heights.filter(|it| it.last >= last_height).map(|it| it.first).collect();
-        ready_from.sort_unstable();
-        let peer_count = self.known_peer_count?.saturating_add(self.private_peers.len());
-        let by_quorum = ready_from.get(peer_count.min(READY_PEER_COUNT) - 1).copied();
+        let by_quorum = self.find_quorum_height(round, last_height);
         let by_timeout = if round.majority_at.is_some_and(has_elapsed) && has_majority {
             Some(0)
         } else {
-            ready_from
-                .first()
-                .copied()
+            (round.votes.values().filter_map(|vote| vote.get_first_ready_height(last_height)).min())
                 .filter(|_| round.first_ready_reply_at.is_some_and(has_elapsed))
         };
         let active = round.votes.values().filter_map(|vote| vote.progress);
@@ -302,12 +364,17 @@ impl CatchUp {
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> Option<Heights> {
         let round = self.round.as_ref()?;
-        if self.is_round_complete(round) {
+        if self.is_round_complete(round, chain) {
             return self.end_round(u64::MAX);
         }
+        let has_quorum = round.votes.values().any(|vote| vote.ready_heights.is_some())
+            || self.find_majority_value(round, |vote| vote.last_height).is_some();
         let majority_height = self.find_majority_value(round, |vote| vote.last_majority_height);
         if majority_height >= Some(round.heights.first) {
             self.round.as_mut()?.majority_at.get_or_insert(self.clock.0);
+        }
+        if has_quorum {
+            self.round.as_mut()?.first_quorum_at.get_or_insert(self.clock.0);
         }
         let round = self.round.as_ref()?;
         let first_height = round.heights.first.max(chain.get_open_heights().first);

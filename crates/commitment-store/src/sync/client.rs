@@ -16,7 +16,7 @@ use crate::table::Table;
 use crate::{BlockId, Output, StoreMessage};
 
 /// A peer that is not ready, or whose schedule lags, is asked again after a quarter of the
-/// connection's age, within these.
+/// time since `backoff_started_at`, within these.
 const POLL_US_MIN: u64 = 50 * MILLISECOND_US;
 const POLL_US_MAX: u64 = SECOND_US;
 /// Heights that a signer's quota refused are requested again after this time.
@@ -35,6 +35,8 @@ struct Pass {
     last_stage_height: u64,
     /// The lowest `last_scheduled_height` among its replies.
     last_scheduled_height: u64,
+    /// True if one of its replies had `is_lagging`.
+    is_lagging: bool,
 }
 
 impl Pass {
@@ -46,6 +48,7 @@ impl Pass {
             stage: SyncStage::Ready,
             last_stage_height: u64::MAX,
             last_scheduled_height: u64::MAX,
+            is_lagging: false,
         }
     }
 }
@@ -53,7 +56,8 @@ impl Pass {
 #[derive(Debug)]
 struct Session {
     identity: PublicKey,
-    connected_at: Timestamp,
+    /// The time of the connection, or of the last change of the schedule.
+    backoff_started_at: Timestamp,
     pass: Option<Pass>,
     /// The open request's `first_height`, and the table's size when it was sent.
     outstanding: Option<(u64, usize)>,
@@ -79,7 +83,7 @@ impl SyncClient {
     ) {
         let session = Session {
             identity,
-            connected_at: now,
+            backoff_started_at: now,
             pass: None,
             outstanding: None,
             queued: heights,
@@ -104,6 +108,11 @@ impl SyncClient {
     /// Queues a pass over `heights` with every peer.
     pub fn queue_pass(&mut self, heights: Heights) {
         self.sessions.values_mut().for_each(|it| it.queued = Some(heights.join(it.queued)));
+    }
+
+    /// Polls every peer at once, because the peers' schedules change at about the same time.
+    pub fn reset_backoff(&mut self, now: Timestamp) {
+        self.sessions.values_mut().for_each(|it| (it.backoff_started_at, it.poll_at) = (now, now));
     }
 
     pub fn queue_retry(&mut self, now: Timestamp, peer: PeerKey, height: u64) {
@@ -193,6 +202,7 @@ impl SyncClient {
         pass.stage = pass.stage.min(reply.stage);
         pass.last_stage_height = pass.last_stage_height.min(reply.last_stage_height);
         pass.last_scheduled_height = pass.last_scheduled_height.min(reply.last_scheduled_height);
+        pass.is_lagging |= reply.is_lagging;
         if let Some(number) = pass.round_number {
             let has_entry = |next: BlockId| {
                 table.list_entries(next..=pass.last_block).any(|(key, _)| key.get_block() > next)
@@ -201,6 +211,7 @@ impl SyncClient {
                 stage: pass.stage,
                 last_stage_height: pass.last_stage_height,
                 last_scheduled_height: pass.last_scheduled_height,
+                is_lagging: pass.is_lagging,
                 covered_from: next_block.map(|block| block.height.saturating_add(1)),
                 is_progress: next_block.is_some_and(has_entry),
             };
@@ -208,7 +219,7 @@ impl SyncClient {
             let needed_pass = catch_up.get_needed_pass(&session.identity, chain);
             if next_block.is_none() && needed_pass.is_some_and(|(needed, _)| needed == number) {
                 session.poll_at =
-                    now + ((now - session.connected_at) / 4).clamp(POLL_US_MIN, POLL_US_MAX);
+                    now + ((now - session.backoff_started_at) / 4).clamp(POLL_US_MIN, POLL_US_MAX);
             }
         }
         session.pass = next_block.map(|last_block| Pass { last_block, ..pass });

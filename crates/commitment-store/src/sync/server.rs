@@ -1,8 +1,9 @@
 //! The replies to peers' requests. A peer over its budget waits for its reply.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use witness_commitment::PublicKey;
+use witness_commitment::{Announcement, PublicKey};
 use witness_primitives::{PeerKey, Timestamp, TokenBucket};
 use witness_wire::{SyncReply, SyncRequest};
 
@@ -11,6 +12,7 @@ use super::{ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, ReadBudget, cou
 use crate::chain::Chain;
 use crate::limits::*;
 use crate::table::Table;
+use crate::unscheduled::Unscheduled;
 use crate::{BlockId, Output, StoreMessage};
 
 #[derive(Debug, Default)]
@@ -63,6 +65,7 @@ impl SyncServer {
         &mut self,
         now: Timestamp,
         (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
+        unscheduled: &Unscheduled,
         outputs: &mut VecDeque<Output>,
     ) {
         self.requests.retain(|(peer, identity, request)| {
@@ -73,7 +76,11 @@ impl SyncServer {
             {
                 return true;
             }
-            let (reply, step_count) = build_reply(chain, table, request);
+            let (mut reply, mut step_count) = build_reply(chain, table, request);
+            let received = unscheduled
+                .list_earlier_announcements(identity, *peer)
+                .inspect(|_| step_count += 1);
+            return_announcements(chain, request, received, &mut reply);
             let signature_count = count_signatures(&reply) as u64;
             let cost = FRAME_COST + signature_count * ANNOUNCEMENT_COST + step_count * DIGEST_COST;
             match has_budget {
@@ -81,13 +88,47 @@ impl SyncServer {
                 false => self.shared_budget.charge(now, cost),
             }
             let last_scheduled_height = chain.get_last_scheduled_height();
-            let (stage, last_stage_height) = catch_up.get_stage(request.first_height);
-            let reply =
-                Box::new(SyncReply { stage, last_stage_height, last_scheduled_height, ..reply });
+            let (stage, last_stage_height) = catch_up.get_stage(chain, request.first_height);
+            let last_seen_height =
+                unscheduled.get_last_height().max(catch_up.get_last_dropped_height());
+            let is_lagging = last_seen_height.is_some_and(|height| {
+                height >= request.first_height
+                    && height.min(request.last_block.height) > last_scheduled_height
+            });
+            let reply = Box::new(SyncReply {
+                stage,
+                last_stage_height,
+                last_scheduled_height,
+                is_lagging,
+                ..reply
+            });
             outputs.push_back(Output::Send(*peer, StoreMessage::SyncReply(reply)));
             false
         });
     }
+}
+
+/// Adds to `reply` what the requester itself has announced for heights that this node's schedule gives
+/// to another producer. It may have had a newer schedule, and lost its disk since. The signatures
+/// are not verified, so no other peer gets them.
+fn return_announcements<'a>(
+    chain: &Chain,
+    request: &SyncRequest,
+    received: impl Iterator<Item = &'a Announcement>,
+    reply: &mut SyncReply,
+) {
+    let get_block = |announcement: &Announcement| BlockId::from(&announcement.commitment);
+    let heights = request.first_height..=chain.get_last_scheduled_height();
+    let is_on_page = |block: BlockId| {
+        heights.contains(&block.height)
+            && block <= request.last_block
+            && Some(block) > reply.next_block
+    };
+    let mut announcements: Vec<_> = received.filter(|it| is_on_page(get_block(it))).collect();
+    announcements.sort_by_key(|it| Reverse(get_block(it)));
+    let next_block = announcements.get(SYNC_PAGE_SIGNATURES_MAX).map(|it| get_block(it));
+    reply.next_block = next_block.filter(|it| *it < request.last_block).or(reply.next_block);
+    reply.announcements.extend(announcements.into_iter().take(SYNC_PAGE_SIGNATURES_MAX));
 }
 
 /// Returns one page, and the number of buckets and entries that were examined for it.

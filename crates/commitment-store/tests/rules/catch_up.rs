@@ -317,11 +317,11 @@ fn restored_nodes_do_not_confirm_deferred_heights_to_each_other() {
     assert!(network.get_store(0).check_publish(get_block(&sign_block(5))).is_err());
 }
 
-fn build_schedule(last_height: u64) -> Schedule {
+pub fn build_schedule(last_height: u64) -> Schedule {
     Schedule::default().merge_update(&build_update(1, 1, last_height, PRODUCER), 0).unwrap()
 }
 
-fn can_publish(network: &Network, node: usize, height: u64) -> bool {
+pub fn can_publish(network: &Network, node: usize, height: u64) -> bool {
     network.get_store(node).check_publish(get_block(&sign_block(height))).is_ok()
 }
 
@@ -378,7 +378,7 @@ fn restored_sentry_does_not_confirm_deferred_heights_to_its_producer() {
 }
 
 /// Starts the first `started_count` of 10 nodes with a schedule that ends at height 4.
-fn start_with_short_schedule(started_count: usize) -> Network {
+pub fn start_with_short_schedule(started_count: usize) -> Network {
     let mut network = Network::configure_full_mesh(10);
     for node in 0..started_count {
         network.hosts[node].disk.schedule = build_schedule(4);

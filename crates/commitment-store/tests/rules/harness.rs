@@ -8,7 +8,7 @@ pub use witness_commitment::{Commitment, Hash, PublicKey, SecretKey, VerifiedAnn
 pub use witness_commitment_store::*;
 pub use witness_primitives::FrameClass;
 use witness_primitives::{MILLISECOND_US, PeerKey, Timestamp};
-pub use witness_wire::{SyncReply, SyncRequest};
+pub use witness_wire::{SyncReply, SyncRequest, SyncStage};
 
 pub const PRODUCER: u8 = 1;
 pub const OTHER_PRODUCER: u8 = 2;
@@ -150,11 +150,10 @@ impl Network {
 
     pub fn start_node(&mut self, node: usize) {
         let (neighbors, host) = (self.list_neighbors(node), &mut self.hosts[node]);
-        let is_public = |peer: &&usize| !host.config.private_peers.contains(&get_identity(**peer));
-        let known_count = neighbors.iter().filter(is_public).count();
+        let known_peers = neighbors.iter().copied().map(get_identity).collect();
         host.store = Some(CommitmentStore::new(self.now, host.config.clone(), host.disk.clone()));
         host.outputs.clear();
-        self.call_store(node, |store, now| store.set_known_peer_count(now, known_count));
+        self.call_store(node, |store, now| store.set_known_peers(now, &known_peers));
         for peer in neighbors {
             if self.hosts[peer].store.is_some() {
                 self.connect_nodes(node, peer);

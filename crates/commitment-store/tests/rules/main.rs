@@ -3,6 +3,7 @@
 mod catch_up;
 mod choices;
 mod harness;
+mod lagging_peers;
 mod reconciliation;
 mod retention;
 mod validator;

@@ -79,6 +79,6 @@ impl<S: ChunkScheme> Node<S> {
             .for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
-        self.store.set_known_peer_count(now, self.topology.count_neighbors(&self.config));
+        self.store.set_known_peers(now, &self.topology.list_neighbors(&self.config));
     }
 }
