@@ -36,8 +36,38 @@ that knew the block were stopped. The first two were reproduced on real processe
 
 Rejected: lowering `last_scheduled_height` instead of adding a field. Nodes that start together would each report the others' old
 limit and never raise it. Also rejected: starting a round only when the schedule grows, which would delay new turns in a healthy
-network. There, the round for all higher heights ends just after the start. The price is paid where a peer has been down since the
-start: the round stays open, peers in the same state are polled once a second, and each new turn waits for the rules.
+network. There, the round for all higher heights ends just after the start. The price was paid where a peer had been down since the
+start: the round stayed open, and each new turn waited for the rules.
+
+### Lagging peers and dead peers
+
+[The independent check](independent-check.md) still got a second signature, and a first block after 2.7 s. Its diagnosis, that replies were
+counted and not matched by identity, was only a part. "All peers have replied" confirmed heights that none of them had in its schedule, so
+a producer whose neighbors all ran and lagged signed twice with an exact count too. The same rule made one dead neighbor delay every
+new turn. A reply could not distinguish "nothing was announced there" from "I could not record it".
+
+| Option | Result |
+|---|---|
+| Only count by identity | Leaves the second signature, and the delay |
+| Always wait until peers have the turn | Every turn without lead time costs two round trips to a majority. Not built |
+| Replies carry all unscheduled announcements | One forger makes honest nodes send 4,096 of them to every peer. Not built |
+| A flag for what the requester itself had announced | No third node can set it, but it misses a new identity, and a restored peer in between. Not built |
+| **A flag for any announcement above the schedule** | Chosen. It is one bit of the stage byte and one stored height, so no cap can lose it |
+
+One flag from any peer stops the confirmation of uncovered heights. Without a flag, a timeout replaces the replies of dead peers, once,
+just after the start. The flag refers to the requested heights, so a peer that lags behind past blocks delays no new turn.
+Quorums count only peers that the node chose: three roster nodes that dialed it first could make it ready at once.
+
+Two more ways to a second signature came up while writing the tests (`lagging_peers.rs`, of which 8 of 9 failed before):
+
+- A restored sentry with a short schedule dropped the block in its own catch-up, and was ready for all heights. It sets the flag too.
+- Peers that missed a failover have the height in their schedule, under another producer. A flag there would let a forger stop
+  catch-up for ever. They return the buffered announcements instead, only to their sender, and only after it has reconnected.
+
+What remains. The flag and the buffer are in memory: if the lagging peers restart too, no running node has a trace of the block, and
+P1's condition does not hold. A signature outside the schedule proves nothing, so a hostile roster node can set the flag at will, and
+a node that starts afterwards confirms each turn by the older rules. Polling now restarts when the schedule changes, so with three
+unaffected peers that takes one round trip.
 
 ## What catch-up has to drop
 

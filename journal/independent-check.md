@@ -15,7 +15,7 @@ lagging schedules, stalled finality, reorgs, roster and address changes, signer 
 
 | On `9d71f9d` | Result |
 |---|---|
-| 22 runs: 1,347 blocks, 15,709 reads, 82,201 calls | 20 pass; 2 fail, see "Open" |
+| 22 runs: 1,347 blocks, 15,709 reads, 82,201 calls | 20 pass; 2 fail, see below |
 | 13,772 due reads, load average 71 to 156 | 20 late; the others within 0.73 s |
 | Data directories and signing records of `d7c1c22` | Open whole |
 | Its curl, Python and Rust examples | Pass |
@@ -31,14 +31,16 @@ lagging schedules, stalled finality, reorgs, roster and address changes, signer 
 | Late chunks of a healed link exhausted an honest peer's wasted budget. With no other peer running, a block was undelivered after 90 s | `34b76c2`: 2 stalls in 22 heals before, none in 36 after |
 | The fuzz targets `database` and `body_file` failed within seconds | `52b59b6` |
 
-## Open
+## Found on `9d71f9d`
 
-- **A producer that loses its disk and its signing record can still sign and serve a second witness** if every peer that knows the
+Both are [fixed](commitment-store.md#lagging-peers-and-dead-peers). This check was not repeated afterwards.
+
+- **A producer that loses its disk and its signing record could still sign and serve a second witness** if every peer that knows the
   block is stopped. P1's condition excludes this. It happened with 3 restored, 5 lagging and 4 stopped nodes, and with a roster also
-  with 1 restored, 9 lagging and 2 paused nodes. By reading, `has_all_replies` compares the number of replies from any roster node with
-  the number of the node's own neighbors. So "all peers have replied" can hold while a neighbor is down.
+  with 1 restored, 9 lagging and 2 paused nodes. By reading, `has_all_replies` compared the number of replies from any roster node with
+  the number of the node's own neighbors. So "all peers have replied" could hold while a neighbor is down.
 - With 2 of 12 mesh nodes down since the start, a turn that extends the schedule without lead time delayed its first block to 2.7 s.
-  Those two blocks are the 20 late reads. The manual allows 3 s.
+  Those two blocks are the 20 late reads.
 
 ## Not covered
 

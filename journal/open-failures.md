@@ -21,9 +21,6 @@ A read of a body that no neighbor holds makes every node that joins the search d
 
 ## Safety
 
-- **P1.** A producer that has lost both its disk and its signing record can sign a second witness if every peer that knows the block is stopped and all others lack that turn of the schedule.
-  `has_all_replies` counts replies from any roster node against the number of the node's own neighbors. Counting by identity is the likely fix; it was not made, because one dead neighbor
-  would then delay every new turn. See [the independent check](independent-check.md).
 - **P5**, by reading. A peer that must fill the whole downlink has no limit on its open requests until its budget is exhausted, so one late backlog can exceed 16 MiB.
 
 ## Tried for the meshes

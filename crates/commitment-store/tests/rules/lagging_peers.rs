@@ -164,3 +164,22 @@ fn forged_announcement_delays_a_new_turn_by_one_round_trip() {
         assert!(elapsed_ms <= 40, "elapsed_ms is {elapsed_ms}");
     }
 }
+
+#[test]
+fn network_that_starts_with_a_false_report_confirms_each_new_turn() {
+    let mut network = Network::configure_full_mesh(10);
+    network.hosts[8].reply_filter = Some(Box::new(|reply| reply.is_lagging = true));
+    for node in 0..9 {
+        network.hosts[node].disk.schedule = build_schedule(4);
+        network.start_node(node);
+    }
+    for last_height in [10, 20] {
+        network.advance_time(10_000);
+        for node in 0..8 {
+            network.update_schedule(node, &build_update(1, 1, last_height, PRODUCER));
+        }
+        let elapsed_ms =
+            network.wait_until(|it| (0..8).all(|node| can_publish(it, node, last_height)));
+        assert!(elapsed_ms <= 1300, "elapsed_ms is {elapsed_ms}");
+    }
+}

@@ -363,3 +363,41 @@ fn timeline_lists_a_source_once_after_it_reconnects() {
     let byte_count = network.get_node(2).get_counters().chunk_bytes_received;
     assert_eq!(list_sources(&network), [ChunkSource { peer: get_identity(1), byte_count }]);
 }
+
+/// Only the producer and two paused nodes have the turn of the block.
+#[test]
+fn restored_producer_among_lagging_roster_nodes_signs_no_second_witness() {
+    let (mut network, height) = (Network::start_managed(30), LAST_SCHEDULED_HEIGHT + 1);
+    let block = Block::new(PRODUCER, height, MIB);
+    network.schedule_producer([PRODUCER, 1, 2], 1, height..=height, PRODUCER);
+    network.publish_witness(&block);
+    network.advance_time(DEADLINE_MS);
+    (1..3).for_each(|node| network.pause_node(node, 60_000));
+    network.crash_node(PRODUCER);
+    network.hosts[PRODUCER].wipe_disk();
+    network.restart_node(PRODUCER);
+    network.advance_time(3000);
+    network.schedule_producer([PRODUCER], 1, height..=height, PRODUCER);
+    network.advance_time(5000);
+    let get_existing = |network: &Network| {
+        let target = network.get_node(PRODUCER).check_publish(block.get_block_id());
+        target.map(|target| target.existing.map(|it| it.commitment))
+    };
+    assert_eq!(get_existing(&network), Err(PublishError::NotReady));
+    network.schedule_producer(3..30, 1, height..=height, PRODUCER);
+    network.advance_time(2000);
+    assert_eq!(get_existing(&network), Ok(Some(block.get_commitment())));
+}
+
+#[test]
+fn first_block_of_a_new_turn_is_on_time_if_a_fifth_never_started() {
+    let (mut network, height) = (Network::configure_managed(30), LAST_SCHEDULED_HEIGHT + 1);
+    (0..24).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    network.schedule_producer(0..24, 1, height..=height, PRODUCER);
+    let block = Block::new(PRODUCER, height, MIB);
+    for node in 0..24 {
+        network.get_node(node).check_publish(block.get_block_id()).unwrap();
+    }
+    network.assert_on_time(&block);
+}

@@ -14,7 +14,7 @@ pub use block::{
     get_chain_id, get_identity, get_producer_key,
 };
 pub use host::Host;
-pub use network::Network;
+pub use network::{LAST_SCHEDULED_HEIGHT, Network};
 pub use witness_protocol::wire::{
     ChunkSummary, Delivery, LinkReport, Offer, Progress, Reject, Request, SyncRequest,
 };

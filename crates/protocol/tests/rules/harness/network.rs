@@ -14,7 +14,7 @@ use super::*;
 
 /// Long enough for every node to connect and to catch up.
 const STARTUP_MS: u64 = 2000;
-const LAST_SCHEDULED_HEIGHT: u64 = 10_000;
+pub const LAST_SCHEDULED_HEIGHT: u64 = 10_000;
 
 pub struct Network {
     pub hosts: Vec<Host>,
