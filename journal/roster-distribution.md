@@ -46,7 +46,19 @@ would then disconnect every honest observer in turn. The cost is that quiet host
 a consumer that must be served belongs in `private_peers`.
 
 A new observer now also replaces one that has fetched no chunk for 10 s. An honest observer that uses the relay keeps its slot, and a
-hostile one has to keep fetching, which is cheap: while identities are free, no rule tells the two apart.
+hostile one has to keep fetching, which is cheap. One host could hold all slots that way, or exhaust the budget of admissions by reconnecting.
+
+| Option | Result |
+|---|---|
+| A lease on every slot | The host that dials fastest wins each expired one. Not built |
+| A fixed cap per address | Refuses observers behind one NAT while slots are free. Not built |
+| **Evict from the address with the most slots** | Chosen; the handshake pools use the same rule. 7 hostile addresses cannot keep an eighth out of 8 slots |
+
+A lease of 60 s applies only between addresses whose shares differ by one, and addresses with fewer than 4 of the last 1,024 admissions have
+a second budget. An attacker with more addresses than slots can still win every expired lease.
+
+Observers also shared the budget of sync replies with roster nodes: 64 that kept requesting delayed a member's catch-up on 5,000 blocks
+from 800 to 11,430 ms (virtual time). They now have a separate budget, and the time is unchanged.
 
 Observers do not move the deadline. Simulated at `871c71b`: 100 members in the six reference regions, 1 Gbit/s, four blocks of 60 MiB, one seed. Each observer
 has three members. From 1,900 ms on, the hostile ones flood requests, invalid frames and replays, 50 each (`scenarios/attacks/observers.toml`).

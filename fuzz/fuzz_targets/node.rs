@@ -262,6 +262,7 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
                 connection,
                 identity: get_identity(peer),
                 is_outbound,
+                source: None,
             });
         }
         Step::Disconnect(connection) => {

@@ -64,7 +64,12 @@ impl NodeDriver {
             self.node.update_schedule(self.now, &ScheduleUpdate { version: 1, turns: vec![turn] });
         for peer in [1, 2, 3, 4, 16, 17] {
             let (connection, identity) = (ConnectionId(peer.into()), PublicKey([peer; 32]));
-            self.handle_event(Event::Connected { connection, identity, is_outbound: false });
+            self.handle_event(Event::Connected {
+                connection,
+                identity,
+                is_outbound: false,
+                source: None,
+            });
             let hello = Hello { extensions: Extensions::SUPPORTED, release: String::new() };
             let reply = SyncReply::build_empty();
             let messages = [

@@ -30,7 +30,7 @@ pub(crate) struct Connections {
 impl Connections {
     pub fn observe_event<S: ChunkScheme>(&mut self, now: Timestamp, event: &Event<S>) {
         match *event {
-            Event::Connected { connection, identity, is_outbound } => {
+            Event::Connected { connection, identity, is_outbound, .. } => {
                 if is_outbound {
                     self.dialing.remove(&identity);
                 }

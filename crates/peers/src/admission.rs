@@ -1,6 +1,8 @@
 //! Which identities are admitted, and which connection gives way when a limit is reached.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
@@ -17,13 +19,23 @@ use crate::{CloseReason, PeerRole, PeersConfig, Rosters};
 
 /// Of this many random connections, the one that has been of no use for longest is evicted.
 const EVICTION_SAMPLE_COUNT: usize = 8;
+/// The length of `recent_sources`.
+const RECENT_ADMISSIONS_MAX: usize = 1024;
+/// The occurrences in `recent_sources` from which a source cannot use `reserve_budget`.
+const RESERVE_ADMISSIONS_PER_SOURCE: usize = 4;
+
+type ObserverBudget = TokenBucket<OBSERVER_BURST_CONNECTIONS, OBSERVER_CONNECTIONS_PER_S>;
 
 #[derive(Debug)]
 pub(crate) struct Admission {
     configured: BTreeMap<PublicKey, String>,
     private: BTreeSet<PublicKey>,
     observer_slot_count: usize,
-    observer_budget: TokenBucket<OBSERVER_BURST_CONNECTIONS, OBSERVER_CONNECTIONS_PER_S>,
+    observer_budget: ObserverBudget,
+    /// A source that keeps reconnecting can exhaust `observer_budget`, but not this one.
+    reserve_budget: ObserverBudget,
+    /// The source of each admitted observer, newest first.
+    recent_sources: VecDeque<Option<IpAddr>>,
     random: ChaCha8Rng,
 }
 
@@ -35,6 +47,8 @@ impl Admission {
             private: config.private_peers.iter().copied().collect(),
             observer_slot_count: config.observer_slot_count,
             observer_budget: TokenBucket::default(),
+            reserve_budget: TokenBucket::default(),
+            recent_sources: VecDeque::new(),
             random: ChaCha8Rng::from_seed(config.seed),
         }
     }
@@ -91,29 +105,75 @@ impl Admission {
         sample.into_iter().min_by_key(|(_, it)| it.get_useful_time()).map(|(peer, _)| peer)
     }
 
-    /// Takes a slot for a new observer. If none is free, returns an observer to evict: one in bad
-    /// standing, or else the one that has been idle for longest, at least for `OBSERVER_IDLE_US`.
+    /// Takes a slot for a new observer from `source`. If none is free, returns an observer to evict.
     pub fn reserve_observer_slot(
         &mut self,
         now: Timestamp,
+        source: Option<IpAddr>,
         connections: &Connections,
         accounts: &Accounts,
     ) -> Result<Option<PeerKey>, CloseReason> {
-        let iter_observers = || {
-            connections.iter_open().filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer)
-        };
+        let observers: Vec<_> = connections
+            .iter_open()
+            .filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer)
+            .collect();
         let mut evicted = None;
-        if iter_observers().count() >= self.observer_slot_count {
-            let is_good = |connection: &Connection| {
-                let account = accounts.get_account(connection.get_endpoint().account);
-                account.is_some_and(|it| it.is_in_good_standing(now))
-            };
-            let candidate = iter_observers()
-                .filter(|(_, it)| !is_good(it) || now >= it.get_served_time() + OBSERVER_IDLE_US)
-                .min_by_key(|(_, it)| (is_good(it), it.get_served_time()));
-            evicted = Some(candidate.ok_or(CloseReason::ConnectionLimit)?.0);
+        if observers.len() >= self.observer_slot_count {
+            let candidate = find_faulty_or_idle_observer(now, &observers, accounts)
+                .or_else(|| find_observer_above_share(now, &observers, source));
+            evicted = Some(candidate.ok_or(CloseReason::ConnectionLimit)?);
         }
-        let is_allowed = self.observer_budget.try_charge(now, 1);
-        is_allowed.then_some(evicted).ok_or(CloseReason::ConnectionLimit)
+        self.try_charge_admission(now, source)
+            .then_some(evicted)
+            .ok_or(CloseReason::ConnectionLimit)
     }
+
+    fn try_charge_admission(&mut self, now: Timestamp, source: Option<IpAddr>) -> bool {
+        let recent_count = self.recent_sources.iter().filter(|it| **it == source).count();
+        let is_allowed = self.observer_budget.try_charge(now, 1)
+            || (recent_count < RESERVE_ADMISSIONS_PER_SOURCE
+                && self.reserve_budget.try_charge(now, 1));
+        if is_allowed {
+            self.recent_sources.push_front(source);
+            self.recent_sources.truncate(RECENT_ADMISSIONS_MAX);
+        }
+        is_allowed
+    }
+}
+
+/// Returns an observer in bad standing, or else the one that has been idle for longest, at least for
+/// `OBSERVER_IDLE_US`.
+fn find_faulty_or_idle_observer(
+    now: Timestamp,
+    observers: &[(PeerKey, &Connection)],
+    accounts: &Accounts,
+) -> Option<PeerKey> {
+    let is_good = |connection: &Connection| {
+        let account = accounts.get_account(connection.get_endpoint().account);
+        account.is_some_and(|it| it.is_in_good_standing(now))
+    };
+    (observers.iter())
+        .filter(|(_, it)| !is_good(it) || now >= it.get_served_time() + OBSERVER_IDLE_US)
+        .min_by_key(|(_, it)| (is_good(it), it.get_served_time()))
+        .map(|(peer, _)| *peer)
+}
+
+/// Returns the oldest observer of the source with the most slots, if that has two more than
+/// `new_source`, or one more and the observer's lease has expired.
+fn find_observer_above_share(
+    now: Timestamp,
+    observers: &[(PeerKey, &Connection)],
+    new_source: Option<IpAddr>,
+) -> Option<PeerKey> {
+    let mut slot_counts = BTreeMap::from([(new_source, 0)]);
+    for (_, connection) in observers {
+        *slot_counts.entry(connection.get_endpoint().source).or_default() += 1;
+    }
+    let (slot_count, Reverse(connected_at), peer) = (observers.iter())
+        .map(|(peer, it)| {
+            (slot_counts[&it.get_endpoint().source], Reverse(it.get_connection_time()), *peer)
+        })
+        .max()?;
+    let excess_count_min = if now >= connected_at + OBSERVER_LEASE_US { 1 } else { 2 };
+    (slot_count >= slot_counts[&new_source] + excess_count_min).then_some(peer)
 }

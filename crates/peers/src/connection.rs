@@ -1,5 +1,7 @@
 //! One admitted connection: whether it works, and whether a new one replaces it.
 
+use std::net::IpAddr;
+
 use witness_commitment::PublicKey;
 use witness_primitives::{ConnectionId, MILLISECOND_US, SECOND_US, Timestamp};
 
@@ -32,6 +34,7 @@ pub(crate) struct Endpoint {
     pub identity: PublicKey,
     pub role: PeerRole,
     pub is_outbound: bool,
+    pub source: Option<IpAddr>,
     pub account: AccountKey,
 }
 
@@ -74,6 +77,10 @@ impl Connection {
 
     pub fn get_endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    pub fn get_connection_time(&self) -> Timestamp {
+        self.connected_at
     }
 
     pub fn get_liveness(&self) -> Liveness {

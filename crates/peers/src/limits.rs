@@ -23,11 +23,14 @@ pub const REGION_LEN_MAX: usize = 64;
 /// Inbound connections of roster nodes that are no targets. A further one evicts one of them. A
 /// roster of up to this many nodes never reaches it.
 pub const INBOUND_CONNECTIONS_MAX: usize = 1024;
-/// Admissions of observers, whose identities cost nothing. At zero, an observer is refused.
+/// Admissions of observers, whose identities cost nothing. At zero, an observer is refused. Sources
+/// with few recent admissions have a second such budget.
 pub const OBSERVER_BURST_CONNECTIONS: u64 = 256;
 pub const OBSERVER_CONNECTIONS_PER_S: u64 = 1;
 /// An observer that has fetched no chunk for this long gives its slot to a new one.
 pub const OBSERVER_IDLE_US: u64 = 10 * SECOND_US;
+/// After this time, a source with one slot fewer than an observer's source can take its slot.
+pub const OBSERVER_LEASE_US: u64 = 60 * SECOND_US;
 /// Disconnected observers whose budgets are remembered. Beyond it, the oldest is forgotten.
 pub const FORMER_OBSERVERS_MAX: usize = 4096;
 

@@ -1,6 +1,7 @@
 //! Joins the rosters, the connections, the accounts and the dialer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use witness_commitment::PublicKey;
@@ -266,25 +267,26 @@ impl Peers {
 /// Connections.
 impl Peers {
     /// Admits an authenticated connection, or emits its `Close` and returns `None`. An outbound
-    /// connection completes its `Dial`.
+    /// connection completes its `Dial`. Each `source` gets an equal share of the observer slots.
     pub fn add_connection(
         &mut self,
         now: Timestamp,
         id: ConnectionId,
         identity: PublicKey,
         is_outbound: bool,
+        source: Option<IpAddr>,
     ) -> Option<PeerKey> {
         self.advance_clock(now);
         let dialed_at = is_outbound.then(|| self.dialer.finish_dial(now, &identity)).flatten();
         let role = self.find_role(&identity);
-        if let Err(reason) = self.admit_connection(now, &identity, role, is_outbound) {
+        if let Err(reason) = self.admit_connection(now, &identity, role, is_outbound, source) {
             self.outputs.push_back(Output::Close { connection: id, reason });
             return None;
         }
         let old_peer = self.find_identity(&identity);
         let old = old_peer.and_then(|peer| self.end_connection(peer, Some(CloseReason::Replaced)));
         let account = self.accounts.open_account(identity);
-        let endpoint = Endpoint { id, identity, role, is_outbound, account };
+        let endpoint = Endpoint { id, identity, role, is_outbound, source, account };
         let mut connection = Connection::new(now, endpoint);
         if let (Some(old), Some(dialed_at)) = (old, dialed_at) {
             connection.record_replacement(&old, dialed_at);
@@ -302,6 +304,7 @@ impl Peers {
         identity: &PublicKey,
         role: PeerRole,
         is_outbound: bool,
+        source: Option<IpAddr>,
     ) -> Result<(), CloseReason> {
         if *identity == self.identity {
             return Err(CloseReason::OwnIdentity);
@@ -318,9 +321,12 @@ impl Peers {
             return old.check_replacement(now, &self.identity, is_outbound, has_resumed);
         }
         let evicted = match role {
-            PeerRole::Observer => {
-                self.admission.reserve_observer_slot(now, &self.connections, &self.accounts)?
-            }
+            PeerRole::Observer => self.admission.reserve_observer_slot(
+                now,
+                source,
+                &self.connections,
+                &self.accounts,
+            )?,
             PeerRole::Roster if !is_outbound && !self.is_target(identity) => {
                 self.admission.select_roster_eviction(&self.connections, &self.dialer)
             }

@@ -1,5 +1,6 @@
 //! The boundary between the core and its drivers: events in, actions out.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use witness_commitment::{ChainId, Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
@@ -67,6 +68,8 @@ pub enum Event<S: ChunkScheme> {
         connection: ConnectionId,
         identity: PublicKey,
         is_outbound: bool,
+        /// The peer's address, or its /64 prefix. Sources get equal shares of the observer slots.
+        source: Option<IpAddr>,
     },
     DialFailed {
         identity: PublicKey,

@@ -92,7 +92,10 @@ fn heap_is_bounded_when_every_peer_requests_every_body() {
     let connections = || (1..=PEER_COUNT).map(|peer| (peer, ConnectionId(peer.into())));
     for (peer, connection) in connections() {
         let identity = PublicKey([peer; 32]);
-        node.handle_event(0, Event::Connected { connection, identity, is_outbound: false });
+        node.handle_event(
+            0,
+            Event::Connected { connection, identity, is_outbound: false, source: None },
+        );
     }
     let indexes: Vec<u32> = (0..chunks.len() as u32).collect();
     for (now, id) in (0..).step_by(10_000).zip(ids) {

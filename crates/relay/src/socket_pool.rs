@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 /// A client's network address. One IPv6 host usually controls a whole /64, so that is one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Source(IpAddr);
+pub(crate) struct Source(pub(crate) IpAddr);
 
 impl From<IpAddr> for Source {
     fn from(address: IpAddr) -> Self {

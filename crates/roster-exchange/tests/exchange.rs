@@ -163,7 +163,9 @@ impl Network {
         self.connections.push([dialer, listener]);
         for (own, other) in [(dialer, listener), (listener, dialer)] {
             let Host { peers, exchange, .. } = self.get_host(own);
-            if let Some(peer) = peers.add_connection(now, id, get_identity(other), own == dialer) {
+            if let Some(peer) =
+                peers.add_connection(now, id, get_identity(other), own == dialer, None)
+            {
                 exchange.add_peer(peers, peer);
             }
         }

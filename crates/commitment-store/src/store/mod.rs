@@ -217,7 +217,7 @@ impl CommitmentStore {
 
     fn send_replies(&mut self, now: Timestamp) {
         let state = (&self.chain, &mut self.table, &self.catch_up);
-        self.server.send_replies(now, state, &self.unscheduled, &mut self.outputs);
+        self.server.send_replies(now, state, &self.unscheduled, &self.observers, &mut self.outputs);
     }
 
     /// Asks every peer for `heights`, at which commitments that were refused may be admissible now.

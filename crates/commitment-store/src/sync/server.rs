@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::{Announcement, PublicKey};
-use witness_primitives::{PeerKey, Timestamp, TokenBucket};
+use witness_primitives::{PeerKey, PeerMap, Timestamp, TokenBucket};
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
@@ -28,6 +28,8 @@ pub(crate) struct SyncServer {
     /// By identity, so that they survive a reconnect. One with full budgets is removed.
     accounts: BTreeMap<PublicKey, Account>,
     shared_budget: TokenBucket<SYNC_SHARED_BURST_BYTES, SYNC_SHARED_BYTES_PER_S>,
+    /// What observers use instead of `shared_budget`.
+    observer_budget: TokenBucket<SYNC_SHARED_BURST_BYTES, SYNC_SHARED_BYTES_PER_S>,
 }
 
 impl SyncServer {
@@ -66,13 +68,18 @@ impl SyncServer {
         now: Timestamp,
         (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
         unscheduled: &Unscheduled,
+        observers: &PeerMap<PublicKey>,
         outputs: &mut VecDeque<Output>,
     ) {
         self.requests.retain(|(peer, identity, request)| {
             let account = self.accounts.entry(*identity).or_default();
+            let shared_budget = match observers.contains_key(*peer) {
+                true => &mut self.observer_budget,
+                false => &mut self.shared_budget,
+            };
             let has_budget = account.replies.get_debt_end() <= now;
             if account.requests.get_debt_end() > now
-                || !(has_budget || self.shared_budget.get_debt_end() <= now)
+                || !(has_budget || shared_budget.get_debt_end() <= now)
             {
                 return true;
             }
@@ -85,7 +92,7 @@ impl SyncServer {
             let cost = FRAME_COST + signature_count * ANNOUNCEMENT_COST + step_count * DIGEST_COST;
             match has_budget {
                 true => account.replies.charge(now, cost),
-                false => self.shared_budget.charge(now, cost),
+                false => shared_budget.charge(now, cost),
             }
             let last_scheduled_height = chain.get_last_scheduled_height();
             let (stage, last_stage_height) = catch_up.get_stage(chain, request.first_height);

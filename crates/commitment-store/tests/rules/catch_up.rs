@@ -407,3 +407,34 @@ fn network_without_a_fifth_of_its_nodes_confirms_each_new_turn() {
         assert!(elapsed_ms <= 3500, "elapsed_ms is {elapsed_ms}");
     }
 }
+
+#[test]
+fn requests_of_observers_do_not_delay_catch_up_of_a_peer() {
+    let measure_catch_up_ms = |observer_count: usize| {
+        let mut network = Network::configure(2 + observer_count, &[(0, 1)]);
+        network.fill_disks(1..=5000);
+        network.start_node(0);
+        network.call_store(0, |store, _| store.force_readiness()).unwrap();
+        let observers = 2..2 + observer_count;
+        observers.clone().for_each(|observer| network.add_observer(0, observer));
+        let last_block = BlockId::build_last(u64::MAX);
+        let request = SyncRequest { first_height: 0, last_block, digests: Vec::new() };
+        let frame = Frame::Store(StoreMessage::SyncRequest(request));
+        let send_requests = |network: &mut Network| {
+            for observer in observers.clone() {
+                network.inject_frame(observer, 0, frame.clone()).unwrap();
+            }
+            network.advance_time(10);
+        };
+        (0..200).for_each(|_| send_requests(&mut network));
+        network.wipe_node(1);
+        network.start_node(1);
+        let started_at = network.now;
+        while !network.is_ready(1) && network.now < 60_000_000 {
+            send_requests(&mut network);
+        }
+        assert!(network.is_ready(1));
+        (network.now - started_at) / 1000
+    };
+    assert_eq!(measure_catch_up_ms(64), measure_catch_up_ms(0));
+}

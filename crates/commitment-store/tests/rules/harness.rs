@@ -170,6 +170,13 @@ impl Network {
         }
     }
 
+    /// Connects `observer`, which needs no running store, to `node`.
+    pub fn add_observer(&mut self, node: usize, observer: usize) {
+        self.hosts[observer].peers.insert(node);
+        let key = self.hosts[node].peers.insert(observer);
+        self.call_store(node, |store, _| store.add_observer(key, get_identity(observer)));
+    }
+
     fn find_key(&self, node: usize, peer: usize) -> Option<PeerKey> {
         self.hosts[node].peers.iter().find(|(_, it)| **it == peer).map(|(key, _)| key)
     }

@@ -130,3 +130,66 @@ fn new_observer_identities_are_admitted_at_a_bounded_rate() {
     host.run_for(2 * SECOND_US);
     assert!(host.is_admitted(2000));
 }
+
+fn accept_observer(
+    host: &mut Host,
+    index: usize,
+    source_index: u8,
+) -> Result<PeerKey, CloseReason> {
+    host.add_connection_from(get_identity(index), false, Some([127, 0, 0, source_index].into()))
+}
+
+/// Advances the time while every peer fetches chunks.
+fn serve_peers(host: &mut Host, duration_s: u64) {
+    for _ in 0..duration_s {
+        host.run_for(SECOND_US);
+        for peer in host.peers.iter_peers().collect::<Vec<_>>() {
+            host.peers.record_frame(host.now, peer);
+            host.peers.record_sent_chunk(peer, CHUNK_LEN);
+        }
+    }
+}
+
+#[test]
+fn fetching_observers_of_fewer_sources_than_slots_cannot_exclude_another_source() {
+    for source_count in [1, 7] {
+        let mut host = Host::start(PeersConfig { observer_slot_count: 8, ..build_config(3) });
+        let member = host.accept_node(1).unwrap();
+        let mut indexes = 100..;
+        let mut reconnect_hostile = |host: &mut Host, count| {
+            for index in indexes.by_ref().take(count) {
+                if let Some(peer) = host.peers.find_identity(&get_identity(index - 8)) {
+                    host.disconnect_peer(peer);
+                }
+                let _ = accept_observer(host, index, (index % source_count) as u8);
+            }
+        };
+        // They hold all slots, and have exhausted the budget of admissions.
+        reconnect_hostile(&mut host, 257);
+        assert_eq!(host.peers.count_connections(), 9);
+        let honest = accept_observer(&mut host, 10, 200).unwrap();
+        for _ in 0..200 {
+            serve_peers(&mut host, 1);
+            reconnect_hostile(&mut host, 1);
+        }
+        assert_eq!(host.peers.find_identity(&get_identity(10)), Some(honest));
+        assert_eq!(host.peers.find_identity(&get_identity(1)), Some(member));
+        assert!(host.is_admitted(2));
+    }
+}
+
+#[test]
+fn observer_slots_rotate_among_more_sources_than_slots() {
+    let mut host = Host::start(PeersConfig { observer_slot_count: 2, ..build_config(3) });
+    let oldest = accept_observer(&mut host, 10, 1).unwrap();
+    serve_peers(&mut host, 1);
+    accept_observer(&mut host, 11, 2).unwrap();
+    serve_peers(&mut host, 58);
+    assert_eq!(accept_observer(&mut host, 12, 3), Err(CloseReason::ConnectionLimit));
+
+    serve_peers(&mut host, 3);
+    assert_eq!(accept_observer(&mut host, 13, 2), Err(CloseReason::ConnectionLimit));
+    let evicted = host.peers.get_connection(oldest);
+    accept_observer(&mut host, 12, 3).unwrap();
+    assert_eq!(host.take_closes(), [(evicted, CloseReason::ConnectionLimit)]);
+}

@@ -1,5 +1,6 @@
 //! One node whose peers the test plays. Node 0 is the node under test.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 pub use witness_commitment::PublicKey;
@@ -115,9 +116,18 @@ impl Host {
         identity: PublicKey,
         is_outbound: bool,
     ) -> Result<PeerKey, CloseReason> {
+        self.add_connection_from(identity, is_outbound, None)
+    }
+
+    pub fn add_connection_from(
+        &mut self,
+        identity: PublicKey,
+        is_outbound: bool,
+        source: Option<IpAddr>,
+    ) -> Result<PeerKey, CloseReason> {
         self.connection_count += 1;
         let id = ConnectionId(self.connection_count);
-        let peer = self.peers.add_connection(self.now, id, identity, is_outbound);
+        let peer = self.peers.add_connection(self.now, id, identity, is_outbound, source);
         peer.ok_or_else(|| self.take_closes().into_iter().find(|it| it.0 == id).unwrap().1)
     }
 

@@ -7,6 +7,7 @@ mod rosters;
 mod validator;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -127,8 +128,9 @@ impl<S: ChunkScheme> Node<S> {
         connection: ConnectionId,
         identity: PublicKey,
         is_outbound: bool,
+        source: Option<IpAddr>,
     ) {
-        let peer = self.peers.add_connection(now, connection, identity, is_outbound);
+        let peer = self.peers.add_connection(now, connection, identity, is_outbound, source);
         // A connection that this one replaces ends first.
         self.route_peer_outputs(now);
         let Some(peer) = peer else { return };
@@ -342,8 +344,8 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
     fn handle_event(&mut self, now: Timestamp, event: Event<S>) {
         match event {
             Event::Timeout => self.handle_timeout(now),
-            Event::Connected { connection, identity, is_outbound } => {
-                self.add_connection(now, connection, identity, is_outbound)
+            Event::Connected { connection, identity, is_outbound, source } => {
+                self.add_connection(now, connection, identity, is_outbound, source)
             }
             Event::DialFailed { identity } => self.peers.handle_dial_failure(now, identity),
             Event::Disconnected { connection } => self.peers.remove_connection(connection),

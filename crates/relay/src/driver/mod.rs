@@ -21,6 +21,7 @@ use witness_protocol::{Blake3Chunks, ConnectionId, Event, Timestamp};
 
 use crate::engine_handle::EngineHandle;
 use crate::runtime::Relay;
+use crate::socket_pool::Source;
 use crate::storage::SyncRequest;
 use crate::transport::{Connection, Frame};
 
@@ -208,6 +209,7 @@ impl Driver {
         self.connection_count += 1;
         let id = ConnectionId(self.connection_count);
         let registration = connection.register_socket(&self.poll, mio::Token(id.0 as usize));
+        let source = connection.get_peer_address().ok().map(|it| Source::from(it.ip()).0);
         let peer = Peer {
             identity,
             connection,
@@ -218,7 +220,7 @@ impl Driver {
         };
         self.peers.insert(id, peer);
         self.active_ids.insert(id);
-        self.handle_event(Event::Connected { connection: id, identity, is_outbound });
+        self.handle_event(Event::Connected { connection: id, identity, is_outbound, source });
         if let Err(error) = registration {
             self.drop_connection(id, &error);
         }

@@ -46,7 +46,10 @@ impl Host {
         let probe = Probe::new(task, |_, _| true);
         relay.prober.started_count += 1;
         let (connection, identity) = (relay.prober.get_connection(), self.setup.probe_identity);
-        relay.handle_event(now, Event::Connected { connection, identity, is_outbound: false });
+        relay.handle_event(
+            now,
+            Event::Connected { connection, identity, is_outbound: false, source: None },
+        );
         relay.handle_event(now, Event::Message { connection, message: probe.build_sync_request() });
         relay.prober.active = Some(probe);
         let timeout_at = now + PROBE_TIMEOUT_MS.unsigned_abs() * MILLISECOND;

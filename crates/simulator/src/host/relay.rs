@@ -232,7 +232,8 @@ impl Host {
             }
             Notification::Connected { socket, peer, is_outbound } => {
                 let identity = self.setup.keys.identities[peer];
-                Event::Connected { connection: to_id(socket), identity, is_outbound }
+                let source = Some((peer as u32).to_be_bytes().into());
+                Event::Connected { connection: to_id(socket), identity, is_outbound, source }
             }
             Notification::DialFailed { peer } => {
                 Event::DialFailed { identity: self.setup.keys.identities[peer] }

@@ -206,7 +206,7 @@ impl Network {
             self.schedule_event(
                 node,
                 delay_us,
-                Event::Connected { connection, identity, is_outbound },
+                Event::Connected { connection, identity, is_outbound, source: None },
             );
         }
     }
