@@ -1,4 +1,4 @@
-//! One node whose output is checked, and whose disk answers when told to.
+//! One node whose output is checked, and whose disk I/O completes in `complete_disk_io`.
 
 use std::collections::BTreeMap;
 
@@ -91,11 +91,11 @@ impl NodeDriver {
     pub fn advance_time(&mut self, duration_us: u64) {
         self.now += duration_us;
         // One timeout can start work that is due at once, such as a download.
-        let is_settled = (0..3).any(|_| {
+        let is_idle = (0..3).any(|_| {
             self.handle_event(Event::Timeout);
             self.node.poll_timeout() > self.now
         });
-        assert!(is_settled, "the timer spins");
+        assert!(is_idle, "the timer spins");
     }
 
     pub fn complete_disk_io(&mut self) {

@@ -10,7 +10,7 @@ const DEFAULT_FLOOD_MESSAGES_PER_S: u64 = 500_000;
 
 #[derive(Clone, Debug)]
 pub struct FaultConfig {
-    /// The node's producer key. It signs the surplus commitments of a producer fault, and the
+    /// The node's producer key. It signs the excess commitments of a producer fault, and the
     /// forgeries for heights at which the node is not scheduled.
     pub producer_key: SecretKey,
     /// By block hash. Kinds that need no protocol behavior are ignored: the backend applies them.

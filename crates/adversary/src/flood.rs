@@ -17,7 +17,7 @@ use crate::connections::Connection;
 
 /// As many as one `SyncReply` frame holds, rounded down.
 const ANNOUNCEMENT_COUNT_MAX: usize = 256;
-/// One replay in this many is a full frame of announcements.
+/// One replay in `REPLAY_BATCH_PERIOD` is a full frame of announcements.
 const REPLAY_BATCH_PERIOD: u64 = 8;
 const REQUEST_INDEX_COUNT_MAX: u32 = 2048;
 /// After this long without a chunk, a request flooder resets the peer's record of served chunks.

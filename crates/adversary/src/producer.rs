@@ -33,11 +33,11 @@ pub(crate) struct FaultyProducer<S: TamperScheme> {
     /// Whether a peer gets the second side of equivocations. Peers are assigned alternately.
     sides: BTreeMap<PublicKey, bool>,
     /// Commitments for blocks without a header, signed when first needed.
-    surplus: Vec<Announcement>,
-    /// A real commitment, and how many surplus ones are still to be derived from it.
-    unsigned_surplus: VecDeque<(Commitment, u32)>,
-    /// The index in `surplus` of the next announcement for each peer.
-    surplus_cursors: BTreeMap<PublicKey, usize>,
+    excess: Vec<Announcement>,
+    /// A real commitment, and how many excess ones are still to be derived from it.
+    unsigned_excess: VecDeque<(Commitment, u32)>,
+    /// The index in `excess` of the next announcement for each peer.
+    excess_cursors: BTreeMap<PublicKey, usize>,
 }
 
 impl<S: TamperScheme> FaultyProducer<S> {
@@ -47,15 +47,15 @@ impl<S: TamperScheme> FaultyProducer<S> {
             config,
             alterations: BTreeMap::new(),
             sides: BTreeMap::new(),
-            surplus: Vec::new(),
-            unsigned_surplus: VecDeque::new(),
-            surplus_cursors: BTreeMap::new(),
+            excess: Vec::new(),
+            unsigned_excess: VecDeque::new(),
+            excess_cursors: BTreeMap::new(),
         }
     }
 
     pub fn observe_publish(&mut self, commitment: Commitment, chunks: &[S::Verified]) {
         // A flood belongs to one block. Beside the next one it would make that producer faulty too.
-        (self.surplus, self.unsigned_surplus, self.surplus_cursors) = Default::default();
+        (self.excess, self.unsigned_excess, self.excess_cursors) = Default::default();
         let alteration = match self.config.producer_faults.remove(&commitment.block_hash) {
             Some(ProducerFault::BogusCommitment) => Alteration::CorruptChunks,
             Some(ProducerFault::WithholdWitness { served_fraction }) => {
@@ -68,30 +68,30 @@ impl<S: TamperScheme> FaultyProducer<S> {
                 Alteration::Equivocate { second_id: second.commitment.compute_id(), second, chunks }
             }
             Some(ProducerFault::FloodCommitments { count: count @ 1.. }) => {
-                return self.unsigned_surplus.push_back((commitment, count));
+                return self.unsigned_excess.push_back((commitment, count));
             }
             _ => return,
         };
         self.alterations.insert(commitment.compute_id(), alteration);
     }
 
-    pub fn has_surplus(&self) -> bool {
-        !self.surplus.is_empty() || !self.unsigned_surplus.is_empty()
+    pub fn has_excess(&self) -> bool {
+        !self.excess.is_empty() || !self.unsigned_excess.is_empty()
     }
 
-    /// Returns the next surplus announcement that `peer` has not been sent.
-    pub fn pop_surplus(&mut self, now: Timestamp, peer: PublicKey) -> Option<Message<S::Raw>> {
-        let cursor = self.surplus_cursors.get(&peer).copied().unwrap_or(0);
-        if cursor == self.surplus.len() {
-            let (real, remaining_count) = self.unsigned_surplus.pop_front()?;
+    /// Returns the next excess announcement that `peer` has not been sent.
+    pub fn pop_excess(&mut self, now: Timestamp, peer: PublicKey) -> Option<Message<S::Raw>> {
+        let cursor = self.excess_cursors.get(&peer).copied().unwrap_or(0);
+        if cursor == self.excess.len() {
+            let (real, remaining_count) = self.unsigned_excess.pop_front()?;
             if remaining_count > 1 {
-                self.unsigned_surplus.push_front((real, remaining_count - 1));
+                self.unsigned_excess.push_front((real, remaining_count - 1));
             }
             let block_hash = derive_hash(real.block_hash, remaining_count.into());
-            self.surplus.push(self.sign_commitment(Commitment { block_hash, ..real }));
+            self.excess.push(self.sign_commitment(Commitment { block_hash, ..real }));
         }
-        self.surplus_cursors.insert(peer, cursor + 1);
-        Some(build_announce(now, self.surplus[cursor]))
+        self.excess_cursors.insert(peer, cursor + 1);
+        Some(build_announce(now, self.excess[cursor]))
     }
 
     /// Alters a message to `peer`. Returns false if it must not be sent.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use witness_commitment::{CHUNK_LEN, Commitment, Hash, RawChunk, VerifiedChunk, split_witness};
 use witness_protocol::{Blake3Chunks, ChunkScheme};
 
-static JUNK: [u8; CHUNK_LEN] = [0xa5; CHUNK_LEN];
+static INVALID_BYTES: [u8; CHUNK_LEN] = [0xa5; CHUNK_LEN];
 
 pub trait TamperScheme: ChunkScheme {
     /// Returns a chunk with the same index and length that fails verification.
@@ -36,8 +36,8 @@ impl TamperScheme for Blake3Chunks {
 
     fn build_junk_chunk(index: u32) -> RawChunk {
         // A witness of 513 to 1,024 chunks has paths of 10 nodes, so this one reaches the hashing.
-        let path = Bytes::from_static(&JUNK[..10 * 32]);
-        RawChunk { index, path, bytes: Bytes::from_static(&JUNK) }
+        let path = Bytes::from_static(&INVALID_BYTES[..10 * 32]);
+        RawChunk { index, path, bytes: Bytes::from_static(&INVALID_BYTES) }
     }
 
     fn build_conflicting_body(

@@ -19,7 +19,7 @@ pub struct BlockReport {
     pub floor_ms: f64,
     /// What replaces the deadline for the nodes whose links are too slow for it, if there are any.
     pub bound_ms: Option<f64>,
-    /// Until the last validator had read the last byte: the key number.
+    /// Until the last validator had read the last byte: the completion latency.
     pub last_node_ms: Option<f64>,
     /// Until 2/3 of all nodes had the witness, or all covered nodes if those are fewer.
     pub two_thirds_ms: Option<f64>,

@@ -27,7 +27,7 @@ const PROBED_NODES_PER_BLOCK: f64 = 4.0;
 const ROUTINE_CHUNK_COUNT: u32 = 2;
 /// After a restart: 2 MiB of each witness, which is all of a small one.
 const RESTART_CHUNK_COUNT: u32 = 32;
-/// A probe covers the latest block and this many before it.
+/// A probe covers the latest block and `EARLIER_BLOCK_COUNT` before it.
 const EARLIER_BLOCK_COUNT: usize = 3;
 
 /// Returns the probing peer's identity key, which is the same on all hosts of a run.

@@ -22,7 +22,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// Evidence items and penalties against nodes that had given no cause.
     pub honest_penalty_count: usize,
-    /// The key number over the blocks that have due nodes. `null` stands for infinity, or for a
+    /// The completion latency over the blocks that have due nodes. `null` stands for infinity, or for a
     /// run without such a block.
     pub median_last_node_ms: Option<f64>,
     pub worst_last_node_ms: Option<f64>,

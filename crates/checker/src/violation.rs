@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A report lists this many violations per rule, and counts the rest.
+/// A report lists `LISTED_PER_RULE_MAX` violations per rule, and counts the rest.
 const LISTED_PER_RULE_MAX: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
 pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;
 /// The default of `StoreConfig::commitment_count_max`: three days of blocks without finality.
 pub const COMMITMENTS_MAX: usize = 131_072;
-/// Finalized commitments are kept for this many heights, and for as long as their bodies.
+/// Finalized commitments are kept for `FINALIZED_HEIGHTS_RETAINED` heights, and for as long as their bodies.
 pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
 /// Beyond it, the oldest item of the offender with the most items is removed. A proof is removed
 /// only while proofs fill more than half.

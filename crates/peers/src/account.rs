@@ -14,9 +14,9 @@ const CREDIT_PERCENT: u64 = 80;
 /// A wasted chunk suspends probe credit for this long. Further ones in that time used earlier credit,
 /// so a backlog of late chunks does not exhaust the probe budget.
 const PROBE_DELAY_US: u64 = 100 * MILLISECOND_US;
-/// The share of the wasted budget that surplus frames may use. The rest is credit for the next block.
-const SURPLUS_PERCENT: u64 = 70;
-/// Consecutive surplus announcements for one height that show a backlog. An honest node forwards a
+/// The share of the wasted budget that excess frames may use. The rest is credit for the next block.
+const EXCESS_PERCENT: u64 = 70;
+/// Consecutive excess announcements for one height that show a backlog. An honest node forwards a
 /// handful. They cost a sixth of the wasted budget, so the producer keeps credit for its next block.
 const BACKLOG_ANNOUNCEMENT_COUNT: u32 = 8192;
 /// A peer floods if it sends useless bytes while this share of their budget is used.
@@ -24,7 +24,7 @@ const FLOODING_PERCENT: u64 = 50;
 /// How long a peer is out of good standing after a flood, and after an offense.
 const FLOODING_US: u64 = 5 * SECOND_US;
 const OFFENDING_US: u64 = 30 * SECOND_US;
-/// An offense other than an invalid chunk costs this many times its length, so that the second
+/// An offense other than an invalid chunk costs `OFFENSE_COST_FACTOR` times its length, so that the second
 /// full frame bans.
 const OFFENSE_COST_FACTOR: u64 = 8;
 /// The first ban. Each further one doubles, up to `BAN_LEVEL_MAX` times.
@@ -44,8 +44,8 @@ pub(crate) struct Account {
     padding: TokenBucket<PADDING_BURST_BYTES, PADDING_BYTES_PER_S>,
     /// Pays for wasted bytes before `wasted` does.
     earned_bytes: u64,
-    /// The height of the latest surplus announcement, and how many in a row have had it.
-    surplus_run: (u64, u32),
+    /// The height of the latest excess announcement, and how many in a row have had it.
+    excess_run: (u64, u32),
     /// Reads pause until then because the shared budget of useless bytes is exhausted.
     throttled_until: Timestamp,
     in_good_standing_from: Timestamp,
@@ -63,7 +63,7 @@ impl Account {
         match class {
             FrameClass::Useful => {}
             FrameClass::Control if self.control.try_charge(now, len) => {}
-            FrameClass::Surplus if self.wasted.get_used_percent(now) < SURPLUS_PERCENT => {
+            FrameClass::Surplus if self.wasted.get_used_percent(now) < EXCESS_PERCENT => {
                 self.counters.wasted_bytes_received += len;
                 self.wasted.charge(now, len);
             }
@@ -97,10 +97,10 @@ impl Account {
         self.suspend_standing(self.throttled_until + FLOODING_US);
     }
 
-    /// Counts a surplus announcement. Returns true once per `BACKLOG_ANNOUNCEMENT_COUNT`.
-    pub fn count_surplus(&mut self, height: u64) -> bool {
-        let count = if self.surplus_run.0 == height { self.surplus_run.1 + 1 } else { 1 };
-        self.surplus_run = (height, count % BACKLOG_ANNOUNCEMENT_COUNT);
+    /// Counts an excess announcement. Returns true once per `BACKLOG_ANNOUNCEMENT_COUNT`.
+    pub fn count_excess(&mut self, height: u64) -> bool {
+        let count = if self.excess_run.0 == height { self.excess_run.1 + 1 } else { 1 };
+        self.excess_run = (height, count % BACKLOG_ANNOUNCEMENT_COUNT);
         count == BACKLOG_ANNOUNCEMENT_COUNT
     }
 

@@ -1,4 +1,4 @@
-//! Which identities are admitted, and which connection gives way when a limit is reached.
+//! Which identities are admitted, and which connection is evicted when a limit is reached.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,7 +17,7 @@ use crate::dialer::Dialer;
 use crate::limits::*;
 use crate::{CloseReason, PeerRole, PeersConfig, Rosters};
 
-/// Of this many random connections, the one that has been of no use for longest is evicted.
+/// Of `EVICTION_SAMPLE_COUNT` random connections, the one that has been of no use for longest is evicted.
 const EVICTION_SAMPLE_COUNT: usize = 8;
 /// The length of `recent_sources`.
 const RECENT_ADMISSIONS_MAX: usize = 1024;

@@ -13,7 +13,7 @@ const REPLACEABLE_SILENCE_US: u64 = 1250 * MILLISECOND_US;
 /// After this silence a target is dialed again, because TCP's retransmission backoff would keep
 /// the connection silent for seconds after a partition heals.
 const REDIAL_SILENCE_US: u64 = 2 * SECOND_US;
-/// That silence doubles, this many times at most, with each replacement over a path that worked.
+/// That silence doubles, `REDIAL_DOUBLING_COUNT_MAX` times at most, with each replacement over a path that worked.
 const REDIAL_DOUBLING_COUNT_MAX: u32 = 3;
 /// A dial that takes this long has lost its first SYN, so the path did not work.
 const SYN_TIMEOUT_US: u64 = SECOND_US;
@@ -53,7 +53,7 @@ pub(crate) struct Connection {
     liveness: Liveness,
     connected_at: Timestamp,
     /// The last frame, moved forward by the time for which this node was not reading.
-    heard_at: Timestamp,
+    last_frame_at: Timestamp,
     useful_at: Option<Timestamp>,
     /// The last chunk that was sent, or the handshake.
     served_at: Timestamp,
@@ -67,7 +67,7 @@ impl Connection {
             endpoint,
             liveness: Liveness::Unconfirmed,
             connected_at: now,
-            heard_at: now,
+            last_frame_at: now,
             useful_at: None,
             served_at: now,
             reads_paused_until: 0,
@@ -105,7 +105,7 @@ impl Connection {
 
     /// Returns the new liveness if the frame changed it.
     pub fn record_frame(&mut self, now: Timestamp) -> Option<Liveness> {
-        self.heard_at = now;
+        self.last_frame_at = now;
         let is_stable = now >= self.connected_at + STABLE_US;
         let liveness = if is_stable { Liveness::Stable } else { Liveness::Confirmed };
         (std::mem::replace(&mut self.liveness, liveness) != liveness).then_some(liveness)
@@ -113,11 +113,11 @@ impl Connection {
 
     /// Does not count `duration_us`, which has just ended, as silence.
     pub fn exclude_silence(&mut self, now: Timestamp, duration_us: u64) {
-        self.heard_at = (self.heard_at + duration_us).min(now);
+        self.last_frame_at = (self.last_frame_at + duration_us).min(now);
     }
 
     pub fn get_silence_us(&self, now: Timestamp) -> u64 {
-        now.saturating_sub(self.heard_at.max(self.reads_paused_until))
+        now.saturating_sub(self.last_frame_at.max(self.reads_paused_until))
     }
 
     pub fn is_idle(&self, now: Timestamp) -> bool {

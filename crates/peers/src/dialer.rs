@@ -2,7 +2,7 @@
 //!
 //! A first dial starts at once. After a failure the delay doubles up to a low cap, so that a peer
 //! that returns is connected quickly. Retries of roster nodes also share one budget, so that a node
-//! that reaches nobody dials a few times a second in total. A retry that succeeds refills that
+//! that reaches no peer dials a few times a second in total. A retry that succeeds refills that
 //! budget, because the other targets have probably returned too.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -21,7 +21,7 @@ pub const DEADLINE_MS_RANGE: RangeInclusive<u32> = 100..=600_000;
 pub const REGION_LEN_MAX: usize = 64;
 
 /// Inbound connections of roster nodes that are no targets. A further one evicts one of them. A
-/// roster of up to this many nodes never reaches it.
+/// roster of up to `INBOUND_CONNECTIONS_MAX` nodes never reaches it.
 pub const INBOUND_CONNECTIONS_MAX: usize = 1024;
 /// Admissions of observers, whose identities cost nothing. At zero, an observer is refused. Sources
 /// with few recent admissions have a second such budget.

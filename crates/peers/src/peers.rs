@@ -487,7 +487,7 @@ impl Peers {
     /// Notes an announcement for `height` that a cap refused. A flood of them ends the connection
     /// without a penalty, so that the sender's next block does not wait behind the rest.
     pub fn record_surplus_announcement(&mut self, peer: PeerKey, height: u64) {
-        if self.get_account_mut(peer).is_some_and(|account| account.count_surplus(height)) {
+        if self.get_account_mut(peer).is_some_and(|account| account.count_excess(height)) {
             self.close_connection(peer, CloseReason::SurplusBacklog);
         }
     }

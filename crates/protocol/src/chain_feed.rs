@@ -11,10 +11,10 @@ use witness_wire::{ChainRequest, ChainUpdate};
 
 use crate::{Header, Schedule, ScheduleUpdate, VersionedTurn};
 
-/// An update with this many turns and this many headers fills half a frame.
+/// An update with `item_count_max` turns and as many headers fills half a frame.
 pub(crate) const CHAIN_REQUEST: ChainRequest = ChainRequest { item_count_max: 256 };
 /// Unsent headers for one sentry. Beyond it the oldest is dropped: a sentry delivers no witness
-/// for them, and needs headers only to tell which blocks are live.
+/// for them, and needs headers only to determine which blocks are live.
 const QUEUED_HEADERS_MAX: usize = 4096;
 
 #[derive(Debug)]

@@ -16,7 +16,7 @@ const PLAN_DELAY_US: u64 = 2 * MILLISECOND_US;
 /// Bounds what a peer's `release` adds to listings.
 const RELEASE_CHARS_MAX: usize = 64;
 
-/// What the two ends of one connection have told each other about it.
+/// The settings that the two ends of one connection have exchanged.
 #[derive(Debug, Default)]
 struct Session {
     hello: Hello,

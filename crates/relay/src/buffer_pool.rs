@@ -30,7 +30,7 @@ const PAGE_BYTES: usize = 4096;
 const UPLOAD_BYTES_MAX: usize = 64 << 20;
 
 /// The pool grows ahead of need only after this long without an allocation.
-const QUIET_INTERVAL: Duration = Duration::from_millis(150);
+const IDLE_INTERVAL: Duration = Duration::from_millis(150);
 
 static POOL: Mutex<Pool> =
     Mutex::new(Pool { free_slots: Vec::new(), slot_count: 0, take_count: 0 });
@@ -66,7 +66,7 @@ pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize, is_producer: bool) {
     while POOL.lock().slot_count * CHUNK_LEN < memory_cache_bytes + upload_bytes {
         let take_count = POOL.lock().take_count;
         if std::mem::replace(&mut seen_take_count, take_count) != take_count {
-            std::thread::sleep(QUIET_INTERVAL);
+            std::thread::sleep(IDLE_INTERVAL);
         } else {
             let slab = map_slab();
             slab.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);

@@ -35,7 +35,7 @@ impl Uploads {
         self.page_counts.clear();
     }
 
-    /// Answers the peer that has got the fewest pages, so that repeated requests starve nobody.
+    /// Answers the peer that has got the fewest pages, so that repeated requests starve no other peer.
     pub fn poll_page(&mut self, now: Timestamp, peers: &Peers) -> Option<(PeerKey, RosterPage)> {
         while self.budget.get_debt_end() <= now {
             let is_observer = |peer| peers.get_role(peer) == PeerRole::Observer;

@@ -83,7 +83,7 @@ pub struct ChainSection {
     pub execution_ms: i64,
     /// How long before its first block a turn's schedule reaches the nodes.
     pub schedule_lead_ms: i64,
-    /// A validator finalizes a height once it has finished this many later heights.
+    /// A validator finalizes a height once it has finished `finality_lag_block_count` later heights.
     pub finality_lag_block_count: u64,
 }
 

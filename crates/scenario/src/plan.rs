@@ -18,7 +18,7 @@ pub const CHAIN_ID: &str = "witness-testnet";
 pub const DEFAULT_DEADLINE_MS: u32 = 1500;
 /// A node that returns from a fault is due again this much later.
 pub const RECOVERY_MS: i64 = 2000;
-/// After its relay restarts, a mock validator reads this many executed blocks again, from disk.
+/// After its relay restarts, a mock validator reads `REREAD_BLOCK_COUNT` executed blocks again, from disk.
 pub const REREAD_BLOCK_COUNT: usize = 3;
 
 /// A scenario with every random choice made, except the node selections: those may depend on the

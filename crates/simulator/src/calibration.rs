@@ -32,9 +32,9 @@ pub const SOCKET_BUFFER_BYTES: u64 = 4 << 20;
 pub const MESH_SOCKET_BUFFER_BYTES: u64 = 20 << 20;
 /// The receive buffer of a connection whose reads are paused.
 pub const PAUSED_BUFFER_BYTES: u64 = 128 << 10;
-/// `TCP_NOTSENT_LOWAT`: a write blocks at this many unsent bytes, and resumes below half of it.
+/// `TCP_NOTSENT_LOWAT`: a write blocks at `UNSENT_LIMIT_BYTES` unsent bytes, and resumes below half of it.
 pub const UNSENT_LIMIT_BYTES: u64 = 128 << 10;
-/// The daemon reports `SendBlocked` while the kernel has not accepted this many queued bytes.
+/// The daemon reports `SendBlocked` while the kernel has not accepted `SEND_BLOCKED_BYTES` queued bytes.
 pub const SEND_BLOCKED_BYTES: u64 = 64 << 10;
 /// The retransmission timeout is the smoothed RTT plus this.
 pub const RETRANSMISSION_MARGIN: Nanos = 200 * MILLISECOND;

@@ -11,8 +11,8 @@ use witness_protocol::ChunkScheme;
 /// Each alteration flips its own bit of the tag, so no altered chunk belongs to another witness.
 const CORRUPTED_BIT: u32 = 1;
 const CONFLICTING_BIT: u32 = 2;
-const JUNK_TAG: u32 = u32::MAX;
-const JUNK_PATH_LEN: u32 = 10 * 32;
+const INVALID_TAG: u32 = u32::MAX;
+const INVALID_PATH_LEN: u32 = 10 * 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SymbolicChunks;
@@ -78,7 +78,7 @@ impl ContentHasher {
     pub fn append_chunk(&mut self, VerifiedChunk(chunk): &VerifiedChunk) {
         let tag = self.tag.get_or_insert(chunk.tag);
         if chunk.tag != *tag || chunk.index != self.chunk_count {
-            *tag = JUNK_TAG;
+            *tag = INVALID_TAG;
         }
         self.chunk_count += 1;
         self.len += u64::from(chunk.len);
@@ -89,7 +89,7 @@ impl ContentHasher {
     }
 
     pub fn get_content(&self) -> Content {
-        Content { len: self.len, root: build_root(self.tag.unwrap_or(JUNK_TAG)).0 }
+        Content { len: self.len, root: build_root(self.tag.unwrap_or(INVALID_TAG)).0 }
     }
 }
 
@@ -127,7 +127,7 @@ impl TamperScheme for SymbolicChunks {
     }
 
     fn build_junk_chunk(index: u32) -> Chunk {
-        Chunk { tag: JUNK_TAG, index, len: CHUNK_LEN as u32, path_len: JUNK_PATH_LEN }
+        Chunk { tag: INVALID_TAG, index, len: CHUNK_LEN as u32, path_len: INVALID_PATH_LEN }
     }
 
     fn build_conflicting_body(

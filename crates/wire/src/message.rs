@@ -26,7 +26,7 @@ pub enum Message<R> {
     },
     /// Of [`Extensions::PUSH`]: how the sender uses this connection.
     LinkUse(LinkUse),
-    /// Asks for this many bytes, which open the congestion window.
+    /// Requests the given number of bytes, which open the congestion window.
     PaddingRequest(u32),
     Padding {
         len: u32,
@@ -159,7 +159,7 @@ pub struct Request {
 
 impl_field!(Request { progress, is_live, indexes });
 
-/// An offer, with the chunks that the sender expects. It parks requests for those until they arrive.
+/// An offer, with the chunks that the sender expects. Requests for those stay pending until they arrive.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Forecast {
     pub offer: Offer,

@@ -73,7 +73,7 @@ fn is_blame_justified(
             matches!(evidence_kind, None | Some("equivocation" | "invalid_witness"))
         }
         ProducerFault::BogusCommitment => matches!(evidence_kind, None | Some("invalid_chunk")),
-        // Surplus announcements, silence and crashes are nothing that only an offender could cause.
+        // Excess announcements, silence and crashes are nothing that only an offender could cause.
         ProducerFault::WithholdWitness { .. }
         | ProducerFault::FloodCommitments { .. }
         | ProducerFault::FutureHeight { .. }
@@ -83,7 +83,7 @@ fn is_blame_justified(
     })
 }
 
-/// An `invalid` verdict leaves evidence against the producer at the node that was told.
+/// An `invalid` verdict leaves evidence against the producer at the node that received it.
 fn check_invalid_witnesses_blamed(run: &Run, violations: &mut Violations) {
     let blamed: BTreeSet<_> = (run.records.iter())
         .filter_map(|record| match &record.event {

@@ -7,7 +7,7 @@ use crate::run::{NEVER_US, Run};
 use crate::violation::{Violations, convert_to_ms};
 use crate::{Exemption, NodeIndex, Rule};
 
-/// A violation names this many of its nodes, the latest first.
+/// A violation names `EXAMPLE_NODE_COUNT` of its nodes, the latest first.
 const EXAMPLE_NODE_COUNT: usize = 5;
 
 /// A node that broke a rule, and when it got the witness (`NEVER_US` if it did not).

@@ -98,7 +98,7 @@ impl CommitmentStore {
     /// Returns true if catch-up may have dropped `key` for its siblings. Only its header lets the
     /// node choose, because that repeats catch-up.
     pub(super) fn may_be_dropped_sibling(&self, key: &CommitmentKey) -> bool {
-        self.catch_up.is_overfull(key.height)
+        self.catch_up.has_overflow(key.height)
             && !self.chain.has_header(key)
             && self.table.list_siblings(key).count() >= BLOCKS_PER_HEIGHT_MAX
     }
@@ -132,7 +132,7 @@ impl CommitmentStore {
             false
         } else if self.exceeds_sibling_limit(key) {
             if is_catch_up {
-                self.catch_up.mark_overfull(key.height);
+                self.catch_up.mark_overflow(key.height);
             }
             false
         } else if is_catch_up || self.quota.has_budget(now, &self.chain, key) {

@@ -74,7 +74,7 @@ impl CommitmentStore {
             return;
         }
         self.queries.add_block(now, key.get_block());
-        if self.catch_up.is_overfull(key.height) {
+        if self.catch_up.has_overflow(key.height) {
             self.catch_up.start_round(Heights::from_height(key.height));
         }
         // The announcement may have been refused for its siblings, and is not sent again.

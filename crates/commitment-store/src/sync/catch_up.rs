@@ -125,7 +125,7 @@ pub(crate) struct CatchUp {
     /// Covers every item that a round dropped for the schedule, its length or the store's size.
     dropped_heights: Option<Heights>,
     /// The heights at which a round dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
-    overfull_heights: BTreeSet<u64>,
+    overflow_heights: BTreeSet<u64>,
     /// The time for which this process has been running, and the last `now`.
     clock: (Timestamp, Timestamp),
 }
@@ -140,7 +140,7 @@ impl CatchUp {
             private_peers,
             known_peers: None,
             dropped_heights: None,
-            overfull_heights: BTreeSet::new(),
+            overflow_heights: BTreeSet::new(),
             clock: (0, now),
         }
     }
@@ -216,16 +216,16 @@ impl CatchUp {
         }
     }
 
-    pub fn mark_overfull(&mut self, height: u64) {
-        self.overfull_heights.insert(height);
+    pub fn mark_overflow(&mut self, height: u64) {
+        self.overflow_heights.insert(height);
     }
 
-    pub fn is_overfull(&self, height: u64) -> bool {
-        self.overfull_heights.contains(&height)
+    pub fn has_overflow(&self, height: u64) -> bool {
+        self.overflow_heights.contains(&height)
     }
 
     pub fn remove_marks_below(&mut self, open_heights: Heights) {
-        self.overfull_heights = self.overfull_heights.split_off(&open_heights.first);
+        self.overflow_heights = self.overflow_heights.split_off(&open_heights.first);
         self.dropped_heights = self.dropped_heights.and_then(|it| it.intersect(open_heights));
     }
 
@@ -272,15 +272,15 @@ impl CatchUp {
         }
     }
 
-    /// Returns how many peers form the electorate, and their votes. Private peers form it only if
+    /// Returns how many peers may vote, and their votes. Private peers vote only if
     /// the node has no others.
     fn list_votes<'a>(&'a self, round: &'a Round) -> (usize, impl Iterator<Item = &'a Vote>) {
-        let electorate = self
+        let voters = self
             .known_peers
             .as_ref()
             .map(|it| if it.is_empty() { &self.private_peers } else { it });
-        let votes = electorate.into_iter().flatten().filter_map(|it| round.votes.get(it));
-        (electorate.map_or(usize::MAX, BTreeSet::len), votes)
+        let votes = voters.into_iter().flatten().filter_map(|it| round.votes.get(it));
+        (voters.map_or(usize::MAX, BTreeSet::len), votes)
     }
 
     fn has_timed_out(&self, since: Timestamp) -> bool {
@@ -292,7 +292,7 @@ impl CatchUp {
         votes.filter(|vote| vote.last_height.is_some()).count() >= total
     }
 
-    /// Returns the highest result of `get_value` that a majority of the electorate has reached.
+    /// Returns the highest result of `get_value` that a majority of the voters have reached.
     fn find_majority_value<T: Ord>(
         &self,
         round: &Round,

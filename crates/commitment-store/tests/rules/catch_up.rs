@@ -94,7 +94,7 @@ fn operator_ends_catch_up_once_there_is_a_schedule() {
 }
 
 #[test]
-fn honest_peer_that_restarts_late_is_heard_after_a_faulty_one() {
+fn honest_peer_that_restarts_late_is_counted_after_a_faulty_one() {
     for late_ms in [0, 100, 300, 900] {
         let (mut network, block) = (Network::configure_line(3).start(), sign_block(1));
         network.publish_block(block);

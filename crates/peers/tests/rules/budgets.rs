@@ -55,7 +55,7 @@ fn wasted_probes_are_capped() {
 }
 
 #[test]
-fn surplus_uses_spare_credit_before_it_pauses_a_peer() {
+fn excess_uses_spare_credit_before_it_pauses_a_peer() {
     let (mut host, peer) = start_connected();
     (0..30_000).for_each(|_| host.peers.charge_frame(host.now, peer, 214, FrameClass::Surplus));
     assert_eq!(host.take_outputs(), []);

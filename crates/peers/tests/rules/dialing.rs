@@ -23,7 +23,7 @@ fn measure_redial_silence_us(host: &mut Host) -> u64 {
 }
 
 #[test]
-fn node_that_reaches_nobody_dials_slowly_and_reconnects_quickly() {
+fn node_that_reaches_no_peer_dials_slowly_and_reconnects_quickly() {
     let mut host = start_with_targets(55);
     host.answer_dials(10 * SECOND_US, |_| false);
     let dial_count = host.answer_dials(100 * SECOND_US, |_| false);

@@ -30,7 +30,7 @@ use crate::*;
 
 /// The period of everything that is not on the path of a chunk.
 const MAINTENANCE_US: u64 = 50 * MILLISECOND_US;
-/// A node prepares to scatter during this many turns, the last of which is its own.
+/// A node prepares to scatter during `PREPARATION_TURN_COUNT` turns, the last of which is its own.
 const PREPARATION_TURN_COUNT: usize = 3;
 /// It also does so for this long after it has published, because it may have no headers.
 const PUBLISHING_US: u64 = 30 * SECOND_US;

@@ -92,7 +92,7 @@ impl<S: ChunkScheme> Node<S> {
         self.store.check_publish(block)
     }
 
-    /// Tells the node that a client is reading `block`, so that a missing body is fetched. Call it
+    /// Notifies the node that a client is reading `block`, so that a missing body is fetched. Call it
     /// at the start of each read, and every few seconds while waiting.
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId) {
         self.transfers.demand_witness(now, block, &self.store);

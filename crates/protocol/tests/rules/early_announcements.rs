@@ -122,7 +122,7 @@ fn real_announcement_survives_ten_thousand_forgeries() {
 }
 
 #[test]
-fn header_admits_its_announcement_among_ten_thousand_surplus_ones() {
+fn header_admits_its_announcement_among_ten_thousand_excess_ones() {
     let block = Block::new(PRODUCER, 1, MIB);
     let mut network = Network::configure_line(4);
     network.set_producer_fault(&block, ProducerFault::FloodCommitments { count: 10_000 });

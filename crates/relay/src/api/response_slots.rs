@@ -49,7 +49,7 @@ impl ResponseSlot {
         *self.idle_since.lock() = None;
     }
 
-    /// Records that the response waits for its client, or for bytes that it has not promised.
+    /// Records that the response waits for its client, or for bytes that it has not committed to send.
     pub(super) fn mark_idle(&self) {
         *self.idle_since.lock() = Some(Instant::now());
     }

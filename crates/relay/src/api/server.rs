@@ -37,7 +37,7 @@ const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const UNSENT_BYTES_MAX: u32 = 512 << 10;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// A drain fills its connection's buffer, and needs no token. Beyond this many, the connection closes.
+/// A drain fills its connection's buffer, and needs no token. Without a free slot, the connection closes.
 static DRAIN_SLOTS: Semaphore = Semaphore::const_new(16);
 
 /// Ends the connection of a request, even if the socket is full. Every request has one as an extension.

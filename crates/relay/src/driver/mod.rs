@@ -244,7 +244,7 @@ impl Driver {
                 let event = decode_frame(id, frame, &mut skipped_len);
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             });
-            if let len @ 1.. = skipped_len + peer.connection.take_surplus_len() {
+            if let len @ 1.. = skipped_len + peer.connection.take_excess_len() {
                 let event = Event::BytesDiscarded { identity: peer.identity, len };
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             }
@@ -281,7 +281,7 @@ impl Driver {
         is_congested
     }
 
-    /// Closes a connection that has failed, and tells the core. It is never a penalty.
+    /// Closes a connection that has failed, and notifies the core. It is never a penalty.
     fn drop_connection(&mut self, id: ConnectionId, error: &io::Error) {
         if let Some(peer) = self.peers.remove(&id) {
             debug!(identity = %peer.identity, %error, "connection lost");

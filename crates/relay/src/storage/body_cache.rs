@@ -216,8 +216,8 @@ impl BodyCache {
     }
 
     fn insert_entry(&self, entry: Entry) {
-        let surplus = self.index.lock().insert_entry(entry);
-        surplus.inspect(|entry| self.remove_file(entry));
+        let excess = self.index.lock().insert_entry(entry);
+        excess.inspect(|entry| self.remove_file(entry));
     }
 
     /// Takes the next body out of the index that must go before `new_entry` is written.

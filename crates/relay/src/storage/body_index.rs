@@ -115,7 +115,7 @@ impl Index {
         }
     }
 
-    /// Returns the copy that is now surplus: the older one, unless that one is pinned and `entry` is
+    /// Returns the copy that is now redundant: the older one, unless that one is pinned and `entry` is
     /// not own.
     pub fn insert_entry(&mut self, entry: Entry) -> Option<Entry> {
         self.next_sequence = self.next_sequence.max(entry.sequence + 1);

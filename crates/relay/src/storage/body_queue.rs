@@ -109,7 +109,7 @@ impl BodyQueue {
         self.writer_has_work.notify_one();
     }
 
-    /// Removes a body that a read found damaged, and tells the core.
+    /// Removes a body that a read found damaged, and notifies the core.
     pub(crate) fn discard_body(&self, id: CommitmentId) {
         self.engine.submit_event(Event::BodyLost(id));
         self.queue_removal(id);

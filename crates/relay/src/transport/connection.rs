@@ -67,7 +67,7 @@ impl Connection {
             partial_record: takeover.partial_record,
             unsent_ciphertext: Bytes::new(),
             frame_reader: FrameReader::default(),
-            unframed_len: session.surplus_len,
+            unframed_len: session.excess_len,
             send_queue: SendQueue::default(),
             // The handshake may have read the first frames already.
             is_readable: true,
@@ -150,10 +150,10 @@ impl Connection {
     }
 
     /// Returns, once, the bytes read that no unfinished frame can explain, such as TLS padding.
-    pub(crate) fn take_surplus_len(&mut self) -> usize {
-        let surplus_len = self.unframed_len.saturating_sub(UNFRAMED_LEN_MAX);
-        self.unframed_len -= surplus_len;
-        surplus_len
+    pub(crate) fn take_excess_len(&mut self) -> usize {
+        let excess_len = self.unframed_len.saturating_sub(UNFRAMED_LEN_MAX);
+        self.unframed_len -= excess_len;
+        excess_len
     }
 
     /// A record that lies within one frame is decrypted into that frame, without a copy.

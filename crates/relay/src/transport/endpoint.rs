@@ -200,7 +200,7 @@ impl Endpoint {
         &self,
         mut stream: TlsStream<LimitedStream>,
     ) -> Result<Session, HandshakeError> {
-        let surplus_len = remove_limit(stream.get_mut().0);
+        let excess_len = remove_limit(stream.get_mut().0);
         let (socket, tls_state) = stream.get_ref();
         let socket: &TcpStream = socket.writer().as_ref();
         let identity = tls::get_peer_identity(tls_state).map_err(io::Error::other)?;
@@ -228,7 +228,7 @@ impl Endpoint {
             identity,
             address,
             rtt,
-            surplus_len,
+            excess_len,
             bbr_restart_interval,
             receive_buffer,
         })

@@ -23,7 +23,7 @@ const APPLICATION_DATA: u8 = 23;
 const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
 const KEY_UPDATE_WITH_REQUEST: [u8; 5] = [24, 0, 0, 1, 1];
 
-/// The key is updated after this many records, within the limit of 2^24.5 for AES-GCM.
+/// The key is updated after `RECORDS_PER_KEY` records, within the limit of 2^24.5 for AES-GCM.
 const RECORDS_PER_KEY: u64 = 1 << 23;
 
 /// An application traffic secret. Both cipher suites use SHA-256.

@@ -26,7 +26,7 @@ pub struct Session {
     /// The round-trip time during the handshake.
     pub rtt: Duration,
     /// What the handshake read beyond its usual length. Frames may account for it.
-    pub(super) surplus_len: usize,
+    pub(super) excess_len: usize,
     pub(super) bbr_restart_interval: Duration,
     pub(super) receive_buffer: super::socket::ReceiveBuffer,
 }

@@ -168,7 +168,7 @@ impl SocketOptions {
 /// flood until it holds 8 MiB, which for a dozen flooders occupies the downlink for two blocks.
 #[derive(Debug)]
 pub(super) struct ReceiveBuffer {
-    /// `None` if the buffer is autotuned, which any explicit size would end for good.
+    /// `None` if the buffer is autotuned, which any explicit size would disable permanently.
     full_bytes: Option<usize>,
     is_reduced: bool,
 }

@@ -7,7 +7,7 @@ use crate::support::*;
 /// The smallest roster whose members take turns: each stores every second height.
 const RELAY_COUNT: usize = 32;
 const WITNESS_LEN: usize = 256 << 10;
-/// A memory cache of 1 MiB holds this many witnesses.
+/// A memory cache of 1 MiB holds `CACHED_BLOCK_COUNT` witnesses.
 const CACHED_BLOCK_COUNT: usize = 4;
 /// This node's validator reads nothing until the end.
 const LAGGING_INDEX: usize = 1;

@@ -38,7 +38,7 @@ async fn start_with_full_log_pipe() -> (Network, std::io::PipeReader) {
 }
 
 #[tokio::test]
-async fn forwards_and_stops_while_nobody_reads_the_log() {
+async fn forwards_and_stops_while_the_log_is_not_read() {
     let (mut network, _reader) = start_with_full_log_pipe().await;
     let block = Block::generate(1, 200_000);
     network[0].publish_witness(&block).await.unwrap();

@@ -27,7 +27,7 @@ pub struct Case {
 }
 
 impl Case {
-    /// The generator needs this many nodes for its regions and faults.
+    /// The generator needs `NODE_COUNT_MIN` nodes for its regions and faults.
     pub const NODE_COUNT_MIN: usize = 40;
     pub const NODE_COUNT_MAX: usize = 1000;
 

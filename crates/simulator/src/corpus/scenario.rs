@@ -15,7 +15,7 @@ use crate::cpu::Cpu;
 use crate::time::to_seconds;
 
 const FULL_WITNESS_KIB: u64 = 60 * 1024;
-/// A case with overload has this many full witnesses, and then small ones.
+/// A case with overload has `OVERLOAD_BLOCK_COUNT` full witnesses, and then small ones.
 pub const OVERLOAD_BLOCK_COUNT: usize = 10;
 const RECOVERY_WITNESSES_KIB: [u64; 5] = [5 * 1024; 5];
 /// The offered load of such a case, as a multiple of the capacity.

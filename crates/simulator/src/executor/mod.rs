@@ -19,7 +19,7 @@ use wheel::{Envelope, Wheel};
 use crate::network::Paths;
 use crate::time::Nanos;
 
-/// The state of this many events is loaded in one pass before they run.
+/// The state of `PREFETCH_EVENT_COUNT` events is loaded in one pass before they run.
 const PREFETCH_EVENT_COUNT: usize = 32;
 
 /// The state machine of one node.

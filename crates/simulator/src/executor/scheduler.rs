@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crate::time::Nanos;
 
-/// A thread without a runnable shard yields this many times, and then sleeps between attempts.
+/// A thread without a runnable shard yields `YIELD_COUNT` times, and then sleeps between attempts.
 const YIELD_COUNT: u32 = 100;
 const SLEEP_DURATION: Duration = Duration::from_micros(50);
 

@@ -8,9 +8,9 @@ use crate::network::Paths;
 
 /// More than one lets a thread that finishes early take over work.
 const SHARDS_PER_THREAD: usize = 2;
-/// Up to this many nodes fit a core's cache, so one thread runs them as one shard.
+/// Up to `CACHED_NODE_COUNT` nodes fit a core's cache, so one thread runs them as one shard.
 const CACHED_NODE_COUNT: usize = 128;
-/// Shards end at region boundaries only if the nodes have at most this many of those.
+/// Shards end at region boundaries only if the nodes have at most `REGION_BOUNDARY_COUNT_MAX` of those.
 const REGION_BOUNDARY_COUNT_MAX: usize = 32;
 
 /// Returns the nodes of each shard. A shard within one region is far from most other shards, so it

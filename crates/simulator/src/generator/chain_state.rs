@@ -8,7 +8,7 @@ use witness_scenario::{
 
 use super::Generator;
 
-/// A long chain has about this many deliveries, so that it takes seconds to simulate.
+/// A long chain has about `LONG_CHAIN_DELIVERY_COUNT` deliveries, so that it takes seconds to simulate.
 const LONG_CHAIN_DELIVERY_COUNT: usize = 30_000;
 
 impl Generator {

@@ -11,12 +11,12 @@ pub struct BufferPool {
     used_bytes: u64,
     touched_bytes: u64,
     /// The pool grows ahead of need only from this time on.
-    quiet_at: Nanos,
+    idle_at: Nanos,
 }
 
 impl BufferPool {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, used_bytes: 0, touched_bytes: 0, quiet_at: 0 }
+        Self { capacity_bytes, used_bytes: 0, touched_bytes: 0, idle_at: 0 }
     }
 
     /// Touches whole slabs up to `end_bytes`. Returns the CPU cost.
@@ -34,7 +34,7 @@ impl Host {
             return;
         };
         pool.used_bytes = pool.capacity_bytes.min(pool.used_bytes + len);
-        pool.quiet_at = now + POOL_QUIET_INTERVAL;
+        pool.idle_at = now + POOL_QUIET_INTERVAL;
         if pool.used_bytes > pool.touched_bytes {
             self.stack.cpu.queue_task(now, thread, pool.touch_slabs(pool.used_bytes));
         }
@@ -46,8 +46,8 @@ impl Host {
             return;
         };
         if pool.touched_bytes < pool.capacity_bytes {
-            let time = if now < pool.quiet_at {
-                pool.quiet_at
+            let time = if now < pool.idle_at {
+                pool.idle_at
             } else {
                 let cost = pool.touch_slabs(pool.touched_bytes + POOL_SLAB_BYTES);
                 self.stack.cpu.run_task(now, Thread::Background, cost)

@@ -11,9 +11,9 @@ use crate::time::{MILLISECOND, Nanos};
 const STARTUP_GAIN: f64 = 2.885;
 const WINDOW_GAIN: f64 = 2.0;
 const PACING_GAIN_CYCLE: [f64; 8] = [1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
-/// Startup ends after this many rounds in which the estimate grew by less than 25%.
+/// Startup ends after `PLATEAU_ROUND_COUNT` rounds in which the estimate grew by less than 25%.
 const PLATEAU_ROUND_COUNT: u32 = 3;
-/// The estimate is the maximum over two periods of this many rounds.
+/// The estimate is the maximum over two periods of `FILTER_PERIOD_ROUNDS` rounds.
 const FILTER_PERIOD_ROUNDS: u32 = 5;
 
 const INITIAL_WINDOW_BYTES: f64 = INITIAL_WINDOW_SEGMENTS * MSS_BYTES as f64;

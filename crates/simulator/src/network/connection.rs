@@ -30,7 +30,7 @@ pub struct Connection<M> {
     pub is_reset: bool,
     pub is_waiting_for_uplink: bool,
     pub is_pacing_timer_set: bool,
-    /// The application has been told to stop sending.
+    /// The application has been notified that sending is blocked.
     is_send_blocked: bool,
     /// When the last segment arrives at the peer. Jitter never reorders a connection.
     pub last_arrival_at: Nanos,
@@ -102,7 +102,7 @@ impl<M> Connection<M> {
         Some((len, Payload::Batch(messages.into())))
     }
 
-    /// Tells the peer if reads have opened the receive window by much.
+    /// Notifies the peer if reads have opened the receive window by much.
     pub fn send_window_update<E: From<NetworkEvent<M>>>(&mut self, context: &mut Context<E>) {
         if self.receiver.needs_window_update()
             && let Some(remote) = self.get_remote()

@@ -9,7 +9,7 @@ use crate::cpu::Thread;
 use crate::executor::Context;
 use crate::time::Nanos;
 
-/// A sender retransmits at once after this many later packets have been acknowledged, and otherwise
+/// A sender retransmits at once after `REORDERING_PACKET_COUNT` later packets have been acknowledged, and otherwise
 /// waits a quarter of the RTT for reordering (RACK).
 const REORDERING_PACKET_COUNT: u32 = 3;
 /// Bounds the repeated loss of one packet, so that a loss rate near 1 terminates.

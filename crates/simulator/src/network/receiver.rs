@@ -131,7 +131,7 @@ impl<M> Receiver<M> {
         self.get_window_end() >= self.advertised_window_end + WINDOW_UPDATE_BYTES
     }
 
-    /// Returns the end of the receive window, and records that the peer has been told.
+    /// Returns the end of the receive window, and records it as advertised.
     pub fn advertise_window(&mut self) -> u64 {
         self.advertised_window_end = self.get_window_end();
         self.advertised_window_end

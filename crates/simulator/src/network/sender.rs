@@ -13,7 +13,7 @@ use crate::calibration::{
 use crate::time::{MICROSECOND, Nanos};
 
 const EARLY_SEND_MAX: Nanos = 500 * MICROSECOND;
-/// Short messages are acknowledged cumulatively, once per this many bytes, which saves an event each.
+/// Short messages are acknowledged cumulatively, once per `ACK_INTERVAL_BYTES` bytes, which saves an event each.
 const ACK_INTERVAL_BYTES: u64 = 2 * MSS_BYTES as u64;
 
 /// Why the sender cannot transmit now.

@@ -192,7 +192,7 @@ impl<M> Stack<M> {
         }
     }
 
-    /// Closes `socket` after an error, and tells the application.
+    /// Closes `socket` after an error, and notifies the application.
     pub(super) fn fail_connection<E: From<NetworkEvent<M>>>(
         &mut self,
         socket: SocketId,

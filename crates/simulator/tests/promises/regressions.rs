@@ -61,7 +61,7 @@ fn single_chunk_follows_its_announcement() {
 
 /// In a ring, the whole arc behind the withholder must be served from its other end.
 #[test]
-fn chunks_take_the_detour_around_a_withholder() {
+fn chunks_are_routed_around_a_withholder() {
     for seed in [9, 11] {
         let report = check_scenario(&format!(
             r#"

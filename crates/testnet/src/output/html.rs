@@ -6,7 +6,7 @@ use witness_checker::{BlockReport, Event, History, Report};
 use witness_scenario::Plan;
 
 use super::chart::{Axis, Chart};
-use super::text::{BLOCK_COLUMNS, format_block_cells, format_key_number};
+use super::text::{BLOCK_COLUMNS, format_block_cells, format_completion_latency};
 use super::{format_latency, format_optional};
 
 const BLOCK_LEGEND: &str = "<p>Times run from the publish call. Due nodes are those to which the \
@@ -86,7 +86,7 @@ fn render_table<const N: usize>(
 }
 
 fn render_summary(report: &Report) -> String {
-    let [median, worst] = format_key_number(report);
+    let [median, worst] = format_completion_latency(report);
     let usage = &report.usage;
     let titles = [
         "last node, median ms",
@@ -202,14 +202,14 @@ fn render_faults(plan: &Plan, disrupted_nodes: &[BTreeSet<usize>]) -> String {
 }
 
 fn render_blame(plan: &Plan, history: &History, disrupted_nodes: &[BTreeSet<usize>]) -> String {
-    let mut accusers: BTreeMap<(Option<usize>, &str), BTreeSet<usize>> = BTreeMap::new();
+    let mut reporters: BTreeMap<(Option<usize>, &str), BTreeSet<usize>> = BTreeMap::new();
     for record in &history.records {
         let key = match &record.event {
             Event::EvidenceListed { kind, offender, .. } => (*offender, kind.as_str()),
             Event::PeerPenalized { peer, .. } => (*peer, "penalty"),
             _ => continue,
         };
-        accusers.entry(key).or_default().insert(record.node);
+        reporters.entry(key).or_default().insert(record.node);
     }
     let describe_role = |node: usize| {
         let disruptions = plan.disruptions.iter().zip(disrupted_nodes);
@@ -220,7 +220,7 @@ fn render_blame(plan: &Plan, history: &History, disrupted_nodes: &[BTreeSet<usiz
             .collect();
         if names.is_empty() { "none".to_owned() } else { Vec::from_iter(names).join(", ") }
     };
-    let rows = accusers.iter().map(|(&(offender, kind), nodes)| {
+    let rows = reporters.iter().map(|(&(offender, kind), nodes)| {
         [
             offender.map_or("unknown".to_owned(), |node| node.to_string()),
             offender.map(describe_role).unwrap_or_default(),

@@ -41,7 +41,7 @@ pub fn format_block_cells(block: &BlockReport) -> [String; 9] {
 }
 
 /// Returns the median and the worst time to the last node; "none" if no block had a deadline.
-pub fn format_key_number(report: &Report) -> [String; 2] {
+pub fn format_completion_latency(report: &Report) -> [String; 2] {
     let has_deadline = report.blocks.iter().any(|block| block.due_node_count > 0);
     [report.median_last_node_ms, report.worst_last_node_ms]
         .map(|latency_ms| if has_deadline { format_latency(latency_ms) } else { "none".to_owned() })
@@ -80,7 +80,7 @@ pub fn format_summary(report: &Report) -> String {
         0 => format!("PASSED: no violation in {} verified reads", report.coverage.read_count),
         count => format!("FAILED: report.json lists {count} violations"),
     });
-    let [median, worst] = format_key_number(report);
+    let [median, worst] = format_completion_latency(report);
     lines.push(format!(
         "key_number_ms median={median} worst={worst} cpu_ms_per_block={} max_rss_mib={} \
          node_count={} violation_count={}",

@@ -27,7 +27,7 @@ const LOG_TAIL_LINE_COUNT: usize = 5;
 pub struct LaunchOptions {
     /// The arguments of the hidden `relay` subcommand.
     pub arguments: Vec<OsString>,
-    /// Whether the process can be told to become an adversary.
+    /// Whether the process accepts commands to become an adversary.
     pub is_faulty: bool,
     pub data_directory: PathBuf,
     pub log_file: PathBuf,

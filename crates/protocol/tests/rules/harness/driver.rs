@@ -52,11 +52,11 @@ impl Network {
             self.now = timeout_at.min(task_at).clamp(self.now, end);
             if timeout_at <= self.now {
                 // One timeout can start work that is due at once, such as a download.
-                let is_settled = (0..3).any(|_| {
+                let is_idle = (0..3).any(|_| {
                     self.handle_event(node, Event::Timeout);
                     self.hosts[node].timeout_at > self.now
                 });
-                assert!(is_settled, "the timer of node {node} spins");
+                assert!(is_idle, "the timer of node {node} spins");
             } else if task_at <= self.now {
                 let (_, (node, start_count, task)) = self.tasks.pop_first().unwrap();
                 if self.hosts[node].start_count == start_count {

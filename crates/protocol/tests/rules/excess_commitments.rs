@@ -54,7 +54,7 @@ fn commitments_for_future_heights_exhaust_no_budget_between_honest_nodes() {
 }
 
 #[test]
-fn signer_that_keeps_to_its_rate_does_not_fill_the_ledger() {
+fn signer_that_keeps_to_its_rate_does_not_fill_the_store() {
     let mut network = start_with_later_signer();
     let announcements = sign_announcements(SIGNER, 100..3700);
     for (height, batch) in (2..).zip(announcements.chunks(40)) {
@@ -137,14 +137,14 @@ fn header_recovers_a_commitment_that_the_rate_limit_refused() {
     network.assert_delivered(last);
 }
 
-/// Sends `count` surplus commitments for height 1 from the producer to each of its peers.
-fn start_after_surplus(count: usize) -> Network {
+/// Sends `count` excess commitments for height 1 from the producer to each of its peers.
+fn start_after_excess(count: usize) -> Network {
     let mut network = Network::start_managed(6);
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
     network.hosts[PRODUCER].is_faulty = true;
     // Beyond the cap for one height no signature is verified, so the same few will do.
-    let surplus = sign_announcements(PRODUCER, [1; 8].into_iter());
-    let messages = surplus[..3].iter().chain(surplus[3..].iter().cycle()).take(count);
+    let excess = sign_announcements(PRODUCER, [1; 8].into_iter());
+    let messages = excess[..3].iter().chain(excess[3..].iter().cycle()).take(count);
     for message in messages.copied().map(build_announce) {
         (1..6).for_each(|peer| network.inject_message(PRODUCER, peer, &message));
     }
@@ -153,8 +153,8 @@ fn start_after_surplus(count: usize) -> Network {
 }
 
 #[test]
-fn producer_still_pushes_after_surplus_commitments_within_its_budget() {
-    let mut network = start_after_surplus(28_000);
+fn producer_still_pushes_after_excess_commitments_within_its_budget() {
+    let mut network = start_after_excess(28_000);
     let block = Block::new(PRODUCER, 2, 8 * MIB);
     network.publish_block(&block);
     // An origin without subscribers waits 400 ms before it serves requests.
@@ -163,8 +163,8 @@ fn producer_still_pushes_after_surplus_commitments_within_its_budget() {
 }
 
 #[test]
-fn next_block_is_on_time_after_surplus_commitments_beyond_the_budget() {
-    let mut network = start_after_surplus(60_000);
+fn next_block_is_on_time_after_excess_commitments_beyond_the_budget() {
+    let mut network = start_after_excess(60_000);
     network.advance_time(1000);
     assert!(network.hosts[1].read_byte_counts[&PRODUCER] < 8 * MIB as u64);
     network.assert_on_time(&Block::new(PRODUCER, 2, 8 * MIB));
@@ -203,7 +203,7 @@ fn page_of_a_sync_reply_visits_few_descheduled_commitments() {
 }
 
 #[test]
-fn surplus_bodies_are_not_fetched_again_once_a_header_names_another_block() {
+fn excess_bodies_are_not_fetched_again_once_a_header_names_another_block() {
     let mut network = Network::configure_line(3);
     network.hosts[1].config.memory_cache_bytes = 8 * MIB as u64;
     let mut network = network.start();
