@@ -4,10 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use witness_client::types::{Roster, RosterNode};
-use witness_protocol::PeerRole;
+use witness_protocol::{Message, PeerRole};
 use witness_relay::keys::generate_key_file;
 
 use crate::diagnosis::{run_command, wait_for_output};
+use crate::support::peer::TestPeer;
 use crate::support::*;
 
 fn build_roster(network: &Network, version: u64, indexes: &[usize]) -> Roster {
@@ -180,4 +181,19 @@ async fn observer_reads_old_and_new_witnesses_from_a_relay_that_opts_in() {
         let observer = peers.iter().find(|peer| peer.identity == network[3].identity);
         assert_eq!(observer.map(|peer| peer.role), expected);
     }
+}
+
+#[tokio::test]
+async fn observer_takes_a_slot_from_the_address_that_holds_all() {
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    node.config.network.observer_slots = 2;
+    node.start_ready().await;
+    let mut oldest = TestPeer::generate().join_node(node).await;
+    let _newest = TestPeer::generate().join_node(node).await;
+
+    let mut other = TestPeer::generate().dial_node_from(node, [127, 0, 0, 2].into()).await;
+    let hello = other.receive_until(|message| matches!(message, Message::Hello(_)).then_some(()));
+    assert_eq!(hello.await, Some(()));
+    oldest.wait_until_closed().await;
 }
