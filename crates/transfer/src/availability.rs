@@ -66,6 +66,8 @@ pub(crate) struct Availability {
     chunk_count: u32,
     held: ChunkSet,
     held_count: u32,
+    /// Every chunk that this node has requested, also over connections that have since closed.
+    requested: ChunkSet,
     /// `held` as it is sent, built when first needed.
     summary: Option<ChunkSummary>,
     exchanges: PeerMap<Exchange>,
@@ -82,6 +84,7 @@ impl Availability {
             chunk_count,
             held,
             held_count,
+            requested: ChunkSet::default(),
             summary: None,
             exchanges: PeerMap::new(),
             holder_counts,
@@ -103,6 +106,14 @@ impl Availability {
     pub fn add_held(&mut self, index: u32) {
         self.held_count += u32::from(self.held.insert(index));
         self.summary = None;
+    }
+
+    pub fn was_requested(&self, index: u32) -> bool {
+        self.requested.contains(index)
+    }
+
+    pub fn add_requested(&mut self, index: u32) {
+        self.requested.insert(index);
     }
 
     pub fn get_holder_count(&self, index: u32) -> u16 {

@@ -61,6 +61,9 @@ struct OpenRequest {
     depth: u32,
     is_live: bool,
     is_expired: bool,
+    /// A repeated request at an unproven peer. A proven peer is asked too, so that the chunk does
+    /// not wait for one faulty peer after another.
+    is_tentative: bool,
 }
 
 /// How a request ended.
@@ -84,6 +87,8 @@ struct Server {
     service_us: Option<f64>,
     /// The oldest request is as good as lost.
     is_failing: bool,
+    /// The peer has served a chunk, and has refused none since.
+    is_proven: bool,
     /// The requests for live chunks, if the peer exchanges forecasts.
     source: Source,
 }
@@ -94,6 +99,7 @@ struct Holder<'a> {
     link: &'a Link,
     /// Background downloads can wait for a connection's slow start, except for their last chunks.
     is_urgent: bool,
+    is_proven: bool,
     service_us: f64,
     open_count: u32,
     /// The further requests that the peer's credit covers.
@@ -122,6 +128,22 @@ impl Holder<'_> {
 
     fn get_reply_us(&self) -> f64 {
         self.link.get_rtt_us() as f64 + self.get_queue_us()
+    }
+}
+
+/// The chunks of one witness that open requests still cover.
+struct PendingChunks {
+    reserved: ChunkSet,
+    tentative: ChunkSet,
+}
+
+impl PendingChunks {
+    /// Returns false if `index` needs no further request of this kind.
+    fn insert_chunk(&mut self, index: u32, is_tentative: bool) -> bool {
+        match is_tentative {
+            true => !self.reserved.contains(index) && self.tentative.insert(index),
+            false => self.reserved.insert(index),
+        }
     }
 }
 
@@ -198,8 +220,15 @@ impl Scheduler {
     pub fn add_parked_request(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId) {
         let requests = &mut self.servers[peer].requests;
         let depth = requests.len() as u32 + 1;
-        let request =
-            OpenRequest { id, index: 0, sent_at: now, depth, is_live: true, is_expired: false };
+        let request = OpenRequest {
+            id,
+            index: 0,
+            sent_at: now,
+            depth,
+            is_live: true,
+            is_expired: false,
+            is_tentative: false,
+        };
         requests.push_back(request);
     }
 
@@ -252,6 +281,9 @@ impl Scheduler {
             Ending::Cancelled => request.is_expired.then_some(elapsed_us),
             Ending::Refused => Some(elapsed_us + 4 * timing.queue_us),
         };
+        if delay_us.is_some() {
+            server.is_proven = matches!(ending, Ending::Served);
+        }
         if let Some(delay_us) = delay_us.filter(|_| request.is_live || !self.has_live_download) {
             let delay_us = delay_us.min(timing.deadline_us / 2) as f64;
             // A refusal does not wait behind other requests.
@@ -294,12 +326,23 @@ impl Scheduler {
         }
     }
 
+    /// Returns a reply's delay beyond its round trip at `delay_factor` times the mean, with a margin.
+    fn compute_reply_bound_us(
+        &self,
+        delay_factor: f64,
+        link: &Link,
+        links: &Links,
+        timing: &Timing,
+    ) -> f64 {
+        1.5 * timing.queue_us as f64
+            + delay_factor * self.reply_delay_us
+            + links.get_loop_delay_us() as f64
+            + link.get_rtt_us() as f64 * 0.25
+    }
+
     /// Returns how long a reply may take beyond its round trip before another peer is asked too.
     fn get_timeout_us(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
-        let timeout_us = 1.5 * timing.queue_us as f64
-            + 3.0 * self.reply_delay_us
-            + links.get_loop_delay_us() as f64
-            + link.get_rtt_us() as f64 * 0.25;
+        let timeout_us = self.compute_reply_bound_us(3.0, link, links, timing);
         if !self.can_hedge {
             timeout_us.max(timing.deadline_us as f64 / 4.0)
         } else {
@@ -393,7 +436,7 @@ impl Scheduler {
     }
 
     /// Returns the chunks of `download` that an open request still covers.
-    fn list_pending(&self, download: &Download, links: &Links, timing: &Timing) -> ChunkSet {
+    fn list_pending(&self, download: &Download, links: &Links, timing: &Timing) -> PendingChunks {
         // For the last chunks the downlink is idle, and every delay adds to the witness's own.
         let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
             .min(f64::from(download.availability.get_chunk_count()) * LAST_CHUNKS_SHARE_MAX);
@@ -407,8 +450,9 @@ impl Scheduler {
         let is_mixed = links.list_links().any(|(_, link)| !link.exchanges_forecasts());
         let sources = self.servers.values().filter(|_| download.is_live && is_mixed);
         let overdue_at = links.get_reply_clock() as f64 - timing.deadline_us as f64 / 8.0;
-        let mut pending: ChunkSet =
+        let reserved =
             sources.flat_map(|it| it.source.list_timely(download.id, overdue_at)).collect();
+        let mut pending = PendingChunks { reserved, tentative: ChunkSet::default() };
         for (peer, server) in self.servers.iter().filter(|(_, server)| !server.requests.is_empty())
         {
             let link = &links[peer];
@@ -416,15 +460,22 @@ impl Scheduler {
             let rtt_us = link.get_rtt_us().min(timing.deadline_us / 5) as f64
                 * if link.get_policy().is_fallback { urgency } else { 1.0 };
             let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
-            let is_excluded =
-                download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
+            // Clients are served in turns, so a first reply does not wait for the peer's whole queue.
+            let first_reply_us = self.compute_reply_bound_us(1.0, link, links, timing)
+                + link.get_slow_start_us(INBOUND, 1);
+            let is_silent = self.can_hedge
+                && !server.is_proven
+                && links.get_reply_clock()
+                    > server.requests[0].sent_at + link.get_rtt_us() + first_reply_us as u64;
+            let is_excluded = is_silent
+                || download.availability.find_exchange(peer).is_none_or(|it| it.is_excluded());
             for request in server
                 .requests
                 .iter()
                 .filter(|it| !is_excluded && !it.is_expired && it.id == download.id)
             {
                 if links.get_reply_clock() <= request.sent_at + lifetime_us {
-                    pending.insert(request.index);
+                    pending.insert_chunk(request.index, request.is_tentative);
                 }
             }
         }
@@ -483,6 +534,7 @@ impl Scheduler {
                 peer,
                 link,
                 is_urgent: is_live || 4 * availability.get_missing_count() < chunk_count,
+                is_proven: server.is_proven,
                 service_us,
                 open_count,
                 credit_count: link.get_allowance_count().saturating_sub(used_count),
@@ -514,7 +566,7 @@ impl Scheduler {
             return Vec::new();
         }
         let mut pending = self.list_pending(download, links, timing);
-        let mut holders = self.list_holders(now, download, &pending, links, timing);
+        let mut holders = self.list_holders(now, download, &pending.reserved, links, timing);
         let queue_us_max = (timing.queue_us as f64 * 1.5)
             .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0))
             * window_factor;
@@ -532,8 +584,11 @@ impl Scheduler {
                     .then(a.get_reply_us().total_cmp(&b.get_reply_us()))
             });
             let Some(holder) = best else { break };
-            let Some(index) =
-                std::iter::from_fn(|| holder.candidates.pop()).find(|index| pending.insert(*index))
+            let needs_second_peer = self.can_hedge && !holder.is_proven;
+            let is_tentative =
+                |index| needs_second_peer && download.availability.was_requested(index);
+            let reserve_chunk = |index: &u32| pending.insert_chunk(*index, is_tentative(*index));
+            let Some(index) = std::iter::from_fn(|| holder.candidates.pop()).find(reserve_chunk)
             else {
                 continue;
             };
@@ -547,6 +602,7 @@ impl Scheduler {
                 depth: holder.open_count,
                 is_live,
                 is_expired: false,
+                is_tentative: is_tentative(index),
             };
             self.servers[holder.peer].requests.push_back(request);
             let load = self.get_load(holder.link, links, timing);
@@ -556,7 +612,7 @@ impl Scheduler {
         }
         let has_unrequested = |it: &Holder| {
             !it.link.get_policy().is_fallback
-                && it.candidates.iter().any(|index| !pending.contains(*index))
+                && it.candidates.iter().any(|index| !pending.reserved.contains(*index))
         };
         self.has_deferred_requests |= download.is_live && holders.iter().any(has_unrequested);
         holders

@@ -154,6 +154,7 @@ impl Transfer {
         indexes: Vec<u32>,
         outbox: &mut Outbox<S>,
     ) {
+        indexes.iter().for_each(|index| self.availability.add_requested(*index));
         let (progress, is_live) =
             (self.build_progress(now, peer, outbox), self.lifecycle.is_live());
         outbox.send_message(now, peer, Message::Request(Request { progress, is_live, indexes }));
