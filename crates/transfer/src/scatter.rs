@@ -144,6 +144,8 @@ pub(crate) struct Scatter {
     repeats: (Timestamp, Vec<u32>),
     /// How long the latest acknowledgements took beyond their round trips.
     acknowledgement_delays_us: VecDeque<u64>,
+    /// The latest `sent_at` of an acknowledged chunk. The origin's own link has drained up to then.
+    drained_at: Timestamp,
     /// When a chunk was last added or sent, or a peer last offered a new one.
     active_at: Timestamp,
     /// When `unsent` last became nonempty, or one of its chunks was sent.
@@ -160,6 +162,7 @@ impl Scatter {
             assignments: PeerMap::new(),
             repeats: (0, Vec::new()),
             acknowledgement_delays_us: VecDeque::new(),
+            drained_at: 0,
             active_at: now,
             advanced_at: now,
             sent_at: None,
@@ -186,6 +189,7 @@ impl Scatter {
         for assignment in self.assignments.get_mut(peer).into_iter().flatten() {
             if !assignment.is_acknowledged && exchange.has_chunk(assignment.index) {
                 assignment.is_acknowledged = true;
+                self.drained_at = self.drained_at.max(assignment.sent_at);
                 let delays_us = &mut self.acknowledgement_delays_us;
                 delays_us.push_front((now - assignment.sent_at).saturating_sub(link.get_rtt_us()));
                 delays_us.truncate(ACKNOWLEDGEMENT_SAMPLE_COUNT);
@@ -292,18 +296,22 @@ impl Scatter {
         turns
     }
 
-    /// Returns the targets whose acknowledgement is overdue, unless they are the majority. A chunk
-    /// for one of them would take the uplink from the others.
+    /// Returns the targets whose acknowledgement is overdue. A chunk for one of them would take the
+    /// uplink from the others. If they are the majority, the origin's own link may be the cause, so
+    /// only the time until `drained_at` counts.
     fn list_suspended_peers(&self, now: Timestamp, context: &ScatterContext) -> BTreeSet<PeerKey> {
         let targets = || context.list_targets().filter(|(_, _, exchange)| !exchange.is_complete());
-        let is_overdue = |&(peer, link, exchange): &(PeerKey, &Link, &Exchange)| {
-            let timeout_us = link.get_rtt_us() + 2 * get_margin_us(context);
-            let mut assignments = self.assignments.get(peer).into_iter().flatten();
-            let unacknowledged = assignments.find(|it| !exchange.has_chunk(it.index));
-            unacknowledged.is_some_and(|it| now > it.sent_at + timeout_us)
+        let list_overdue = |time: Timestamp| -> BTreeSet<_> {
+            let is_overdue = |&(peer, link, exchange): &(PeerKey, &Link, &Exchange)| {
+                let timeout_us = link.get_rtt_us() + 2 * get_margin_us(context);
+                let mut assignments = self.assignments.get(peer).into_iter().flatten();
+                let unacknowledged = assignments.find(|it| !exchange.has_chunk(it.index));
+                unacknowledged.is_some_and(|it| time > it.sent_at + timeout_us)
+            };
+            targets().filter(is_overdue).map(|(peer, ..)| peer).collect()
         };
-        let peers: BTreeSet<_> = targets().filter(is_overdue).map(|(peer, ..)| peer).collect();
-        if 2 * peers.len() <= targets().count() { peers } else { BTreeSet::new() }
+        let peers = list_overdue(now);
+        if 2 * peers.len() <= targets().count() { peers } else { list_overdue(self.drained_at) }
     }
 
     /// Lists the chunks that many peers lack, the rarest and least repeated first.
@@ -400,8 +408,7 @@ impl Scatter {
                 let silent_at = now.saturating_sub(get_margin_us(context));
                 due_at + link.get_rtt_us() < link.get_heard_time().max(silent_at)
                     && ((is_uplink_idle && !is_behind(exchange)) || lost.contains(index))
-                    && (link.get_queue_delay_us(crate::link::OUTBOUND) as f64)
-                        < context.timing.queue_us as f64
+                    && link.get_backlog_us(now) < context.timing.queue_us
             };
             let mut load_chunk = |index| Some((index, get_chunk(index)?));
             let selected = match is_first_pass {

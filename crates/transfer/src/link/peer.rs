@@ -291,6 +291,12 @@ impl Link {
         self.latest_delays_us[direction]
     }
 
+    /// Returns the part of the outbound queueing delay that remains at `now`. The peer reports no
+    /// new delay until this node sends again.
+    pub fn get_backlog_us(&self, now: Timestamp) -> u64 {
+        (self.reported_at + self.latest_delays_us[OUTBOUND]).saturating_sub(now)
+    }
+
     pub fn get_open_time(&self) -> Timestamp {
         self.opened_at
     }
