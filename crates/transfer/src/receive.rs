@@ -78,7 +78,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     if !is_new {
         // The origin repeats a chunk because its other peers lack it.
         if delivery == Delivery::Scatter {
-            transfer.forward_chunk(now, peer, index, outbox);
+            transfer.forward_chunk(now, peer, index, is_new, outbox);
         }
         return Ok(FrameClass::Wasted);
     }
@@ -104,7 +104,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
         && outbox.links[peer].get_policy().service_class == ServiceClass::Preferred
         && transfer.availability.get_holder_count(index) <= 1;
     if delivery == Delivery::Scatter || is_exclusive {
-        transfer.forward_chunk(now, peer, index, outbox);
+        transfer.forward_chunk(now, peer, index, is_new, outbox);
     }
     if transfer.is_complete() {
         transfer.lifecycle.record_completion(now);

@@ -390,7 +390,12 @@ impl Scatter {
         let progress_min = if is_first_pass { 0.0 } else { context.compute_progress_min() };
         let is_behind = |it: &Exchange| f64::from(it.get_offered_count()) < progress_min;
         for (turn_at, peer) in &mut turns {
-            if context.availability.find_exchange(*peer).is_some_and(is_behind) {
+            // Another origin needs its uplink for its own share.
+            if context
+                .availability
+                .find_exchange(*peer)
+                .is_some_and(|it| is_behind(it) || it.is_origin())
+            {
                 *turn_at += context.timing.deadline_us as f64;
             }
         }

@@ -131,6 +131,36 @@ impl Holder<'_> {
     }
 }
 
+/// Returns the holder with the earliest reply among those whose queue is within `queue_us_max`. That
+/// limit does not apply if the reply would come after `remaining_us`, and so delay the whole witness.
+fn select_holder<'a, 'b>(
+    holders: &'a mut [Holder<'b>],
+    batch_len: usize,
+    queue_us_max: f64,
+    remaining_us: f64,
+) -> Option<&'a mut Holder<'b>> {
+    let has_partial_batch = |it: &Holder| !it.selected.len().is_multiple_of(batch_len);
+    let find_earliest = |queue_us_max: f64| {
+        let is_open = |(_, it): &(usize, &Holder)| {
+            !it.candidates.is_empty()
+                && it.selected.len() < it.credit_count
+                && (it.open_count == 0
+                    || has_partial_batch(it)
+                    || it.get_queue_us() <= it.scale_queue_us(queue_us_max))
+        };
+        let earliest = holders.iter().enumerate().filter(is_open).min_by(|(_, a), (_, b)| {
+            (has_partial_batch(b).cmp(&has_partial_batch(a)))
+                .then(a.get_reply_us().total_cmp(&b.get_reply_us()))
+        });
+        earliest.map(|(position, _)| position)
+    };
+    let mut position = find_earliest(queue_us_max)?;
+    if holders[position].get_reply_us() > remaining_us {
+        position = find_earliest(f64::INFINITY)?;
+    }
+    Some(&mut holders[position])
+}
+
 /// The chunks of one witness that open requests still cover.
 struct PendingChunks {
     reserved: ChunkSet,
@@ -570,20 +600,14 @@ impl Scheduler {
         let queue_us_max = (timing.queue_us as f64 * 1.5)
             .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0))
             * window_factor;
-        let has_partial_batch = |it: &Holder| !it.selected.len().is_multiple_of(batch_len);
+        let remaining_us = f64::from(download.availability.get_missing_count())
+            * links.get_download_chunk_us()
+            + queue_us_max;
         while self.get_room(download.is_live) > 0.0 {
-            let is_open = |it: &&mut Holder| {
-                !it.candidates.is_empty()
-                    && it.selected.len() < it.credit_count
-                    && (it.open_count == 0
-                        || has_partial_batch(it)
-                        || it.get_queue_us() <= it.scale_queue_us(queue_us_max))
+            let Some(holder) = select_holder(&mut holders, batch_len, queue_us_max, remaining_us)
+            else {
+                break;
             };
-            let best = holders.iter_mut().filter(is_open).min_by(|a, b| {
-                (has_partial_batch(b).cmp(&has_partial_batch(a)))
-                    .then(a.get_reply_us().total_cmp(&b.get_reply_us()))
-            });
-            let Some(holder) = best else { break };
             let needs_second_peer = self.can_hedge && !holder.is_proven;
             let is_tentative =
                 |index| needs_second_peer && download.availability.was_requested(index);

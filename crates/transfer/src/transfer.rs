@@ -359,25 +359,23 @@ impl Transfer {
     }
 
     /// Passes on a chunk that an origin has scattered to this node. A sentry scatters what its
-    /// private peer gives it, and any other node pushes it.
+    /// private peer gives it, and any other node pushes it. An origin has no uplink to spare for
+    /// pushes, so it scatters the chunk if that `is_new`.
     pub fn forward_chunk<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
         source: PeerKey,
         index: u32,
+        is_new: bool,
         outbox: &mut Outbox<S>,
     ) {
-        if outbox.links[source].get_policy().service_class != ServiceClass::Preferred {
-            return self.queue.add_pushes(
-                now,
-                source,
-                index,
-                &self.availability,
-                &outbox.links,
-                &outbox.timing,
-            );
+        let Outbox { links, timing, .. } = &*outbox;
+        let is_private = links[source].get_policy().service_class == ServiceClass::Preferred;
+        if is_private || (is_new && self.scatter.is_some()) {
+            self.start_scatter(now, index..index + 1, outbox);
+        } else if self.scatter.is_none() {
+            self.queue.add_pushes(now, source, index, &self.availability, links, timing);
         }
-        self.start_scatter(now, index..index + 1, outbox);
     }
 
     pub fn start_scatter<S: ChunkScheme>(

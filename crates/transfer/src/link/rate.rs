@@ -108,7 +108,10 @@ impl RateEstimate {
             rate
         } else if period.was_limiting {
             let limit = self.configured_bytes_per_us.max(throughput * PROBE_FACTOR);
-            (rate * 1.25).min(limit).max(rate)
+            // A link that is far faster than configured has shown so by its throughput.
+            let is_probing = rate >= self.configured_bytes_per_us;
+            let measured = if is_probing { throughput.min(2.0 * rate) } else { 0.0 };
+            (rate * 1.25).min(limit).max(rate).max(measured)
         } else if is_slow {
             rate
         } else {
