@@ -8,6 +8,7 @@ use witness_wire::{ChunkScheme, Delivery, Progress};
 
 use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
+use crate::scatter::has_chunk_spread;
 use crate::scheduler::{Ending, Scheduler};
 use crate::table::Table;
 
@@ -99,11 +100,11 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     // The next offer cancels the other requests for this chunk.
     scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
-    // Peers request nothing from an origin, so it scatters each chunk that only its source offers.
-    let is_exclusive = transfer.scatter.is_some()
+    // Peers request nothing from an origin, so it scatters each chunk that has not spread.
+    let needs_scatter = transfer.scatter.is_some()
         && outbox.links[peer].get_policy().service_class == ServiceClass::Preferred
-        && transfer.availability.get_holder_count(index) <= 1;
-    if delivery == Delivery::Scatter || is_exclusive {
+        && !has_chunk_spread(&transfer.availability, index);
+    if delivery == Delivery::Scatter || needs_scatter {
         transfer.forward_chunk(now, peer, index, is_new, outbox);
     }
     if transfer.is_complete() {

@@ -118,6 +118,13 @@ pub(crate) fn is_target(link: &Link) -> bool {
     link.get_policy().is_scatter_target && link.has_push_credit() && !link.exchanges_forecasts()
 }
 
+/// Returns true if several peers offer the chunk. Origins and peers that claim every chunk do not
+/// count, because they may have passed it to no other node.
+pub(crate) fn has_chunk_spread(availability: &Availability, index: u32) -> bool {
+    let is_holder = |it: &Exchange| it.has_chunk(index) && !it.is_origin() && !it.is_complete();
+    availability.list_exchanges().filter(|(_, it)| is_holder(it)).count() >= CONFIRMATION_COUNT
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct ChunkRecord {
     send_count: u8,

@@ -491,7 +491,7 @@ impl Scheduler {
                 * if link.get_policy().is_fallback { urgency } else { 1.0 };
             let lifetime_us = (rtt_us + self.get_timeout_us(link, links, timing) * urgency) as u64;
             // Clients are served in turns, so a first reply does not wait for the peer's whole queue.
-            let first_reply_us = self.compute_reply_bound_us(1.0, link, links, timing)
+            let first_reply_us = self.compute_reply_bound_us(urgency, link, links, timing)
                 + link.get_slow_start_us(INBOUND, 1);
             let is_silent = self.can_hedge
                 && !server.is_proven
