@@ -9,7 +9,6 @@ each one, and no scenario, seed or limit was changed. Figures are simulated, in 
 | Test `first_block_with_corrupting_nodes_has_a_margin` | 1,285 | 1,280 | **passed** | ignored; the deadline is checked | The same queues. |
 | Test `restarted_nodes_use_all_peers_once_their_connections_are_warm` | 1,309 | 1,250 | **passed** | ignored; bounded at 1,400 | A returning node still downloads the previous block. It took 1,101 before `cea131e`. |
 | `mesh/region-loss` | 1,608 | 1,500 | not compared | bounded at 1,750 | The same queues as above. It took just under 1,500 before `cea131e`. |
-| Sweep seed 74 | 1,560 | 1,500 | not compared | without `--deadline` | Both sentries of the producer have 10 Mbit/s, and repeat chunks into their own queues. Half of its seeds are late. |
 | Sweep seed 188 | about 1,830 | 1,500 | passed it without its reorg | without `--deadline` | A mesh with CUBIC and windows that decay. The planner takes a connection in slow start for a fast one with loss. |
 | `mesh/packet-loss` | 1,898 | 1,500 | about 1,700, not in its CI | bounded at 2,000 | A long hop with loss takes three times its delay. |
 | `hosts/1000/mesh-faults` | 1,754 | 1,500 | similar cases took 1,650 | bounded at 1,850 | Probably cold connections of returning nodes. Not traced. |
