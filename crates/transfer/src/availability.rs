@@ -56,6 +56,10 @@ impl Exchange {
         self.is_origin
     }
 
+    pub fn was_origin(&self) -> bool {
+        self.was_origin
+    }
+
     pub fn is_excluded(&self) -> bool {
         self.is_excluded
     }

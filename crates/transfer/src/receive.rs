@@ -8,7 +8,6 @@ use witness_wire::{ChunkScheme, Delivery, Progress};
 
 use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
-use crate::scatter::has_chunk_spread;
 use crate::scheduler::{Ending, Scheduler};
 use crate::table::Table;
 
@@ -100,12 +99,14 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     // The next offer cancels the other requests for this chunk.
     scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
-    // Peers request nothing from an origin, so it scatters each chunk that has not spread.
+    // Peers request nothing from an origin, so it scatters what it requests from its producer.
     let needs_scatter = transfer.scatter.is_some()
         && outbox.links[peer].get_policy().service_class == ServiceClass::Preferred
-        && !has_chunk_spread(&transfer.availability, index);
+        && transfer.availability.find_exchange(peer).is_some_and(|it| it.is_complete());
     if delivery == Delivery::Scatter || needs_scatter {
         transfer.forward_chunk(now, peer, index, is_new, outbox);
+    } else if let Some(scatter) = &mut transfer.scatter {
+        scatter.add_foreign_chunk(now, index, &outbox.timing);
     }
     if transfer.is_complete() {
         transfer.lifecycle.record_completion(now);

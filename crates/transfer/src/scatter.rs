@@ -99,13 +99,12 @@ impl ScatterContext<'_> {
         PROGRESS_SHARE_MIN * f64::from(count)
     }
 
-    /// Returns true if hardly any peer offers the chunk, besides those that claim every chunk.
-    /// While these are a minority, their claims may be false.
-    fn is_rare(&self, index: u32) -> bool {
+    /// Returns the holder count below which a chunk is rare: hardly any peer offers it, besides those
+    /// that claim every chunk. While these are at most half, their claims may be false.
+    fn compute_holder_count_min(&self) -> u16 {
         let exchanges = || self.availability.list_exchanges();
         let complete_count = exchanges().filter(|(_, it)| it.is_complete()).count();
-        usize::from(self.availability.get_holder_count(index))
-            < complete_count.min(exchanges().count() / 2) + CONFIRMATION_COUNT
+        (complete_count.min(exchanges().count() / 2) + CONFIRMATION_COUNT) as u16
     }
 
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
@@ -118,22 +117,14 @@ pub(crate) fn is_target(link: &Link) -> bool {
     link.get_policy().is_scatter_target && link.has_push_credit() && !link.exchanges_forecasts()
 }
 
-/// Returns true if several peers offer the chunk. Origins and peers that claim every chunk do not
-/// count, because they may have passed it to no other node.
-pub(crate) fn has_chunk_spread(availability: &Availability, index: u32) -> bool {
-    let is_holder = |it: &Exchange| it.has_chunk(index) && !it.is_origin() && !it.is_complete();
-    availability.list_exchanges().filter(|(_, it)| is_holder(it)).count() >= CONFIRMATION_COUNT
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 struct ChunkRecord {
-    send_count: u8,
     sent_at: Timestamp,
     /// The latest sends, whose effect the offers cannot show before `settled_at`.
     open_send_count: u8,
     settled_at: Timestamp,
-    /// When the first recipient's own offer was due.
-    acknowledged_at: Timestamp,
+    /// When the first recipient's own offer was due. `None` until the chunk may be repeated.
+    acknowledged_at: Option<Timestamp>,
 }
 
 impl ChunkRecord {
@@ -184,6 +175,12 @@ impl Scatter {
         self.active_at = now;
     }
 
+    /// Notes a chunk of another origin's share. It is repeated if it does not spread, because its
+    /// other holders may have failed, and no peer requests it from this node.
+    pub fn add_foreign_chunk(&mut self, now: Timestamp, index: u32, timing: &Timing) {
+        self.chunks[index as usize].acknowledged_at.get_or_insert(now + timing.deadline_us / 8);
+    }
+
     /// Takes new offers of `peer`, which acknowledge the chunks that it was given.
     pub fn record_offers(
         &mut self,
@@ -216,7 +213,7 @@ impl Scatter {
     pub fn record_first_copy(&mut self, now: Timestamp, index: u32) {
         self.unsent.retain(|other| *other != index);
         let chunk = &mut self.chunks[index as usize];
-        (chunk.send_count, chunk.sent_at, chunk.acknowledged_at) = (1, now, now);
+        (chunk.sent_at, chunk.acknowledged_at) = (now, Some(now));
         (self.active_at, self.advanced_at) = (now, now);
     }
 
@@ -230,17 +227,25 @@ impl Scatter {
     }
 
     /// Returns true if nothing more can be gained, so that peers should request what they still lack.
-    pub fn is_finished(
-        &self,
-        now: Timestamp,
-        availability: &Availability,
-        timing: &Timing,
-    ) -> bool {
+    pub fn is_finished(&self, now: Timestamp, context: &ScatterContext) -> bool {
+        let ScatterContext { availability, timing, .. } = *context;
         let has_spread = self.unsent.is_empty()
             && availability.get_majority_completion().is_some_and(|completed_at| {
                 now > completed_at.max(self.advanced_at) + timing.deadline_us / 8
-            });
+            })
+            && !self.has_rare_chunk(now, context);
         has_spread || now > self.active_at + timing.get_stall_us()
+    }
+
+    /// Returns true if a target that is not suspended lacks a rare chunk.
+    fn has_rare_chunk(&self, now: Timestamp, context: &ScatterContext) -> bool {
+        let holder_count_min = context.compute_holder_count_min();
+        let suspended_peers = self.list_suspended_peers(now, context);
+        let targets =
+            || context.list_targets().filter(|(peer, ..)| !suspended_peers.contains(peer));
+        (0..context.availability.get_chunk_count())
+            .filter(|index| context.availability.get_holder_count(*index) < holder_count_min)
+            .any(|index| targets().any(|(peer, _, it)| context.is_lacking(peer, it, index)))
     }
 
     /// Returns true if chunks are unsent and no peer has recently accepted one.
@@ -331,9 +336,8 @@ impl Scatter {
         let offer_us = context.timing.offer_us;
         let interval_us = offer_us.max(2 * queue_us.saturating_sub(offer_us));
         let is_candidate = |&(index, chunk): &(u32, &ChunkRecord)| {
-            chunk.send_count > 0
-                && now > chunk.sent_at + interval_us
-                && now > chunk.acknowledged_at + get_margin_us(context)
+            now > chunk.sent_at + interval_us
+                && chunk.acknowledged_at.is_some_and(|it| now > it + get_margin_us(context))
                 && get_share(index) <= REPEAT_SHARE_MAX
         };
         let get_rank = |(index, chunk): (u32, &ChunkRecord)| {
@@ -351,6 +355,26 @@ impl Scatter {
         ranked.into_iter().map(|(_, index)| index).filter(is_needed).take(CANDIDATES_MAX).collect()
     }
 
+    /// Returns true if an unsent chunk needs no first copy. Suspended targets do not count: a chunk
+    /// that only they lack would stay unsent, and hold up all repeats.
+    fn is_widespread(&self, now: Timestamp, index: u32, context: &ScatterContext) -> bool {
+        if context.list_targets().next().is_none() {
+            // Without a target, a chunk counts as sent once every peer has requested it.
+            let mut exchanges =
+                context.availability.list_exchanges().filter(|(_, it)| !it.is_origin()).peekable();
+            return exchanges.peek().is_some()
+                && exchanges.all(|(peer, exchange)| !context.is_lacking(peer, exchange, index));
+        }
+        if context.availability.get_holder_count(index) == 0 {
+            return false;
+        }
+        let suspended_peers = self.list_suspended_peers(now, context);
+        let targets =
+            || context.list_targets().filter(|(peer, ..)| !suspended_peers.contains(peer));
+        let holders = targets().filter(|(peer, _, it)| !context.is_lacking(*peer, it, index));
+        holders.count() as f64 > REPEAT_SHARE_MAX * targets().count() as f64
+    }
+
     /// Returns the next chunk and its recipient. `get_chunk` may start a disk read and return `None`.
     /// Unless `is_uplink_idle`, a chunk is repeated only if it has not spread at all.
     pub fn select_chunk<V>(
@@ -361,17 +385,12 @@ impl Scatter {
         is_uplink_idle: bool,
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, u32, Delivery, V)> {
-        let is_everywhere = |index: &mut u32| {
-            if context.list_targets().next().is_some() {
-                return context.list_targets().all(|(_, _, it)| it.has_chunk(*index));
-            }
-            // Without a target, a chunk counts as sent once every peer has requested it.
-            let mut exchanges =
-                context.availability.list_exchanges().filter(|(_, it)| !it.is_origin()).peekable();
-            exchanges.peek().is_some()
-                && exchanges.all(|(peer, exchange)| !context.is_lacking(peer, exchange, *index))
-        };
-        while self.unsent.pop_front_if(is_everywhere).is_some() {}
+        while let Some(&index) = self.unsent.front()
+            && self.is_widespread(now, index, context)
+        {
+            self.unsent.pop_front();
+            self.chunks[index as usize].acknowledged_at.get_or_insert(now);
+        }
         let is_first_pass = !self.unsent.is_empty();
         if !is_first_pass && now >= self.repeats.0 + context.timing.tick_us {
             self.repeats = (now, self.list_repeats(now, context));
@@ -392,6 +411,10 @@ impl Scatter {
                 .map(|it| it.index)
                 .filter(|index| self.repeats.1.contains(index))
                 .collect(),
+        };
+        let holder_count_min = if is_first_pass { 0 } else { context.compute_holder_count_min() };
+        let is_lost = |index: u32| {
+            context.availability.get_holder_count(index) < holder_count_min || lost.contains(&index)
         };
         // A peer that is far behind the others has enough to request, or is shunned by them.
         let progress_min = if is_first_pass { 0.0 } else { context.compute_progress_min() };
@@ -415,11 +438,12 @@ impl Scatter {
             let is_lacking = |index: &u32| context.is_lacking(peer, exchange, *index);
             // The peer's latest offer is so recent that it would show the chunk, had that spread.
             let is_overdue = |index: &u32| {
-                let due_at = self.chunks[*index as usize].acknowledged_at + get_margin_us(context);
+                let due_at = self.chunks[*index as usize].acknowledged_at.unwrap_or(now)
+                    + get_margin_us(context);
                 // A peer reports each new chunk to an origin, so its silence is a report too.
                 let silent_at = now.saturating_sub(get_margin_us(context));
                 due_at + link.get_rtt_us() < link.get_heard_time().max(silent_at)
-                    && ((is_uplink_idle && !is_behind(exchange)) || lost.contains(index))
+                    && ((is_uplink_idle && !is_behind(exchange)) || is_lost(*index))
                     && link.get_backlog_us(now) < context.timing.queue_us
             };
             let mut load_chunk = |index| Some((index, get_chunk(index)?));
@@ -447,14 +471,12 @@ impl Scatter {
                 *turn_at = ((*turn_at).max(now) + context.timing.queue_us.min(turn_us as u64))
                     .min(now + context.timing.deadline_us / 4);
                 // A chunk that has spread is missing only around this peer.
-                let is_rare = context.is_rare(index);
-                let is_lost = is_first_pass || is_rare || lost.contains(&index);
-                return Some((
-                    peer,
-                    index,
-                    if is_lost { Delivery::Scatter } else { Delivery::Push },
-                    chunk,
-                ));
+                let delivery = if is_first_pass || is_lost(index) {
+                    Delivery::Scatter
+                } else {
+                    Delivery::Push
+                };
+                return Some((peer, index, delivery, chunk));
             }
         }
         None
@@ -468,13 +490,10 @@ impl Scatter {
         self.sent_at = Some(now);
         self.repeats.1.retain(|other| *other != index);
         let chunk = &mut self.chunks[index as usize];
-        if chunk.send_count == 0 {
-            chunk.acknowledged_at = now + context.links[peer].get_rtt_us();
-        }
+        chunk.acknowledged_at.get_or_insert(now + context.links[peer].get_rtt_us());
         chunk.open_send_count = chunk.count_open_sends(now).saturating_add(1);
         chunk.settled_at = now + context.links[peer].get_rtt_us() + 2 * get_margin_us(context);
-        (chunk.send_count, chunk.sent_at, self.active_at) =
-            (chunk.send_count.saturating_add(1), now, now);
+        (chunk.sent_at, self.active_at) = (now, now);
         let lacking = context.list_targets().filter(|(_, _, it)| !it.has_chunk(index));
         let added_count = lacking.take(CONFIRMATION_COUNT).count() as u16;
         let holder_count = context.availability.get_holder_count(index) + added_count;

@@ -539,8 +539,9 @@ impl Scheduler {
             }
             let is_unrequested =
                 |index: &u32| server.requests.iter().all(|it| it.index != *index || it.id != id);
-            // An origin that cannot scatter must get requests for other chunks from each peer.
-            let first_index = match exchange.is_complete() && !link.supports_push() {
+            // An origin that does not scatter must get requests for other chunks from each peer.
+            let may_be_origin = exchange.was_origin() || !link.supports_push();
+            let first_index = match exchange.is_complete() && may_be_origin {
                 true => (self.background_offset * f64::from(chunk_count)) as u32,
                 false => first_word as u32 * 64,
             };

@@ -238,13 +238,16 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
     let has_recipient = outbox.links.list_links().any(|(_, link)| is_recipient(link));
     for position in 0..transfers.len() {
         let is_waiting = is_behind_another || is_held_back(&transfers[..=position], outbox);
-        let Transfer { scatter: slot, availability, forecasts, .. } = &mut transfers[position];
+        let Transfer { scatter: slot, availability, queue, forecasts, .. } =
+            &mut transfers[position];
         let Some(scatter) = slot else { continue };
         forecasts.origin.set_waiting(is_waiting);
         if is_waiting && scatter.has_unsent_chunks() {
             scatter.record_activity(now);
         }
         is_behind_another |= has_recipient && scatter.is_using_uplink(now, &outbox.timing);
-        slot.take_if(|scatter| scatter.is_finished(now, availability, &outbox.timing));
+        let Outbox { links, timing, .. } = outbox;
+        let context = ScatterContext { availability, queue, links, timing };
+        slot.take_if(|scatter| scatter.is_finished(now, &context));
     }
 }
