@@ -35,6 +35,8 @@ const SPREAD_QUEUES: f64 = 3.0;
 const CONFIRMATION_COUNT: usize = 3;
 /// The lowest delay of this many acknowledgements is taken for the queue in the origin's own link.
 const ACKNOWLEDGEMENT_SAMPLE_COUNT: usize = 8;
+/// Each queued copy of a chunk doubles the time until its next repeat, at most this many times.
+const BACKOFF_STEPS_MAX: u32 = 5;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
 const CANDIDATES_MAX: usize = 64;
 /// A peer's next turn is at most this far ahead in the uplink, so a fast origin keeps to near peers.
@@ -326,6 +328,21 @@ impl Scatter {
         if 2 * peers.len() <= targets().count() { peers } else { list_overdue(self.drained_at) }
     }
 
+    /// Counts for each chunk the copies that may still wait in the origin's own link. A recipient
+    /// that has offered nothing is more likely to have failed.
+    fn count_queued_copies(&self, context: &ScatterContext) -> Vec<u32> {
+        let mut counts = vec![0; self.chunks.len()];
+        for (peer, _) in
+            context.availability.list_exchanges().filter(|(_, it)| it.get_offered_count() > 0)
+        {
+            let latest_first = self.assignments.get(peer).into_iter().flatten().rev();
+            for assignment in latest_first.take_while(|it| it.sent_at > self.drained_at) {
+                counts[assignment.index as usize] += 1;
+            }
+        }
+        counts
+    }
+
     /// Lists the chunks that many peers lack, the rarest and least repeated first.
     fn list_repeats(&self, now: Timestamp, context: &ScatterContext) -> Vec<u32> {
         let peer_count = context.availability.list_exchanges().count() as f64;
@@ -335,8 +352,10 @@ impl Scatter {
         let queue_us = self.acknowledgement_delays_us.iter().copied().min().unwrap_or(0);
         let offer_us = context.timing.offer_us;
         let interval_us = offer_us.max(2 * queue_us.saturating_sub(offer_us));
+        let queued_counts = self.count_queued_copies(context);
         let is_candidate = |&(index, chunk): &(u32, &ChunkRecord)| {
-            now > chunk.sent_at + interval_us
+            now > chunk.sent_at
+                + interval_us.max(offer_us << queued_counts[index as usize].min(BACKOFF_STEPS_MAX))
                 && chunk.acknowledged_at.is_some_and(|it| now > it + get_margin_us(context))
                 && get_share(index) <= REPEAT_SHARE_MAX
         };
