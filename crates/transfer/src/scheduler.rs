@@ -14,6 +14,7 @@ use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
 use crate::forecast::Source;
+use crate::holders::{Holder, PendingChunks, select_holder};
 use crate::link::{INBOUND, Link, Links};
 use crate::timing::Timing;
 
@@ -30,11 +31,6 @@ const TIMEOUT_SHARE_MIN: f64 = 0.25;
 /// At most this part of a witness counts as its last chunks, which bounds the duplicates of a small one.
 const LAST_CHUNKS_SHARE_MAX: f64 = 0.125;
 
-/// A node's only source may have this multiple of the usual queue.
-const QUEUE_FACTOR_MAX: f64 = 3.0;
-
-/// The part of a peer's round trip that is added to the limit of its queue.
-const QUEUE_RTT_SHARE: f64 = 0.3;
 /// Each multiple of the usual queue requires this many missing chunks.
 const MISSING_CHUNKS_PER_FACTOR: f64 = 200.0;
 /// A peer's requests take at most this multiple of the part of the downlink that it has filled.
@@ -91,90 +87,6 @@ struct Server {
     is_proven: bool,
     /// The requests for live chunks, if the peer exchanges forecasts.
     source: Source,
-}
-
-/// A peer that has chunks to give, during one round.
-struct Holder<'a> {
-    peer: PeerKey,
-    link: &'a Link,
-    /// Background downloads can wait for a connection's slow start, except for their last chunks.
-    is_urgent: bool,
-    is_proven: bool,
-    service_us: f64,
-    open_count: u32,
-    /// The further requests that the peer's credit covers.
-    credit_count: usize,
-    /// The best last.
-    candidates: Vec<u32>,
-    selected: Vec<u32>,
-}
-
-impl Holder<'_> {
-    fn get_queue_us(&self) -> f64 {
-        self.service_us * f64::from(self.open_count + 1)
-            + if self.is_urgent {
-                self.link.get_slow_start_us(INBOUND, self.open_count + 1)
-            } else {
-                0.0
-            }
-    }
-
-    /// Returns this peer's limit for the usual `queue_us`. It is longer if the peer must fill most
-    /// of the downlink, and on a long path, which needs more open requests for the same rate.
-    fn scale_queue_us(&self, queue_us: f64) -> f64 {
-        queue_us * (self.link.get_policy().downlink_share * QUEUE_FACTOR_MAX).max(1.0)
-            + QUEUE_RTT_SHARE * self.link.get_rtt_us() as f64
-    }
-
-    fn get_reply_us(&self) -> f64 {
-        self.link.get_rtt_us() as f64 + self.get_queue_us()
-    }
-}
-
-/// Returns the holder with the earliest reply among those whose queue is within `queue_us_max`. That
-/// limit does not apply if the reply would come after `remaining_us`, and so delay the whole witness.
-fn select_holder<'a, 'b>(
-    holders: &'a mut [Holder<'b>],
-    batch_len: usize,
-    queue_us_max: f64,
-    remaining_us: f64,
-) -> Option<&'a mut Holder<'b>> {
-    let has_partial_batch = |it: &Holder| !it.selected.len().is_multiple_of(batch_len);
-    let find_earliest = |queue_us_max: f64| {
-        let is_open = |(_, it): &(usize, &Holder)| {
-            !it.candidates.is_empty()
-                && it.selected.len() < it.credit_count
-                && (it.open_count == 0
-                    || has_partial_batch(it)
-                    || it.get_queue_us() <= it.scale_queue_us(queue_us_max))
-        };
-        let earliest = holders.iter().enumerate().filter(is_open).min_by(|(_, a), (_, b)| {
-            (has_partial_batch(b).cmp(&has_partial_batch(a)))
-                .then(a.get_reply_us().total_cmp(&b.get_reply_us()))
-        });
-        earliest.map(|(position, _)| position)
-    };
-    let mut position = find_earliest(queue_us_max)?;
-    if holders[position].get_reply_us() > remaining_us {
-        position = find_earliest(f64::INFINITY)?;
-    }
-    Some(&mut holders[position])
-}
-
-/// The chunks of one witness that open requests still cover.
-struct PendingChunks {
-    reserved: ChunkSet,
-    tentative: ChunkSet,
-}
-
-impl PendingChunks {
-    /// Returns false if `index` needs no further request of this kind.
-    fn insert_chunk(&mut self, index: u32, is_tentative: bool) -> bool {
-        match is_tentative {
-            true => !self.reserved.contains(index) && self.tentative.insert(index),
-            false => self.reserved.insert(index),
-        }
-    }
 }
 
 /// One witness for which chunks are requested.

@@ -247,3 +247,43 @@ fn meets_deadline_if_most_of_a_distant_region_trickles() {
         check_promises(&build_three_region_plan(seed, &faults));
     }
 }
+
+/// Checks one block from a region of eight nodes, whose origins scatter mostly to a distant region.
+fn check_distant_origin(seed: u64, is_private: bool, faults: &str) {
+    let scenario = format!(
+        r#"
+        seed = {seed}
+        chain = {{ block_count = 1, witness_kib = [61440], private_producers = {is_private}, producer_regions = ["ap"] }}
+        topology.sentry_fraction = 0.2
+        groups = [
+            {{ region = "eu", node_count = 52, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = "ap", node_count = 8, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [
+            {{ between = ["eu", "eu"], rtt_ms = 12 }},
+            {{ between = ["ap", "ap"], rtt_ms = 12 }},
+            {{ between = ["eu", "ap"], rtt_ms = 120 }},
+        ]
+        {faults}
+        "#
+    );
+    check_plan(&Plan::parse(&scenario).unwrap(), 1500.0);
+}
+
+#[test]
+fn sentries_repeat_the_chunks_of_recipients_that_are_cut_off_in_mid_block() {
+    let faults =
+        "faults = [{ kind = 'partition', at_ms = 250, duration_ms = 3000, nodes.fraction = 0.2 }]";
+    for seed in [10, 12] {
+        check_distant_origin(seed, true, faults);
+    }
+}
+
+#[test]
+fn producer_repeats_the_chunks_that_only_withholders_offer() {
+    let nodes = "{ fraction = 0.2, select = 'producer_neighbors' }";
+    let faults = format!("adversaries = [{{ kind = 'withhold', at_ms = 340, nodes = {nodes} }}]");
+    for seed in [1, 2] {
+        check_distant_origin(seed, false, &faults);
+    }
+}
