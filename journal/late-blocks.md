@@ -51,13 +51,52 @@ Corpus seeds 0 to 5, up to 150 nodes, at `fc6a204`. Each cell is the mean over t
 Not switched off alone: the rules for slow links in `link/`, and those of fixed meshes.
 
 Removing the rule on hedging was wrong, because the corpus has no throttled nodes. A node at 10 Mbit/s then missed its first block with 15 of 24 seeds, against 3 with the
-rule. Restored whole, it made `lone-among-withholders` and `neighbors-trickle-late` late (1,578 and 1,566), so it now applies only to the first 14 replies.
+rule. After it was restored, `lone-among-withholders` and `neighbors-trickle-late` were late (1,578 and 1,566), so it was limited to the first 14 replies. **That did not cure them.**
+Their cause is in [the second series](#the-second-series).
 
 Unseen sentry seeds (910000 to 910034) had 17 late blocks of 153. A producer that was also a sentry made no optional repeats while any private peer was incomplete, so chunks that
-were falsely confirmed waited for a stall. Removing that rule (`10d0e84`) put 4 of 8 late cases on time. The others still take 1,543 to 2,623 and are not traced. Those seeds are no longer unseen.
+were falsely confirmed waited for a stall. Removing that rule (`10d0e84`) put 4 of 8 late cases on time. The others took 1,543 to 2,623 until the second series. Those seeds are no longer unseen.
 
 A slow node in a mesh requested 81 chunks again while they queued in its own downlink. `2e9696c` prevents that, but over 60 seeds it gains nothing measurable (10 late blocks against 11),
 so `hedging-on-a-full-downlink` passes at its seed partly by chance.
+
+## The second series
+
+Before is `c761e7c`, and after is `006303c`. Numbers from 910000 are seeds of the corpus family `sentries`; "at 160" means `--max-nodes 160`.
+The rules were added one after another, and none was switched off alone afterwards.
+
+| Case | Before | Cause | General rule | After |
+|---|---|---|---|---|
+| `lone-among-withholders` | 3,256 | Each replaced neighbor was a new, near withholder, and looked better than a distant peer that had served. One chunk went to 30 of them in turn. | A repeated request at a peer that has not served does not keep a proven peer from being asked (`9ba3f21`). | 1,286 |
+| `withhold-small-regions` | 1,560 | The same. | The same. | 1,318 |
+| `neighbors-trickle-late` | 1,537 | The same, and the first request at a new trickler reserved its chunks for 415. | A first reply gets at most the mean delay, not three times that. | 1,349 |
+| 910018 | 2,621 | The producer's last sample showed a queue to its surviving sentry. It sent nothing, so no new sample came for a second. | A reported queue drains with time (`75902a4`). | 1,138 |
+| 910032; 910024 | 3,040; 1,561 | Not traced. They were on time from `75902a4`. | | 1,192; 1,295 |
+| 910002 | 1,982 | Half of the recipients had paused. The producer repeated to them for two seconds, ahead of its next witness. | A majority is suspended too, once later chunks are acknowledged (`75902a4`). | 1,206 |
+| 910018, third block | 1,662 at `75902a4` | One sentry scattered to the other, which spent its uplink on 900 pushes. | An origin gets its turn last, and scatters instead of pushing (`27234f5`). | 1,138 |
+| A trickling sentry, in a test | 2,064 at `27234f5` | The other sentry requested 59 chunks from the producer, and did not scatter them because the trickler offered them too. | A sentry scatters what it requests from its producer, and may repeat any chunk that it receives. | 974 at `957c05b` |
+| 910056 at 160 | 3,551 at `864ef92` | Withholders were half of the peers, so the scatter ended. Then 60 peers requested the lost chunks from the producer. | A scatter lasts while a chunk is rare, and such repeats precede replies to private peers (`957c05b`). | 1,241 at `957c05b` |
+| 910032 and 910018 at 160 | 3,400 and 1,948 at `864ef92` | A sentry's first pass never ended, so it repeated nothing. An unsent chunk that only dead targets lack causes that. | Suspended targets do not keep a chunk unsent (`957c05b`). | 1,249 and 1,326 at `957c05b` |
+| Sweep seed 74 | 1,560 | The stale queue sample again, and one chunk repeated ten times into a link of 10 Mbit/s. | Each copy that may still be queued doubles the time until the next (`c3ded8a`). | 1,297 |
+
+With seeds 1 to 3, the three attack files take 1,291 to 1,410. Their download rose from 1.01 to at most 1.025.
+Sentry seeds 910060 to 910139 at 130 nodes had not been run before `957c05b`, and have one late block of 324.
+
+Two tests had passed by 5 to 11 ms, and failed after the first rule. A last chunk went across an ocean while a near holder's queue was full, so that limit now yields
+(890 to 817; the mean of 14 seeds is 790, as at `c761e7c`). A downlink ten times as fast as configured took 700 ms to fill, so the estimate now follows the throughput (mean 956 to 894).
+
+Wrong guesses: the rule on hedging as the cause; the short timeout for any silent peer (1,292 and 1,329 against 1,339 and 1,334, so not kept); chunks that a sentry had only
+requested, as the cause of 910018 at 160 (unchanged at 1,948; the rule stays without a measured gain). Peers also request from a former origin at different offsets, which was not measured alone.
+
+Still late:
+
+- 910017 takes about 1,655. The producer is the only running sentry of two private nodes, and three copies take 1,605. Likewise 910049 at 160 takes 1,961, where two uplinks carry six copies.
+- 910106 at 130 takes 1,576. One private node gets nearly everything from the producer, after the scatter.
+- Seed 74's scenario under other seeds, without its bogus block: 24 of 150 are late, against 25 before. With private producers and 800 KiB it is 30, against 48.
+  In the five that were traced, the late node had just been throttled to 10 Mbit/s, and requested chunks again that waited in its own downlink.
+
+The two violations of `cpu-overload` from seed 910000 at `3161a9e` were a goodput of 0.59, against a limit of 0.6. Nothing was lost. The ten cases now have 0.64 to 0.70,
+and the largest download rose from 1.10 to 1.14.
 
 ## False claims
 
