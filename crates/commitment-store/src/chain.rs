@@ -150,6 +150,6 @@ impl Chain {
         let is_far_below = latest.saturating_sub(key.height) > NEAR_HEIGHT_COUNT;
         // Stale headers cannot rule out a deep reorg.
         let is_old = if is_far_below { is_fresh || has_header } else { is_superseded };
-        if is_old { Relevance::Old } else { Relevance::Unconfirmed }
+        if is_old { Relevance::Superseded } else { Relevance::Unconfirmed }
     }
 }

@@ -150,8 +150,10 @@ pub enum Relevance {
     Current,
     /// Headers say nothing about it, or are stale or absent.
     Unconfirmed,
-    /// Finalized, descheduled, superseded by another header, well below the latest header, or one of
-    /// more siblings than the limit.
+    /// A header names another block of its signer and height, or it is well below the latest header.
+    /// Only a reorg can make it current.
+    Superseded,
+    /// Finalized, descheduled, or one of too many siblings without a header.
     Old,
 }
 

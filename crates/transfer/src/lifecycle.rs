@@ -40,6 +40,8 @@ pub(crate) struct Lifecycle {
     published_at: Option<Timestamp>,
     /// A witness becomes live only once, so that announcements cannot circulate.
     has_been_live: bool,
+    /// The headers that supersede the witness preceded its publishing, as they do in a reorg.
+    follows_headers: bool,
     /// The peer for which the transfer exists, if this node does not need it itself.
     client: Option<PeerKey>,
     /// The latest chunk, or the latest time at which the download was waiting for its turn.
@@ -62,6 +64,8 @@ pub(crate) struct Standing {
     pub is_origin: bool,
     /// Since when most peers have had the whole witness.
     pub majority_completed_at: Option<Timestamp>,
+    /// When the oldest connection of this node opened.
+    pub connected_at: Timestamp,
 }
 
 impl Lifecycle {
@@ -72,6 +76,7 @@ impl Lifecycle {
             signer_order: now,
             published_at: None,
             has_been_live: false,
+            follows_headers: true,
             client,
             progressed_at: now,
             longest_gap_us: 0,
@@ -177,9 +182,11 @@ impl Lifecycle {
         let was_away = |completed_at: &Timestamp| {
             self.longest_gap_us > timing.get_stall_us()
                 || *completed_at < self.admitted_at + timing.deadline_us / 8
+                || self.published_at.is_some_and(|it| it < standing.connected_at)
         };
-        let missed_at = standing.majority_completed_at.filter(was_away);
-        let spread_at = missed_at.into_iter().chain(self.completed_at).min();
+        // A missed witness stays live only up to its deadline.
+        let missed_at = standing.majority_completed_at.filter(was_away).and(self.published_at);
+        let spread_at = self.completed_at.or(missed_at);
         if !standing.is_origin
             && spread_at.is_some_and(|spread_at| now > spread_at + timing.deadline_us)
         {
@@ -188,14 +195,61 @@ impl Lifecycle {
         if standing.is_demanded {
             self.client = None;
         }
+        self.follows_headers &= standing.relevance == Relevance::Superseded;
         let is_spreading = self.published_at.is_some() && !self.is_stalled();
         self.class = match standing.relevance {
             // A header keeps a witness current while it waits in a backlog.
             _ if is_spreading && standing.has_header => Class::Current,
             Relevance::Current if is_spreading => Class::Current,
             Relevance::Unconfirmed if is_spreading => Class::Unconfirmed,
+            Relevance::Superseded if is_spreading && self.follows_headers => Class::Unconfirmed,
             _ if standing.is_demanded => Class::Demanded,
             _ => Class::Background,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STANDING: Standing = Standing {
+        relevance: Relevance::Current,
+        has_header: false,
+        is_demanded: false,
+        is_origin: false,
+        majority_completed_at: None,
+        connected_at: 0,
+    };
+
+    /// Returns the classes of a witness that is published at 1 s and makes steady progress.
+    fn list_classes<const N: usize>(standings: [(Timestamp, Standing); N]) -> [Class; N] {
+        let mut lifecycle = Lifecycle::new(1_000_000, None);
+        lifecycle.mark_spreading(1_100_000, 1_000_000, 0);
+        standings.map(|(now, standing)| {
+            lifecycle.update_class(now, standing, &Timing::new(1_500_000, 1000));
+            lifecycle.class
+        })
+    }
+
+    #[test]
+    fn only_a_later_header_supersedes_a_live_witness() {
+        let superseded = Standing { relevance: Relevance::Superseded, ..STANDING };
+        assert_eq!(list_classes([(1_100_000, superseded); 2]), [Class::Unconfirmed; 2]);
+        assert_eq!(
+            list_classes([(1_100_000, STANDING), (1_200_000, superseded)]),
+            [Class::Current, Class::Background]
+        );
+    }
+
+    #[test]
+    fn witness_from_before_the_first_connection_is_live_only_up_to_its_deadline() {
+        let slow = Standing { majority_completed_at: Some(2_000_000), ..STANDING };
+        let returned = Standing { connected_at: 1_050_000, ..slow };
+        assert_eq!(list_classes([(9_000_000, slow)]), [Class::Current]);
+        assert_eq!(
+            list_classes([(2_400_000, returned), (2_600_000, returned)]),
+            [Class::Current, Class::Background]
+        );
     }
 }

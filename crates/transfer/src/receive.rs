@@ -94,9 +94,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     let transfer = table.find_transfer_mut(&id).expect("reserving memory keeps this transfer");
     transfer.availability.add_held(index);
-    if transfer.forecasts.list_origins().any(|origin| origin == peer) {
-        transfer.queue.expedite_chunk(index);
-    }
+
     // The next offer cancels the other requests for this chunk.
     scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
     // Peers request nothing from an origin, so it scatters what it requests from its producer.

@@ -178,6 +178,10 @@ impl Scheduler {
         &mut self.servers[peer].source
     }
 
+    pub fn list_sources(&self) -> impl Iterator<Item = (PeerKey, &Source)> {
+        self.servers.iter().map(|(peer, server)| (peer, &server.source))
+    }
+
     pub fn has_duplicate_budget(&self) -> bool {
         self.duplicate_balance >= 0.0
     }

@@ -61,6 +61,8 @@ impl<S: ChunkScheme> Selection<'_, S> {
 
     /// Takes a header, a schedule or an accepted commitment into account.
     pub fn update_priorities(&mut self, now: Timestamp) {
+        let open_times = self.outbox.links.list_links().map(|(_, link)| link.get_open_time());
+        let connected_at = open_times.min().unwrap_or(now);
         for transfer in self.table.list_transfers_mut().0 {
             let commitment = transfer.get_commitment();
             let standing = Standing {
@@ -68,6 +70,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
                 has_header: self.store.has_header(commitment.into()),
                 is_demanded: !transfer.is_complete() && self.admission.is_demanded(commitment),
                 is_origin: transfer.scatter.is_some(),
+                connected_at,
                 majority_completed_at: transfer.availability.get_majority_completion(),
             };
             transfer.servable = self.store.get_servable(&transfer.id);
@@ -86,7 +89,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
     pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId) {
         let is_missed = |(id, announcement): (CommitmentId, VerifiedAnnouncement)| {
             self.admission.is_recent(&id)
-                && self.store.get_relevance(&announcement.commitment) != Relevance::Old
+                && self.store.get_relevance(&announcement.commitment) < Relevance::Superseded
         };
         if self.store.has_header(block) && self.store.find_choice(block).is_some_and(is_missed) {
             self.admission.add_demand(now, block);

@@ -6,7 +6,8 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
-use crate::link::{Links, OUTBOUND, ServiceClass};
+use crate::forecast::ReplyPriority;
+use crate::link::{Link, Links, OUTBOUND, ServiceClass};
 use crate::timing::Timing;
 
 /// A peer that sends nothing for this multiple of `queue_us` may have failed.
@@ -27,6 +28,31 @@ struct Client {
     is_deferred: bool,
     /// The peer has voided its offers, so it may be repeating them.
     was_reset: bool,
+    /// Present if the peer exchanges forecasts. Other peers take turns.
+    priority: Option<ReplyPriority>,
+}
+
+impl Client {
+    fn find_live_priority(&self) -> Option<&ReplyPriority> {
+        self.priority.as_ref().filter(|_| !self.is_background)
+    }
+
+    fn can_take_reply(&self, now: Timestamp, link: &Link, filter: ReplyFilter) -> bool {
+        let class = if self.is_repeating || self.is_deferred {
+            ServiceClass::Spare
+        } else {
+            link.get_service_class()
+        };
+        !link.is_blocked()
+            && class <= filter.class_max
+            && (filter.includes_background || !self.is_background)
+            && !self.find_live_priority().is_some_and(|it| it.is_paced(now))
+    }
+
+    /// Iterates over the positions and indexes of the requests that are not parked.
+    fn list_ready(&self, availability: &Availability) -> impl Iterator<Item = (usize, u32)> {
+        self.requests.iter().copied().enumerate().filter(|(_, index)| availability.is_held(*index))
+    }
 }
 
 /// Which requests a call of [`SendQueue::pop_reply`] answers.
@@ -78,6 +104,14 @@ impl SendQueue {
         self.get_client(peer).is_deferred = is_deferred;
     }
 
+    pub fn get_priority_mut(&mut self, peer: PeerKey) -> &mut ReplyPriority {
+        self.get_client(peer).priority.get_or_insert_default()
+    }
+
+    pub fn find_priority(&self, peer: PeerKey) -> Option<&ReplyPriority> {
+        self.clients.get(peer)?.priority.as_ref()
+    }
+
     pub fn was_reset(&self, peer: PeerKey) -> bool {
         self.clients.get(peer).is_some_and(|client| client.was_reset)
     }
@@ -117,16 +151,6 @@ impl SendQueue {
         true
     }
 
-    /// Moves the requests for `index` to the front, because few other nodes can answer them.
-    pub fn expedite_chunk(&mut self, index: u32) {
-        for client in self.clients.values_mut() {
-            if let Some(position) = client.requests.iter().position(|it| *it == index) {
-                client.requests.remove(position);
-                client.requests.push_front(index);
-            }
-        }
-    }
-
     /// Removes and returns the open requests of `peer` for chunks that it now offers itself.
     pub fn cancel_requests(&mut self, peer: PeerKey, availability: &Availability) -> Vec<u32> {
         let mut cancelled = Vec::new();
@@ -158,6 +182,7 @@ impl SendQueue {
         self.clients.iter().filter(|(peer, client)| {
             !client.is_repeating
                 && !client.is_deferred
+                && !client.is_background
                 && links[*peer].get_service_class() != ServiceClass::Spare
         })
     }
@@ -245,42 +270,55 @@ impl SendQueue {
         }
     }
 
-    /// Answers one request, of the first peer in turn for which `get_chunk` has a chunk ready.
+    /// Answers one request, of the first peer in turn for which `get_chunk` has a chunk ready. The
+    /// turn of a peer with a priority goes to the most urgent request of all such peers.
     pub fn pop_reply<V>(
         &mut self,
+        now: Timestamp,
         filter: ReplyFilter,
         availability: &Availability,
         links: &Links,
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, V)> {
         self.turns.retain(|peer| !self.clients[*peer].requests.is_empty());
-        let (turn_position, position, chunk) =
-            self.turns.iter().enumerate().find_map(|(turn_position, &peer)| {
-                let (client, link) = (&self.clients[peer], &links[peer]);
-                let class = if client.is_repeating || client.is_deferred {
-                    ServiceClass::Spare
-                } else {
-                    link.get_service_class()
-                };
-                if link.is_blocked()
-                    || class > filter.class_max
-                    || (client.is_background && !filter.includes_background)
-                {
-                    return None;
-                }
-                // A request for a chunk that has not arrived is parked.
-                let requests = client
-                    .requests
-                    .iter()
-                    .enumerate()
-                    .filter(|(_, index)| availability.is_held(**index));
-                requests.take(REQUEST_LOOKAHEAD).find_map(|(position, index)| {
-                    Some((turn_position, position, get_chunk(*index)?))
+        let list_eligible = || {
+            let clients = self.turns.iter().map(|peer| (*peer, &self.clients[*peer])).enumerate();
+            clients.filter(|(_, (peer, client))| client.can_take_reply(now, &links[*peer], filter))
+        };
+        let (turn_position, mut reply) =
+            list_eligible().find_map(|(turn_position, (peer, client))| {
+                let mut requests = client.list_ready(availability).take(REQUEST_LOOKAHEAD);
+                requests.find_map(|(position, index)| {
+                    Some((turn_position, (peer, position, get_chunk(index)?)))
                 })
             })?;
-        let peer = self.turns.remove(turn_position)?;
+        if self.clients[reply.0].find_live_priority().is_some() {
+            let ranked = list_eligible().filter_map(|(_, (peer, client))| {
+                let priority = client.find_live_priority()?;
+                Some(client.list_ready(availability).map(move |(position, index)| {
+                    (
+                        priority.get_priority_us(index) - priority.get_penalty_us(),
+                        peer,
+                        position,
+                        index,
+                    )
+                }))
+            });
+            let (_, peer, position, index) =
+                ranked.flatten().max_by(|first, second| first.0.total_cmp(&second.0))?;
+            reply = get_chunk(index).map_or(reply, |chunk| (peer, position, chunk));
+        }
+        let turn_peer = self.turns.remove(turn_position)?;
+        self.turns.push_back(turn_peer);
+        let (peer, position, chunk) = reply;
         self.clients[peer].requests.remove(position);
-        self.turns.push_back(peer);
+        if self.clients[peer].find_live_priority().is_some() {
+            for (other, client) in &mut self.clients {
+                if let Some(priority) = &mut client.priority {
+                    priority.record_reply(now, other == peer, links.get_loop_delay_us());
+                }
+            }
+        }
         Some((peer, chunk))
     }
 }

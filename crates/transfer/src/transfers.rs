@@ -226,7 +226,7 @@ impl<S: ChunkScheme> Transfers<S> {
             .list_transfers()
             .iter()
             .any(|it| it.is_downloading() && it.lifecycle.is_live());
-        if !is_busy && let Some(len) = self.outbox.links.take_padding_request(now, peer) {
+        if let Some(len) = self.outbox.links.take_padding_request(now, peer, is_busy) {
             self.outbox.send_message(now, peer, Message::PaddingRequest(len));
         }
     }
@@ -335,7 +335,7 @@ impl<S: ChunkScheme> Transfers<S> {
         }
         let Some(announcement) = store.find_announcement(&id) else { return false };
         let commitment = &announcement.commitment;
-        let is_speculative = store.get_relevance(commitment) == Relevance::Old
+        let is_speculative = store.get_relevance(commitment) >= Relevance::Superseded
             || store.get_header_height().is_some_and(|height| {
                 commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT)
             });

@@ -160,7 +160,7 @@ impl Uplink {
                 .pop_push(availability, links)
                 .and_then(|(peer, index)| Some((peer, Delivery::Push, get_chunk(index)?))),
             Work::Reply(filter) => queue
-                .pop_reply(filter, availability, links, get_chunk)
+                .pop_reply(now, filter, availability, links, get_chunk)
                 .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
             Work::Scatter { .. } if forecasts.origin.is_active(scatter.as_ref()?) => {
                 forecasts.origin.select_chunk(now, scatter.as_mut()?, queue, links, get_chunk)

@@ -163,21 +163,39 @@ impl_field!(Request { progress, is_live, indexes });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Forecast {
     pub offer: Offer,
-    pub backlog_interval_us: u32,
-    /// The queue that the sender expects in its uplink at the end of each interval from now.
-    pub backlogs_us: Vec<u32>,
+    /// The longest queue that the sender expects in its uplink.
+    pub backlog_us: u32,
+    /// The least mean time between two replies to the sender's requests for this witness.
+    pub reply_interval_us: u32,
     /// Each replaces the earlier forecast for its index. A wrong one is no offense.
     pub chunks: Vec<ExpectedChunk>,
+    pub downstream_delays: Vec<DownstreamDelay>,
     /// The sender's open requests that are to be rejected, unless their chunks have been sent.
     pub cancelled_indexes: Vec<u32>,
 }
 
-impl_field!(Forecast { offer, backlog_interval_us, backlogs_us, chunks, cancelled_indexes });
+impl_field!(Forecast {
+    offer,
+    backlog_us,
+    reply_interval_us,
+    chunks,
+    downstream_delays,
+    cancelled_indexes
+});
+
+/// How long a requested chunk will travel on from the sender. It is a hint for the order of replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DownstreamDelay {
+    pub index: u32,
+    pub delay_ms: u16,
+}
+
+impl_field!(DownstreamDelay { index, delay_ms });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExpectedChunk {
     pub index: u32,
-    /// Counted from the sending of the frame.
+    /// When the sender would answer a request, counted from the sending of the frame.
     pub due_in_us: u32,
     /// Grows when the chunk is planned anew from a node that holds it.
     pub generation: u8,

@@ -107,14 +107,23 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
         due_in_us,
         generation,
     });
-    let forecast =
-        (generate_progress(), any::<(u32, Vec<u32>)>(), vec(chunk, 0..20), generate_indexes())
-            .prop_map(
-                |(progress, (backlog_interval_us, backlogs_us), chunks, cancelled_indexes)| {
-                    let offer = Offer { progress, is_query: false, is_stalled: false };
-                    Forecast { offer, backlog_interval_us, backlogs_us, chunks, cancelled_indexes }
-                },
-            );
+    let delay =
+        any::<(u32, u16)>().prop_map(|(index, delay_ms)| DownstreamDelay { index, delay_ms });
+    let lists = (vec(chunk, 0..20), vec(delay, 0..20), generate_indexes());
+    let forecast = (generate_progress(), any::<(u32, u32)>(), lists).prop_map(
+        |(progress, (backlog_us, reply_interval_us), lists)| {
+            let offer = Offer { progress, is_query: false, is_stalled: false };
+            let (chunks, downstream_delays, cancelled_indexes) = lists;
+            Forecast {
+                offer,
+                backlog_us,
+                reply_interval_us,
+                chunks,
+                downstream_delays,
+                cancelled_indexes,
+            }
+        },
+    );
     let request = (generate_progress(), any::<bool>(), generate_indexes())
         .prop_map(|(progress, is_live, indexes)| Request { progress, is_live, indexes });
     let delivery = select(&[Delivery::Reply, Delivery::Push, Delivery::Scatter]);

@@ -84,9 +84,14 @@ impl CommitmentStore {
     /// It changes with headers, finality, the schedule and time, and no output reports that.
     pub fn get_relevance(&self, commitment: &Commitment) -> Relevance {
         let key = commitment.into();
-        match self.is_sentry && self.has_unconfirmed_siblings(&key, BLOCKS_PER_HEIGHT_MAX + 1) {
-            true => Relevance::Old,
-            false => self.chain.get_relevance(&key),
+        match self.chain.get_relevance(&key) {
+            _ if self.is_sentry
+                && self.has_unconfirmed_siblings(&key, BLOCKS_PER_HEIGHT_MAX + 1) =>
+            {
+                Relevance::Old
+            }
+            Relevance::Superseded if self.has_unconfirmed_siblings(&key, 2) => Relevance::Old,
+            relevance => relevance,
         }
     }
 

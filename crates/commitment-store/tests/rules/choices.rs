@@ -180,7 +180,7 @@ fn new_branch_of_a_deep_reorg_is_current_and_passes_a_node_without_headers() {
     use Relevance::*;
     assert_eq!(
         blocks.map(|it| get_relevance(&network, it)),
-        [Old, Old, Current, Current, Unconfirmed]
+        [Superseded, Superseded, Current, Current, Unconfirmed]
     );
 
     let branch = [11, 12, 13].map(|height| sign_sibling(height, 0));

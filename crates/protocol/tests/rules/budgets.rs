@@ -102,8 +102,9 @@ fn flood_of_any_well_formed_message_is_capped() {
         Message::Roster(Box::new(wire::RosterMessage::Addresses(Vec::new()))),
         Message::Forecast(wire::Forecast {
             offer: build_offer(id, build_bitmap(1)),
-            backlog_interval_us: 1,
-            backlogs_us: vec![0; 8],
+            backlog_us: 1,
+            reply_interval_us: 1,
+            downstream_delays: vec![wire::DownstreamDelay { index: 0, delay_ms: 0 }; 2000],
             chunks: vec![wire::ExpectedChunk { index: 0, due_in_us: 0, generation: 0 }; 2000],
             cancelled_indexes: vec![0; 2000],
         }),

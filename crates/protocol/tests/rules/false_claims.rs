@@ -50,9 +50,12 @@ fn falsify_message(random: &mut ChaCha8Rng, message: &mut RawMessage) {
         }
         Message::Forecast(forecast) => {
             falsify_offer(random, &mut forecast.offer);
-            falsify_number(random, &mut forecast.backlog_interval_us);
-            forecast.backlogs_us.push(0);
-            forecast.backlogs_us.iter_mut().for_each(|it| falsify_number(random, it));
+            falsify_number(random, &mut forecast.backlog_us);
+            falsify_number(random, &mut forecast.reply_interval_us);
+            for delay in &mut forecast.downstream_delays {
+                falsify_number(random, &mut delay.index);
+                delay.delay_ms = random.random();
+            }
             forecast.chunks.iter_mut().for_each(|it| falsify_number(random, &mut it.due_in_us));
         }
         Message::Chunk { progress, delivery, .. } => {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use witness_checker::{Report, Rule, check_history};
+use witness_checker::{Report, check_history};
 use witness_scenario::{AdversaryKind, FaultKind, Plan, Scenario, TopologyKind};
 use witness_simulator::run_scenario;
 
@@ -92,25 +92,13 @@ fn simulate_corrupting_nodes() -> Report {
 }
 
 #[test]
-#[ignore = "known failure of P3, which d7c1c22 passed: see journal/open-failures.md"]
 fn first_block_with_trickling_nodes_near_the_producer_is_on_time() {
     assert_eq!(simulate_trickling_near_producer().violations, []);
 }
 
 #[test]
-#[ignore = "known failure, which d7c1c22 passed: see journal/open-failures.md"]
 fn first_block_with_corrupting_nodes_has_a_margin() {
     assert_block_within(&simulate_corrupting_nodes(), 0, 1280.0);
-}
-
-/// Delete this test when the ignored ones pass.
-#[test]
-fn known_failures_do_not_get_worse() {
-    let report = simulate_trickling_near_producer();
-    assert!(report.violations.iter().all(|it| it.rule == Rule::MissedDeadline), "{report:?}");
-    assert_block_within(&report, 0, 1700.0);
-    assert_eq!(simulate_corrupting_nodes().violations, []);
-    assert_block_within(&simulate_restarted_nodes(), 3, 1400.0);
 }
 
 #[test]
@@ -141,7 +129,6 @@ fn simulate_restarted_nodes() -> Report {
 }
 
 #[test]
-#[ignore = "known failure, which d7c1c22 passed: see journal/open-failures.md"]
 fn restarted_nodes_use_all_peers_once_their_connections_are_warm() {
     assert_block_within(&simulate_restarted_nodes(), 3, 1250.0);
 }

@@ -8,6 +8,9 @@
 mod origin;
 mod peer;
 mod planner;
+mod priority;
+mod report;
+mod schedule;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -15,13 +18,15 @@ mod timeline;
 
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
-use witness_wire::{ChunkScheme, Forecast, Message};
+use witness_wire::{ChunkScheme, Forecast};
 
 use self::origin::OriginPlan;
 use self::peer::PeerForecast;
 use self::planner::{Changes, Due, Planner};
+pub(crate) use self::priority::ReplyPriority;
+use self::report::{Outlook, compute_reply_interval_us};
 pub(crate) use self::source::Source;
-use self::timeline::{Timeline, get_interval_us};
+use self::timeline::Timeline;
 use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::scheduler::Scheduler;
@@ -32,11 +37,11 @@ use crate::transfer::Transfer;
 const FRAME_CHUNKS_MAX: usize = 2048;
 /// The lead time starts at this multiple of `queue_us`, grows at this rate, and ends at this part
 /// of the deadline.
-const FIRST_LEAD_QUEUES: f64 = 5.0;
-const LEAD_GROWTH: f64 = 1.5;
+const FIRST_LEAD_QUEUES: f64 = 9.1;
+const LEAD_GROWTH: f64 = 3.4;
 const LEAD_DEADLINE_SHARE: f64 = 0.3;
 /// A peer is served last if its own replies take this multiple of `queue_us` each.
-const SLOW_SERVICE_QUEUES: f64 = 1.5;
+const SLOW_SERVICE_QUEUES: f64 = 1.8;
 
 /// When a chunk is expected, in microseconds. The time is infinite if it is unknown.
 #[derive(Clone, Copy, Debug)]
@@ -114,8 +119,10 @@ impl Transfer {
         if !link.exchanges_forecasts() || !self.lifecycle.is_live() {
             return FrameClass::Control;
         }
+        let chunk_count = self.availability.get_chunk_count();
+        self.queue.get_priority_mut(peer).apply_forecast(forecast, chunk_count, &outbox.timing);
         let wait_us = link.get_wait_us(now, forecast.offer.progress.link.sent_at_us);
-        let state = self.forecasts.get_peer(peer, self.availability.get_chunk_count());
+        let state = self.forecasts.get_peer(peer, chunk_count);
         match state.add_forecast(now.saturating_sub(wait_us) as f64, forecast, &outbox.timing) {
             true => FrameClass::Useful,
             false => FrameClass::Control,
@@ -145,6 +152,10 @@ impl Transfer {
             return;
         }
         let peers = self.start_round(now, scheduler, &outbox.links, &outbox.timing);
+        let former = self.forecasts.peers.iter().map(|(peer, _)| peer);
+        for peer in former.filter(|peer| !peers.contains(peer)).collect::<Vec<_>>() {
+            self.cancel_planned_requests(now, peer, scheduler, outbox);
+        }
         if peers.is_empty() {
             self.forecasts.origin = OriginPlan::default();
             return;
@@ -158,19 +169,34 @@ impl Transfer {
             has_memory && !self.is_complete() && planner.select_requests(scheduler);
         let (dues, changes) = planner.finish_round();
         self.record_promises(now, &dues, timing);
+        let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         for &peer in &peers {
             let source = scheduler.get_source(peer);
             let is_slow = source.get_service_us() > SLOW_SERVICE_QUEUES * timing.queue_us as f64
                 || (source.has_failed_probe && self.scatter.is_some());
             self.queue.set_deferred(peer, is_slow);
+            let exchange = self.availability.find_exchange(peer).expect("peer was listed");
+            let missing_count = dues.len() as u32 - exchange.get_offered_count();
+            self.queue.get_priority_mut(peer).update_base(
+                missing_count,
+                chunk_us,
+                &links[peer],
+                timing,
+            );
         }
-        let backlogs_us = self.compute_backlogs_us(now as f64, &dues, links, timing);
+        let outlook = Outlook::compute(now as f64, self, dues, links, timing);
         // The estimate of a slow downlink grows only while it holds requests back.
         if is_downlink_full && links.is_downlink_congested() {
             outbox.links.record_full_window();
         }
-        for (peer, changes) in changes {
-            self.send_changes(now, peer, changes, (&dues, &backlogs_us), outbox);
+        for (peer, Changes { requested_indexes, cancelled_indexes }) in changes {
+            if !requested_indexes.is_empty() {
+                self.send_request(now, peer, requested_indexes, outbox);
+            }
+            let Outbox { links, timing, .. } = &*outbox;
+            let interval_us =
+                compute_reply_interval_us(now as f64, (peer, self.id), scheduler, links, timing);
+            self.send_report(now, peer, (cancelled_indexes, interval_us), &outlook, outbox);
         }
     }
 
@@ -197,9 +223,6 @@ impl Transfer {
             state.add_offers(now, link.get_heard_time() as f64, exchange, availability, timing);
             peers.push(peer);
         }
-        for (peer, _) in forecasts.peers.iter().filter(|(peer, _)| !peers.contains(peer)) {
-            scheduler.get_source(peer).abandon_requests(self.id);
-        }
         if forecasts.promises.is_empty() && !peers.is_empty() {
             forecasts.promises.resize(chunk_count as usize, Arrival::UNKNOWN);
             forecasts.opened_at = now as f64;
@@ -223,76 +246,5 @@ impl Transfer {
 
     fn get_deadline_time(&self, timing: &Timing) -> Timestamp {
         self.lifecycle.get_publish_time().unwrap_or(0) + timing.deadline_us
-    }
-
-    /// Returns the queue that the open requests will cause in the uplink, by interval.
-    fn compute_backlogs_us(
-        &self,
-        now: f64,
-        dues: &[Option<Due>],
-        links: &Links,
-        timing: &Timing,
-    ) -> Vec<u32> {
-        let mut timeline = Timeline::new(now, timing);
-        for (peer, index) in self.queue.list_owed(links) {
-            match dues[index as usize] {
-                Some(due) => timeline.add_chunk(due.arrival.time),
-                None if self.availability.is_held(index) && !links[peer].is_blocked() => {
-                    timeline.add_chunk(now);
-                }
-                None => {}
-            }
-        }
-        let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
-        let backlogs_us = timeline.compute_backlogs_us(chunk_us);
-        let count = backlogs_us.iter().rposition(|it| *it > 0.0).map_or(0, |position| position + 1);
-        backlogs_us[..count].iter().map(|it| *it as u32).collect()
-    }
-
-    fn send_changes<S: ChunkScheme>(
-        &mut self,
-        now: Timestamp,
-        peer: PeerKey,
-        Changes { requested_indexes, cancelled_indexes }: Changes,
-        (dues, backlogs_us): (&[Option<Due>], &[u32]),
-        outbox: &mut Outbox<S>,
-    ) {
-        if !requested_indexes.is_empty() {
-            self.send_request(now, peer, requested_indexes, outbox);
-        }
-        let (timing, is_scattering) = (&outbox.timing, self.is_scattering());
-        let exchange = self.availability.find_exchange(peer).expect("peer was listed");
-        // Regular frames let the peer tell a slow upload from a failure.
-        let is_frame_due = now >= self.forecasts.peers[peer].get_send_time() + timing.queue_us
-            && (exchange.is_origin() || !exchange.is_complete())
-            && (now < self.get_deadline_time(timing) || self.queue.list_clients().contains(&peer));
-        let has_news = self.servable.is_some()
-            && !exchange.is_complete()
-            && (is_scattering || !self.is_complete());
-        let Forecasts { peers, origin, .. } = &mut self.forecasts;
-        let get_arrival = |(index, due): (u32, &Option<Due>)| match due {
-            _ if exchange.has_chunk(index) => None,
-            _ if is_scattering => Some((index, origin.get_forecast(peer, index))),
-            _ if self.availability.is_held(index) => None,
-            Some(due) if due.peer != peer && due.is_credible => Some((index, due.arrival)),
-            _ => Some((index, Arrival::UNKNOWN)),
-        };
-        let arrivals = (0..).zip(if has_news { dues } else { &[] }).filter_map(get_arrival);
-        let chunks = peers[peer].take_reports(now as f64, arrivals, timing);
-        // Without the budget, many small live witnesses would make the peer pause its reads.
-        let mut try_charge_frame =
-            || peers[peer].has_frame_allowance() || outbox.links[peer].try_charge_keepalive(now);
-        if !chunks.is_empty()
-            || !cancelled_indexes.is_empty()
-            || (is_frame_due && try_charge_frame())
-        {
-            peers[peer].record_send(now, chunks.len());
-            let backlog_interval_us = get_interval_us(timing) as u32;
-            let (offer, backlogs_us) =
-                (self.build_offer(now, peer, false, outbox), backlogs_us.to_vec());
-            let forecast =
-                Forecast { offer, backlog_interval_us, backlogs_us, chunks, cancelled_indexes };
-            outbox.send_message(now, peer, Message::Forecast(forecast));
-        }
     }
 }

@@ -23,24 +23,24 @@ const PROBED_WITNESS_CHUNKS_MIN: usize = 64;
 /// The reply counts as wasted, so a probe must leave the peer this many chunks of its allowance.
 const RESERVED_ALLOWANCE_COUNT: usize = 96;
 /// A probe is overdue this long after the peer has offered the chunk.
-const PROBE_QUEUES: f64 = 3.0;
+const PROBE_QUEUES: f64 = 2.1;
 /// An origin plans this much further ahead than other nodes.
-const EXTRA_LEAD_QUEUES: f64 = 2.0;
+const EXTRA_LEAD_QUEUES: f64 = 1.1;
 /// A witness is small if a copy for every peer takes no longer than this.
 const SMALL_WITNESS_QUEUES: f64 = 3.0;
 /// A recipient passes a chunk on within this time.
-const FORWARD_QUEUES: f64 = 4.0;
+const FORWARD_QUEUES: f64 = 2.0;
 /// A chunk that is unsent this long after its planned time gets a new recipient.
-const OVERDUE_QUEUES: f64 = 6.0;
+const OVERDUE_QUEUES: f64 = 3.7;
 /// A chunk that is planned less far ahead is pushed on, because requests for it would be late.
-const PUSH_QUEUES: f64 = 5.0;
+const PUSH_QUEUES: f64 = 7.4;
 /// The cost of a recipient: the copies that it uploads of each of its chunks, a part of its queue, a
 /// part of its round trip with the delay of retransmissions, and a penalty while it is blocked.
-const COPY_COUNT: f64 = 4.0;
-const BACKLOG_WEIGHT: f64 = 0.7;
-const RTT_WEIGHT: f64 = 0.12;
-const DELAY_WEIGHT: f64 = 0.5;
-const BLOCKED_QUEUES: f64 = 4.0;
+const COPY_COUNT: f64 = 7.3;
+const BACKLOG_WEIGHT: f64 = 0.52;
+const RTT_WEIGHT: f64 = 0.13;
+const DELAY_WEIGHT: f64 = 0.37;
+const BLOCKED_QUEUES: f64 = 5.9;
 
 #[derive(Clone, Copy, Debug)]
 struct Assignment {
@@ -279,8 +279,7 @@ impl Transfer {
             let compute_cost = |&peer: &PeerKey| {
                 let (link, source) = (&links[peer], scheduler.get_source(peer));
                 let count = plan.recipients[peer].assigned_count;
-                let backlog_us =
-                    forecasts.peers.get(peer).map_or(0.0, |it| it.get_peak_backlog_us());
+                let backlog_us = forecasts.peers.get(peer).map_or(0.0, |it| it.backlog_us);
                 // A peer that has just connected may have all its connections in slow start.
                 let startup_us =
                     (link.get_open_time() + 2 * timing.deadline_us).saturating_sub(now);

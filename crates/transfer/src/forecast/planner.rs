@@ -18,39 +18,48 @@ use crate::transfer::Transfer;
 /// The open requests at a peer that claims the whole witness and has delivered nothing since.
 const UNPROVEN_REQUESTS_MAX: usize = 4;
 /// The price of a peer is this factor times the square of its share of the downlink, up to a limit.
-const PRICE_QUEUES: f64 = 24.0;
-const PRICE_QUEUES_MAX: f64 = 10.0;
+const PRICE_QUEUES: f64 = 70.0;
+const PRICE_QUEUES_MAX: f64 = 15.0;
 /// The penalties: for each unit of service time, and for each unit of an unexplained silence.
-const SERVICE_WEIGHT: f64 = 4.0;
-const SILENCE_WEIGHT: f64 = 8.0;
+const SERVICE_WEIGHT: f64 = 6.6;
+const SILENCE_WEIGHT: f64 = 3.7;
 /// A peer that has delivered nothing gets this part of the download's age as a penalty.
-const UNTESTED_WEIGHT: f64 = 0.1;
-const UNPROVEN_QUEUES: f64 = 8.0;
+const UNTESTED_WEIGHT: f64 = 0.24;
+const UNPROVEN_QUEUES: f64 = 11.0;
 /// After its first copies, an origin's uplink is for the chunks that no other node has.
-const ORIGIN_QUEUES: f64 = 5.0;
+const ORIGIN_QUEUES: f64 = 9.0;
 /// The penalty of a forecast against an offer. It doubles for a second request.
-const FORECAST_QUEUES: f64 = 1.0;
+const FORECAST_QUEUES: f64 = 0.8;
 /// A forecast that has passed without an offer is expected to slip by this multiple of its age.
-const SLIP_WEIGHT: f64 = 2.0;
+const SLIP_WEIGHT: f64 = 1.7;
 /// What a second request must gain: normally, and for the last chunks.
-const MARGIN_QUEUES: f64 = 8.0;
-const LAST_MARGIN_QUEUES: f64 = 2.0;
+const MARGIN_QUEUES: f64 = 6.6;
+const LAST_MARGIN_QUEUES: f64 = 1.5;
+/// The margin grows by this multiple of the wait in this node's own downlink.
+const INBOUND_WEIGHT: f64 = 6.0;
+/// The estimate of a slow downlink probes upward, and can be too high by this factor.
+const SLOW_RATE_ERROR: f64 = 3.0;
 /// The part of a witness that counts as its last chunks.
-const LAST_CHUNKS_SHARE: f64 = 0.15;
+const LAST_CHUNKS_SHARE: f64 = 0.11;
 /// The margin falls by this part of the time for which the request is overdue.
-const OVERDUE_WEIGHT: f64 = 0.2;
-/// The part of the price that counts against a second request.
-const REPLACEMENT_PRICE_SHARE: f64 = 0.5;
+const OVERDUE_WEIGHT: f64 = 0.3;
+/// A request's timer starts no later than this after its planned arrival, if the peer has the chunk.
+const GRACE_QUEUES: f64 = 12.0;
+/// A reply has missed its forecast after this multiple of the path's delay and `queue_us`. It is then
+/// expected to take as long again.
+const MISSED_DELAY_COUNT: f64 = 2.0;
+/// The extra weight of the time by which a chunk would prolong the download.
+const LATENESS_WEIGHT: f64 = 1.3;
 /// The part of the penalty by which a request is postponed.
-const POSTPONED_PENALTY_SHARE: f64 = 0.25;
+const POSTPONED_PENALTY_SHARE: f64 = 0.16;
 /// The part of the price by which the request for an offered chunk is postponed.
-const HELD_PRICE_SHARE: f64 = 0.25;
+const HELD_PRICE_SHARE: f64 = 0.069;
 /// The least lead time beyond a round trip.
-const LEAD_QUEUES_MIN: f64 = 5.0;
+const LEAD_QUEUES_MIN: f64 = 3.0;
 /// A chunk is planned this much later for each peer that could supply it at about the same time.
-const SUPPLIER_QUEUES: f64 = 1.0;
+const SUPPLIER_QUEUES: f64 = 0.95;
 /// The queue that the expected chunks may cause in the downlink.
-const DOWNLINK_QUEUES: f64 = 1.0;
+const DOWNLINK_QUEUES: f64 = 0.63;
 
 /// The request by which a chunk is expected.
 #[derive(Clone, Copy, Debug)]
@@ -163,11 +172,12 @@ impl<'a> Planner<'a> {
     fn get_margin_us(&self, scheduler: &Scheduler) -> f64 {
         let Self { now, queue_us, transfer, links, timing, .. } = *self;
         // A reply may be waiting in this node's own downlink, where a second one would queue too.
-        let inbound_us = 3.0 * (now - queue_us - links.get_reply_clock() as f64).max(0.0);
+        let inbound_us =
+            INBOUND_WEIGHT * (now - queue_us - links.get_reply_clock() as f64).max(0.0);
         let missing_count = f64::from(transfer.availability.get_missing_count());
         if links.is_downlink_congested() {
             // A second reply gains nothing before a slow downlink has carried the other chunks.
-            let remaining_us = missing_count * links.get_download_chunk_us();
+            let remaining_us = SLOW_RATE_ERROR * missing_count * links.get_download_chunk_us();
             return (timing.deadline_us as f64 / 4.0).max(remaining_us) + inbound_us;
         }
         if !scheduler.has_duplicate_budget() {
@@ -184,8 +194,13 @@ impl<'a> Planner<'a> {
         let (mut open, mut replaced_count) = (ChunkSet::default(), 0);
         for request in source.requests.iter_mut().filter(|it| it.id == transfer.id) {
             request.ready_at = forecast.get_arrival(request.index).time.max(request.earliest_at);
-            request.started_at =
-                if forecast.is_held(request.index) { request.ready_at } else { f64::INFINITY };
+            request.started_at = if forecast.is_held(request.index) {
+                // A peer that holds the chunk cannot postpone its timer for long.
+                let offered_at = request.started_at.min(link.get_heard_time() as f64);
+                request.ready_at.min(offered_at.max(request.planned_at + GRACE_QUEUES * queue_us))
+            } else {
+                f64::INFINITY
+            };
             open.insert(request.index);
             replaced_count += usize::from(request.is_replaced);
         }
@@ -232,32 +247,47 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn estimate_arrivals(&mut self, supplier: &mut Supplier, source: &Source, margin_us: f64) {
+    fn estimate_arrivals(&mut self, supplier: &mut Supplier, source: &mut Source, margin_us: f64) {
         let Self { now, queue_us, transfer, links, timing, .. } = *self;
         let Supplier { peer, forecast, rtt_us, delay_us, is_credible, .. } = *supplier;
         let requests = source.requests.iter().filter(|it| it.id == transfer.id);
         let asked_at = requests.map(|it| it.earliest_at).fold(now, f64::min);
         let silence_us = source.get_silence_us(now, asked_at, &links[peer], links, timing);
         let mut served_at = supplier.heard_at.max(now - delay_us - queue_us);
-        for request in source.requests.iter().filter(|it| !it.is_replaced) {
+        for request in source.requests.iter_mut().filter(|it| !it.is_replaced) {
             let PlannedRequest { id, index, ready_at, planned_at, .. } = *request;
             served_at = served_at.max(ready_at) + supplier.service_us;
             supplier.timeline.add_chunk(ready_at);
             if id != transfer.id || transfer.availability.is_held(index) {
                 continue;
             }
-            let queued_at = ready_at
-                + forecast.get_backlog_us(ready_at)
-                + supplier.get_slip_us(index, ready_at);
+            let queued_at = ready_at + supplier.get_slip_us(index, ready_at);
             let time = (served_at.max(queued_at) + delay_us).max(now) + SILENCE_WEIGHT * silence_us;
+            request.due_at = time;
             // A cancel that arrives before the peer has the chunk causes no duplicate.
             let can_cancel = ready_at > now + rtt_us + delay_us + queue_us;
             let margin_us = if can_cancel { MARGIN_QUEUES * queue_us } else { margin_us };
             // A peer that keeps postponing a chunk cannot keep its request.
-            let replace_before = time - margin_us + OVERDUE_WEIGHT * (now - planned_at).max(0.0);
+            let missed_us = (links.get_reply_clock() as f64
+                - ready_at
+                - MISSED_DELAY_COUNT * (delay_us + queue_us))
+                .max(0.0);
+            let replace_before = time + self.get_lateness_cost_us(time) + missed_us - margin_us
+                + OVERDUE_WEIGHT * (now - planned_at).max(0.0);
             let arrival = Arrival { time, generation: self.get_generation(forecast, index) };
             self.dues[index as usize] = Some(Due { peer, arrival, is_credible, replace_before });
         }
+    }
+
+    /// Returns the extra cost of an arrival at `time`, if the downlink could finish before that.
+    fn get_lateness_cost_us(&self, time: f64) -> f64 {
+        // In a full downlink, the reply of any other peer would wait as long.
+        if self.links.has_inbound_queue() {
+            return 0.0;
+        }
+        let missing_count = f64::from(self.transfer.availability.get_missing_count());
+        LATENESS_WEIGHT
+            * (time - self.now - missing_count * self.links.get_download_chunk_us()).max(0.0)
     }
 
     /// Returns the generation of a request. One at a holder of the chunk may have any.
@@ -291,12 +321,13 @@ impl<'a> Planner<'a> {
             cost += request_count * FORECAST_QUEUES * self.queue_us;
         }
         let interval = supplier.timeline.get_position(ready_at);
-        let wait_us = supplier.waits_us[interval].max(forecast.get_backlog_us(ready_at));
+        let wait_us = supplier.waits_us[interval];
         let arrives_at = ready_at + wait_us + supplier.service_us + supplier.delay_us;
+        cost += self.get_lateness_cost_us(arrives_at);
         let price_us = if forecast.is_origin { 0.0 } else { supplier.prices_us[interval] };
         let bid =
             Bid { position, ready_at, arrives_at, price_us, cost: cost + arrives_at + price_us };
-        (cost + arrives_at + REPLACEMENT_PRICE_SHARE * price_us < limit).then_some(bid)
+        (bid.cost < limit).then_some(bid)
     }
 
     /// Returns the cheapest request that would improve on the present one.
@@ -386,6 +417,7 @@ impl<'a> Planner<'a> {
             ready_at: bid.ready_at,
             started_at: f64::INFINITY,
             planned_at: bid.arrives_at,
+            due_at: bid.arrives_at,
             is_replaced: false,
         });
         supplier.changes.requested_indexes.push(index);

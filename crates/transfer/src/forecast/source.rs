@@ -6,20 +6,23 @@ use crate::link::{INBOUND, Link, Links};
 use crate::timing::Timing;
 
 /// The weight of the service time at the start of a witness, in replies.
-const PRIOR_REPLY_COUNT: f64 = 2.0;
+const PRIOR_REPLY_COUNT: f64 = 1.4;
 /// Older replies lose their weight.
-const REPLY_COUNT_MAX: f64 = 32.0;
+const REPLY_COUNT_MAX: f64 = 84.0;
 /// The service time is a mean over this multiple of `queue_us`, during which a reply was due.
-const SERVICE_MEMORY_QUEUES: f64 = 5.0;
+const SERVICE_MEMORY_QUEUES: f64 = 10.0;
 /// The chunks over which the mean and the peak of the delay decay.
-const DELAY_SAMPLE_COUNT: f64 = 32.0;
-const PEAK_SAMPLE_COUNT: f64 = 256.0;
+const DELAY_SAMPLE_COUNT: f64 = 44.0;
+const PEAK_SAMPLE_COUNT: f64 = 490.0;
 /// The first estimates of the mean and the peak on a path with packet loss, in round trips.
-const LOSS_DELAY_RTTS: f64 = 0.7;
-const LOSS_PEAK_RTTS: f64 = 2.3;
+const LOSS_DELAY_RTTS: f64 = 0.67;
+const LOSS_PEAK_RTTS: f64 = 2.4;
 /// A silence is normal up to this multiple of `queue_us`, plus this multiple of the peak delay.
-const SILENCE_QUEUES: f64 = 3.0;
-const SILENCE_PEAKS: f64 = 1.5;
+const SILENCE_QUEUES: f64 = 1.7;
+const SILENCE_PEAKS: f64 = 2.2;
+
+/// The peak delay explains a silence of at most this part of the deadline.
+const SILENCE_DEADLINE_SHARE: f64 = 0.18;
 
 /// An open request. Times are in microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -34,8 +37,16 @@ pub(super) struct PlannedRequest {
     pub started_at: f64,
     /// When the chunk was expected at the time of the request.
     pub planned_at: f64,
+    /// When it is expected now.
+    pub due_at: f64,
     /// The chunk has since been requested from another peer.
     pub is_replaced: bool,
+}
+
+impl PlannedRequest {
+    pub fn is_due_before(&self, time: f64) -> bool {
+        !self.is_replaced && self.due_at < time
+    }
 }
 
 #[derive(Debug, Default)]
@@ -77,6 +88,7 @@ impl Source {
             ready_at: 0.0,
             started_at: f64::INFINITY,
             planned_at: 0.0,
+            due_at: f64::INFINITY,
             is_replaced: true,
         });
     }
@@ -167,7 +179,8 @@ impl Source {
         timing: &Timing,
     ) -> f64 {
         let tolerance_us = SILENCE_QUEUES * timing.queue_us as f64
-            + SILENCE_PEAKS * self.peak_delay_us
+            + (SILENCE_PEAKS * self.peak_delay_us)
+                .min(SILENCE_DEADLINE_SHARE * timing.deadline_us as f64)
             + 2.0 * links.get_loop_delay_us() as f64;
         let drained_at = now.min((links.get_reply_clock() + timing.queue_us) as f64);
         (drained_at - since.max(link.get_heard_time() as f64) - tolerance_us).max(0.0)

@@ -1,6 +1,7 @@
 use witness_commitment::CommitmentId;
 
 use super::peer::REPORTS_PER_CHUNK_MAX;
+use super::schedule::{Job, Schedule};
 use super::source::PlannedRequest;
 use super::*;
 
@@ -21,6 +22,7 @@ fn build_source(chunk_count: u32, ready_at: f64) -> Source {
         ready_at,
         started_at: ready_at,
         planned_at: ready_at,
+        due_at: ready_at,
         is_replaced: false,
     }));
     source
@@ -35,7 +37,8 @@ fn measure_service_us(source: &mut Source, end_ms: u32) -> f64 {
 }
 
 fn report_arrival(forecast: &mut PeerForecast, index: u32, arrival: Arrival) -> Option<u32> {
-    let reports = forecast.take_reports(0.0, [(index, arrival)].into_iter(), &build_timing());
+    let reports =
+        forecast.take_reports(0.0, [(index, arrival, false)].into_iter(), &build_timing());
     reports.first().map(|it| it.due_in_us)
 }
 
@@ -85,9 +88,9 @@ fn abandoned_request_keeps_its_credit_and_stops_its_timer() {
 #[test]
 fn forecast_is_corrected_beyond_the_tolerance_and_retracted_once() {
     let mut forecast = PeerForecast::new(1);
-    let reports = [f64::INFINITY, 100e3, 135e3, 145e3, f64::INFINITY, f64::INFINITY]
+    let reports = [f64::INFINITY, 100e3, 135e3, 185e3, f64::INFINITY, f64::INFINITY]
         .map(|time| report_arrival(&mut forecast, 0, build_arrival(time, 0)));
-    assert_eq!(reports, [None, Some(100_000), None, Some(145_000), Some(u32::MAX), None]);
+    assert_eq!(reports, [None, Some(100_000), None, Some(185_000), Some(u32::MAX), None]);
 }
 
 #[test]
@@ -104,7 +107,7 @@ fn new_generation_is_reported_and_precedes_an_earlier_time() {
 fn only_first_reports_are_sent_beyond_half_of_the_limit() {
     let mut forecast = PeerForecast::new(2);
     report_arrival(&mut forecast, 0, build_arrival(100e3, 0));
-    forecast.record_send(0, REPORTS_PER_CHUNK_MAX);
+    forecast.record_send(0, REPORTS_PER_CHUNK_MAX, 0.0);
     assert_eq!(report_arrival(&mut forecast, 0, build_arrival(500e3, 0)), None);
     assert_eq!(report_arrival(&mut forecast, 1, build_arrival(500e3, 0)), Some(500_000));
 }
@@ -116,4 +119,31 @@ fn backlog_carries_over_and_drains() {
     timeline.add_chunk(f64::INFINITY);
     let backlogs_us = timeline.compute_backlogs_us(1000.0);
     assert_eq!(backlogs_us[..4], [0.0, 48_750.0, 17_500.0, 0.0]);
+}
+
+#[test]
+fn offer_counts_as_a_forecast_until_the_uplink_is_full() {
+    let mut forecast = PeerForecast::new(1);
+    let report_counts = [0.0, 300e3, 300e3].map(|time| {
+        let arrivals = [(0, build_arrival(time, 0), true)].into_iter();
+        forecast.take_reports(0.0, arrivals, &build_timing()).len()
+    });
+    assert_eq!(report_counts, [0, 1, 0]);
+}
+
+#[test]
+fn urgent_request_displaces_others_only_once_its_chunk_is_ready() {
+    let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
+    let (first_peer, second_peer) = (keys.insert(()), keys.insert(()));
+    let build_job = |peer, index, priority_us| Job { peer, index, priority_us };
+    let jobs = vec![
+        build_job(Some(first_peer), 0, 2.0),
+        build_job(Some(first_peer), 1, 1.0),
+        build_job(Some(second_peer), 2, 3.0),
+        build_job(None, 0, 0.0),
+    ];
+    let schedule = Schedule::compute(0.0, jobs, &[0.0, 0.0, 100e3], 100e3, &build_timing());
+    let times = [(first_peer, 0), (second_peer, 2), (first_peer, 1), (second_peer, 0)]
+        .map(|(peer, index)| schedule.get_send_time(peer, index));
+    assert_eq!(times, [0.0, 100e3, 200e3, 300e3]);
 }

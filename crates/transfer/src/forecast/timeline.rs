@@ -15,13 +15,11 @@ pub(super) struct Timeline {
     counts: Series,
 }
 
-pub(super) fn get_interval_us(timing: &Timing) -> f64 {
-    (timing.deadline_us as f64 / INTERVAL_COUNT as f64).max(timing.queue_us as f64)
-}
-
 impl Timeline {
     pub fn new(now: f64, timing: &Timing) -> Self {
-        Self { now, interval_us: get_interval_us(timing), counts: [0.0; INTERVAL_COUNT] }
+        let interval_us =
+            (timing.deadline_us as f64 / INTERVAL_COUNT as f64).max(timing.queue_us as f64);
+        Self { now, interval_us, counts: [0.0; INTERVAL_COUNT] }
     }
 
     pub fn get_position(&self, time: f64) -> usize {

@@ -259,12 +259,20 @@ impl Links {
     }
 
     /// Returns the length of the padding to request from `peer`, if any.
-    pub fn take_padding_request(&mut self, now: Timestamp, peer: PeerKey) -> Option<u32> {
+    pub fn take_padding_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        is_busy: bool,
+    ) -> Option<u32> {
         let link = &mut self.links[peer];
         let len = link.get_padding_step(
             now,
             self.configured_bytes_per_us.min(self.downlink.get_bytes_per_us()),
         )?;
+        if is_busy && u64::from(len) > link.get_busy_padding_bytes() {
+            return None;
+        }
         let budget = self.padding_budgets.entry(link.get_identity()).or_default();
         (budget.get_balance(now) >= len.into()).then(|| {
             budget.charge(now, len.into());
@@ -278,8 +286,10 @@ impl Links {
         &mut self,
         is_busy: impl Fn(PeerKey) -> bool,
     ) -> Option<(PeerKey, u32)> {
-        let mut links =
-            self.links.iter_mut().filter(|(peer, link)| link.awaits_padding() && !is_busy(*peer));
+        let mut links = self.links.iter_mut().filter(|(peer, link)| {
+            let len = link.get_awaited_padding_bytes();
+            len > 0 && (len <= link.get_busy_padding_bytes() || !is_busy(*peer))
+        });
         links.find_map(|(peer, link)| Some((peer, link.take_padding_frame()?)))
     }
 }

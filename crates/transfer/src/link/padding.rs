@@ -87,8 +87,8 @@ impl Padding {
         self.granted_bytes = (self.granted_bytes + u64::from(len)).min(PADDING_BYTES_MAX);
     }
 
-    pub fn is_awaited(&self) -> bool {
-        self.granted_bytes > self.sent_bytes
+    pub fn get_awaited_bytes(&self) -> u64 {
+        self.granted_bytes - self.sent_bytes
     }
 
     /// Returns the length of the next frame, if the peer awaits one.

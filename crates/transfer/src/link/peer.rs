@@ -12,6 +12,8 @@ use super::{INBOUND, OUTBOUND};
 const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
 /// About what one event loop receives and forwards. Windows for a higher rate would stay unused.
 const EVENT_LOOP_BYTES_PER_US: f64 = 470.0;
+/// The rate up to which a window is opened beside a live download.
+const BUSY_PADDING_BYTES_PER_US: u64 = 5;
 /// Keepalive forecasts that the peer counts as control frames. They use at most half of its budget.
 const KEEPALIVE_BURST_FRAMES: u64 = 1024;
 const KEEPALIVE_FRAMES_PER_S: u64 = 50;
@@ -366,8 +368,18 @@ impl Link {
         }
     }
 
-    pub(super) fn awaits_padding(&self) -> bool {
-        self.padding.is_awaited()
+    /// Returns the longest step that may run beside a live download. The planner avoids connections in
+    /// slow start, so a node that starts under load would otherwise never open their windows.
+    pub(super) fn get_busy_padding_bytes(&self) -> u64 {
+        if self.exchanges_forecasts() {
+            self.get_rtt_us().min(DEFAULT_RTT_US) * BUSY_PADDING_BYTES_PER_US
+        } else {
+            0
+        }
+    }
+
+    pub(super) fn get_awaited_padding_bytes(&self) -> u64 {
+        self.padding.get_awaited_bytes()
     }
 
     pub(super) fn take_padding_frame(&mut self) -> Option<u32> {
