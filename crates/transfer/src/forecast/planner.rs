@@ -43,6 +43,11 @@ const SLOW_RATE_ERROR: f64 = 3.0;
 const LAST_CHUNKS_SHARE: f64 = 0.11;
 /// The margin falls by this part of the time for which the request is overdue.
 const OVERDUE_WEIGHT: f64 = 0.3;
+/// It falls faster if the peer still lacks the chunk.
+const PARKED_OVERDUE_WEIGHT: f64 = 1.3;
+/// With fewer missing chunks, after this part of the deadline, a replaced request is not cancelled.
+const HEDGED_CHUNKS_MAX: u32 = 64;
+const HEDGING_DEADLINE_SHARE: f64 = 0.2;
 /// A request's timer starts no later than this after its planned arrival, if the peer has the chunk.
 const GRACE_QUEUES: f64 = 12.0;
 /// A reply has missed its forecast after this multiple of the path's delay and `queue_us`. It is then
@@ -272,8 +277,10 @@ impl<'a> Planner<'a> {
                 - ready_at
                 - MISSED_DELAY_COUNT * (delay_us + queue_us))
                 .max(0.0);
+            let is_parked = !forecast.is_held(index) && !links.has_inbound_queue();
+            let overdue_weight = if is_parked { PARKED_OVERDUE_WEIGHT } else { OVERDUE_WEIGHT };
             let replace_before = time + self.get_lateness_cost_us(time) + missed_us - margin_us
-                + OVERDUE_WEIGHT * (now - planned_at).max(0.0);
+                + overdue_weight * (now - planned_at).max(0.0);
             let arrival = Arrival { time, generation: self.get_generation(forecast, index) };
             self.dues[index as usize] = Some(Due { peer, arrival, is_credible, replace_before });
         }
@@ -403,6 +410,14 @@ impl<'a> Planner<'a> {
         is_downlink_full
     }
 
+    /// Returns true if the download waits for its last chunks, and the downlink has room for both replies.
+    fn is_hedging(&self) -> bool {
+        let age_us = self.now - self.transfer.forecasts.opened_at;
+        self.transfer.availability.get_missing_count() < HEDGED_CHUNKS_MAX
+            && !self.links.has_inbound_queue()
+            && age_us > HEDGING_DEADLINE_SHARE * self.timing.deadline_us as f64
+    }
+
     fn request_chunk(&mut self, index: u32, bid: Bid, scheduler: &mut Scheduler) {
         let Supplier { peer, forecast, is_credible, .. } = self.suppliers[bid.position];
         // A repair from a holder depends on no forecast, so every peer may build on it.
@@ -428,6 +443,9 @@ impl<'a> Planner<'a> {
         let due = Due { peer, arrival, is_credible, replace_before: 0.0 };
         if let Some(previous) = self.dues[index as usize].replace(due) {
             scheduler.get_source(previous.peer).replace_request(id, index);
+            if self.is_hedging() {
+                return;
+            }
             let replaced = self.suppliers.iter_mut().filter(|it| it.peer == previous.peer);
             replaced.for_each(|it| it.changes.cancelled_indexes.push(index));
         }

@@ -14,6 +14,8 @@ const SERVICE_MEMORY_QUEUES: f64 = 10.0;
 /// The chunks over which the mean and the peak of the delay decay.
 const DELAY_SAMPLE_COUNT: f64 = 44.0;
 const PEAK_SAMPLE_COUNT: f64 = 490.0;
+/// The largest weight of one sample in the mean.
+const DELAY_WEIGHT_MAX: f64 = 0.25;
 /// The first estimates of the mean and the peak on a path with packet loss, in round trips.
 const LOSS_DELAY_RTTS: f64 = 0.67;
 const LOSS_PEAK_RTTS: f64 = 2.4;
@@ -112,7 +114,10 @@ impl Source {
         // A retransmission takes up to two round trips. A longer delay is a pause of one end.
         let delay_us_max = 2 * link.get_rtt_us() + 2 * timing.queue_us;
         let delay_us = link.get_queue_delay_us(INBOUND).min(delay_us_max) as f64;
-        self.delay_us += (delay_us - self.delay_us) / DELAY_SAMPLE_COUNT;
+        // After a gap the mean is stale, and so may be the sender's congestion window.
+        let gap_share = (now as f64 - self.delivered_at) / timing.deadline_us as f64;
+        let weight = gap_share.clamp(1.0 / DELAY_SAMPLE_COUNT, DELAY_WEIGHT_MAX);
+        self.delay_us += (delay_us - self.delay_us) * weight;
         self.peak_delay_us = delay_us.max(self.peak_delay_us * (1.0 - 1.0 / PEAK_SAMPLE_COUNT));
         self.delivered_at = now as f64;
     }
