@@ -12,6 +12,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [swarm](swarm.md) | The producer scatters, receivers push once, and one scheduler pulls the rest |
 | [late-blocks](late-blocks.md) | The causes of late blocks, and each rule switched off alone |
 | [mesh-push](mesh-push.md) | Dissemination without a roster |
+| [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [overload](overload.md) | Priorities and backpressure above capacity |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
 | [wire-protocol-3](wire-protocol-3.md) | Permanent base frames, and extensions per connection |

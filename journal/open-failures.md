@@ -1,20 +1,16 @@
 # What the core still fails
 
-These cases break the deadline of promise P3, or a margin. **CI passes only because it lists them as known failures.** The checker still reports
-each one, and no scenario, seed or limit was changed. Figures are simulated, in ms, at `3161a9e` or `2e9696c`.
+Three scenarios break the deadline of promise P3. **CI passes only because `.ci/late-scenarios` lists them.** The checker still reports
+each one, and no scenario or seed was changed. Figures are simulated, in ms, at `c68d9d4`.
 
-| Case | Worst | Limit | `d7c1c22` | In CI | Cause |
-|---|---|---|---|---|---|
-| Test `first_block_with_trickling_nodes_near_the_producer_is_on_time` | 1,640 | 1,500 | **passed** | ignored; bounded at 1,700 | Half of the producer's peers trickle. The uplinks behind the others queue 200 to 370 ms. |
-| Test `first_block_with_corrupting_nodes_has_a_margin` | 1,285 | 1,280 | **passed** | ignored; the deadline is checked | The same queues. |
-| Test `restarted_nodes_use_all_peers_once_their_connections_are_warm` | 1,309 | 1,250 | **passed** | ignored; bounded at 1,400 | A returning node still downloads the previous block. It took 1,101 before `cea131e`. |
-| `mesh/region-loss` | 1,608 | 1,500 | not compared | bounded at 1,750 | The same queues as above. It took just under 1,500 before `cea131e`. |
-| Sweep seed 188 | about 1,830 | 1,500 | passed it without its reorg | without `--deadline` | A mesh with CUBIC and windows that decay. The planner takes a connection in slow start for a fast one with loss. |
-| `mesh/packet-loss` | 1,898 | 1,500 | about 1,700, not in its CI | bounded at 2,000 | A long hop with loss takes three times its delay. |
-| `hosts/1000/mesh-faults` | 1,754 | 1,500 | similar cases took 1,650 | bounded at 1,850 | Probably cold connections of returning nodes. Not traced. |
-| `load/uneven-links` | 1,530 to 1,600 | 1,500 | 1,580, not in its CI | bounded at 1,665 | The announcement and the bytes alone take 1,482. See [late blocks](late-blocks.md). |
+| Case | Worst | Bound in CI | `d7c1c22` | Cause |
+|---|---|---|---|---|
+| `mesh/packet-loss` | 1,553 | 1,650 | about 1,700, not in its CI | A long hop with loss takes three times its delay, and a chunk from Tokyo needs two of them. |
+| `hosts/1000/mesh-faults` | 1,609 | 1,700 | similar cases took 1,650 | One restarted node has six connections of over 210 ms, all in slow start. |
+| `load/uneven-links` | 1,542 | 1,665 | 1,580, not in its CI | The announcement and the bytes alone take 1,482. See [late blocks](late-blocks.md). |
 
-Many other cases pass by less than 100 ms. Eight more bytes in a start-up frame (`cea131e`) were enough to move several across their limits.
+Several other cases pass by less than 100 ms, and any change moves a case by about 50. [Mesh priorities](mesh-priorities.md) names two that pass partly by chance.
+Outside CI's seeds, about 2% of the sweep's scenarios have a late block. Nearly all of those have CUBIC on paths of 227 ms, or a node throttled to 0.5 Mbit/s.
 Sweep seed 3002520, with blocks every 50 ms, delivers everything but takes up to 62 s.
 A read of a body that no neighbor holds makes every node that joins the search download it, where the first core used one path. See [forgotten-tests](forgotten-tests.md).
 
@@ -35,7 +31,7 @@ The mean is over 14 cases of 100 nodes, with a standard error of about 15. The b
 | The last two fifths of a witness go to a second peer (`5e10d65`) | 1,376 against 1,384 on 36 other cases; removed |
 
 Of 262 random settings of all constants, none brought the trickling test below 1,519. Any change moves a case by about 50, so a longer search would have found constants
-that pass these seeds and gain nothing. That was not done. The stripe trees of `d7c1c22` balanced uplinks before the block, and a design that does so is the likely cure.
+that pass these seeds and gain nothing. That was not done. The guess then was that only routes balanced before the block could cure it. That was wrong: see [mesh priorities](mesh-priorities.md).
 
 ## Found late
 

@@ -19,12 +19,12 @@ pub(crate) struct Exchange {
     /// The offers that may be requested: those of a fallback peer only after their wait.
     usable: ChunkSet,
     waiting: VecDeque<(Timestamp, ChunkSummary)>,
-    told: ChunkSummary,
-    told_at: Option<Timestamp>,
+    advertised: ChunkSummary,
+    advertised_at: Option<Timestamp>,
     /// What the peer was last told about this node's role as an origin.
-    told_is_origin: bool,
+    advertised_is_origin: bool,
     /// The peer awaits an offer even if that has no chunk that it lacks.
-    is_offer_owed: bool,
+    is_offer_pending: bool,
     is_origin: bool,
     /// The peer had the chunks before they spread.
     was_origin: bool,
@@ -155,8 +155,11 @@ impl Availability {
     }
 
     /// Makes the next offer to `peer` due, also if the peer lacks none of its chunks.
-    pub fn owe_offer(&mut self, peer: PeerKey) {
-        self.exchanges.get_mut(peer).into_iter().for_each(|exchange| exchange.is_offer_owed = true);
+    pub fn schedule_offer(&mut self, peer: PeerKey) {
+        self.exchanges
+            .get_mut(peer)
+            .into_iter()
+            .for_each(|exchange| exchange.is_offer_pending = true);
     }
 
     /// Assumes that `peer` has ignored all earlier offers.
@@ -164,7 +167,7 @@ impl Availability {
         self.exchanges
             .get_mut(peer)
             .into_iter()
-            .for_each(|exchange| exchange.told = ChunkSummary::default());
+            .for_each(|exchange| exchange.advertised = ChunkSummary::default());
     }
 
     /// Takes the offers of `progress`, which count from `usable_at`. Returns true if any was new.
@@ -275,7 +278,9 @@ impl Availability {
             let link = &links[peer];
             let interval_us = Self::get_offer_interval_us(link, links, timing);
             if exchange.is_excluded
-                || exchange.told_at.is_some_and(|told_at| now < told_at + interval_us)
+                || exchange
+                    .advertised_at
+                    .is_some_and(|advertised_at| now < advertised_at + interval_us)
             {
                 return false;
             }
@@ -283,13 +288,13 @@ impl Availability {
                 let needless_bits =
                     if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
                 self.held.get_word(word_index)
-                    & !exchange.told.get_word(word_index)
+                    & !exchange.advertised.get_word(word_index)
                     & !needless_bits
                     != 0
             };
-            exchange.is_offer_owed
-                || exchange.told_is_origin != is_origin(link)
-                || (!exchange.told_is_origin
+            exchange.is_offer_pending
+                || exchange.advertised_is_origin != is_origin(link)
+                || (!exchange.advertised_is_origin
                     && (0..self.chunk_count.div_ceil(64) as usize).any(has_news))
         };
         self.exchanges.iter().filter(is_due).map(|(peer, _)| peer).collect()
@@ -319,9 +324,9 @@ impl Availability {
             false => ChunkSummary::default(),
         };
         if let Some(exchange) = self.exchanges.get_mut(peer) {
-            (exchange.told, exchange.told_is_origin, exchange.is_offer_owed) =
+            (exchange.advertised, exchange.advertised_is_origin, exchange.is_offer_pending) =
                 (chunks.clone(), is_origin, false);
-            exchange.told_at = is_servable.then_some(now);
+            exchange.advertised_at = is_servable.then_some(now);
         }
         chunks
     }

@@ -96,7 +96,9 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     transfer.availability.add_held(index);
 
     // The next offer cancels the other requests for this chunk.
-    scheduler.list_servers(id, index).for_each(|server| transfer.availability.owe_offer(server));
+    scheduler
+        .list_servers(id, index)
+        .for_each(|server| transfer.availability.schedule_offer(server));
     // Peers request nothing from an origin, so it scatters what it requests from its producer.
     let needs_scatter = transfer.scatter.is_some()
         && outbox.links[peer].get_policy().service_class == ServiceClass::Preferred
@@ -109,7 +111,10 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     if transfer.is_complete() {
         transfer.lifecycle.record_completion(now);
         // An origin holds its next witnesses back until most of its peers have this one.
-        transfer.forecasts.list_origins().for_each(|peer| transfer.availability.owe_offer(peer));
+        transfer
+            .forecasts
+            .list_origins()
+            .for_each(|peer| transfer.availability.schedule_offer(peer));
         outbox.push_output(Output::BodyCompleted(commitment));
     }
     Ok(FrameClass::Useful)

@@ -110,7 +110,7 @@ impl ScatterContext<'_> {
     }
 
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
-        !exchange.has_chunk(index) && !self.queue.is_promised(peer, index)
+        !exchange.has_chunk(index) && !self.queue.is_assigned(peer, index)
     }
 }
 
@@ -435,7 +435,7 @@ impl Scatter {
         let is_lost = |index: u32| {
             context.availability.get_holder_count(index) < holder_count_min || lost.contains(&index)
         };
-        // A peer that is far behind the others has enough to request, or is shunned by them.
+        // A peer that is far behind the others has enough to request, or is excluded by them.
         let progress_min = if is_first_pass { 0.0 } else { context.compute_progress_min() };
         let is_behind = |it: &Exchange| f64::from(it.get_offered_count()) < progress_min;
         for (turn_at, peer) in &mut turns {

@@ -252,7 +252,7 @@ impl Scheduler {
             (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
     }
 
-    /// Iterates over the peers that still owe chunk `index` of `id`.
+    /// Iterates over the peers that have an open request for chunk `index` of `id`.
     pub fn list_servers(&self, id: CommitmentId, index: u32) -> impl Iterator<Item = PeerKey> {
         let is_open = move |request: &OpenRequest| request.index == index && request.id == id;
         self.servers

@@ -1,4 +1,4 @@
-//! The chunks of one witness that this node owes to its peers.
+//! The chunks of one witness that this node has yet to send to its peers.
 
 use std::collections::VecDeque;
 
@@ -18,7 +18,7 @@ struct Client {
     /// The open requests, oldest first.
     requests: VecDeque<u32>,
     /// Every chunk that the peer has requested or was sent. None is sent twice.
-    promised: ChunkSet,
+    assigned: ChunkSet,
     push_count: u32,
     /// The peer's latest request was not for a live witness.
     is_background: bool,
@@ -95,7 +95,7 @@ impl SendQueue {
         let client = self.clients.remove(peer);
         self.remove_peer(peer);
         self.get_client(peer).is_repeating =
-            client.as_ref().is_some_and(|it| it.is_repeating || !it.promised.is_empty());
+            client.as_ref().is_some_and(|it| it.is_repeating || !it.assigned.is_empty());
         self.get_client(peer).was_reset = true;
         client.map_or(Vec::new(), |client| client.requests.into())
     }
@@ -124,23 +124,23 @@ impl SendQueue {
         self.turns.iter().copied().collect()
     }
 
-    pub fn is_promised(&self, peer: PeerKey, index: u32) -> bool {
-        self.clients.get(peer).is_some_and(|client| client.promised.contains(index))
+    pub fn is_assigned(&self, peer: PeerKey, index: u32) -> bool {
+        self.clients.get(peer).is_some_and(|client| client.assigned.contains(index))
     }
 
     pub fn was_sent(&self, peer: PeerKey, index: u32) -> bool {
-        self.is_promised(peer, index) && !self.clients[peer].requests.contains(&index)
+        self.is_assigned(peer, index) && !self.clients[peer].requests.contains(&index)
     }
 
     /// Returns false if `peer` has already requested the chunk, or was sent it.
-    pub fn promise_chunk(&mut self, peer: PeerKey, index: u32) -> bool {
-        self.get_client(peer).promised.insert(index)
+    pub fn assign_chunk(&mut self, peer: PeerKey, index: u32) -> bool {
+        self.get_client(peer).assigned.insert(index)
     }
 
     /// Returns false if the request must be rejected as a repetition.
     pub fn add_request(&mut self, peer: PeerKey, index: u32, is_live: bool) -> bool {
         let client = self.get_client(peer);
-        if !client.promised.insert(index) {
+        if !client.assigned.insert(index) {
             return false;
         }
         client.is_background = !is_live;
@@ -171,7 +171,7 @@ impl SendQueue {
             return Vec::new();
         };
         let mut open: ChunkSet = client.requests.iter().copied().collect();
-        let is_removed = |index: &u32| open.remove(*index) && client.promised.remove(*index);
+        let is_removed = |index: &u32| open.remove(*index) && client.assigned.remove(*index);
         let removed = indexes.iter().copied().filter(is_removed).collect();
         client.requests.retain(|index| open.contains(*index));
         removed
@@ -201,8 +201,8 @@ impl SendQueue {
         })
     }
 
-    /// Iterates over the chunks that are owed, with their peers.
-    pub fn list_owed(&self, links: &Links) -> impl Iterator<Item = (PeerKey, u32)> {
+    /// Iterates over the chunks that are pending, with their peers.
+    pub fn list_pending_chunks(&self, links: &Links) -> impl Iterator<Item = (PeerKey, u32)> {
         let clients = self.list_competing(links);
         let requests = clients.flat_map(|(peer, it)| it.requests.iter().map(move |it| (peer, *it)));
         requests.chain(self.pushes.iter().copied())
@@ -264,7 +264,7 @@ impl SendQueue {
             let position = self.pushes.iter().position(|(peer, _)| !links[*peer].is_blocked())?;
             let (peer, index) = self.pushes.remove(position)?;
             let is_needed = availability.find_exchange(peer).is_some_and(|it| !it.has_chunk(index));
-            if is_needed && links[peer].has_push_credit() && self.promise_chunk(peer, index) {
+            if is_needed && links[peer].has_push_credit() && self.assign_chunk(peer, index) {
                 return Some((peer, index));
             }
         }

@@ -175,7 +175,7 @@ impl Uplink {
                 scatter
                     .select_chunk(now, &context, &mut self.recipients, is_uplink_idle, get_chunk)
                     .map(|(peer, index, delivery, chunk)| {
-                        queue.promise_chunk(peer, index);
+                        queue.assign_chunk(peer, index);
                         if let Some(bytes_per_us) = self.scatter_bytes_per_us {
                             self.scatter_pacer.record_send(
                                 now,

@@ -65,7 +65,7 @@ impl Arrival {
 pub(crate) struct Forecasts {
     peers: PeerMap<PeerForecast>,
     /// By chunk index, the arrival that precedes all others that this node has forecast.
-    promises: Vec<Arrival>,
+    advertised_arrivals: Vec<Arrival>,
     next_round_at: Timestamp,
     /// The time of the first round.
     opened_at: f64,
@@ -168,7 +168,7 @@ impl Transfer {
         let is_downlink_full =
             has_memory && !self.is_complete() && planner.select_requests(scheduler);
         let (dues, changes) = planner.finish_round();
-        self.record_promises(now, &dues, timing);
+        self.record_advertised_arrivals(now, &dues, timing);
         let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         for &peer in &peers {
             let source = scheduler.get_source(peer);
@@ -216,25 +216,30 @@ impl Transfer {
             if !link.exchanges_forecasts() || exchange.is_excluded() {
                 continue;
             }
-            if forecasts.promises.is_empty() {
+            if forecasts.advertised_arrivals.is_empty() {
                 scheduler.get_source(peer).reset_estimate(link, links, timing);
             }
             let state = forecasts.get_peer(peer, chunk_count);
             state.add_offers(now, link.get_heard_time() as f64, exchange, availability, timing);
             peers.push(peer);
         }
-        if forecasts.promises.is_empty() && !peers.is_empty() {
-            forecasts.promises.resize(chunk_count as usize, Arrival::UNKNOWN);
+        if forecasts.advertised_arrivals.is_empty() && !peers.is_empty() {
+            forecasts.advertised_arrivals.resize(chunk_count as usize, Arrival::UNKNOWN);
             forecasts.opened_at = now as f64;
         }
         peers
     }
 
-    fn record_promises(&mut self, now: Timestamp, dues: &[Option<Due>], timing: &Timing) {
+    fn record_advertised_arrivals(
+        &mut self,
+        now: Timestamp,
+        dues: &[Option<Due>],
+        timing: &Timing,
+    ) {
         let mut earliest_at = f64::INFINITY;
-        for (promise, due) in self.forecasts.promises.iter_mut().zip(dues) {
+        for (advertised, due) in self.forecasts.advertised_arrivals.iter_mut().zip(dues) {
             if let Some(Due { arrival, is_credible: true, .. }) = *due {
-                *promise = if arrival.precedes(*promise) { arrival } else { *promise };
+                *advertised = if arrival.precedes(*advertised) { arrival } else { *advertised };
                 earliest_at = earliest_at.min(arrival.time);
             }
         }

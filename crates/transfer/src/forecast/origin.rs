@@ -113,7 +113,7 @@ impl OriginPlan {
             links.find_link(peer).is_some_and(|link| {
                 !link.is_blocked()
                     && !queue.was_sent(peer, index)
-                    && (link.has_push_credit() || queue.is_promised(peer, index))
+                    && (link.has_push_credit() || queue.is_assigned(peer, index))
             })
         };
         let (index, Assignment { peer, needs_push, .. }) = (scatter.list_unsent())
@@ -125,7 +125,7 @@ impl OriginPlan {
             true if needs_push => Delivery::Scatter,
             true => Delivery::Push,
         };
-        queue.promise_chunk(peer, index);
+        queue.assign_chunk(peer, index);
         scatter.record_first_copy(now, index);
         let assignment = self.assignments[index as usize].as_mut()?;
         (assignment.is_sent, assignment.send_at) = (true, now as f64);

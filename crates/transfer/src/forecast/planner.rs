@@ -299,8 +299,12 @@ impl<'a> Planner<'a> {
 
     /// Returns the generation of a request. One at a holder of the chunk may have any.
     fn get_generation(&self, forecast: &PeerForecast, index: u32) -> u8 {
-        let promised = self.transfer.forecasts.promises[index as usize].generation;
-        forecast.get_arrival(index).generation.max(promised * u8::from(forecast.is_held(index)))
+        let advertised_generation =
+            self.transfer.forecasts.advertised_arrivals[index as usize].generation;
+        forecast
+            .get_arrival(index)
+            .generation
+            .max(advertised_generation * u8::from(forecast.is_held(index)))
     }
 
     /// Returns `None` if the supplier cannot be asked for chunk `index`, or costs `limit` or more.
@@ -321,7 +325,7 @@ impl<'a> Planner<'a> {
             // A forecast that precedes all of this node's own cannot depend on them, so requests
             // form no cycle. Babel calls this the feasibility condition.
             let at_peer = Arrival { time: arrival.time - rtt_us / 2.0, ..arrival };
-            if !at_peer.precedes(self.transfer.forecasts.promises[index as usize]) {
+            if !at_peer.precedes(self.transfer.forecasts.advertised_arrivals[index as usize]) {
                 return None;
             }
             let request_count = 1.0 + f64::from(self.dues[index as usize].is_some());
@@ -422,7 +426,7 @@ impl<'a> Planner<'a> {
         let Supplier { peer, forecast, is_credible, .. } = self.suppliers[bid.position];
         // A repair from a holder depends on no forecast, so every peer may build on it.
         let is_repair = forecast.is_held(index)
-            && self.transfer.forecasts.promises[index as usize].time.is_finite();
+            && self.transfer.forecasts.advertised_arrivals[index as usize].time.is_finite();
         let generation = self.get_generation(forecast, index).saturating_add(is_repair.into());
         let (supplier, id) = (&mut self.suppliers[bid.position], self.transfer.id);
         scheduler.get_source(peer).requests.push(PlannedRequest {

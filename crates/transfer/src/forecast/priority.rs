@@ -21,6 +21,8 @@ const DOWNSTREAM_DEADLINE_SHARE: f64 = 0.38;
 const SHARE_REPLY_COUNT: f64 = 32.0;
 /// Beyond this share a peer loses priority, so that false claims cannot starve the others.
 const FAIR_SHARE: f64 = 0.4;
+/// That loss, in deadlines for each unit of the share.
+const EXCESS_SHARE_DEADLINES: f64 = 4.0;
 /// The replies of this multiple of `queue_us` may leave together.
 const BURST_QUEUES: f64 = 0.5;
 
@@ -59,7 +61,7 @@ impl ReplyPriority {
             + PEER_RTT_WEIGHT * link.get_rtt_us() as f64)
             .min(deadline_us);
         self.index_us = AGE_WEIGHT * chunk_us;
-        self.excess_share_us = 4.0 * deadline_us;
+        self.excess_share_us = EXCESS_SHARE_DEADLINES * deadline_us;
         self.burst_us = (BURST_QUEUES * timing.queue_us as f64) as u64;
     }
 
@@ -92,5 +94,43 @@ impl ReplyPriority {
             let replies_per_us = f64::from(self.interval_us).recip();
             self.pacer.record_send(now, 1, replies_per_us, self.burst_us + 2 * loop_delay_us);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn highest_possible_claim_does_not_starve_another_peer() {
+        let deadline_us = 1.5e6;
+        let claim_us = (1.0 + DOWNSTREAM_DEADLINE_SHARE) * deadline_us;
+        let excess_share_us = EXCESS_SHARE_DEADLINES * deadline_us;
+        let mut peers = [claim_us, 0.0].map(|base_us| ReplyPriority {
+            base_us,
+            excess_share_us,
+            ..Default::default()
+        });
+        let mut reply_counts = [0; 2];
+        for _ in 0..1000 {
+            let [first_us, second_us] =
+                peers.each_ref().map(|it| it.get_priority_us(0) - it.get_penalty_us());
+            let recipient = usize::from(second_us > first_us);
+            reply_counts[recipient] += 1;
+            (0..2).for_each(|index| peers[index].record_reply(0, index == recipient, 0));
+        }
+        assert!((250..500).contains(&reply_counts[1]), "{reply_counts:?}");
+    }
+
+    #[test]
+    fn replies_keep_the_interval_after_one_burst() {
+        let mut priority =
+            ReplyPriority { interval_us: 4096, burst_us: 8192, ..Default::default() };
+        let paced = [(); 3].map(|()| {
+            priority.record_reply(100_000, true, 0);
+            priority.is_paced(100_000)
+        });
+        assert_eq!(paced, [false, false, true]);
+        assert!(priority.is_paced(104_095) && !priority.is_paced(104_096));
     }
 }

@@ -45,7 +45,7 @@ impl Outlook {
     ) -> Self {
         let Transfer { queue, availability, .. } = transfer;
         let (mut jobs, mut downstream_delays_us) = (Vec::new(), vec![0.0_f64; dues.len()]);
-        for (peer, index) in queue.list_owed(links) {
+        for (peer, index) in queue.list_pending_chunks(links) {
             let priority = queue.find_priority(peer);
             let delay_us = &mut downstream_delays_us[index as usize];
             *delay_us = delay_us.max(
