@@ -33,7 +33,7 @@ lagging schedules, stalled finality, reorgs, roster and address changes, signer 
 
 ## Found on `9d71f9d`
 
-Both are [fixed](commitment-store.md#lagging-peers-and-dead-peers). This check was not repeated afterwards.
+Both are [fixed](commitment-store.md#lagging-peers-and-dead-peers). The check was [repeated](#repeated-on-c68d9d4-and-eda3709) afterwards.
 
 - **A producer that loses its disk and its signing record could still sign and serve a second witness** if every peer that knows the
   block is stopped. P1's condition excludes this. It happened with 3 restored, 5 lagging and 4 stopped nodes, and with a roster also
@@ -42,6 +42,38 @@ Both are [fixed](commitment-store.md#lagging-peers-and-dead-peers). This check w
 - With 2 of 12 mesh nodes down since the start, a turn that extends the schedule without lead time delayed its first block to 2.7 s.
   Those two blocks are the 20 late reads.
 
-## Not covered
+## Not covered on `9d71f9d`
 
 P5 and hostile peers, sentries, several hosts, network delay, power loss, memory limits, unseen corpus seeds, and commits after `9d71f9d`.
+
+## Repeated on `c68d9d4` and `eda3709`
+
+Another language model that wrote none of the code extended the harness. It ran 12 relays on 6 cores of a busy machine (load average 5 to 58),
+with a roster and with a mesh of degree 4, each also with private producers behind sentries. Witnesses had 10 KiB to 60 MiB. In five mesh runs,
+a TCP proxy added 2 to 80 ms each way.
+
+45 runs (5 on `eda3709`) had 1,021 blocks, 12,026 reads and 68,264 calls: **no wrong bytes, second signature, lost witness, stall or penalty.**
+
+| Case | Runs | Result |
+|---|---|---|
+| A producer loses its disk and signing record; peers that know the block are stopped, and the others lag | 17 | The second publish gets 503 or 409. `c761e7c` signs it |
+| Two dead nodes, turns without lead time | 4 | Within 0.59 s. `c761e7c`: 3.36 s |
+| Pauses, kills, empty and old disks, and returns in mid-block; with the proxy, cut and slow links | 7 | One late block, see below |
+| Damaged disks, and a kill of all nodes | 2 | Confirmed witnesses stay readable |
+| 36 reorgs in a mesh, after the first block's header | 3 | Within 0.64 s |
+| 10 downloads stall without their producer while newer blocks arrive | 5 | Complete within 2.3 s of its return |
+| 11 observers at 5 addresses share 4 slots | 1 | Equal shares; the fifth address waits for the 60 s |
+| Repeated restarts of a producer with an empty disk | 3 | Late blocks, see below |
+| CPU time per relay and 60 MiB block, mesh of 10 | 3 | 144, 141 and 122 ms. `c761e7c`, alternately: 125, 123 and 117 ms |
+
+Of 10,653 due reads, 63 were late. In runs without a late read, the slowest took 0.99 s.
+
+- 47 followed the restart of a roster producer that was killed while publishing and lost its data directory. It published again at once, while
+  it fetched its earlier witnesses. That block, which P3 does not cover, twice took 2.6 and 3.2 s. Three following blocks took up to 1.8 s at a load
+  average of 35. `c761e7c` has the same delay, up to 3.8 s. The cause is unknown.
+- 16 took up to 1.62 s while two or three networks shared the 6 cores.
+
+Two sentries that resumed after a pause answered `pruned`, with `retryable: false`, for a height that their trusted private peers had finalized.
+They served that witness 0.3 s later: any body at a final height is `pruned` until it is complete.
+
+Not covered: P5 and hostile peers, several hosts, packet loss, limited downlinks and power loss. Reply priorities and rate limits were checked only by delivery.
