@@ -11,6 +11,8 @@ each one, and no scenario or seed was changed. Figures are simulated, in ms, at 
 
 Several other cases pass by less than 100 ms, and any change moves a case by about 50. [Mesh priorities](mesh-priorities.md) names two that pass partly by chance.
 Outside CI's seeds, about 2% of the sweep's scenarios have a late block. Nearly all of those have CUBIC on paths of 227 ms, or a node throttled to 0.5 Mbit/s.
+The 10,000 scenarios from seed 5000000 kept every other promise, and 603 of their 335,859 blocks were late.
+Unseen corpus seeds had 19 late blocks, which were not traced: 15 in meshes, `sentries` 920001, 920017 and 920033, and one under attack.
 Sweep seed 3002520, with blocks every 50 ms, delivers everything but takes up to 62 s.
 A read of a body that no neighbor holds makes every node that joins the search download it, where the first core used one path. See [forgotten-tests](forgotten-tests.md).
 

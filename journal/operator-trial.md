@@ -19,10 +19,11 @@ restarts interrupted 4 calls, whose retries succeeded. Outside the primary's and
 
 ## Findings
 
-1. A node that its roster omits is ready with no peer connected, although P1 requires a catch-up. A listed node returns 503. Reproduced.
+1. A node that its roster omits is ready with no peer connected, although P1 requires a catch-up. **Fixed:** it now waits for the roster's nodes.
+   The same fault let a node whose first roster came from the API skip catch-up; its first peers now restart it.
 2. `config check` reads only `roster_file`, which a received roster does not update. After a join it warns "no peer admits it", and `--strict` fails.
 3. A stopping relay can answer 507 `storage_failed`, which the API reference explains only as a failed write or stalled finality.
 4. The error for too few roster signatures blames an edit or the `chain_id`, not the missing signature.
 5. An advertised address is hard to confirm: `roster show` keeps the old one, and `peers` shows an inbound connection's source.
 6. The changelog's "restart all nodes at an agreed time" does not say that builds with protocol 3 are exempt.
-7. The manual omitted a signer's upgrade, a standby's inputs, and that a joining node can take observer slots. It now has these, and 1, 2 and 5.
+7. The manual omitted a signer's upgrade, a standby's inputs, and that a joining node can take observer slots. It now has these, and 2 and 5.

@@ -145,8 +145,15 @@ impl CatchUp {
         }
     }
 
+    /// A node without peers has confirmed every height by itself, so its first peers restart catch-up.
     pub fn set_known_peers(&mut self, identities: &BTreeSet<PublicKey>) {
-        self.known_peers = Some(identities - &self.private_peers);
+        let previous = self.known_peers.replace(identities - &self.private_peers);
+        let had_no_peers =
+            previous.is_some_and(|it| it.is_empty()) && self.private_peers.is_empty();
+        if had_no_peers && !identities.is_empty() {
+            self.is_ready = false;
+            self.start_round(Heights::ALL);
+        }
     }
 
     pub fn is_ready(&self) -> bool {

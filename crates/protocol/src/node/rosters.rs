@@ -79,6 +79,12 @@ impl<S: ChunkScheme> Node<S> {
             .for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
-        self.store.set_known_peers(now, &self.topology.list_neighbors(&self.config));
+        let mut known_peers = self.topology.list_neighbors(&self.config);
+        // A node that its roster omits has no neighbors, but must not count as a network of its own.
+        if let Some(roster) = self.get_roster().filter(|_| known_peers.is_empty()) {
+            let identities = roster.nodes.iter().map(|node| node.identity);
+            known_peers.extend(identities.filter(|identity| *identity != self.config.identity));
+        }
+        self.store.set_known_peers(now, &known_peers);
     }
 }

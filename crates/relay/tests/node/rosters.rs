@@ -94,6 +94,28 @@ async fn signed_roster_reaches_running_offline_and_joining_nodes() {
 }
 
 #[tokio::test]
+async fn node_that_its_roster_omits_waits_for_peers() {
+    let mut network = create_network();
+    network[3].start().await;
+    network[3].client.put_schedule(&build_schedule()).await.unwrap();
+    assert_eq!(network[3].send_request("GET /readyz", "").await.json["waiting_for"], "peers");
+}
+
+#[tokio::test]
+async fn first_roster_from_the_api_starts_catch_up() {
+    let mut network = Network::create(3);
+    let roster = build_roster(&network, 1, &[0, 1, 2]);
+    start_members(&mut network).await;
+    network[0].client.put_roster(&roster).await.unwrap();
+    assert_eq!(network[0].send_request("GET /readyz", "").await.json["waiting_for"], "peers");
+    for node in &network.nodes[1..] {
+        node.client.put_roster(&roster).await.unwrap();
+    }
+    network[0].wait_until_ready().await;
+    assert_delivery(&network, 1, &[1, 2]).await;
+}
+
+#[tokio::test]
 async fn unsigned_roster_stays_local_and_peers_warn() {
     let mut network = create_network();
     start_members(&mut network).await;
