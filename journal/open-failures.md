@@ -18,6 +18,12 @@ A read of a body that no neighbor holds makes every node that joins the search d
 
 ## Safety
 
+A second sweep, from seed 6000000 at `44787d6`, found two failures. Neither is fixed, and only their outlines were traced.
+
+- **P1, seed 6001773.** A private producer equivocates, all five public nodes are rolled back at once, and half of the nodes pause. One restored node then accepts the other side.
+  P1's condition probably excludes this, since no peer that it chose knows the block, but the checker reports it.
+- **Delivery, seed 6002565.** A line with sentries without headers, no disk cache and a block every 50 ms. All four public nodes are wiped, and a reorg of 4,046 blocks follows.
+  Their catch-up takes about 10 s, and the last node never gets 41 of 5,000 blocks.
 - **P5**, by reading. A peer that must fill the whole downlink has no limit on its open requests until its budget is exhausted, so one late backlog can exceed 16 MiB.
 
 ## Tried for the meshes

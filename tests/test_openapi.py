@@ -153,10 +153,11 @@ def test_server_follows_the_document(network: Network) -> None:
     assert "Proven" in first.run_cli(
         "evidence", "verify", "/dev/stdin", input=json.dumps(evidence[1])
     )
-    api.call(first, "pinCommitment", 409, {"witness_root": second_root})
-
+    # The first roster has restarted catch-up, which needs the third node for a majority of peers.
     observer.start()
     api.call(observer, "putSchedule", 200, schedule)
+    first.wait_until_ready()
+    api.call(first, "pinCommitment", 409, {"witness_root": second_root})
     api.call(observer, "postHeaders", 200, [build_header(1, first.producer)])
     assert (
         api.call(observer, "getWitness", 404, timeout_ms=TIMEOUT_S * 1000)["state"] == "equivocated"
