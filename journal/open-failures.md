@@ -18,7 +18,8 @@ A read of a body that no neighbor holds makes every node that joins the search d
 
 ## Safety
 
-A second sweep, from seed 6000000 at `44787d6`, found two failures. Neither is fixed, and only their outlines were traced.
+A second sweep of 10,000, from seed 6000000 at `44787d6`, found four failures. None is fixed. In seeds 6009304 and 6009505 one node delivers too long after
+a late header; they were not traced. The other two were traced in outline:
 
 - **P1, seed 6001773.** A private producer equivocates, all five public nodes are rolled back at once, and half of the nodes pause. One restored node then accepts the other side.
   P1's condition probably excludes this, since no peer that it chose knows the block, but the checker reports it.
