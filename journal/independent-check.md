@@ -77,3 +77,9 @@ Two sentries that resumed after a pause answered `pruned`, with `retryable: fals
 They served that witness 0.3 s later: any body at a final height is `pruned` until it is complete.
 
 Not covered: P5 and hostile peers, several hosts, packet loss, limited downlinks and power loss. Reply priorities and rate limits were checked only by delivery.
+
+**Repeated on `44787d6`:** 12 runs with witnesses up to 1 MiB had 385 blocks and 4,618 reads: no wrong bytes, second signature, lost witness or penalty.
+They covered lost signing records, empty and damaged disks and dead nodes (roster and mesh), and roster changes, but not reorgs, stalled downloads, sentries or observer slots.
+A producer without its disk and signing record restarted with a `roster_file` that omits it, or got its first roster from the API. In all 8 restarts
+the second publish got 503 or 409, and later blocks arrived; `eda3709` signed in 4 of 4. 19 reads were late, up to 2.4 s, at a producer restart or a join,
+while 11 networks shared 6 cores. A new observer answered `pruned` for 36 of the last 40 blocks, probably because they were final.
