@@ -1,0 +1,1 @@
+//! A node fetches what it has missed, without a header and at the rate of its link.

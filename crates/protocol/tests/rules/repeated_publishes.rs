@@ -1,0 +1,1 @@
+//! A repeated publish reaches the nodes that lack the witness at once, and delays nothing else.
