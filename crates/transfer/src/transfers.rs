@@ -584,6 +584,15 @@ impl<S: ChunkScheme> Transfers<S> {
         self.table.bodies.is_stored(id)
     }
 
+    /// Returns the chunks of a complete body that is only in memory, unless it is being published.
+    pub fn list_chunks_to_store(
+        &self,
+        id: &CommitmentId,
+        store: &CommitmentStore,
+    ) -> Option<Vec<S::Verified>> {
+        self.table.bodies.list_chunks_to_store(&store.get_servable(id)?)
+    }
+
     pub fn list_stored(&self) -> Vec<CommitmentId> {
         self.table.bodies.list_stored().copied().collect()
     }

@@ -127,6 +127,22 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_accepted(block).map(|servable| *servable.get_announcement())
     }
 
+    /// Returns true if `id` is this node's choice, accepted or not, also of a descheduled signer.
+    pub fn has_choice(&self, id: &CommitmentId) -> bool {
+        self.store.contains_id(id)
+    }
+
+    /// Returns the choice with this `id`, accepted or not, if its signer is scheduled.
+    pub fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
+        self.store.find_announcement(id)
+    }
+
+    /// Returns the chunks of an accepted, complete body that is only in memory, unless it is being
+    /// published.
+    pub fn list_chunks_to_store(&self, id: &CommitmentId) -> Option<Vec<S::Verified>> {
+        self.transfers.list_chunks_to_store(id, &self.store)
+    }
+
     pub fn get_schedule(&self) -> &Schedule {
         self.store.get_schedule()
     }
