@@ -1,6 +1,6 @@
 //! The calls of the validator API, each passed to the component that owns it.
 
-use witness_commitment::VerifiedAnnouncement;
+use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::BodyState;
 use witness_peers::PeerSummary;
 
