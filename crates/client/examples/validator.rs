@@ -4,12 +4,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
+use tokio::time::{Instant, sleep};
 use witness_client::types::{Header, Verdict};
 use witness_client::{Client, Session};
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Stands in for execution. A real validator returns `Verdict::Error` for its own failures.
 fn execute_block(witness: &[u8]) -> Verdict {
@@ -37,13 +39,17 @@ async fn main() -> Result<()> {
         ignore_retryable(session.post_headers(&[header]).await)?;
         let witness = session.wait_for_witness(height, block_hash, WITNESS_TIMEOUT).await?;
         let verdict = execute_block(&witness.bytes);
-        if let Err(error) = session.post_verdict(height, block_hash, verdict).await {
-            eprintln!("the verdict of block {height} is not recorded: {error}");
-        }
+        ignore_retryable(session.post_verdict(height, block_hash, verdict).await)?;
         ignore_retryable(session.put_finalized(height).await)?;
         let (witness_len, witness_root) = (witness.bytes.len(), witness.witness_root);
         let result = serde_json::to_string(&verdict)?;
         println!("block {height}: {witness_len} bytes, root {witness_root}, verdict {result}");
+    }
+    // No later call would deliver the last verdict and finality.
+    let deadline = Instant::now() + WITNESS_TIMEOUT;
+    while let Err(error) = session.synchronize_state().await {
+        ensure!(error.is_retryable() && Instant::now() < deadline, error);
+        sleep(RETRY_INTERVAL).await;
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use eventsource_stream::Eventsource;
+use eventsource_stream::{EventStreamError, Eventsource};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
@@ -15,8 +15,11 @@ use hyper::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::connection::{Connection, RESPONSE_TIMEOUT, create_body, read_body, read_json};
+use crate::connection::{
+    BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, create_body, read_body, read_json,
+};
 use crate::types::*;
+use crate::upload::enforce_len;
 use crate::{Error, Result, WitnessStream};
 
 /// The slowest upload that a publish call waits for, in bytes per second.
@@ -93,7 +96,8 @@ impl Client {
         self.publish_witness_stream(height, block_hash, witness_len, body).await
     }
 
-    /// Publishes the `witness_len` bytes that `body` yields.
+    /// Publishes the `witness_len` bytes that `body` yields. Nothing is signed unless `body` ends
+    /// there, without an error.
     pub async fn publish_witness_stream(
         &self,
         height: u64,
@@ -106,6 +110,7 @@ impl Client {
             .build_request(Method::PUT, &format!("/v1/witnesses/{height}/{block_hash}"))
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, witness_len);
+        let body = enforce_len(body, witness_len).map_err(BodyError);
         let body = StreamBody::new(body.map_ok(Frame::data)).boxed_unsync();
         let timeout = RESPONSE_TIMEOUT + Duration::from_secs(witness_len / UPLOAD_RATE_MIN);
         read_json(self.connection.send_request(request, body, timeout).await?).await
@@ -190,16 +195,24 @@ impl Client {
         Ok(String::from_utf8_lossy(&body).into_owned())
     }
 
-    /// Opens the event stream, at the present or after `last_event_id`.
+    /// Opens the event stream, at the present or after `last_event_id`. It fails if the relay,
+    /// which sends a comment every 15 s, is silent for 30 s.
     pub async fn open_events(&self, last_event_id: Option<&str>) -> Result<EventStream> {
         let mut request = self.connection.build_request(Method::GET, "/v1/events");
         if let Some(id) = last_event_id {
             request = request.header("last-event-id", id);
         }
         let response = self.connection.send_request(request, create_body(""), RESPONSE_TIMEOUT);
-        let events = response.await?.into_body().into_data_stream().eventsource();
-        let events = events.map(|event| {
-            let event = event.map_err(Error::connection)?;
+        let body = response.await?.into_body().into_data_stream();
+        let body = futures_util::stream::try_unfold(body, |mut body| async move {
+            let bytes = apply_timeout(RESPONSE_TIMEOUT, body.try_next()).await?;
+            Ok(bytes.map_err(Error::connection)?.map(|bytes| (bytes, body)))
+        });
+        let events = body.eventsource().map(|event| {
+            let event = event.map_err(|error| match error {
+                EventStreamError::Transport(error) => error,
+                error => Error::connection(error),
+            })?;
             let data: serde_json::Value = serde_json::from_str(&event.data)?;
             let tagged_data = serde_json::json!({ "event": event.event, "data": data });
             Ok((event.id, serde_json::from_value(tagged_data)?))
@@ -214,7 +227,7 @@ impl Client {
         timeout: Duration,
         is_streamed: bool,
     ) -> Result<WitnessStream> {
-        let timeout_ms = timeout.as_millis();
+        let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
         let path = format!(
             "/v1/witnesses/{height}/{block_hash}?timeout_ms={timeout_ms}&stream={is_streamed}"
         );

@@ -25,7 +25,16 @@ use crate::{Error, Result};
 /// How long the relay may be silent, beyond any wait that the call itself asks for.
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(crate) type RequestBody = UnsyncBoxBody<Bytes, io::Error>;
+/// A host that resets closes no connection. Probes find that out within 2 s of its return, and give
+/// up after the kernel's count, which is 9 on Linux.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A failure of the caller's stream, as opposed to one of the connection.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read the witness: {0}")]
+pub(crate) struct BodyError(pub io::Error);
+
+pub(crate) type RequestBody = UnsyncBoxBody<Bytes, BodyError>;
 
 pub(crate) fn create_body(bytes: impl Into<Bytes>) -> RequestBody {
     Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
@@ -78,8 +87,18 @@ impl Connection {
                 cause.source()
             });
             let root_cause = causes.last().unwrap_or(&error);
-            Error::Connection(format!("{}: {root_cause}", self.authority).into())
+            match root_cause.is::<BodyError>() {
+                true => Error::InvalidArgument(root_cause.to_string()),
+                false => Error::Connection(format!("{}: {root_cause}", self.authority).into()),
+            }
         })?;
+        let status = response.status();
+        if !response.headers().contains_key(INSTANCE_HEADER)
+            && matches!(status.as_u16(), 408 | 429 | 500 | 502..=504)
+        {
+            let message = format!("{}: a proxy answered HTTP {status}", self.authority);
+            return Err(Error::Connection(message.into()));
+        }
         let instance = get_header(&response, INSTANCE_HEADER)?.to_owned();
         *self.instance.lock().expect("no holder panics") = Some(instance);
         if response.status().is_success() {
@@ -105,6 +124,10 @@ async fn connect_socket(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?;
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_time(KEEPALIVE_INTERVAL)
+        .with_interval(KEEPALIVE_INTERVAL);
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
     // A system default of BBR would pace a publish with timers (`journal/daemon-cpu.md`). A kernel
     // may refuse Reno, which costs only speed.
     #[cfg(target_os = "linux")]

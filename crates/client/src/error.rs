@@ -8,10 +8,11 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The URL or the token cannot form a request.
+    /// The URL, the token or the witness's source cannot form a request.
     #[error("{0}")]
     InvalidArgument(String),
-    /// The relay is unreachable or closed the connection. The request may have taken effect.
+    /// The relay is unreachable, also for a proxy, or closed the connection. The request may have
+    /// taken effect.
     #[error("the connection to the relay failed")]
     Connection(#[source] Box<dyn std::error::Error + Send + Sync>),
     /// The relay sent nothing for this long. The request may have taken effect.

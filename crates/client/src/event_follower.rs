@@ -3,13 +3,18 @@
 use futures_util::StreamExt;
 use tokio::time::sleep;
 
+use crate::delivery::Stage;
 use crate::session::RETRY_INTERVAL;
 use crate::types::RelayEvent;
 use crate::{EventStream, Result, Session};
 
+/// No relay has issued this ID, so a stream that resumes after it starts with `gap`.
+const UNKNOWN_EVENT_ID: &str = "unknown";
+
 pub(crate) struct EventFollower {
     session: Session,
     events: Option<EventStream>,
+    /// `None` only before the first attempt to connect.
     last_event_id: Option<String>,
 }
 
@@ -23,26 +28,32 @@ impl EventFollower {
             match self.read_from_connection().await {
                 Ok(Some(event)) => return Ok(event),
                 Err(error) if !error.is_retryable() => return Err(error),
-                Ok(None) | Err(_) => self.events = None,
+                Ok(None) | Err(_) => {}
             }
-            sleep(RETRY_INTERVAL).await;
         }
     }
 
     async fn read_from_connection(&mut self) -> Result<Option<RelayEvent>> {
-        let events = match &mut self.events {
+        let mut events = match self.events.take() {
             Some(events) => events,
-            None => {
-                let events =
-                    self.session.client().open_events(self.last_event_id.as_deref()).await?;
-                self.session.resend_state_if_stale().await?;
-                self.events.insert(events)
-            }
+            None => self.open_connection().await?,
         };
         let Some((id, event)) = events.next().await.transpose()? else { return Ok(None) };
+        self.events = Some(events);
         if !id.is_empty() {
             self.last_event_id = Some(id);
         }
         Ok(Some(event))
+    }
+
+    async fn open_connection(&mut self) -> Result<EventStream> {
+        let last_event_id = self.last_event_id.clone();
+        match last_event_id {
+            Some(_) => sleep(RETRY_INTERVAL).await,
+            None => self.last_event_id = Some(UNKNOWN_EVENT_ID.to_owned()),
+        }
+        let events = self.session.client().open_events(last_event_id.as_deref()).await?;
+        self.session.deliver_state(Stage::Inputs).await?;
+        Ok(events)
     }
 }

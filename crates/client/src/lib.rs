@@ -23,10 +23,13 @@
 
 mod client;
 mod connection;
+mod delivery;
 mod error;
 mod event_follower;
 mod session;
 pub mod types;
+mod upload;
+mod validator_state;
 mod witness;
 
 pub use client::{Client, EventStream};

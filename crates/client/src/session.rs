@@ -1,103 +1,67 @@
 //! A validator's view of its relay, which survives restarts of that relay.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
 use tokio::time::{Instant, sleep};
 
+use crate::connection::{RESPONSE_TIMEOUT, apply_timeout};
+use crate::delivery::{Delivery, Stage};
 use crate::event_follower::EventFollower;
 use crate::types::*;
+use crate::validator_state::Update;
 use crate::{Client, Result, Witness};
 
 /// Short against the block interval, so that a restarted relay soon has its headers again.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// Bounds memory while finality stalls: 36 hours of blocks. The lowest heights are dropped first.
-const HEADER_COUNT_MAX: usize = 65_536;
-/// Keeps one request near 200 KiB.
-const HEADER_BATCH_COUNT_MAX: usize = 1024;
+/// The relay ends a wait at `timeout`. This leaves time for its answer, which says what is missing.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
+/// The longest wait in one request: less than the 60 s after which common proxies give up.
+const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
-/// Remembers what the validator has sent, and sends it again when `Relay-Instance` changes.
+/// Remembers what the validator has said, and sends it again when `Relay-Instance` changes.
 ///
-/// A call that fails with a retryable error is remembered too, and a later call delivers it.
-/// Clones share their state.
+/// A schedule, roster, header, verdict or finality is remembered unless the relay rejects it. If its
+/// call fails with a retryable error or is cancelled, a later call delivers it. Such a call takes at
+/// most 30 s, and one with a `timeout` ends at most 0.5 s after that. Clones share their state.
 #[derive(Clone)]
 pub struct Session {
-    client: Client,
-    state: Arc<Mutex<ValidatorState>>,
-    /// The relay instance that has received all of `state`. The lock serializes resending.
-    synchronized_instance: Arc<tokio::sync::Mutex<Option<String>>>,
-}
-
-/// Everything above finality that a relay with an empty data directory needs.
-#[derive(Clone, Default)]
-struct ValidatorState {
-    schedules: Vec<ScheduleUpdate>,
-    roster: Option<Roster>,
-    finalized_height: Option<u64>,
-    headers: BTreeMap<(u64, Hash), Header>,
+    delivery: Arc<Delivery>,
 }
 
 impl Session {
     pub fn new(client: Client) -> Self {
-        Self { client, state: Arc::default(), synchronized_instance: Arc::default() }
+        Self { delivery: Arc::new(Delivery::new(client)) }
     }
 
     /// Returns the underlying client, for calls that carry no state.
     pub fn client(&self) -> &Client {
-        &self.client
+        &self.delivery.client
     }
 
     pub async fn put_schedule(&self, schedule: &ScheduleUpdate) -> Result<()> {
-        let result = self.client.put_schedule(schedule).await;
-        self.record_update(result, |state| {
-            if !state.schedules.contains(schedule) {
-                state.schedules.push(schedule.clone());
-            }
-        })
-        .await
+        self.submit_update(Update::Schedule(schedule.clone()), Stage::Inputs).await
     }
 
     pub async fn put_roster(&self, roster: &Roster) -> Result<()> {
-        let result = self.client.put_roster(roster).await;
-        self.record_update(result, |state| {
-            if state.roster.as_ref().is_none_or(|known| known.version < roster.version) {
-                state.roster = Some(roster.clone());
-            }
-        })
-        .await
+        self.submit_update(Update::Roster(roster.clone()), Stage::Inputs).await
     }
 
     pub async fn post_headers(&self, headers: &[Header]) -> Result<()> {
-        let result = self.client.post_headers(headers).await;
-        self.record_update(result, |state| {
-            for header in headers {
-                state.headers.insert((header.height, header.block_hash), *header);
-            }
-            while state.headers.len() > HEADER_COUNT_MAX {
-                state.headers.pop_first();
-            }
-        })
-        .await
+        self.delivery.lock_state().add_headers(headers);
+        self.deliver_state(Stage::Inputs).await
     }
 
     /// Declares finality, and discards the headers and schedules that end at or below `height`.
+    ///
+    /// It is not sent again to a relay that restarts with a lower one, as after `finality reset`.
     pub async fn put_finalized(&self, height: u64) -> Result<()> {
-        let result = self.client.put_finalized(height).await;
-        self.record_update(result, |state| {
-            state.finalized_height = state.finalized_height.max(Some(height));
-            state.headers.retain(|_, header| header.height > height);
-            let is_needed = |schedule: &ScheduleUpdate| {
-                schedule.turns.iter().any(|turn| turn.last_height > height)
-            };
-            state.schedules.retain(is_needed);
-        })
-        .await
+        self.submit_update(Update::Finalized(height), Stage::Results).await
     }
 
-    /// Publishes `witness`, and retries with the same bytes for up to `timeout`.
+    /// Publishes `witness`, and retries with the same bytes. `timeout` includes the uploads.
     pub async fn publish_witness(
         &self,
         height: u64,
@@ -106,7 +70,7 @@ impl Session {
         timeout: Duration,
     ) -> Result<CommitmentBody> {
         self.retry_call(timeout, |_| {
-            self.client.publish_witness(height, block_hash, witness.clone())
+            self.client().publish_witness(height, block_hash, witness.clone())
         })
         .await
     }
@@ -121,18 +85,20 @@ impl Session {
         timeout: Duration,
     ) -> Result<Witness> {
         self.retry_call(timeout, |remaining_time| async move {
-            self.client.stream_witness(height, block_hash, remaining_time).await?.read_all().await
+            let wait = remaining_time.min(REQUEST_WAIT_MAX);
+            self.client().stream_witness(height, block_hash, wait).await?.read_all().await
         })
         .await
     }
 
     /// Reports the result of execution.
     pub async fn post_verdict(&self, height: u64, block_hash: Hash, result: Verdict) -> Result<()> {
-        self.synchronize_state().await?;
-        self.client.post_verdict(height, block_hash, result).await
+        let body = VerdictBody { result };
+        self.submit_update(Update::Verdict { height, block_hash, body }, Stage::Results).await
     }
 
-    /// Follows the relay's events, and reconnects after any retryable error.
+    /// Follows the relay's events, and reconnects after any error. It yields the errors that are not
+    /// retryable, and [`RelayEvent::Gap`] wherever events may be missing.
     ///
     /// While the stream is polled, a restarted relay gets its state at once, without another call.
     pub fn follow_events(&self) -> impl Stream<Item = Result<RelayEvent>> + Send + use<> {
@@ -142,10 +108,10 @@ impl Session {
         })
     }
 
-    /// Asks the relay for its instance, and sends the state again if the relay has restarted.
+    /// Sends whatever the relay lacks. Succeeds if nothing remains to be delivered.
     pub async fn synchronize_state(&self) -> Result<()> {
-        self.client.check_health().await?;
-        self.resend_state_if_stale().await
+        self.deliver_state(Stage::Results).await?;
+        self.delivery.lock_state().find_refusal().map_or(Ok(()), Err)
     }
 
     /// Calls `call` with the remaining time until it succeeds, fails permanently or `timeout` passes.
@@ -154,81 +120,34 @@ impl Session {
         F: Future<Output = Result<T>>,
     {
         let start = Instant::now();
-        loop {
-            // Without this, a wait at a restarted relay would last until its timeout for a header.
-            let result = match self.synchronize_state().await {
-                Ok(()) => call(timeout.saturating_sub(start.elapsed())).await,
-                Err(error) => Err(error),
-            };
-            match result {
-                Err(error)
-                    if error.is_retryable() && start.elapsed() + RETRY_INTERVAL < timeout =>
-                {
-                    sleep(RETRY_INTERVAL).await;
+        let attempts = async {
+            loop {
+                // Without this, a wait at a restarted relay would last until its timeout for a header.
+                let result = match self.deliver_state(Stage::Inputs).await {
+                    Ok(()) => call(timeout.saturating_sub(start.elapsed())).await,
+                    Err(error) => Err(error),
+                };
+                match result {
+                    Err(error)
+                        if error.is_retryable() && start.elapsed() + RETRY_INTERVAL < timeout =>
+                    {
+                        sleep(RETRY_INTERVAL).await;
+                    }
+                    result => return result,
                 }
-                result => return result,
             }
-        }
+        };
+        apply_timeout(timeout.saturating_add(TIMEOUT_MARGIN), attempts).await?
     }
 
-    /// Applies `update` to the state unless `result` is a final rejection.
-    async fn record_update(
-        &self,
-        result: Result<()>,
-        update: impl FnOnce(&mut ValidatorState),
-    ) -> Result<()> {
-        match &result {
-            Ok(()) => {
-                update(&mut self.lock_state());
-                return self.resend_state_if_stale().await;
-            }
-            Err(error) if error.is_retryable() => {
-                update(&mut self.lock_state());
-                *self.synchronized_instance.lock().await = None;
-            }
-            Err(_) => {}
-        }
-        result
+    /// Returns the relay's answer to `update`, or else the result of the delivery.
+    async fn submit_update(&self, update: Update, stage: Stage) -> Result<()> {
+        let mut answer = self.delivery.lock_state().add_update(update);
+        let result = self.deliver_state(stage).await;
+        answer.try_recv().unwrap_or(result)
     }
 
-    pub(crate) async fn resend_state_if_stale(&self) -> Result<()> {
-        let mut synchronized_instance = self.synchronized_instance.lock().await;
-        // A relay that restarts during the loop changes the instance again.
-        while *synchronized_instance != self.client.get_instance() {
-            let instance = self.client.get_instance();
-            self.resend_state().await?;
-            *synchronized_instance = instance;
-        }
-        Ok(())
+    pub(crate) async fn deliver_state(&self, stage: Stage) -> Result<()> {
+        apply_timeout(RESPONSE_TIMEOUT, self.delivery.deliver_state(stage)).await?
     }
-
-    async fn resend_state(&self) -> Result<()> {
-        let state = self.lock_state().clone();
-        if let Some(roster) = &state.roster {
-            ignore_conflict(self.client.put_roster(roster).await)?;
-        }
-        for schedule in &state.schedules {
-            ignore_conflict(self.client.put_schedule(schedule).await)?;
-        }
-        if let Some(height) = state.finalized_height {
-            self.client.put_finalized(height).await?;
-        }
-        let headers: Vec<Header> = state.headers.into_values().collect();
-        for batch in headers.chunks(HEADER_BATCH_COUNT_MAX) {
-            self.client.post_headers(batch).await?;
-        }
-        Ok(())
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, ValidatorState> {
-        self.state.lock().expect("no holder panics")
-    }
-}
-
-/// An update that was remembered while the relay was down may conflict with the relay's own record.
-/// That must not keep the rest of the state from being sent.
-fn ignore_conflict(result: Result<()>) -> Result<()> {
-    result.or_else(
-        |error| if matches!(error.status(), Some(400 | 409)) { Ok(()) } else { Err(error) },
-    )
 }

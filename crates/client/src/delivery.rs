@@ -1,0 +1,151 @@
+//! Sends a session's state to its relay.
+//!
+//! Each delivery is a task of its own, so a caller that is cancelled or no longer polled holds no
+//! lock and reorders no request. There are two queues: the inputs that reads and publishes depend
+//! on (rosters, schedules, headers), and the results (verdicts, finality), which they never wait for.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::oneshot;
+
+use crate::validator_state::{Update, UpdateId, UpdateKind, ValidatorState};
+use crate::{Client, Error, Result};
+
+/// The part of a delivery that its caller waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stage {
+    Inputs,
+    /// The inputs, and then the results.
+    Results,
+}
+
+pub(crate) struct Delivery {
+    pub client: Client,
+    state: Mutex<ValidatorState>,
+    input_lock: tokio::sync::Mutex<()>,
+    result_lock: tokio::sync::Mutex<()>,
+}
+
+impl Delivery {
+    pub fn new(client: Client) -> Self {
+        let (state, input_lock, result_lock) = Default::default();
+        Self { client, state, input_lock, result_lock }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, ValidatorState> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    /// Sends what the relay lacks, and waits for `stage`. The refusal of one update is no error here.
+    pub async fn deliver_state(self: &Arc<Self>, stage: Stage) -> Result<()> {
+        let (reply, result) = oneshot::channel();
+        tokio::spawn(self.clone().run_delivery(stage, reply));
+        result.await.map_err(Error::connection)?
+    }
+
+    async fn run_delivery(self: Arc<Self>, stage: Stage, mut reply: oneshot::Sender<Result<()>>) {
+        let Some(guard) = acquire_lock(&self.input_lock, &mut reply).await else { return };
+        let result = self.send_inputs().await;
+        drop(guard);
+        let kinds = [UpdateKind::Verdict, UpdateKind::Finalized];
+        match result {
+            Err(error) => _ = reply.send(Err(error)),
+            Ok(instance) if stage == Stage::Inputs => {
+                let _ = reply.send(Ok(()));
+                if let Ok(_guard) = self.result_lock.try_lock() {
+                    // What fails is left for the next delivery.
+                    let _ = self.send_updates(&instance, &kinds).await;
+                }
+            }
+            Ok(instance) => {
+                if let Some(_guard) = acquire_lock(&self.result_lock, &mut reply).await {
+                    let _ = reply.send(self.send_updates(&instance, &kinds).await);
+                }
+            }
+        }
+    }
+
+    /// Returns the instance that has received the inputs.
+    async fn send_inputs(&self) -> Result<Option<String>> {
+        // A restart must be known first: a new header must not arrive before the older ones.
+        self.client.check_health().await?;
+        let instance = self.client.get_instance();
+        self.lock_state().set_instance(instance.clone());
+        self.send_updates(&instance, &[UpdateKind::Roster, UpdateKind::Schedule]).await?;
+        loop {
+            let batch = self.lock_state().get_header_batch();
+            let Some((headers, sequence)) = batch else { return Ok(instance) };
+            self.client.post_headers(&headers).await?;
+            self.lock_instance_state(&instance)?.mark_headers_sent(sequence);
+        }
+    }
+
+    async fn send_updates(&self, instance: &Option<String>, kinds: &[UpdateKind]) -> Result<()> {
+        let mut attempted_ids = BTreeSet::new();
+        loop {
+            let unsent_ids = self.lock_state().list_unsent_ids(kinds);
+            let id = unsent_ids.into_iter().find(|id| attempted_ids.insert(*id));
+            let Some(id) = id else { return Ok(()) };
+            self.send_update(instance, id).await?;
+        }
+    }
+
+    async fn send_update(&self, instance: &Option<String>, id: UpdateId) -> Result<()> {
+        let entry = self.lock_instance_state(instance)?.get_update(id);
+        let Some((update, is_confirmed)) = entry else { return Ok(()) };
+        let answer = match update {
+            Update::Roster(roster) => self.client.put_roster(&roster).await,
+            Update::Schedule(schedule) => self.client.put_schedule(&schedule).await,
+            Update::Verdict { height, block_hash, body } => {
+                self.client.post_verdict(height, block_hash, body.result).await
+            }
+            Update::Finalized(height) => {
+                // A relay with a stored finality has this one, or an operator has lowered it.
+                if is_confirmed
+                    && let Some(stored_height) = self.client.get_status().await?.finalized_height
+                    && stored_height < height
+                {
+                    self.lock_state().remove_update(id);
+                    return Ok(());
+                }
+                if let Some(error) = self.lock_state().find_refused_blame(height) {
+                    return Err(error);
+                }
+                self.client.put_finalized(height).await
+            }
+        };
+        // These errors say nothing about the update.
+        if let Err(Error::Connection(_) | Error::Timeout(_) | Error::Api { status: 401, .. }) =
+            answer
+        {
+            return answer;
+        }
+        self.lock_instance_state(instance)?.record_answer(id, answer);
+        Ok(())
+    }
+
+    /// Fails if the latest response came from another process than `instance`.
+    fn lock_instance_state(
+        &self,
+        instance: &Option<String>,
+    ) -> Result<MutexGuard<'_, ValidatorState>> {
+        let state = self.lock_state();
+        match self.client.get_instance() == *instance {
+            true => Ok(state),
+            false => Err(Error::Connection("the relay restarted during the call".into())),
+        }
+    }
+}
+
+/// Returns `None` if the caller ends first, so that no tasks accumulate while the relay is silent.
+async fn acquire_lock<'a>(
+    lock: &'a tokio::sync::Mutex<()>,
+    reply: &mut oneshot::Sender<Result<()>>,
+) -> Option<tokio::sync::MutexGuard<'a, ()>> {
+    tokio::select! {
+        biased;
+        guard = lock.lock() => Some(guard),
+        () = reply.closed() => None,
+    }
+}

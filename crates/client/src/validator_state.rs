@@ -1,0 +1,223 @@
+//! What a validator has said, and which part of it the current relay instance lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::sync::oneshot;
+
+use crate::types::*;
+use crate::{Error, Result};
+
+/// Bounds the headers and the other updates while finality stalls: 36 hours of blocks. The oldest
+/// are dropped first.
+pub(crate) const BLOCK_COUNT_MAX: usize = 65_536;
+/// Keeps one request near 200 KiB.
+const HEADER_BATCH_COUNT_MAX: usize = 1024;
+/// More than a relay keeps: the previous roster, the active one and those that are pending.
+const ROSTER_COUNT_MAX: usize = 16;
+
+/// A change that the relay stores durably.
+#[derive(Clone)]
+pub(crate) enum Update {
+    Roster(Roster),
+    Schedule(ScheduleUpdate),
+    Verdict { height: u64, block_hash: Hash, body: VerdictBody },
+    Finalized(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum UpdateKind {
+    Roster,
+    Schedule,
+    Verdict,
+    Finalized,
+}
+
+/// Sorts in the order of delivery: by kind, and then by the sequence number of the call.
+pub(crate) type UpdateId = (UpdateKind, u64);
+
+struct Entry {
+    update: Update,
+    /// The current instance has applied it.
+    is_sent: bool,
+    /// Some instance has confirmed that it is on disk.
+    is_confirmed: bool,
+    /// The status and the body of the latest retryable refusal.
+    refusal: Option<(u16, ErrorBody)>,
+    /// Receives the relay's first answer.
+    reply: Option<oneshot::Sender<Result<()>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct ValidatorState {
+    instance: Option<String>,
+    last_sequence: u64,
+    entries: BTreeMap<UpdateId, Entry>,
+    /// By sequence number, because the relay takes the header that arrives last as the tip.
+    headers: BTreeMap<u64, Header>,
+    /// The current instance has the headers up to this sequence number.
+    sent_header_sequence: u64,
+}
+
+impl Update {
+    fn get_kind(&self) -> UpdateKind {
+        match self {
+            Self::Roster(_) => UpdateKind::Roster,
+            Self::Schedule(_) => UpdateKind::Schedule,
+            Self::Verdict { .. } => UpdateKind::Verdict,
+            Self::Finalized(_) => UpdateKind::Finalized,
+        }
+    }
+}
+
+impl Entry {
+    /// Returns whether `later` repeats or corrects this update. A confirmed roster or schedule
+    /// cannot be corrected within its version, because the relay refuses that.
+    fn is_replaced_by(&self, later: &Update) -> bool {
+        match (&self.update, later) {
+            (Update::Roster(old), Update::Roster(new)) => {
+                old == new || (!self.is_confirmed && old.version == new.version)
+            }
+            (Update::Schedule(old), Update::Schedule(new)) => {
+                let is_covered = |old: &Turn| {
+                    (new.turns.iter()).any(|new| {
+                        new.first_height <= old.first_height && old.last_height <= new.last_height
+                    })
+                };
+                let is_correction = old.version == new.version && old.turns.iter().all(is_covered);
+                old == new || (!self.is_confirmed && is_correction)
+            }
+            (
+                Update::Verdict { height, block_hash, .. },
+                Update::Verdict { height: new_height, block_hash: new_hash, .. },
+            ) => (height, block_hash) == (new_height, new_hash),
+            (Update::Finalized(_), Update::Finalized(_)) => true,
+            _ => false,
+        }
+    }
+
+    fn get_refusal(&self) -> Option<Error> {
+        self.refusal.clone().map(|(status, body)| Error::Api { status, body })
+    }
+}
+
+impl ValidatorState {
+    /// Remembers `update`. The receiver gets the relay's first answer to it.
+    pub fn add_update(&mut self, update: Update) -> oneshot::Receiver<Result<()>> {
+        self.entries.retain(|_, entry| !entry.is_replaced_by(&update));
+        let kind = update.get_kind();
+        let count_max = if kind == UpdateKind::Roster { ROSTER_COUNT_MAX } else { BLOCK_COUNT_MAX };
+        let excess = self.entries.range((kind, 0)..=(kind, u64::MAX)).nth_back(count_max - 1);
+        if let Some((&id, _)) = excess {
+            self.entries.remove(&id);
+        }
+        let (sender, receiver) = oneshot::channel();
+        let reply = Some(sender);
+        self.last_sequence += 1;
+        let entry = Entry { update, is_sent: false, is_confirmed: false, refusal: None, reply };
+        self.entries.insert((kind, self.last_sequence), entry);
+        receiver
+    }
+
+    pub fn add_headers(&mut self, headers: &[Header]) {
+        let get_block = |header: &Header| (header.height, header.block_hash);
+        let blocks: BTreeSet<_> = headers.iter().map(get_block).collect();
+        self.headers.retain(|_, header| !blocks.contains(&get_block(header)));
+        for header in headers {
+            self.last_sequence += 1;
+            self.headers.insert(self.last_sequence, *header);
+        }
+        while self.headers.len() > BLOCK_COUNT_MAX.max(headers.len()) {
+            self.headers.pop_first();
+        }
+    }
+
+    /// A new instance lacks everything, because its data directory may be empty.
+    pub fn set_instance(&mut self, instance: Option<String>) {
+        if self.instance != instance {
+            (self.instance, self.sent_header_sequence) = (instance, 0);
+            self.entries.values_mut().for_each(|entry| entry.is_sent = false);
+        }
+    }
+
+    /// Returns the next headers to send, and the sequence number of the last one.
+    pub fn get_header_batch(&self) -> Option<(Vec<Header>, u64)> {
+        let unsent = self.headers.range(self.sent_header_sequence + 1..);
+        let (sequences, headers): (Vec<u64>, Vec<Header>) =
+            unsent.take(HEADER_BATCH_COUNT_MAX).unzip();
+        Some((headers, *sequences.last()?))
+    }
+
+    pub fn mark_headers_sent(&mut self, sequence: u64) {
+        self.sent_header_sequence = sequence;
+    }
+
+    pub fn list_unsent_ids(&self, kinds: &[UpdateKind]) -> Vec<UpdateId> {
+        let unsent = self.entries.iter().filter(|(_, entry)| !entry.is_sent);
+        unsent.map(|(id, _)| *id).filter(|(kind, _)| kinds.contains(kind)).collect()
+    }
+
+    /// Returns the update and whether it was ever confirmed, unless it has been replaced.
+    pub fn get_update(&self, id: UpdateId) -> Option<(Update, bool)> {
+        self.entries.get(&id).map(|entry| (entry.update.clone(), entry.is_confirmed))
+    }
+
+    pub fn remove_update(&mut self, id: UpdateId) {
+        self.entries.remove(&id);
+    }
+
+    /// Returns why an update is still undelivered, if the relay has refused one retryably.
+    pub fn find_refusal(&self) -> Option<Error> {
+        self.entries.values().find_map(Entry::get_refusal)
+    }
+
+    /// Returns why the relay, which is still catching up, has not taken an `invalid` verdict at or
+    /// below `finalized_height`. After that finality, it might never learn whom to blame.
+    pub fn find_refused_blame(&self, finalized_height: u64) -> Option<Error> {
+        let is_blame = |entry: &&Entry| {
+            matches!(entry.update, Update::Verdict { height, body, .. }
+                if height <= finalized_height && body.result == Verdict::Invalid)
+        };
+        let mut refusals = self.entries.values().filter(is_blame).filter_map(Entry::get_refusal);
+        refusals.find(|error| error.status() == Some(503))
+    }
+
+    /// Records the current instance's answer to an update.
+    pub fn record_answer(&mut self, id: UpdateId, answer: Result<()>) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let reply = entry.reply.take();
+        entry.refusal = None;
+        match &answer {
+            Ok(()) => {
+                (entry.is_sent, entry.is_confirmed) = (true, true);
+                match entry.update {
+                    Update::Verdict { .. } => self.remove_update(id),
+                    Update::Finalized(height) => self.prune_finalized(height, id.1),
+                    Update::Roster(_) | Update::Schedule(_) => {}
+                }
+            }
+            // The relay has applied it, and retries the write for as long as it runs.
+            Err(Error::Api { status: 507, .. }) => entry.is_sent = true,
+            Err(Error::Api { status, body }) if body.retryable => {
+                entry.refusal = Some((*status, body.clone()));
+            }
+            Err(_) => self.remove_update(id),
+        }
+        if let Some(reply) = reply {
+            // The call may have ended.
+            let _ = reply.send(answer);
+        }
+    }
+
+    /// Discards what ends at or below `finalized_height`, and was said before `last_sequence`.
+    fn prune_finalized(&mut self, finalized_height: u64, last_sequence: u64) {
+        let is_needed = |sequence, height| sequence > last_sequence || height > finalized_height;
+        self.headers.retain(|sequence, header| is_needed(*sequence, header.height));
+        self.entries.retain(|&(_, sequence), entry| match &entry.update {
+            Update::Schedule(schedule) => {
+                schedule.turns.iter().any(|turn| is_needed(sequence, turn.last_height))
+            }
+            Update::Verdict { height, .. } => is_needed(sequence, *height),
+            Update::Roster(_) | Update::Finalized(_) => true,
+        });
+    }
+}
