@@ -18,15 +18,28 @@ pub fn read_text(path: &Path) -> Result<String> {
     Ok(text.into_owned())
 }
 
-/// Parses the TOML file at `path`. An error names the line, the column and the key.
+/// Parses the TOML file at `path`. An error names the line, the column and the key. It does
+/// not quote the line, because `path` may be a key file that was passed by mistake.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_toml(path, &read_text(path)?)
 }
 
 /// Like [`read_toml`], for the `text` that was read from `path`.
 pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
-    toml::from_str(text)
-        .map_err(|error| anyhow!("{}: {}", path.display(), error.to_string().trim_end()))
+    toml::from_str(text).map_err(|mut error| {
+        let prefix = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let line = prefix.split('\n').count();
+        let column = prefix.chars().rev().take_while(|character| *character != '\n').count() + 1;
+        error.set_input(None);
+        let cause = error.to_string().trim_end().replace(char::is_control, " ");
+        anyhow!("{}: line {line}, column {column}: {cause}", path.display())
+    })
+}
+
+/// Parses a JSON object. The error for any other `text`, which may be a secret, does not quote it.
+pub fn parse_json_object<T: DeserializeOwned>(text: &str) -> Result<T> {
+    ensure!(text.trim_start().starts_with('{'), "expected a JSON object");
+    Ok(serde_json::from_str(text)?)
 }
 
 /// Durably creates `path` with the permissions `mode`. Fails if `path` exists.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use witness_commitment::SecretKey;
 
-use crate::files::{create_file, read_text};
+use crate::files::{check_writable_directory, create_file, get_parent_directory, read_text};
 
 const SECRET_FILE_MODE: u32 = 0o600;
 
@@ -79,6 +79,17 @@ pub fn read_or_create_token_file(path: &Path) -> Result<String> {
         create_secret_file(path, &hex::encode(generate_secret()))?;
     }
     read_token_file(path)
+}
+
+/// Fails if [`read_or_create_token_file`] would. Changes nothing.
+pub fn check_token_file(path: &Path) -> Result<()> {
+    if path.exists() {
+        return read_token_file(path).map(drop);
+    }
+    let directory = get_parent_directory(path);
+    std::fs::metadata(directory)
+        .with_context(|| format!("cannot create a file in {}", directory.display()))?;
+    check_writable_directory(directory)
 }
 
 fn generate_secret() -> [u8; 32] {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::Signal;
+use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
 use crate::Config;
 use crate::api::ApiHandle;
 use crate::config::read_roster_file;
-use crate::keys::read_or_create_token_file;
+use crate::keys::{check_token_file, read_or_create_token_file};
 use crate::logging::set_log_filter;
 
 /// Returns the current configuration, with the overrides of the command line.
@@ -36,20 +37,24 @@ async fn reload_config(initial: &Config, load_config: ConfigLoader, api: &ApiHan
     let read_files = move || -> Result<_> {
         let config = load_config()?;
         let roster = config.network.roster_file.as_deref().map(read_roster_file).transpose()?;
-        Ok((read_or_create_token_file(&config.api.token_file)?, roster, config))
+        check_token_file(&config.api.token_file).context("api.token_file")?;
+        Ok((roster, config))
     };
-    let (token, roster, config) =
-        tokio::task::spawn_blocking(read_files).await?.context("nothing was reloaded")?;
+    let (roster, config) = spawn_blocking(read_files).await?.context("nothing was reloaded")?;
+    // Only the core can tell whether a roster is acceptable, so it is applied first.
+    if let Some(roster) = roster {
+        let result = api.apply_roster(roster).context("network.roster_file was not applied");
+        result.context("nothing was reloaded")?;
+    }
     set_log_filter(&config.log.filter)?;
-    api.set_token(&token);
+    let token_file = config.api.token_file.clone();
+    let token = spawn_blocking(move || read_or_create_token_file(&token_file)).await?;
+    api.set_token(&token.context("the token was not replaced")?);
     let (old_value, new_value) = (serde_json::to_value(initial)?, serde_json::to_value(&config)?);
     for key in list_changed_keys("", &old_value, &new_value) {
         if !RELOADED_KEYS.contains(&key.as_str()) {
             warn!("{key} has changed, which takes effect only after a restart");
         }
-    }
-    if let Some(roster) = roster {
-        api.apply_roster(roster).await.context("network.roster_file was not applied")?;
     }
     Ok(())
 }

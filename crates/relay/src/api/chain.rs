@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use witness_client::types::{FinalizedBody, ScheduleBody};
 use witness_protocol::{Header, Roster, RosterError, ScheduleError, ScheduleUpdate};
 
-use super::extract::{JsonBody, parse_json};
-use super::{ApiError, ApiState};
+use super::extract::{JsonBody, NoFields, parse_json};
+use super::{Api, ApiError, ApiState};
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
@@ -42,23 +42,32 @@ pub(super) async fn put_schedule(
 pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>, ApiError> {
     let roster = api.relay.engine.query_node(|node| node.get_roster().cloned());
     let message = "the relay has no roster: set network.roster_file or call PUT /v1/roster";
-    roster.map(Json).ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "no_roster", message))
+    roster.map(Json).ok_or_else(|| {
+        ApiError::new(StatusCode::NOT_FOUND, "no_roster", message).with_retryable(true)
+    })
 }
 
 pub(super) async fn put_roster(
     State(api): ApiState,
     JsonBody(roster): JsonBody<Arc<Roster>>,
 ) -> Result<Json<Value>, ApiError> {
+    let version = apply_roster(&api, roster)?;
+    api.sync_records().await?;
+    Ok(Json(json!({ "version": version })))
+}
+
+/// Returns the highest version that the relay now has.
+pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<Option<u64>, ApiError> {
     let result = api.relay.engine.update_node(|node, now| {
         node.update_roster(now, roster).map(|()| node.get_status().roster_version)
     });
     let version = result.map_err(|error| match error {
         RosterError::Conflict(_) => ApiError::conflict("roster_conflict", error),
+        RosterError::TooManyPending => ApiError::invalid_request(error).with_retryable(true),
         _ => ApiError::invalid_request(error),
     })?;
     api.relay.connector.reload_roster();
-    api.sync_records().await?;
-    Ok(Json(json!({ "version": version })))
+    Ok(version)
 }
 
 pub(super) async fn post_headers(
@@ -90,7 +99,10 @@ pub(super) async fn put_finalized(
     Ok(Json(FinalizedBody { height }))
 }
 
-pub(super) async fn force_readiness(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+pub(super) async fn force_readiness(
+    State(api): ApiState,
+    _: NoFields,
+) -> Result<Json<Value>, ApiError> {
     api.relay
         .engine
         .update_node(|node, now| node.force_readiness(now))

@@ -41,12 +41,18 @@ impl ApiError {
         Self::new(StatusCode::INSUFFICIENT_STORAGE, "storage_failed", message)
     }
 
+    pub(super) fn stopping() -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", "the relay is stopping")
+    }
+
     pub(super) fn not_ready(waiting_for: WaitingFor) -> Self {
         let message = match waiting_for {
             WaitingFor::Schedule => "the relay is not ready: it needs PUT /v1/schedule",
             WaitingFor::Peers => {
-                "the relay is not ready: it needs a reply from a ready peer, or from a majority of its \
-                 peers; if they cannot be started, see `witness-relay force-ready`"
+                "the relay has not caught up: it needs a reply from a ready peer that has this turn, \
+                 or from a majority of its peers; see `witness-relay peers`. Without peers it needs \
+                 a roster, or network.standalone. After `witness-relay force-ready` it still signs \
+                 nothing until a ready peer or all peers have replied"
             }
         };
         let mut error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message);

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
-use futures_util::Stream;
+use futures_util::{Stream, StreamExt};
 use tokio::sync::watch;
 use witness_client::types::RelayEvent;
 
@@ -57,13 +57,18 @@ pub(super) async fn get_events(
 ) -> Sse<impl Stream<Item = Result<sse::Event, Infallible>>> {
     let receiver = api.relay.events.0.subscribe();
     let id_prefix = format!("{}-", api.instance);
-    let sequence = match headers.get("last-event-id").filter(|id| !id.is_empty()) {
+    let last_event_id = headers.get("last-event-id").filter(|id| !id.is_empty());
+    let sequence = match last_event_id {
         None => receiver.borrow().last_sequence,
         // An ID that this instance did not issue is beyond the log.
         Some(id) => (id.to_str().ok())
             .and_then(|id| id.strip_prefix(&id_prefix)?.parse().ok())
             .unwrap_or(u64::MAX),
     };
+    // An ID without data is no event. It lets a client resume that disconnects before its first one.
+    let initial_id = last_event_id
+        .is_none()
+        .then(|| Ok(sse::Event::default().id(format!("{id_prefix}{sequence}"))));
     let state = (receiver, sequence, id_prefix);
     let events =
         futures_util::stream::unfold(state, async |(mut receiver, sequence, id_prefix)| {
@@ -76,7 +81,7 @@ pub(super) async fn get_events(
                 receiver.changed().await.ok()?;
             }
         });
-    Sse::new(events).keep_alive(KeepAlive::default())
+    Sse::new(futures_util::stream::iter(initial_id).chain(events)).keep_alive(KeepAlive::default())
 }
 
 fn encode_event(event: &RelayEvent) -> sse::Event {

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use super::ApiError;
+use super::upload::read_bytes;
 
+/// Holds a roster or a schedule of the greatest size.
+const JSON_BYTES_MAX: usize = 16 << 20;
 const UTF8_BOM: &[u8] = b"\xef\xbb\xbf";
 
 pub(super) struct Path<T>(pub(super) T);
@@ -43,12 +47,39 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        let body = Bytes::from_request(request, state)
-            .await
-            .map_err(|error| ApiError::new(error.status(), "invalid_request", error.body_text()))?;
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        let body = read_json_bytes(request.into_body()).await?;
         parse_json(body.strip_prefix(UTF8_BOM).unwrap_or(&body)).map(Self)
     }
+}
+
+/// The query or the body of a call that takes none. A body may also be `null` or `{}`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoFields {}
+
+impl<S: Send + Sync> FromRequest<S> for NoFields {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        let body = read_json_bytes(request.into_body()).await?;
+        if !body.trim_ascii().is_empty() {
+            parse_json::<Option<Self>>(&body)?;
+        }
+        Ok(Self {})
+    }
+}
+
+async fn read_json_bytes(mut body: Body) -> Result<Vec<u8>, ApiError> {
+    let mut json = Vec::new();
+    while let Some(bytes) = read_bytes(&mut body, || false).await? {
+        if json.len() + bytes.len() > JSON_BYTES_MAX {
+            let message = format!("the JSON body has more than {JSON_BYTES_MAX} bytes");
+            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "invalid_request", message));
+        }
+        json.extend_from_slice(&bytes);
+    }
+    Ok(json)
 }
 
 /// The error names the field whose value is invalid.

@@ -3,6 +3,7 @@
 //! Handlers call the core directly, under its lock, and wait through [`Waiters`].
 
 mod chain;
+mod disk_stalls;
 mod error;
 mod events;
 mod extract;
@@ -19,22 +20,24 @@ mod waiters;
 mod witness_body;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_extractor, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use witness_client::types::{CommitmentBody, INSTANCE_HEADER};
 use witness_commitment::Announcement;
 use witness_protocol::{BlockId, Roster};
 
 use self::error::ApiError;
 pub(crate) use self::events::EventLog;
+use self::extract::{NoFields, Query};
 use self::pauses::Pauses;
 use self::read_priority::ReadPriority;
 use self::read_times::ReadTimes;
@@ -47,8 +50,6 @@ use crate::keys::read_or_create_token_file;
 use crate::runtime::Relay;
 use crate::sockets::listen_on;
 
-/// Holds a roster or a schedule of the greatest size.
-const JSON_BYTES_MAX: usize = 16 << 20;
 const API_BUFFER_BYTES: usize = 256 << 10;
 /// The least that hyper allows. The metrics listener has no token, and other hosts may reach it.
 const METRICS_BUFFER_BYTES: usize = 8 << 10;
@@ -57,16 +58,17 @@ const METRICS_BUFFER_BYTES: usize = 8 << 10;
 struct Api {
     relay: Arc<Relay>,
     /// Hashes compare in constant time, whatever the length of the presented token.
-    token_hash: Mutex<blake3::Hash>,
+    token_hash: watch::Sender<blake3::Hash>,
     /// The value of `Relay-Instance`.
     instance: String,
     upload_budget: UploadBudget,
     response_slots: ResponseSlots,
-    disk_read_slots: Semaphore,
+    disk_read_slots: Arc<Semaphore>,
     read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
     disk_available_bytes: Mutex<Option<u64>>,
+    is_disk_stalled: AtomicBool,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -75,15 +77,15 @@ type ApiState = State<Arc<Api>>;
 pub(crate) struct ApiHandle(Arc<Api>);
 
 impl ApiHandle {
+    /// Another token than the current one closes every connection that has presented the latter.
     pub(crate) fn set_token(&self, token: &str) {
-        *self.0.token_hash.lock() = blake3::hash(token.as_bytes());
+        let new_hash = blake3::hash(token.as_bytes());
+        self.0.token_hash.send_if_modified(|hash| std::mem::replace(hash, new_hash) != new_hash);
     }
 
-    /// Acts like `PUT /v1/roster`.
-    pub(crate) async fn apply_roster(&self, roster: Roster) -> anyhow::Result<()> {
-        Ok(chain::put_roster(State(self.0.clone()), extract::JsonBody(roster.into()))
-            .await
-            .map(drop)?)
+    /// Acts like `PUT /v1/roster`, without waiting for the disk. An error changes nothing.
+    pub(crate) fn apply_roster(&self, roster: Roster) -> anyhow::Result<()> {
+        Ok(chain::apply_roster(&self.0, roster.into()).map(drop)?)
     }
 }
 
@@ -92,16 +94,18 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
     let token = read_or_create_token_file(&config.api.token_file)?;
     let api = Arc::new(Api {
         relay,
-        token_hash: Mutex::new(blake3::hash(token.as_bytes())),
+        token_hash: watch::Sender::new(blake3::hash(token.as_bytes())),
         instance: format!("{:016x}", rand::random::<u64>()),
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
-        disk_read_slots: Semaphore::new(witness_body::DISK_READS_MAX),
+        disk_read_slots: Arc::new(Semaphore::new(witness_body::DISK_READS_MAX)),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
         disk_available_bytes: Mutex::default(),
+        is_disk_stalled: AtomicBool::default(),
     });
+    tokio::spawn(disk_stalls::detect_stalls(api.clone()));
     tokio::spawn(monitoring::sample_disk_space(api.clone()));
     tokio::spawn(pauses::detect_pauses(api.clone()));
     let (api_address, metrics_address) =
@@ -119,11 +123,10 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
                 let message = "this path does not support this method";
                 ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
             })
-            .layer(DefaultBodyLimit::max(JSON_BYTES_MAX))
             .layer(from_fn_with_state(api.clone(), handle_request))
             .with_state(api.clone());
         let listener = listen_on(key, address, server::bind_listener)?;
-        tokio::spawn(server::serve_http(listener, router, buffer_bytes));
+        tokio::spawn(server::serve_http(listener, router, buffer_bytes, api.token_hash.clone()));
     }
     Ok(ApiHandle(api))
 }
@@ -136,12 +139,19 @@ fn build_health_routes() -> Router<Arc<Api>> {
 }
 
 fn build_api_routes() -> Router<Arc<Api>> {
-    build_health_routes()
+    let routes_without_parameters = Router::new()
         .route("/v1/schedule", get(chain::get_schedule).put(chain::put_schedule))
         .route("/v1/roster", get(chain::get_roster).put(chain::put_roster))
         .route("/v1/headers", post(chain::post_headers))
         .route("/v1/finalized", put(chain::put_finalized))
         .route("/v1/ready", post(chain::force_readiness))
+        .route("/v1/peers", get(monitoring::list_peers))
+        .route("/v1/status", get(monitoring::get_status))
+        .route("/v1/timeline/{height}", get(monitoring::list_timelines))
+        .route("/v1/events", get(events::get_events))
+        .route_layer(from_extractor::<Query<NoFields>>());
+    build_health_routes()
+        .merge(routes_without_parameters)
         .route(
             "/v1/witnesses/{height}/{block_hash}",
             get(read::get_witness).put(publish::put_witness),
@@ -152,18 +162,16 @@ fn build_api_routes() -> Router<Arc<Api>> {
             get(read::get_commitment).put(read::pin_commitment),
         )
         .route("/v1/evidence", get(monitoring::list_evidence))
-        .route("/v1/peers", get(monitoring::list_peers))
-        .route("/v1/status", get(monitoring::get_status))
-        .route("/v1/timeline/{height}", get(monitoring::list_timelines))
-        .route("/v1/events", get(events::get_events))
 }
 
 /// Checks the token, and gives every response its `Relay-Instance` and its count in the metrics.
 async fn handle_request(State(api): ApiState, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
     let has_token = api.has_valid_token(&request);
-    if let Some(signal) = request.extensions().get::<server::TokenSignal>().filter(|_| has_token) {
-        signal.0.notify_one();
+    if let Some(signal) =
+        request.extensions().get::<Arc<server::TokenSignal>>().filter(|_| has_token)
+    {
+        signal.report_token();
     }
     let mut response = if has_token || !request.uri().path().starts_with("/v1") {
         next.run(request).await
@@ -192,7 +200,7 @@ impl Api {
             request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         credentials.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, token)| {
             scheme.eq_ignore_ascii_case("bearer")
-                && blake3::hash(token.trim().as_bytes()) == *self.token_hash.lock()
+                && blake3::hash(token.trim().as_bytes()) == *self.token_hash.borrow()
         })
     }
 
@@ -200,8 +208,7 @@ impl Api {
     async fn sync_records(&self) -> Result<(), ApiError> {
         let (request, result) = tokio::sync::oneshot::channel();
         self.relay.driver.send_command(crate::driver::Command::SyncRecords(request)).await;
-        let result = result.await.unwrap_or_else(|_| Err("the relay is stopping".to_owned()));
-        result.map_err(ApiError::storage_failed)
+        result.await.map_err(|_| ApiError::stopping())?.map_err(ApiError::storage_failed)
     }
 }
 

@@ -43,6 +43,9 @@ pub(super) async fn get_health() -> Json<Value> {
 }
 
 pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+    if api.relay.driver.is_stopped() {
+        return Err(ApiError::stopping());
+    }
     match api.relay.engine.query_node(|node| node.get_status().waiting_for) {
         Some(waiting_for) => Err(ApiError::not_ready(waiting_for)),
         None => Ok(Json(json!({ "ready": true }))),
@@ -94,6 +97,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
 fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     let mut warnings = api.relay.start_warnings.clone();
     warnings.extend(api.relay.records.get_error().map(|error| format!("{error}: {DISK_ADVICE}")));
+    warnings.extend(api.get_stall_warning());
     warnings.extend(api.relay.body_queue.get_error());
     warnings.extend(api.relay.body_queue.get_space_warning());
     warnings.extend(api.relay.signers.get_warning());

@@ -12,7 +12,7 @@ use witness_commitment::{Commitment, Hash, VerifiedAnnouncement};
 use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
 
 use super::extract::{Path, Query, WaitQuery};
-use super::upload::{Upload, check_witness_len, receive_witness};
+use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
@@ -22,12 +22,12 @@ pub(super) async fn put_witness(
     State(api): ApiState,
     block: Result<Path<BlockId>, ApiError>,
     query: Result<Query<WaitQuery>, ApiError>,
-    body: Body,
+    body: Result<WitnessBody, ApiError>,
 ) -> Result<Json<CommitmentBody>, ApiError> {
     let started_at = Instant::now();
     let Path(block) = block.map_err(|error| error.with_signed(false))?;
     let result = async {
-        let upload = receive_upload(&api, block, query?.0, body).await?;
+        let upload = receive_upload(&api, block, query?.0, body?.0).await?;
         // A task of its own: once the block is signed, a client's disconnect must not stop the rest.
         tokio::spawn(publish_upload(api.clone(), block, upload)).await.expect("publishing panicked")
     };
@@ -145,7 +145,8 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
              signer.producers",
             block.height, target.producer
         );
-        ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message)
+        // The schedule of a failover may be on its way.
+        ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message).with_retryable(true)
     })?;
     Ok((target, signer))
 }

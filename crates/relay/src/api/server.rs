@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::socket_pool::{SocketPool, Source};
 use crate::sockets::{accept_stream, get_pool_capacity};
@@ -54,9 +55,25 @@ impl ConnectionCloser {
     }
 }
 
-/// Reports that a request had the token, which exempts its connection from eviction.
-#[derive(Clone, Default)]
-pub(super) struct TokenSignal(pub(super) Arc<Notify>);
+/// Reports that a request had the token. Its connection is then exempt from eviction, and ends with
+/// that token.
+#[derive(Default)]
+pub(super) struct TokenSignal {
+    has_token: AtomicBool,
+    notify: Notify,
+}
+
+impl TokenSignal {
+    pub(super) fn report_token(&self) {
+        self.has_token.store(true, Ordering::Relaxed);
+        self.notify.notify_one();
+    }
+
+    /// Returns when a token that the connection has presented is replaced.
+    async fn wait_for_revocation(&self, mut token_hash: watch::Receiver<blake3::Hash>) {
+        while token_hash.changed().await.is_ok() && !self.has_token.load(Ordering::Relaxed) {}
+    }
+}
 
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -73,13 +90,19 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves `router` for as long as the runtime runs. A connection buffers up to `buffer_bytes` in each
 /// direction, which is the most that a stalled client pins.
-pub(super) async fn serve_http(listener: TcpListener, router: Router, buffer_bytes: usize) {
+pub(super) async fn serve_http(
+    listener: TcpListener,
+    router: Router,
+    buffer_bytes: usize,
+    token_hash: watch::Sender<blake3::Hash>,
+) {
     let connection_slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     let tokenless_sockets = Arc::new(SocketPool::new(get_pool_capacity));
     loop {
         let slot = connection_slots.clone().acquire_owned().await;
         let (stream, address) = accept_stream(&listener).await;
-        let (pool, token_signal) = (tokenless_sockets.clone(), TokenSignal::default());
+        let (pool, token_signal) = (tokenless_sockets.clone(), Arc::new(TokenSignal::default()));
+        let token_hash = token_hash.subscribe();
         let request_signal = token_signal.clone();
         let router = TowerToHyperService::new(router.clone());
         let closer = ConnectionCloser::default();
@@ -96,8 +119,11 @@ pub(super) async fn serve_http(listener: TcpListener, router: Router, buffer_byt
             .max_buf_size(buffer_bytes)
             .serve_connection(TokioIo::new(stream), service);
         tokio::spawn(async move {
-            let wait_for_token = token_signal.0.notified();
+            let wait_for_token = token_signal.notify.notified();
             tokio::select! {
+                // No request makes progress after its token is revoked.
+                biased;
+                () = token_signal.wait_for_revocation(token_hash) => {}
                 None = pool.run_in_slot(Source::from(address.ip()), wait_for_token) => {}
                 result = connection => tracing::trace!(?result, "API connection ended"),
                 () = closer.wait_for_close() => tracing::debug!("closed a stalled API connection"),

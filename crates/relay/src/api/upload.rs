@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, TRANSFER_ENCODING};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -26,6 +28,33 @@ const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One hashing job takes about 0.25 ms, which is also all that is left to do after the last byte.
 const CHUNKS_PER_JOB: usize = 16;
+
+/// The body of a request whose headers do not call it a fragment, an encoding or an envelope of the
+/// witness. The relay would sign those bytes as they are, and a block is signed only once.
+pub(super) struct WitnessBody(pub(super) Body);
+
+impl<S: Send + Sync> FromRequest<S> for WitnessBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        for (name, value) in request.headers() {
+            let text = value.as_bytes().to_ascii_lowercase();
+            let is_encoded = (name == CONTENT_ENCODING && !text.is_empty() && text != b"identity")
+                || (name == TRANSFER_ENCODING && text != b"chunked")
+                || (name == CONTENT_TYPE && text.starts_with(b"multipart/"));
+            if is_encoded || name == CONTENT_RANGE {
+                let status = match is_encoded {
+                    true => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                    false => StatusCode::BAD_REQUEST,
+                };
+                let message =
+                    format!("the header {name} is {value:?}: send the whole witness, unencoded");
+                return Err(ApiError::new(status, "invalid_request", message));
+            }
+        }
+        Ok(Self(request.into_body()))
+    }
+}
 
 pub(super) struct UploadBudget {
     available_bytes: Arc<Semaphore>,
@@ -83,7 +112,7 @@ pub(super) async fn receive_witness(
 ) -> Result<Upload, ApiError> {
     let _reservation = budget.reserve_bytes(body.size_hint().exact().unwrap_or(len_max)).await;
     let (mut hasher, mut witness_len) = (ChunkHasher::default(), 0);
-    while let Some(bytes) = read_bytes(&mut body, budget).await? {
+    while let Some(bytes) = read_bytes(&mut body, || budget.has_waiters()).await? {
         witness_len += bytes.len() as u64;
         check_witness_len(witness_len.max(1), len_max)?;
         hasher.append_bytes(&bytes);
@@ -93,15 +122,19 @@ pub(super) async fn receive_witness(
     Ok(Upload { witness_len, witness_root, chunks, _reservation })
 }
 
-async fn read_bytes(body: &mut Body, budget: &UploadBudget) -> Result<Option<Bytes>, ApiError> {
+/// Returns the next bytes of a request's body, or `None` at its end. Fails if the client is silent.
+pub(super) async fn read_bytes(
+    body: &mut Body,
+    is_contended: impl Fn() -> bool,
+) -> Result<Option<Bytes>, ApiError> {
     let mut idle_duration = Duration::ZERO;
     let frame = loop {
         if let Ok(frame) = timeout(CONTENDED_IDLE_TIMEOUT, body.frame()).await {
             break frame;
         }
         idle_duration += CONTENDED_IDLE_TIMEOUT;
-        if idle_duration >= IDLE_TIMEOUT || budget.has_waiters() {
-            let message = format!("no byte of the witness arrived for {idle_duration:?}");
+        if idle_duration >= IDLE_TIMEOUT || is_contended() {
+            let message = format!("no byte of the body arrived for {idle_duration:?}");
             let error = ApiError::new(StatusCode::REQUEST_TIMEOUT, "upload_timeout", message);
             return Err(error.with_retryable(true));
         }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use witness_client::types::{Evidence, Offense};
-use witness_relay::files::read_text;
+use witness_relay::files::{parse_json_object, read_text};
 
 use super::connection::ConnectionArguments;
 use super::output::{format_bytes, format_table, print_line};
@@ -76,7 +76,7 @@ fn format_item(item: &Evidence) -> [String; 5] {
 }
 
 fn verify_evidence(path: &Path) -> Result<()> {
-    let item: Evidence = serde_json::from_str(&read_text(path)?)
+    let item: Evidence = parse_json_object(&read_text(path)?)
         .with_context(|| format!("{} is not one evidence item", path.display()))?;
     item.verify().with_context(|| format!("{} proves no fault", path.display()))?;
     let [_, kind, offender, _, detail] = format_item(&item);

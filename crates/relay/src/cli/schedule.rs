@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use witness_client::types::{ScheduleBody, ScheduleUpdate, VersionedTurn};
-use witness_relay::files::read_text;
+use witness_relay::files::{parse_json_object, read_text};
 
 use super::connection::ConnectionArguments;
 use super::output::format_table;
@@ -55,7 +55,7 @@ fn read_schedule_file(path: &Path) -> Result<Vec<ScheduleUpdate>> {
     let merged = serde_json::from_str::<ScheduleBody>(&text).ok();
     let Some(merged) = merged.filter(|schedule| !schedule.turns.is_empty()) else {
         let describe_failure = || format!("{} is not a schedule", path.display());
-        return Ok(vec![serde_json::from_str(&text).with_context(describe_failure)?]);
+        return Ok(vec![parse_json_object(&text).with_context(describe_failure)?]);
     };
     Ok(ScheduleUpdate::group_turns(merged.turns))
 }

@@ -1,12 +1,13 @@
 //! `publish` and `get`.
 
-use std::fs::{File, Permissions};
-use std::io::{self, IsTerminal, Read, Write};
+use std::fs::{File, Metadata, Permissions};
+use std::io::{self, IsTerminal, Read, Seek, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use witness_client::WitnessStream;
@@ -89,18 +90,35 @@ pub async fn get_witness(arguments: GetArguments) -> Result<()> {
 
 /// Returns the length and the bytes. A pipe is read in full first, because it has no length.
 fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn Read + Send>)> {
-    let mut bytes = Vec::new();
-    if path == Path::new("-") {
-        io::stdin().read_to_end(&mut bytes)?;
-    } else {
-        let mut file = File::open(path)?;
-        let metadata = file.metadata()?;
-        if metadata.is_file() {
-            return Ok((metadata.len(), Box::new(file)));
-        }
-        file.read_to_end(&mut bytes)?;
+    let mut file = match path == Path::new("-") {
+        true => File::from(io::stdin().as_fd().try_clone_to_owned()?),
+        false => File::open(path)?,
+    };
+    let metadata = file.metadata()?;
+    if metadata.is_file() {
+        let witness_len = metadata.len().saturating_sub(file.stream_position()?);
+        return Ok((witness_len, Box::new(UnchangedFile { file, metadata })));
     }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
     Ok((bytes.len() as u64, Box::new(io::Cursor::new(bytes))))
+}
+
+/// A file whose reads fail once it no longer has the length and modification time of `metadata`.
+struct UnchangedFile {
+    file: File,
+    metadata: Metadata,
+}
+
+impl Read for UnchangedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.file.read(buffer)?;
+        let (old, new) = (&self.metadata, self.file.metadata()?);
+        match (old.len(), old.modified()?) == (new.len(), new.modified()?) {
+            true => Ok(len),
+            false => Err(io::Error::other("the file changed during the upload")),
+        }
+    }
 }
 
 /// Returns `None` at the end of the file.
@@ -112,10 +130,12 @@ fn read_piece(reader: &mut impl Read) -> io::Result<Option<Bytes>> {
 
 async fn copy_witness(mut witness: WitnessStream, output: impl Write) -> Result<()> {
     let mut output = create_progress_bar(witness.witness_len).wrap_write(output);
+    // This hides the error's kind: unlike a cut listing, a cut witness is a failure.
+    let describe_failure = |error| anyhow!("cannot write the witness: {error}");
     while let Some(bytes) = witness.read_bytes().await? {
-        output.write_all(&bytes).context("cannot write the witness")?;
+        output.write_all(&bytes).map_err(describe_failure)?;
     }
-    output.flush().context("cannot write the witness")
+    output.flush().map_err(describe_failure)
 }
 
 /// The bar draws on standard error, and only if that is a terminal.

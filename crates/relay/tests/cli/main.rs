@@ -3,6 +3,7 @@
 mod configuration;
 mod evidence;
 mod references;
+mod secrets;
 
 use std::path::Path;
 use std::process::Command;

@@ -2,6 +2,7 @@
 
 mod api;
 mod chain;
+mod commands;
 mod connections;
 mod diagnosis;
 mod disk_share;
@@ -11,8 +12,10 @@ mod hosts;
 mod panics;
 mod promises;
 mod readers;
+mod requests;
 mod rosters;
 mod session;
+mod session_faults;
 mod signer;
 mod storage;
 mod support;

@@ -1,0 +1,77 @@
+//! Commands and signals whose input or output fails midway.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
+use std::process::Stdio;
+use std::time::SystemTime;
+
+use rustix::process::Signal;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+
+use crate::support::*;
+
+fn build_command(node: &TestNode, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+    command.current_dir(&node.directory).args(arguments.split(' '));
+    command.args(["--config", "relay.toml"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+#[tokio::test]
+async fn publish_signs_no_file_that_changes_during_the_upload() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 40 << 20));
+    // The first write appends, and the second replaces a byte that was already sent.
+    for offset in [block.witness.len() as u64, 0] {
+        let mut file = File::create(node.directory.join("witness")).unwrap();
+        file.write_all(&block.witness).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = proxy.local_addr().unwrap();
+        let arguments = format!("publish 1 {} witness --api-address {address}", block.hash);
+        let process = build_command(node, &arguments).spawn().unwrap();
+        let (mut downstream, _) = proxy.accept().await.unwrap();
+        file.write_all_at(b"x", offset).unwrap();
+        let mut upstream =
+            TcpStream::connect(node.config.api.listen_address.as_str()).await.unwrap();
+        let _ = tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await;
+        let output = process.wait_with_output().await.unwrap();
+        assert_eq!(output.status.code(), Some(1), "offset {offset}: {output:?}");
+    }
+    node.publish_witness(&Block::generate(1, 1000)).await.unwrap();
+}
+
+#[tokio::test]
+async fn get_fails_if_its_reader_closes_early() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 5 << 20));
+    node.publish_witness(&block).await.unwrap();
+    node.post_header(&block).await;
+    for options in ["", " --output /dev/stdout"] {
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        let arguments = format!("get 1 {}{options}", block.hash);
+        let process = build_command(node, &arguments).stdout(writer).spawn().unwrap();
+        reader.read_exact(&mut [0; 1000]).unwrap();
+        drop(reader);
+        let output = process.wait_with_output().await.unwrap();
+        assert_eq!(output.status.code(), Some(1), "{arguments}: {output:?}");
+    }
+}
+
+#[tokio::test]
+async fn reload_with_a_refused_roster_keeps_the_token() {
+    let mut network = Network::create_managed(1, &["eu"]);
+    network[0].start().await;
+    let node = &network[0];
+    let roster_file = node.directory.join("roster.toml");
+    let token_file = node.directory.join(&node.config.api.token_file);
+    let edited_roster = fs::read_to_string(&roster_file).unwrap().replace("'eu'", "'us'");
+    fs::write(roster_file, edited_roster).unwrap();
+    fs::remove_file(&token_file).unwrap();
+    node.send_signal(Signal::HUP);
+    node.wait_for_log("SIGHUP: ").await;
+    node.client.get_status().await.unwrap();
+    assert!(!token_file.exists(), "the token file has a token that the relay refuses");
+}

@@ -1,0 +1,191 @@
+//! [`Session`] with cancelled calls, outages, gateways and disk faults.
+
+use std::pin::pin;
+use std::process::Command;
+use std::time::Duration;
+
+use futures_util::{FutureExt, StreamExt};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use witness_client::types::{RelayEvent, Roster, Verdict};
+use witness_client::{Client, Error, Session};
+
+use crate::support::*;
+
+/// Returns a session through a gateway that answers 502 while `node` is down. When the relay closes
+/// a connection, the client notices only at its next write, as after a reset of the relay's host.
+async fn connect_through_gateway(node: &TestNode) -> Session {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string(), TOKEN).unwrap();
+    let relay_address = node.config.api.listen_address.to_string();
+    tokio::spawn(async move {
+        while let Ok((downstream, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(downstream, relay_address.clone()));
+        }
+    });
+    Session::new(client)
+}
+
+async fn forward_connection(mut client: TcpStream, relay_address: String) -> std::io::Result<()> {
+    let (mut client_reader, mut client_writer) = client.split();
+    let Ok(mut relay) = TcpStream::connect(relay_address).await else {
+        client_reader.read_u8().await?;
+        let response =
+            b"HTTP/1.1 502 Bad Gateway\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+        client_writer.write_all(response).await?;
+        return copy(&mut client_reader, &mut sink()).await.map(drop);
+    };
+    let (mut relay_reader, mut relay_writer) = relay.split();
+    tokio::select! {
+        _ = copy(&mut client_reader, &mut relay_writer) => Ok(()),
+        _ = copy(&mut relay_reader, &mut client_writer) => client_reader.read_u8().await.map(drop),
+    }
+}
+
+/// Starts a relay with one published block, whose header the returned session has posted.
+async fn start_with_block() -> (Network, Session, Block) {
+    let network = Network::start_line(1).await;
+    let (session, block) = (Session::new(network[0].client.clone()), Block::generate(5, 1000));
+    network[0].publish_witness(&block).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    (network, session, block)
+}
+
+#[tokio::test]
+async fn suspended_stream_or_call_blocks_no_other_call() {
+    let mut network = Network::create(1);
+    let (block, mut sessions) = (Block::generate(1, 1), Vec::new());
+    for _ in 0..8 {
+        let session = Session::new(network[0].client.clone());
+        session.put_schedule(&build_schedule()).await.unwrap_err();
+        sessions.push(session);
+    }
+    network[0].start().await;
+    for (poll_count, session) in (1..).zip(sessions) {
+        let mut events = pin!(session.follow_events());
+        let mut wait = pin!(session.wait_for_witness(1, block.hash, 10 * TIMEOUT));
+        for _ in 0..poll_count {
+            let _ = (events.next().now_or_never(), wait.as_mut().now_or_never());
+            sleep(Duration::from_millis(10)).await;
+        }
+        let headers = [block.get_header()];
+        timeout(TIMEOUT, session.post_headers(&headers)).await.expect("no deadlock").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn delivers_a_cancelled_update_after_a_restart() {
+    let (mut network, session, _) = start_with_block().await;
+    network[0].kill().await;
+    assert!(session.put_finalized(3).now_or_never().is_none());
+    network[0].start().await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(3));
+}
+
+#[tokio::test]
+async fn gateway_error_is_retried() {
+    let mut network = Network::create(1);
+    let (session, block) = (connect_through_gateway(&network[0]).await, Block::generate(1, 1000));
+    assert!(matches!(session.put_schedule(&build_schedule()).await, Err(Error::Connection(_))));
+    let publish = session.publish_witness(1, block.hash, block.witness.clone(), TIMEOUT);
+    tokio::join!(publish, network[0].start()).0.unwrap();
+}
+
+#[tokio::test]
+async fn event_stream_that_goes_silent_before_its_first_event_reports_a_gap() {
+    let mut network = Network::start_line(1).await;
+    let session = connect_through_gateway(&network[0]).await;
+    let mut events = Box::pin(session.follow_events());
+    let first_event = tokio::spawn(async move { events.next().await });
+    wait_until("the stream is open", async || session.client().get_instance().is_some()).await;
+    network[0].kill().await;
+    network[0].start().await;
+    tokio::time::pause();
+    tokio::time::advance(TIMEOUT).await;
+    tokio::time::resume();
+    let event = timeout(TIMEOUT, first_event).await.expect("the stream reconnects").unwrap();
+    assert!(matches!(event, Some(Ok(RelayEvent::Gap {}))), "{event:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_end_at_their_timeout_if_the_relay_is_silent() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string(), TOKEN).unwrap();
+    let (session, block) = (Session::new(client), Block::generate(1, 1));
+    let call_timeout = Duration::from_secs(1);
+    let wait = session.wait_for_witness(1, block.hash, call_timeout);
+    assert!(matches!(timeout(2 * call_timeout, wait).await, Ok(Err(Error::Timeout(_)))));
+    let publish = session.publish_witness(1, block.hash, block.witness, call_timeout);
+    assert!(matches!(timeout(2 * call_timeout, publish).await, Ok(Err(Error::Timeout(_)))));
+}
+
+#[tokio::test]
+async fn accepts_an_unlimited_timeout() {
+    let (network, session, block) = start_with_block().await;
+    session.wait_for_witness(block.height, block.hash, Duration::MAX).await.unwrap();
+    network[0].read_witness(&block, Duration::MAX).await.unwrap();
+}
+
+#[tokio::test]
+async fn does_not_undo_a_finality_reset() {
+    let (mut network, session, _) = start_with_block().await;
+    session.put_finalized(20).await.unwrap();
+    network[0].stop().await;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+    command.args("finality reset --height 10 --config relay.toml".split(' '));
+    assert!(command.current_dir(&network[0].directory).output().unwrap().status.success());
+    network[0].start().await;
+    session.synchronize_state().await.unwrap();
+    session.put_finalized(11).await.unwrap();
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(11));
+}
+
+#[tokio::test]
+async fn delivers_the_last_roster_of_a_version_from_an_outage() {
+    let mut network = Network::create(1);
+    let (session, peer) = (Session::new(network[0].client.clone()), network[0].get_peer_address());
+    let build_roster = |version: u64, uplink_mbit: u32| -> Roster {
+        let node = json!({
+            "identity": peer.identity, "address": peer.address, "region": "eu",
+            "uplink_mbit": uplink_mbit,
+        });
+        serde_json::from_value(json!({ "version": version, "nodes": [node] })).unwrap()
+    };
+    for (version, uplink_mbit) in [(3, 0), (2, 0), (2, 100), (2, 1000)] {
+        session.put_roster(&build_roster(version, uplink_mbit)).await.unwrap_err();
+    }
+    network[0].start().await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(session.client().get_roster().await.unwrap(), build_roster(2, 1000));
+}
+
+#[tokio::test]
+async fn resends_headers_in_the_order_of_the_calls() {
+    let (mut network, session, _) = start_with_block().await;
+    let build_header = |height| Block::generate(height, 1).get_header();
+    session.post_headers(&[40, 10].map(build_header)).await.unwrap();
+    network[0].kill().await;
+    network[0].start().await;
+    session.post_headers(&[build_header(11)]).await.unwrap();
+    assert_eq!(session.client().get_status().await.unwrap().header_height, Some(11));
+}
+
+#[tokio::test]
+async fn reads_with_a_full_disk_and_resends_what_was_not_written() {
+    let (mut network, session, block) = start_with_block().await;
+    network[0].set_disk_full(true);
+    assert_eq!(session.put_finalized(3).await.unwrap_err().status(), Some(507));
+    assert_eq!(session.put_schedule(&build_schedule()).await.unwrap_err().status(), Some(507));
+    session.wait_for_witness(block.height, block.hash, TIMEOUT).await.unwrap();
+    let verdict = session.post_verdict(block.height, block.hash, Verdict::Invalid);
+    assert_eq!(verdict.await.unwrap_err().status(), Some(507));
+
+    network[0].kill().await;
+    network[0].start_ready().await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(network[0].list_offenses().await.len(), 1);
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(3));
+}
