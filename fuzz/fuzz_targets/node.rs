@@ -311,7 +311,8 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
         }
         Step::SubmitVerdict(witness, is_valid) => {
             let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
-            let _ = driver.node.submit_verdict(now, get_block(witness), verdict);
+            driver.node.record_read(get_block(witness));
+            let _ = driver.node.submit_verdict(now, get_block(witness), None, verdict);
         }
         Step::Finalize(height) => driver.node.set_finalized_height(now, height.get_value()),
         Step::Schedule { version, first, last, is_second_producer } => {

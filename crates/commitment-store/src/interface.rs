@@ -252,10 +252,23 @@ pub enum PinError {
     NotEquivocated { state: WitnessState },
     #[error("both sides have this witness_root: add witness_len, {first_len} or {second_len}")]
     AmbiguousLength { first_len: u64, second_len: u64 },
+    #[error("the node has not caught up at this height")]
+    NotReady,
+    #[error("height {height} is at or below finalized_height {finalized_height}")]
+    Finalized { height: u64, finalized_height: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the witness was not available: the state is {state}")]
-pub struct VerdictError {
-    pub state: WitnessState,
+pub enum VerdictError {
+    #[error(
+        "this relay has no record of a complete read, and the state is {state}: add the \
+         witness_root of the executed bytes"
+    )]
+    NotRead { state: WitnessState },
+    #[error("no commitment of the block has witness_root {witness_root}: the state is {state}")]
+    UnknownRoot { witness_root: Hash, state: WitnessState },
+    #[error(
+        "two producers' witnesses may have been read: add witness_root, {first_root} or {second_root}"
+    )]
+    AmbiguousRoot { first_root: Hash, second_root: Hash },
 }

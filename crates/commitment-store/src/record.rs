@@ -50,7 +50,7 @@ pub enum StoreRecord {
     /// This node's choice for the key. Answer with `CommitmentStore::handle_persisted`.
     Commitment(Announcement),
     Equivocation(Equivocation),
-    /// The validator's latest pin, if no known commitment matched it or it replaces such a pin.
+    /// The validator's latest pin.
     Pin {
         key: CommitmentKey,
         pin: Pin,

@@ -27,14 +27,24 @@ pub(crate) struct Choice {
     pub announcement: VerifiedAnnouncement,
     pub acceptance: Acceptance,
     pub is_body_held: bool,
-    /// The body was removed at a time when the validator could have read it.
-    pub was_available: bool,
+    /// The whole body is held, or was since the start.
+    pub was_complete: bool,
+    /// Since the start, the validator has published the witness or has begun to read it.
+    pub is_read: bool,
+    /// Accepted before the start. Reads are not stored, so the validator may have the witness.
+    pub is_restored: bool,
+}
+
+impl Choice {
+    pub fn may_be_executed(&self) -> bool {
+        self.is_restored || (self.is_read && self.was_complete)
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Conflict {
     pub proof: Equivocation,
-    /// The validator's pin, while no known commitment matches it.
+    /// The validator's latest pin.
     pub pin: Option<Pin>,
 }
 
@@ -46,8 +56,13 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Returns the validator's pin while the choice does not match it.
     pub fn get_pin(&self) -> Option<Pin> {
-        self.conflict.as_ref()?.pin
+        let chosen = self.choice.map(|choice| choice.announcement.commitment);
+        self.conflict
+            .as_ref()?
+            .pin
+            .filter(|pin| chosen.is_none_or(|it| !pin.matches_commitment(&it)))
     }
 
     pub fn is_body_held(&self) -> bool {
@@ -113,19 +128,25 @@ impl Table {
         self.entries.entry(key).or_default()
     }
 
-    /// The key must have no choice.
+    /// The key must have no choice. Only a restored choice is inserted as `Accepted`.
     pub fn insert_choice(
         &mut self,
         announcement: VerifiedAnnouncement,
         acceptance: Acceptance,
     ) -> CommitmentId {
         let (id, key) = (announcement.commitment.compute_id(), (&announcement.commitment).into());
-        let choice =
-            Choice { id, announcement, acceptance, is_body_held: false, was_available: false };
+        let choice = Choice {
+            id,
+            announcement,
+            acceptance,
+            is_body_held: false,
+            was_complete: false,
+            is_read: false,
+            is_restored: acceptance == Acceptance::Accepted,
+        };
         let previous = self.edit_entry(key).choice.replace(choice);
         assert!(previous.is_none(), "commitment {id} replaces a choice");
         self.keys.insert(id, key);
-        self.set_pin(key, None);
         id
     }
 
@@ -140,8 +161,8 @@ impl Table {
         self.edit_entry((&proof).into()).conflict = Some(Box::new(Conflict { proof, pin: None }));
     }
 
-    pub fn set_pin(&mut self, key: CommitmentKey, pin: Option<Pin>) {
-        self.edit_entry(key).conflict.iter_mut().for_each(|conflict| conflict.pin = pin);
+    pub fn set_pin(&mut self, key: CommitmentKey, pin: Pin) {
+        self.edit_entry(key).conflict.iter_mut().for_each(|conflict| conflict.pin = Some(pin));
     }
 
     /// Returns the ID of the entry's choice.

@@ -4,6 +4,7 @@ mod admission;
 mod query;
 mod retention;
 mod validator;
+mod verdicts;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -65,10 +66,8 @@ impl CommitmentStore {
             .for_each(|proof| table.insert_proof(proof));
         let mut queries = Queries::default();
         for (key, pin) in restored.pins {
-            let choice = table.get_choice(&key).map(|choice| choice.announcement.commitment);
-            let is_open = choice.is_none_or(|commitment| !pin.matches_commitment(&commitment));
-            if is_open && table.get_entry(&key).is_some() {
-                table.set_pin(key, Some(pin));
+            if table.get_entry(&key).is_some() {
+                table.set_pin(key, pin);
                 queries.add_block(now, key.get_block());
             }
         }

@@ -52,7 +52,8 @@ impl CommitmentStore {
         if body == BodyState::Held && self.get_deliverable(block).is_some() {
             return WitnessState::Available;
         }
-        if self.chain.is_finalized(block.height) {
+        // The body of a final commitment that is still on record can be fetched.
+        if self.chain.is_finalized(block.height) && self.find_choice(block).is_none() {
             return WitnessState::Pruned;
         }
         let Some(key) = self.chain.get_scheduled_key(block) else {
@@ -65,8 +66,11 @@ impl CommitmentStore {
             None if !has_header && self.table.list_entries(block..=block).next().is_some() => {
                 WitnessState::Descheduled
             }
-            Some(entry) if entry.choice.is_none() => WitnessState::Equivocated,
+            Some(entry) if entry.choice.is_none() && entry.get_pin().is_none() => {
+                WitnessState::Equivocated
+            }
             _ if is_header_other => WitnessState::HeaderMismatch,
+            Some(entry) if entry.choice.is_none() => WitnessState::AwaitingCommitment,
             None => WitnessState::AwaitingCommitment,
             Some(_) if !has_header => WitnessState::AwaitingHeader,
             Some(_) if body == BodyState::Stalled => WitnessState::Unavailable,

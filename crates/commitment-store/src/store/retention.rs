@@ -41,9 +41,8 @@ impl CommitmentStore {
     /// long as it is. An unknown `id` is ignored.
     pub fn set_body_held(&mut self, id: CommitmentId, is_held: bool) {
         let Some(key) = self.table.find_key(&id) else { return };
-        let is_deliverable = self.get_deliverable(key.get_block()).is_some_and(|it| it.id == id);
         let Some(choice) = self.table.get_choice_mut(&key) else { return };
-        choice.was_available |= choice.is_body_held && is_deliverable;
+        choice.was_complete |= is_held;
         choice.is_body_held = is_held;
         if !is_held && key.height < self.retention.first_unpruned_height {
             self.prune_entry(key);

@@ -124,32 +124,35 @@ impl CommitmentStore {
         pin: Pin,
     ) -> Result<(), PinError> {
         let not_equivocated = PinError::NotEquivocated { state: self.get_known_state(block) };
-        let key = self.chain.get_scheduled_key(block).filter(|_| self.is_caught_up(block.height));
-        let key = key.ok_or(not_equivocated)?;
+        let key = self.chain.get_scheduled_key(block).ok_or(not_equivocated)?;
+        let finalized_height = self.get_finalized_height().filter(|it| block.height <= *it);
+        // A tentative choice can still be discarded, and a conflict can still be found.
+        if finalized_height.is_none() && !self.catch_up.is_confirmed(block.height) {
+            return Err(PinError::NotReady);
+        }
         let entry = self.table.get_entry(&key).ok_or(not_equivocated)?;
-        let had_pin = entry.get_pin().is_some();
         if let Some(choice) = entry.choice {
             let accepted_root = choice.announcement.commitment.witness_root;
             if pin.matches_commitment(&choice.announcement.commitment) {
-                self.table.set_pin(key, None);
-                self.outputs
-                    .extend(had_pin.then_some(Output::Persist(StoreRecord::Pin { key, pin })));
+                self.record_pin(key, pin);
                 return Ok(());
             }
-            let was_complete = choice.is_body_held || choice.was_available;
-            if accepted_root != pin.witness_root || was_complete || entry.conflict.is_none() {
+            if accepted_root != pin.witness_root || choice.was_complete || entry.conflict.is_none()
+            {
                 return Err(PinError::OtherAccepted { accepted_root });
             }
         }
         let proof = entry.conflict.as_ref().ok_or(not_equivocated)?.proof;
+        if let Some(finalized_height) = finalized_height {
+            return Err(PinError::Finalized { height: block.height, finalized_height });
+        }
         let sides = verify_equivocation(&proof, &self.chain_id).into_iter().flatten();
         let is_match = |side: &VerifiedAnnouncement| {
             pin.matches_commitment(&side.commitment) && self.has_valid_len(&side.commitment)
         };
         match sides.filter(is_match).collect::<Vec<_>>()[..] {
             [side] => {
-                self.outputs
-                    .extend(had_pin.then_some(Output::Persist(StoreRecord::Pin { key, pin })));
+                self.record_pin(key, pin);
                 self.choose_pinned(side);
             }
             [first, second] => {
@@ -157,8 +160,7 @@ impl CommitmentStore {
                 return Err(PinError::AmbiguousLength { first_len, second_len });
             }
             _ => {
-                self.table.set_pin(key, Some(pin));
-                self.persist_record(StoreRecord::Pin { key, pin });
+                self.record_pin(key, pin);
                 self.queries.add_block(now, block);
                 self.client.queue_pass(Heights::from_height(block.height));
                 self.send_requests(now);
@@ -167,26 +169,10 @@ impl CommitmentStore {
         Ok(())
     }
 
-    /// Records the result of executing a witness. A later verdict replaces an earlier one. The body
-    /// may have been evicted while the validator executed it.
-    pub fn submit_verdict(&mut self, block: BlockId, verdict: Verdict) -> Result<(), VerdictError> {
-        let choice =
-            self.chain.get_scheduled_key(block).and_then(|key| self.table.get_choice(&key));
-        let state = self.get_known_state(block);
-        let choice = choice.filter(|it| it.was_available || state == WitnessState::Available);
-        let commitment = *choice.ok_or(VerdictError { state })?.announcement;
-        let offense = Offense::InvalidWitness { commitment };
-        let earlier = self.evidence.list_items(0).find(|item| item.offense == offense);
-        match (verdict, earlier.map(|item| item.id)) {
-            (Verdict::Invalid, None) => {
-                self.record_evidence(commitment.commitment.producer, offense)
-            }
-            (Verdict::Valid | Verdict::Error, Some(id)) => {
-                self.evidence.remove_item(id, &mut self.outputs)
-            }
-            (Verdict::Invalid, Some(_)) | (Verdict::Valid | Verdict::Error, None) => {}
-        }
-        Ok(())
+    fn record_pin(&mut self, key: CommitmentKey, pin: Pin) {
+        self.table.set_pin(key, pin);
+        self.persist_record(StoreRecord::Pin { key, pin });
+        self.outputs.push_back(Output::BlockChanged(key.get_block()));
     }
 
     /// Returns who must sign `block`, and what it has signed. Call it before the upload and again
@@ -227,7 +213,9 @@ impl CommitmentStore {
             self.make_room(now);
             self.add_choice(announcement, None, true, true);
         }
-        let choice = self.table.get_choice(&key)?;
-        (choice.announcement.commitment == announcement.commitment).then_some(choice.id)
+        let choice = self.table.get_choice_mut(&key);
+        let choice = choice.filter(|it| it.announcement.commitment == announcement.commitment)?;
+        choice.is_read = true;
+        Some(choice.id)
     }
 }

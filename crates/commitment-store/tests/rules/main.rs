@@ -7,3 +7,4 @@ mod lagging_peers;
 mod reconciliation;
 mod retention;
 mod validator;
+mod verdicts;

@@ -61,14 +61,14 @@ fn evidence_id_is_not_reused_after_a_corrected_verdict_and_a_restart() {
     let (mut network, block) = (Network::configure_line(1).start(), sign_block(1));
     network.publish_block(block);
     let submit_verdict = |network: &mut Network, verdict| {
-        network.call_store(0, |store, _| store.submit_verdict(get_block(&block), verdict))
+        network.call_store(0, |store, _| store.submit_verdict(get_block(&block), None, verdict))
     };
+    network.add_header(0, &block);
+    assert_eq!(
+        submit_verdict(&mut network, Verdict::Invalid),
+        Err(VerdictError::NotRead { state: WitnessState::Downloading })
+    );
     for expected_id in 1..=2 {
-        network.add_header(0, &block);
-        assert_eq!(
-            submit_verdict(&mut network, Verdict::Invalid),
-            Err(VerdictError { state: WitnessState::Downloading })
-        );
         for is_held in [true, false] {
             network.call_store(0, |store, _| {
                 store.set_body_held(block.commitment.compute_id(), is_held)
@@ -91,4 +91,50 @@ fn lower_schedule_version_reports_the_heights_that_it_did_not_change() {
         overriding.iter().map(|it| (it.first_height, it.last_height, it.version)).collect();
     assert_eq!(ranges, [(15, 20, 7)]);
     assert_eq!(network.update_schedule(0, &build_update(6, 10, 14, OTHER_PRODUCER)), []);
+}
+
+#[test]
+fn pin_of_a_tentative_choice_is_refused() {
+    let mut network = Network::configure_line(3).start();
+    network.hosts[0].reply_filter = Some(Box::new(|reply| reply.is_lagging = true));
+    network.restart_node(1);
+    let block = sign_block(2_000_000);
+    [0, 2].into_iter().for_each(|node| network.hosts[node].is_paused = true);
+    network.update_schedule(1, &build_update(1, 2_000_000, 2_000_000, PRODUCER));
+    network.inject_announcement(0, 1, block);
+    assert!(network.get_store(1).find_choice(get_block(&block)).is_some());
+    assert!(!network.is_accepted(1, &block));
+    let pin = Pin { witness_root: block.commitment.witness_root, witness_len: None };
+    let result =
+        network.call_store(1, |store, now| store.pin_commitment(now, get_block(&block), pin));
+    assert_eq!(result, Err(PinError::NotReady));
+}
+
+#[test]
+fn pin_accepts_nothing_at_a_final_height() {
+    let mut network = start_equivocated([sign_conflict(1), sign_block(1)]);
+    network.call_store(1, |store, now| store.set_finalized_height(now, 20));
+    let error = PinError::Finalized { height: 1, finalized_height: 20 };
+    assert_eq!(pin_real_root(&mut network, None), Err(error));
+    assert_eq!(network.get_accepted(1, &sign_block(1)), None);
+}
+
+#[test]
+fn state_is_not_terminal_while_a_pinned_side_is_fetched() {
+    let third = sign_edited(PRODUCER, 1, |commitment| commitment.witness_root = Hash([9; 32]));
+    let mut network = start_equivocated([third, sign_conflict(1)]);
+    pin_real_root(&mut network, None).unwrap();
+    assert_eq!(network.get_state(1, &third), WitnessState::AwaitingCommitment);
+}
+
+#[test]
+fn final_block_is_not_pruned_while_its_witness_can_still_be_delivered() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(1));
+    network.publish_block(block);
+    network.call_store(1, |store, now| store.set_finalized_height(now, 2));
+    assert_eq!(network.get_state(1, &block), WitnessState::AwaitingHeader);
+    network.add_header(1, &block);
+    let state = network.get_store(1).get_state(get_block(&block), BodyState::Downloading);
+    assert_eq!(state, WitnessState::Downloading);
+    assert_eq!(network.get_state(1, &sign_block(2)), WitnessState::Pruned);
 }

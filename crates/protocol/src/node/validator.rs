@@ -1,6 +1,6 @@
 //! The calls of the validator API, each passed to the component that owns it.
 
-use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+use witness_commitment::{CommitmentId, Hash, VerifiedAnnouncement};
 use witness_commitment_store::BodyState;
 use witness_peers::PeerSummary;
 
@@ -74,14 +74,21 @@ impl<S: ChunkScheme> Node<S> {
         Ok(())
     }
 
-    /// Records the result of executing a witness. A later verdict replaces an earlier one.
+    /// Records that a client is given the witness that is deliverable for `block` now.
+    pub fn record_read(&mut self, block: BlockId) {
+        self.store.record_read(block);
+    }
+
+    /// Records the result of executing the witness with `witness_root`, or by default the one that
+    /// was read. A later verdict replaces an earlier one.
     pub fn submit_verdict(
         &mut self,
         now: Timestamp,
         block: BlockId,
+        witness_root: Option<Hash>,
         verdict: Verdict,
     ) -> Result<(), VerdictError> {
-        let result = self.store.submit_verdict(block, verdict);
+        let result = self.store.submit_verdict(block, witness_root, verdict);
         self.route_outputs(now);
         result
     }

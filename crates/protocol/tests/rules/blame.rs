@@ -17,7 +17,10 @@ fn submit_verdict(
     block: &Block,
     verdict: Verdict,
 ) -> Result<(), VerdictError> {
-    network.call_node(node, |node, now| node.submit_verdict(now, block.get_block_id(), verdict))
+    network.call_node(node, |node, now| {
+        node.record_read(block.get_block_id());
+        node.submit_verdict(now, block.get_block_id(), None, verdict)
+    })
 }
 
 #[test]
@@ -173,7 +176,7 @@ fn refuses_verdict_on_a_witness_that_was_not_delivered() {
     let state = WitnessState::AwaitingHeader;
     assert_eq!(
         submit_verdict(&mut network, 1, &block, Verdict::Invalid),
-        Err(VerdictError { state })
+        Err(VerdictError::NotRead { state })
     );
     network.assert_no_evidence();
 }

@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use tokio::time::{Instant, timeout_at};
 use witness_client::types::{CommitmentBody, PinBody, VerdictBody, WITNESS_ROOT_HEADER};
 use witness_commitment::Commitment;
-use witness_protocol::{BlockId, PinError, ReadResult, WitnessState};
+use witness_protocol::{BlockId, PinError, ReadResult, VerdictError, WaitingFor, WitnessState};
 
 use super::extract::{JsonBody, Path, Query, WaitQuery};
 use super::read_priority::is_newest_block;
@@ -37,7 +37,9 @@ pub(super) async fn get_witness(
         wait_for_witness(&api, block, &query, deadline).await?;
         let slot = acquire_response_slot(&api, block, closer.clone(), deadline).await?;
         // The body may have been evicted while the request waited for its slot.
-        let found = api.relay.engine.query_node(|node| find_witness(node, block, query.stream));
+        let found = api.relay.engine.update_node(|node, _| {
+            find_witness(node, block, query.stream).inspect(|_| node.record_read(block))
+        });
         // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
         if let Ok((commitment, is_stored)) = found
             && (query.stream || !is_stored || is_stored_body_intact(&api, commitment).await)
@@ -138,6 +140,8 @@ pub(super) async fn pin_commitment(
     result.map_err(|error| match error {
         PinError::OtherAccepted { .. } => ApiError::conflict("commitment_conflict", error),
         PinError::AmbiguousLength { .. } => ApiError::invalid_request(error),
+        PinError::NotReady => ApiError::not_ready(WaitingFor::Peers),
+        PinError::Finalized { .. } => ApiError::conflict("finalized", error),
         PinError::NotEquivocated { state } => {
             ApiError::conflict("not_equivocated", error).with_state(state)
         }
@@ -153,10 +157,22 @@ pub(super) async fn post_verdict(
     JsonBody(verdict): JsonBody<VerdictBody>,
 ) -> Result<Json<VerdictBody>, ApiError> {
     api.wait_until_ready(block, query.compute_deadline()).await?;
-    let result =
-        api.relay.engine.update_node(|node, now| node.submit_verdict(now, block, verdict.result));
-    result.map_err(|error| {
-        ApiError::conflict("witness_not_available", error).with_state(error.state)
+    let result = api
+        .relay
+        .engine
+        .update_node(|node, now| node.submit_verdict(now, block, None, verdict.result));
+    result.map_err(|error| match error {
+        VerdictError::NotRead { state } => {
+            ApiError::conflict("witness_not_available", error).with_state(state)
+        }
+        VerdictError::UnknownRoot { state, .. } => {
+            let is_pending =
+                matches!(state, WitnessState::AwaitingSchedule | WitnessState::AwaitingCommitment);
+            ApiError::conflict("witness_not_available", error)
+                .with_state(state)
+                .with_retryable(is_pending)
+        }
+        VerdictError::AmbiguousRoot { .. } => ApiError::conflict("ambiguous_verdict", error),
     })?;
     api.sync_records().await?;
     Ok(Json(verdict))

@@ -153,6 +153,7 @@ impl Host {
             }
         };
 
+        relay.engine.get_node_mut().record_read(block);
         let read = &mut reads[index];
         let previous_len = read.hasher.get_content().len;
         chunks.iter().for_each(|chunk| read.hasher.append_chunk(chunk));

@@ -222,7 +222,10 @@ impl Host {
                     setup.plan.blocks[block].fault != Some(ProducerFault::InvalidWitness);
                 let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
                 let id = setup.get_block_id(block);
-                if relay.call_node(now, |node, now| node.submit_verdict(now, id, verdict)).is_ok() {
+                if relay
+                    .call_node(now, |node, now| node.submit_verdict(now, id, None, verdict))
+                    .is_ok()
+                {
                     self.recorder
                         .record_event(now, HistoryEvent::VerdictSubmitted { block, is_valid });
                 }
