@@ -420,6 +420,11 @@ impl Peers {
         self.get_endpoint(peer).role
     }
 
+    /// Returns when the open connection `peer` last supplied a chunk that this node lacked.
+    pub fn get_useful_time(&self, peer: PeerKey) -> Option<Timestamp> {
+        self.connections.get_open(peer)?.get_useful_time()
+    }
+
     pub fn is_outbound(&self, peer: PeerKey) -> bool {
         self.get_endpoint(peer).is_outbound
     }

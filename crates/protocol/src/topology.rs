@@ -54,10 +54,14 @@ impl Topology {
         peers: &Peers,
     ) -> TransferConfig {
         let rosters = peers.get_rosters();
-        let mut candidates = rosters.get_active().into_iter().chain(rosters.iter_rosters().rev());
-        let swarm =
-            candidates.find_map(|roster| Swarm::new(now, roster, &config.identity, &config.seed));
-        self.strategy = swarm.map_or(Box::new(Mesh), |swarm| Box::new(swarm) as Box<dyn Strategy>);
+        let swarm = Swarm::new(now, rosters, &config.identity, &config.seed);
+        self.strategy = match swarm {
+            Some(mut swarm) => {
+                swarm.resume_recovery(now, self.strategy.take_recovery_state());
+                Box::new(swarm)
+            }
+            None => Box::new(Mesh),
+        };
         self.next_plan_at = now;
         let deadline_ms = rosters
             .get_active()
@@ -146,6 +150,7 @@ impl Topology {
             identity: peers.get_identity(peer),
             role: peers.get_role(peer),
             rtt_us: transfers.get_rtt_us(peer),
+            supplied_at: peers.get_useful_time(peer),
             remote_use: session.remote_use,
         };
         let links: Vec<_> = self.sessions.iter().map(build_view).collect();

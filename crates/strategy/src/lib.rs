@@ -7,6 +7,8 @@
 
 mod mesh;
 mod regions;
+mod search;
+mod shares;
 mod swarm;
 
 use std::collections::BTreeSet;
@@ -18,7 +20,7 @@ use witness_transfer::{LinkPolicy, ServiceClass};
 use witness_wire::LinkUse;
 
 pub use mesh::Mesh;
-pub use swarm::Swarm;
+pub use swarm::{RecoveryState, Swarm};
 
 /// One open connection.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,8 @@ pub struct LinkView {
     pub identity: PublicKey,
     pub role: PeerRole,
     pub rtt_us: Option<u64>,
+    /// When the peer last supplied a chunk that this node lacked.
+    pub supplied_at: Option<Timestamp>,
     /// What the other end has said that it uses the connection for.
     pub remote_use: LinkUse,
 }
@@ -45,6 +49,9 @@ pub enum Shortfall {
     Peer(PublicKey),
     /// No peer supplies the witness of this signer at this height.
     Witness { producer: PublicKey, height: u64 },
+    /// No peer has the data of this height. Report it again, at most 24 s later, while that lasts:
+    /// first its expected holders are dialed, and after 3 s all roster nodes in turn.
+    Holder { height: u64 },
     /// No peer knows the commitment that a header names.
     Commitment,
 }
@@ -61,6 +68,11 @@ pub trait Strategy: Send {
 
     /// Returns true if the targets have changed.
     fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool;
+
+    /// Returns what the strategy for the next rosters continues with.
+    fn take_recovery_state(&mut self) -> RecoveryState {
+        RecoveryState::default()
+    }
 
     /// Returns true if this node is one of those that keep the witnesses of `height` on disk.
     fn is_holder(&self, height: u64) -> bool;

@@ -4,14 +4,15 @@
 //! regions, and spreads within each region by requests.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use witness_commitment::PublicKey;
-use witness_peers::{PeerRole, Roster};
+use witness_peers::{PeerRole, Rosters};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
 use witness_transfer::{LinkPolicy, PushGroup};
 
 use crate::regions::Regions;
+use crate::search::Search;
+use crate::shares::Shares;
 use crate::{Shortfall, Strategy, View, plan_client_link};
 
 /// The nodes of its own region that each node dials.
@@ -30,42 +31,62 @@ const SAMPLE_NODES_MAX: usize = 1024;
 const MEASUREMENT_US: u64 = SECOND_US;
 /// Catch-up counts the replies of neighbors, so rounding in tiny regions must not leave fewer.
 const NEIGHBORS_MIN: usize = 3;
-/// Neighbors that are added for failing ones. The oldest gives way.
+/// Neighbors that are added for failing ones. The oldest that is not required gives way.
 const EXTRA_NEIGHBORS_MAX: usize = 32;
 const EXTRA_NEIGHBOR_LIFETIME_US: u64 = 60 * SECOND_US;
+
+/// The connections that make up for a shortfall. They outlast a change of the rosters.
+#[derive(Debug, Default)]
+pub struct RecoveryState {
+    required_neighbors: BTreeSet<PublicKey>,
+    search: Search,
+}
 
 #[derive(Debug)]
 pub struct Swarm {
     regions: Regions,
+    /// Of each admitted roster, by ascending version.
+    shares: Vec<Shares>,
+    search: Search,
     started_at: Timestamp,
     /// The neighbors that this node dials for good.
     neighbors: BTreeSet<PublicKey>,
-    /// When each extra neighbor was added.
+    /// When each extra neighbor was added, or was last required.
     extra_neighbors: BTreeMap<PublicKey, Timestamp>,
+    /// The connected extra neighbors that substitute for failing `neighbors`. None is dropped.
+    required_neighbors: BTreeSet<PublicKey>,
     /// When each failing peer got its replacement.
     replaced_peers: BTreeMap<PublicKey, Timestamp>,
     extra_budget: TokenBucket<{ 2 * EXTRA_NEIGHBORS_MAX as u64 }, 2>,
     /// For each region, how many of its candidates have been tried.
     cursors: Vec<usize>,
+    /// The region at which `replenish_neighbors` continues.
+    next_region: usize,
     sample: BTreeSet<PublicKey>,
 }
 
 impl Swarm {
-    /// Returns `None` unless `roster` lists `identity`.
+    /// Returns `None` unless one of `rosters` lists `identity`.
     pub fn new(
         now: Timestamp,
-        roster: &Arc<Roster>,
+        rosters: &Rosters,
         identity: &PublicKey,
         seed: &[u8; 32],
     ) -> Option<Self> {
-        let regions = Regions::new(roster.clone(), roster.find_index(identity)?, seed);
+        let mut candidates = rosters.get_active().into_iter().chain(rosters.iter_rosters().rev());
+        let regions = candidates
+            .find_map(|it| Some(Regions::new(it.clone(), it.find_index(identity)?, seed)))?;
         let mut swarm = Self {
+            shares: rosters.iter_rosters().map(Shares::new).collect(),
+            search: Search::new(rosters.iter_rosters().cloned().collect(), *seed),
             started_at: now,
             neighbors: BTreeSet::new(),
             extra_neighbors: BTreeMap::new(),
+            required_neighbors: BTreeSet::new(),
             replaced_peers: BTreeMap::new(),
             extra_budget: TokenBucket::default(),
             cursors: Vec::new(),
+            next_region: 0,
             sample: BTreeSet::new(),
             regions,
         };
@@ -84,6 +105,64 @@ impl Swarm {
             .collect();
         swarm.neighbors.extend(additions);
         Some(swarm)
+    }
+
+    /// Keeps the connections of `state`, which is from the strategy for the preceding rosters.
+    pub fn resume_recovery(&mut self, now: Timestamp, state: RecoveryState) {
+        self.required_neighbors = &state.required_neighbors - &self.neighbors;
+        self.extra_neighbors.extend(self.required_neighbors.iter().map(|it| (*it, now)));
+        self.search.resume_search(state.search);
+    }
+
+    /// Returns true if `identity` stores `height`. The roster of that height decides, so that nodes
+    /// agree whenever each gets the witness. For a node that it omits, the newest one decides.
+    fn has_share(&self, identity: &PublicKey, height: u64) -> bool {
+        let is_effective = |it: &&Shares| it.get_roster().effective_height <= height;
+        let effective = self.shares.iter().rfind(is_effective).or(self.shares.first());
+        let mut candidates = effective.into_iter().chain(self.shares.iter().rev());
+        candidates.find_map(|shares| shares.is_holder(identity, height)) == Some(true)
+    }
+
+    /// Keeps one connected extra neighbor for each failing neighbor, and lets the others expire.
+    fn renew_extra_neighbors(&mut self, now: Timestamp, view: View) {
+        let is_failing = |identity: &PublicKey| self.replaced_peers.contains_key(identity);
+        let connected = view.links.iter().map(|link| link.identity);
+        let working_count =
+            connected.clone().filter(|it| self.neighbors.contains(it) && !is_failing(it)).count();
+        let mut extras: Vec<_> =
+            connected.filter(|it| self.extra_neighbors.contains_key(it)).collect();
+        extras.sort_by_key(|it| (is_failing(it), !self.required_neighbors.contains(it)));
+        // A slow peer is better than none.
+        let is_required = |(identity, count): &(PublicKey, usize)| {
+            *count < if is_failing(identity) { NEIGHBORS_MIN } else { self.neighbors.len() }
+        };
+        let required = extras.into_iter().zip(working_count..).take_while(is_required);
+        // Half of the extra neighbors remain for new attempts.
+        self.required_neighbors = required.map(|it| it.0).take(EXTRA_NEIGHBORS_MAX / 2).collect();
+        self.extra_neighbors.retain(|identity, renewed_at| {
+            !is_failing(identity) && now < *renewed_at + EXTRA_NEIGHBOR_LIFETIME_US
+        });
+        self.extra_neighbors.extend(self.required_neighbors.iter().map(|it| (*it, now)));
+    }
+
+    /// Tries further nodes of any region while fewer than half as many as `neighbors` are left. A
+    /// failure gets no replacement if `extra_budget` or the candidates of its region are exhausted.
+    fn replenish_neighbors(&mut self, now: Timestamp) {
+        let region_count = self.regions.count_regions();
+        for region in (0..region_count).cycle().skip(self.next_region).take(region_count) {
+            if self.count_usable_neighbors() >= self.neighbors.len().div_ceil(2) {
+                return;
+            }
+            if self.add_next_candidate(now, region, |_, _| true) {
+                self.next_region = region + 1;
+            }
+        }
+    }
+
+    /// Counts the neighbors and extra neighbors that have not failed, connected or not.
+    fn count_usable_neighbors(&self) -> usize {
+        let identities = self.neighbors.iter().chain(self.extra_neighbors.keys());
+        identities.filter(|it| !self.replaced_peers.contains_key(it)).count()
     }
 
     /// Returns how many nodes of `region` each node dials. About as many dial back. In another region,
@@ -146,6 +225,7 @@ impl Swarm {
             let oldest = self
                 .extra_neighbors
                 .iter()
+                .filter(|(identity, _)| !self.required_neighbors.contains(identity))
                 .min_by_key(|(_, added_at)| **added_at)
                 .map(|(identity, _)| *identity);
             self.extra_neighbors.retain(|identity, _| Some(*identity) != oldest);
@@ -158,7 +238,7 @@ impl Swarm {
         &mut self,
         now: Timestamp,
         region: usize,
-        is_suitable: impl Fn(&Regions, &PublicKey) -> bool,
+        is_suitable: impl Fn(&Self, &PublicKey) -> bool,
     ) -> bool {
         let candidates = self.regions.list_candidates(region);
         let candidate_count = candidates.len();
@@ -168,19 +248,22 @@ impl Swarm {
         let mut untried =
             candidates.enumerate().cycle().skip(self.cursors[region]).take(candidate_count);
         let Some((position, identity)) =
-            untried.find(|(_, it)| is_new(it) && is_suitable(&self.regions, it))
+            untried.find(|(_, it)| is_new(it) && is_suitable(self, it))
         else {
             return false;
         };
         drop(untried);
-        self.cursors[region] = position + 1;
-        self.add_extra_neighbor(now, identity)
+        let is_added = self.add_extra_neighbor(now, identity);
+        if is_added {
+            self.cursors[region] = position + 1;
+        }
+        is_added
     }
 
     fn add_candidates_everywhere(
         &mut self,
         now: Timestamp,
-        is_suitable: impl Fn(&Regions, &PublicKey) -> bool,
+        is_suitable: impl Fn(&Self, &PublicKey) -> bool,
     ) -> bool {
         (0..self.regions.count_regions())
             .filter(|region| self.add_next_candidate(now, *region, &is_suitable))
@@ -195,9 +278,14 @@ impl Strategy for Swarm {
     }
 
     fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
-        self.extra_neighbors.retain(|_, added_at| now < *added_at + EXTRA_NEIGHBOR_LIFETIME_US);
         self.replaced_peers
             .retain(|_, replaced_at| now < *replaced_at + EXTRA_NEIGHBOR_LIFETIME_US);
+        self.renew_extra_neighbors(now, view);
+        self.replenish_neighbors(now);
+        let own_identity = self.regions.get_own_identity();
+        self.search.update_targets(now, view.links, |identity| {
+            *identity != own_identity && !self.neighbors.contains(identity)
+        });
         if !view.is_origin {
             self.sample.clear();
         } else if self.sample.is_empty() {
@@ -206,6 +294,7 @@ impl Strategy for Swarm {
         self.neighbors
             .iter()
             .chain(self.extra_neighbors.keys())
+            .chain(self.search.iter_targets())
             .chain(&self.sample)
             .copied()
             .collect()
@@ -232,8 +321,10 @@ impl Strategy for Swarm {
                 || (is_neighbor
                     && inbound_counts[region] <= 2.0 * self.get_dial_count(region) + 2.0);
             let is_near = region == own_region && is_expected;
+            // The search needs queries and replies only, so it changes no route of a live witness.
+            let is_searched = self.search.is_target(&link.identity);
             let policy = LinkPolicy {
-                is_neighbor,
+                is_neighbor: is_neighbor || is_searched,
                 is_unsolicited: !is_own && !self.sample.contains(&link.identity),
                 is_scatter_target: is_expected || self.sample.contains(&link.identity),
                 push_group: is_expected.then_some(PushGroup { index: region, push_count }),
@@ -245,7 +336,7 @@ impl Strategy for Swarm {
                 },
                 ..LinkPolicy::default()
             };
-            (policy, is_own)
+            (policy, is_own || is_searched)
         };
         view.links.iter().map(plan_link).collect()
     }
@@ -253,8 +344,9 @@ impl Strategy for Swarm {
     fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool {
         match shortfall {
             Shortfall::Peer(identity) => {
-                let is_only_sampled =
-                    self.sample.contains(&identity) && !self.is_own_neighbor(&identity);
+                let is_only_sampled = (self.sample.contains(&identity)
+                    || self.search.is_target(&identity))
+                    && !self.is_own_neighbor(&identity);
                 let Some(region) = self.regions.find_region(&identity).filter(|_| !is_only_sampled)
                 else {
                     return false;
@@ -262,7 +354,8 @@ impl Strategy for Swarm {
                 if self.replaced_peers.insert(identity, now).is_some() {
                     return false;
                 }
-                self.extra_neighbors.remove(&identity).is_some()
+                let is_required = self.required_neighbors.contains(&identity);
+                (!is_required && self.extra_neighbors.remove(&identity).is_some())
                     | self.add_next_candidate(now, region, |_, _| true)
             }
             Shortfall::Witness { producer, height } => {
@@ -274,16 +367,25 @@ impl Strategy for Swarm {
                     .filter(|node| node.producers.contains(&producer));
                 let entries: Vec<_> = entries.map(|node| node.identity).collect();
                 self.add_candidates_everywhere(now, |_, identity| entries.contains(identity))
-                    | self.add_candidates_everywhere(now, |regions, identity| {
-                        regions.is_holder(Some(identity), height)
-                    })
+                    | self.handle_shortfall(now, Shortfall::Holder { height })
+            }
+            Shortfall::Holder { height } => {
+                self.search.report_height(now, height);
+                self.add_candidates_everywhere(now, |swarm, it| swarm.has_share(it, height))
             }
             Shortfall::Commitment => self.add_candidates_everywhere(now, |_, _| true),
         }
     }
 
+    fn take_recovery_state(&mut self) -> RecoveryState {
+        RecoveryState {
+            required_neighbors: std::mem::take(&mut self.required_neighbors),
+            search: std::mem::take(&mut self.search),
+        }
+    }
+
     fn is_holder(&self, height: u64) -> bool {
-        self.regions.is_holder(None, height)
+        self.has_share(&self.regions.get_own_identity(), height)
     }
 
     fn get_typical_mbit(&self) -> Option<u32> {
