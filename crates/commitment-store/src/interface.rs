@@ -261,7 +261,7 @@ pub enum PinError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerdictError {
     #[error(
-        "this relay has no record of a complete read, and the state is {state}: add the \
+        "the witness was not available in a read on record, and the state is {state}: add the \
          witness_root of the executed bytes"
     )]
     NotRead { state: WitnessState },
