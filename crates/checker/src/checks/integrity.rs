@@ -12,6 +12,8 @@ use crate::{BlockSequence, Content, Event, NodeIndex, Record, Rule};
 
 /// A commitment that a node has reserved is accepted within this time, unless an outage intervenes.
 const ACCEPTANCE_DELAY_US_MAX: i64 = 250_000;
+/// Nodes that one fault restarts are all running within this time.
+const RESTART_SKEW_US: i64 = 250_000;
 
 /// The rule that a record breaks, and the end of the sentence that describes it.
 type Problem = (Rule, String);
@@ -127,16 +129,23 @@ fn is_scheduled_forger(run: &Run, record: &Record, height: u64, signer: NodeInde
         && (is_scheduled(earliest_us) || is_scheduled(record.time_us))
 }
 
-/// Whether the node lost its disk within `period` while no neighbor but the equivocating producer
-/// was running. No peer could then restore its choice.
+/// Whether the node lost its disk within `period` while no node that could restore its choice was
+/// running: no neighbor, and no neighbor of one that restarted with it. The equivocating producer
+/// does not count.
 fn has_lost_choice(run: &Run, node: NodeIndex, block: BlockSequence, period: Range<i64>) -> bool {
     let producer = run.plan.blocks[block].producer;
+    let list_neighbors = |node: NodeIndex| {
+        (0..run.nodes.len()).filter(move |&it| it != producer && run.plan.can_connect(node, it))
+    };
     let mut losses_us = run.nodes[node].disk_losses_us.iter().filter(|it| period.contains(it));
     losses_us.any(|&loss_us| {
-        let catch_up = loss_us - RECOVERY_US..loss_us + RECOVERY_US;
-        (0..run.nodes.len())
-            .filter(|&peer| peer != producer && run.plan.can_connect(node, peer))
-            .all(|peer| run.nodes[peer].has_outage_during(&catch_up))
+        let is_running = |peer: NodeIndex, start_us: i64| {
+            !run.nodes[peer].has_outage_during(&(start_us..loss_us + RECOVERY_US))
+        };
+        let restarted =
+            list_neighbors(node).filter(|&it| is_running(it, loss_us + RESTART_SKEW_US));
+        let mut sources = list_neighbors(node).chain(restarted.flat_map(list_neighbors));
+        !sources.any(|source| is_running(source, loss_us - RECOVERY_US))
     })
 }
 

@@ -160,6 +160,22 @@ fn wiped_node_may_switch_only_if_no_honest_neighbor_was_running() {
 }
 
 #[test]
+fn wiped_node_may_not_switch_if_a_running_node_is_behind_its_wiped_neighbor() {
+    for (crashed, expected) in [(3, &[][..]), (4, &[Rule::ChangedCommitment])] {
+        let sections = [
+            "topology.kind = 'line'\n".to_owned(),
+            build_producer_fault("equivocate", ""),
+            build_fault("crash_wipe", &[1, 2], "at_ms = 8000, duration_ms = 1000"),
+            build_fault("crash", &[crashed], "at_ms = 8000"),
+        ];
+        let mut fixture = Fixture::new(&sections.concat());
+        fixture.add_record(2000, 0, Event::PublishStarted { block: 1, content: OTHER_CONTENT });
+        fixture.add_record(9500, 1, build_read(OTHER_CONTENT));
+        fixture.assert_rules(expected);
+    }
+}
+
+#[test]
 fn witness_is_not_readable_before_its_header() {
     let mut fixture = Fixture::new(&build_fault("delay_headers", &[3], "delay_ms = 5000"));
     fixture.move_read(4999, 3, 0);
