@@ -129,7 +129,7 @@ class Host:
             storage.disk_cache_mib = 1024
             log.filter = "error"
             [network]
-            {network if has_peers else ""}""")
+            {network if has_peers else "standalone = true"}""")
         command = [self.arguments.relay_binary, "run", "--config", directory / "config.toml"]
         process = subprocess.Popen(command)
         try:

@@ -80,6 +80,7 @@ class Relay:
             "identity_key_file": "identity.key",
             "producer_key_files": ["producer.key"],
             "network.listen_address": self.address,
+            "network.standalone": True,
             "api.listen_address": self.api_address,
         }
 

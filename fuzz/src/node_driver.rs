@@ -44,6 +44,7 @@ impl NodeDriver {
             max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
             deadline_ms: limits::DEFAULT_DEADLINE_MS,
             observer_slot_count: 1,
+            is_standalone: true,
             extensions: Extensions::SUPPORTED,
             release: String::new(),
             roster_exchange: ExchangeConfig {

@@ -48,6 +48,9 @@ pub struct NodeConfig {
     pub deadline_ms: u32,
     /// How many identities that are neither configured nor in a roster may be connected.
     pub observer_slot_count: usize,
+    /// Without `peers` and a roster, the node and its private peers are the whole network.
+    /// Otherwise such a node waits for a roster.
+    pub is_standalone: bool,
     /// The wire extensions that this node uses.
     pub extensions: Extensions,
     /// The release and commit that peers display.

@@ -55,6 +55,7 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
         deadline_ms: limits::DEFAULT_DEADLINE_MS,
         observer_slot_count: 0,
+        is_standalone: true,
         roster_exchange: Default::default(),
         extensions: Extensions::SUPPORTED,
         release: String::new(),

@@ -66,6 +66,8 @@ pub struct NetworkConfig {
     pub advertised_address: Option<Address>,
     /// How many unknown identities may be connected, and fetch witnesses from spare capacity.
     pub observer_slots: usize,
+    /// Without `peers` and a roster, this relay and its private peers are the whole network.
+    pub standalone: bool,
     /// Always connected and admitted.
     pub peers: Vec<PeerAddress>,
     /// Admitted and served first; never dialed or disclosed.

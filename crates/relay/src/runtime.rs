@@ -304,6 +304,7 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
             .map_or(DEFAULT_MAX_WITNESS_BYTES, |limit_mib| u64::from(limit_mib) << 20),
         deadline_ms: network.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
         observer_slot_count: network.observer_slots,
+        is_standalone: network.standalone,
         roster_exchange: ExchangeConfig {
             authorities: files.roster_authorities,
             identity_key: Some(files.identity_key),

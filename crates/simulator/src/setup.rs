@@ -152,6 +152,7 @@ impl Setup {
                 .map_or(DEFAULT_MAX_WITNESS_BYTES, |mib| mib << 20),
             deadline_ms: self.plan.scenario.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
             observer_slot_count: relay.observer_slots.filter(|_| !node.is_private).unwrap_or(0),
+            is_standalone: !self.plan.is_managed(),
             roster_exchange: Default::default(),
             extensions: if node.has_extensions {
                 Extensions::SUPPORTED

@@ -85,6 +85,9 @@ impl<S: ChunkScheme> Node<S> {
             let identities = roster.nodes.iter().map(|node| node.identity);
             known_peers.extend(identities.filter(|identity| *identity != self.config.identity));
         }
-        self.store.set_known_peers(now, &known_peers);
+        // An empty disk has also lost the roster, whose nodes know what this one has signed.
+        if !known_peers.is_empty() || self.get_roster().is_some() || self.config.is_standalone {
+            self.store.set_known_peers(now, &known_peers);
+        }
     }
 }

@@ -99,6 +99,27 @@ fn wiped_producer_learns_what_it_signed_before_it_may_sign() {
 }
 
 #[test]
+fn wiped_producer_signs_nothing_before_its_first_roster() {
+    let mut network = Network::start_managed(4);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(PRODUCER);
+    network.hosts[PRODUCER].wipe_disk();
+    network.hosts[PRODUCER].config.is_standalone = false;
+    let roster = network.hosts[PRODUCER].config.roster.take().unwrap();
+    network.restart_node(PRODUCER);
+    network.advance_time(10_000);
+    let check_publish = |network: &Network| {
+        network.get_node(PRODUCER).check_publish(block.get_block_id()).map(|target| target.existing)
+    };
+    assert_eq!(check_publish(&network), Err(PublishError::NotReady));
+
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, roster)).unwrap();
+    network.advance_time(2000);
+    assert_eq!(check_publish(&network), Ok(Some(block.announcement)));
+}
+
+#[test]
 fn node_delivers_nothing_before_it_has_caught_up() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);

@@ -37,6 +37,9 @@ pub struct NodeArguments {
     /// Overrides network.listen_address
     #[arg(long, value_name = "HOST:PORT", env = "WITNESS_RELAY_LISTEN_ADDRESS")]
     listen_address: Option<Address>,
+    /// Overrides network.standalone
+    #[arg(long, value_name = "BOOL", env = "WITNESS_RELAY_STANDALONE")]
+    standalone: Option<bool>,
     /// Overrides api.listen_address
     #[arg(long, value_name = "HOST:PORT", env = "WITNESS_RELAY_API_ADDRESS")]
     api_address: Option<Address>,
@@ -60,6 +63,7 @@ impl NodeArguments {
         Config::load_with_overrides(&self.config, |config| {
             set_if_some(&mut config.data_directory, overrides.data_directory);
             set_if_some(&mut config.network.listen_address, overrides.listen_address.map(Some));
+            set_if_some(&mut config.network.standalone, overrides.standalone);
             set_if_some(&mut config.api.listen_address, overrides.api_address);
             set_if_some(&mut config.api.token_file, overrides.token_file);
             set_if_some(&mut config.metrics.listen_address, overrides.metrics_address.map(Some));
@@ -126,8 +130,11 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
                 "the roster lists this node, but it has no listen_address".into(),
             ));
         }
-    } else if network.peers.is_empty() && network.private_peers.is_empty() {
-        rows.push(("warning", "no peer is known: set network.roster_file or network.peers".into()));
+    } else if network.peers.is_empty() && !network.standalone {
+        rows.push((
+            "warning",
+            "no peer is known: set network.roster_file, network.peers or network.standalone".into(),
+        ));
     }
     rows.extend(list_config_warnings(config).into_iter().map(|warning| ("warning", warning)));
     let has_warnings = rows.iter().any(|(name, _)| *name == "warning");

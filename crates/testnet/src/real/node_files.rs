@@ -144,6 +144,7 @@ impl ConfigInputs<'_> {
             network.uplink_mbit = Some(node.roster_uplink_mbit);
             network.max_witness_mib = settings.max_witness_mib.map(u32::try_from).transpose()?;
         }
+        network.standalone = !plan.is_managed();
         network.observer_slots = settings.observer_slots.filter(|_| !node.is_private).unwrap_or(0);
         let get_peer = |&index: &usize| PeerAddress {
             identity: keys.identities[index],

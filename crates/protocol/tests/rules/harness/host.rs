@@ -61,6 +61,7 @@ impl Host {
                 max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
                 deadline_ms: limits::DEFAULT_DEADLINE_MS,
                 observer_slot_count: 0,
+                is_standalone: true,
                 roster_exchange: Default::default(),
                 extensions: wire::Extensions::SUPPORTED,
                 release: "test".to_owned(),

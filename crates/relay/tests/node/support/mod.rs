@@ -289,6 +289,7 @@ impl Network {
             let mut config = Config::new(get_chain_id());
             let get_address = |base: u16| SocketAddr::from((host, base + index as u16)).into();
             config.network.listen_address = Some(get_address(1400));
+            config.network.standalone = true;
             config.api.listen_address = get_address(1500);
             let identity_key = SecretKey::from_bytes(rand::random());
             write_key_file(&directory.join(&config.identity_key_file), &identity_key).unwrap();
