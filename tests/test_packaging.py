@@ -2,6 +2,7 @@
 
 import random
 import re
+from pathlib import Path
 
 from relay import (
     RELEASE_DIRECTORY,
@@ -50,3 +51,18 @@ def test_debian_package_holds_a_working_relay_and_a_hardened_unit(network: Netwo
     config_file.write_text(re.sub("# chain_id", "chain_id", config_file.read_text()))
     config = run_command(network.binary, "config", "show", "--config", config_file)
     assert 'data_directory = "/var/lib/witness-relay/data"' in config
+
+
+def test_package_upgrade_leaves_the_restart_to_the_operator(tmp_path: Path) -> None:
+    # Every absolute path of the script moves into `tmp_path`, and every command is a mock.
+    script = (REPOSITORY / "packaging/debian/postinst").read_text()
+    script = re.sub(r"(?<=[ =])/(?=lib|run|var)", f"{tmp_path}/", script)
+    (tmp_path / "run/systemd/system").mkdir(parents=True)
+    for name in ("adduser", "install", "runuser", "systemctl", "deb-systemd-invoke"):
+        (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@" >>{tmp_path}/calls\n')
+        (tmp_path / name).chmod(0o755)
+    arguments = ["-c", script, "postinst", "configure", "0.1.0"]
+    output = run_command("/bin/sh", *arguments, env={"PATH": str(tmp_path)})
+    calls = (tmp_path / "calls").read_text()
+    assert "systemctl daemon-reload" in calls and "restart" not in calls
+    assert "systemctl restart witness-relay" in output
