@@ -4,6 +4,9 @@ import json
 import random
 import subprocess
 import sys
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 from relay import (
@@ -56,6 +59,54 @@ def test_example_validator_survives_a_relay_that_loses_its_disk(
             assert example.stdout.readline() == expected
     assert example.returncode == 0
     assert f"invalid_witness  {producer.producer}" in relay.run_cli("evidence", "list")
+
+
+@pytest.mark.parametrize("language", EXAMPLES)
+@pytest.mark.parametrize("is_proxied", [False, True])
+def test_example_validator_survives_the_first_failure_of_each_call(
+    tmp_path: Path, language: str, is_proxied: bool
+) -> None:
+    failed_paths: set[str] = set()
+    bodies: dict[str, bytes] = {}
+
+    class MockRelay(BaseHTTPRequestHandler):
+        """Loses the first request of each call, and of finality only the response."""
+
+        def answer_request(self) -> None:
+            path = self.path.partition("?")[0]
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if path not in failed_paths:
+                failed_paths.add(path)
+                if is_proxied:
+                    self.send_error(502)
+                return
+            bodies[path] = body
+            is_pruned = "/v1/finalized" in failed_paths and path.endswith(format_block(1))
+            error = {"code": "witness_not_available", "message": "pruned", "retryable": False}
+            content = json.dumps(error if is_pruned else {}).encode()
+            self.send_response(404 if is_pruned else 200)
+            self.send_header("Relay-Instance", "1")
+            self.send_header("Witness-Root", "ab" * 32)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_GET = do_POST = do_PUT = answer_request
+
+    (tmp_path / "api.token").write_text("token")
+    (tmp_path / "schedule.json").write_text(json.dumps(build_schedule("11" * 32)))
+    with ThreadingHTTPServer(("127.0.0.1", 0), MockRelay) as server:
+        threading.Thread(target=server.serve_forever).start()
+        arguments = [f"127.0.0.1:{server.server_port}", "api.token", "schedule.json"]
+        header = json.dumps(build_header(1, "11" * 32))
+        try:
+            output = run_command(*EXAMPLES[language], *arguments, cwd=tmp_path, input=header)
+        finally:
+            server.shutdown()
+    assert output == f'block 1: 2 bytes, root {"ab" * 32}, verdict "valid"'
+    verdict = json.loads(bodies[f"/v1/witnesses/{format_block(1)}/verdict"])
+    assert verdict == {"result": "valid", "witness_root": "ab" * 32}
+    assert json.loads(bodies["/v1/finalized"]) == {"height": 1}
 
 
 def test_commands_publish_read_and_diagnose_a_witness(network: Network) -> None:

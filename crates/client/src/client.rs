@@ -10,16 +10,18 @@ use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
-use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
 use hyper::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use crate::connection::{
-    BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, create_body, read_body, read_json,
+    BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, attach_body, create_body, read_body,
+    read_json,
 };
 use crate::types::*;
-use crate::upload::enforce_len;
+use crate::upload::{enforce_len, limit_to_call};
 use crate::{Error, Result, WitnessStream};
 
 /// The slowest upload that a publish call waits for, in bytes per second.
@@ -109,11 +111,18 @@ impl Client {
             .connection
             .build_request(Method::PUT, &format!("/v1/witnesses/{height}/{block_hash}"))
             .header(CONTENT_TYPE, "application/octet-stream")
-            .header(CONTENT_LENGTH, witness_len);
-        let body = enforce_len(body, witness_len).map_err(BodyError);
+            .header(CONTENT_LENGTH, witness_len)
+            .header(EXPECT, "100-continue");
+        let call = Arc::new(watch::Sender::new(()));
+        let body =
+            limit_to_call(enforce_len(body, witness_len), call.subscribe()).map_err(BodyError);
         let body = StreamBody::new(body.map_ok(Frame::data)).boxed_unsync();
         let timeout = RESPONSE_TIMEOUT + Duration::from_secs(witness_len / UPLOAD_RATE_MIN);
-        read_json(self.connection.send_request(request, body, timeout).await?).await
+        let (mut request, weak_call) = (attach_body(request, body)?, Arc::downgrade(&call));
+        hyper::ext::on_informational(&mut request, move |_| {
+            weak_call.upgrade().inspect(|call| call.send_replace(()));
+        });
+        read_json(self.connection.execute_request(request, timeout).await?).await
     }
 
     /// Waits up to `timeout` until the relay holds the whole witness, then returns its bytes.
@@ -157,8 +166,18 @@ impl Client {
     }
 
     pub async fn post_verdict(&self, height: u64, block_hash: Hash, result: Verdict) -> Result<()> {
+        self.submit_verdict(height, block_hash, VerdictBody { result, witness_root: None }).await
+    }
+
+    /// Like [`Client::post_verdict`], and can name the witness that was executed.
+    pub async fn submit_verdict(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        verdict: VerdictBody,
+    ) -> Result<()> {
         let path = format!("/v1/witnesses/{height}/{block_hash}/verdict");
-        self.send_json(Method::POST, &path, &VerdictBody { result }).await
+        self.send_json(Method::POST, &path, &verdict).await
     }
 
     /// Returns up to `limit` evidence items, with IDs above `after_id`. IDs start at 1.

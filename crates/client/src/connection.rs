@@ -6,6 +6,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -29,6 +31,9 @@ pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// up after the kernel's count, which is 9 on Linux.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The value that RFC 8305 recommends.
+const CONNECT_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
 /// A failure of the caller's stream, as opposed to one of the connection.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read the witness: {0}")]
@@ -38,6 +43,10 @@ pub(crate) type RequestBody = UnsyncBoxBody<Bytes, BodyError>;
 
 pub(crate) fn create_body(bytes: impl Into<Bytes>) -> RequestBody {
     Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
+}
+
+pub(crate) fn attach_body(request: Builder, body: RequestBody) -> Result<Request<RequestBody>> {
+    request.body(body).map_err(|error| Error::InvalidArgument(error.to_string()))
 }
 
 pub(crate) struct Connection {
@@ -79,8 +88,15 @@ impl Connection {
         body: RequestBody,
         timeout: Duration,
     ) -> Result<Response<Incoming>> {
-        let request =
-            request.body(body).map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        self.execute_request(attach_body(request, body)?, timeout).await
+    }
+
+    /// Like [`Self::send_request`], for a request that has its body.
+    pub async fn execute_request(
+        &self,
+        request: Request<RequestBody>,
+        timeout: Duration,
+    ) -> Result<Response<Incoming>> {
         let response = apply_timeout(timeout, self.pool.request(request)).await?;
         let response = response.map_err(|error| {
             let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| {
@@ -111,14 +127,24 @@ impl Connection {
 /// Connects to the first address of `uri` that accepts.
 async fn connect_socket(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
     let address = format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80));
-    let mut result = Err(io::Error::other("the host name has no address"));
-    for address in lookup_host(address).await? {
-        result = connect_address(address).await;
-        if result.is_ok() {
-            break;
+    connect_any_address(lookup_host(address).await?).await.map(TokioIo::new)
+}
+
+/// Tries the next address when an attempt fails or is slow, and keeps the earlier ones running.
+async fn connect_any_address(
+    mut addresses: impl Iterator<Item = SocketAddr>,
+) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other("the host name has no address");
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.extend(addresses.next().map(connect_address));
+        match tokio::time::timeout(CONNECT_ATTEMPT_DELAY, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
         }
     }
-    result.map(TokioIo::new)
 }
 
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
@@ -155,4 +181,47 @@ pub(crate) async fn read_body(response: Response<Incoming>) -> Result<Bytes> {
 
 pub(crate) async fn read_json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T> {
     Ok(serde_json::from_slice(&read_body(response).await?)?)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use socket2::{SockFilter, SockRef};
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Attaches the BPF program `ret 0`.
+    fn drop_incoming_packets(socket: SockRef<'_>) {
+        socket.attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+    }
+
+    async fn create_listener() -> (TcpListener, SocketAddr) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        (listener, address)
+    }
+
+    #[tokio::test]
+    async fn connects_although_the_first_address_drops_packets() {
+        let (stale_listener, stale_address) = create_listener().await;
+        let (_listener, address) = create_listener().await;
+        drop_incoming_packets(SockRef::from(&stale_listener));
+        let connect = connect_any_address([stale_address, address].into_iter());
+        let stream = apply_timeout(RESPONSE_TIMEOUT, connect).await.unwrap().unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), address);
+    }
+
+    #[tokio::test]
+    async fn read_fails_if_the_other_host_has_forgotten_the_connection() {
+        let (listener, address) = create_listener().await;
+        let mut stream = connect_address(address).await.unwrap();
+        let (accepted, _) = listener.accept().await.unwrap();
+        drop_incoming_packets(SockRef::from(&stream));
+        SockRef::from(&accepted).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(accepted);
+        SockRef::from(&stream).detach_filter().unwrap();
+        let error = apply_timeout(RESPONSE_TIMEOUT, stream.read_u8()).await.unwrap().unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);
+    }
 }

@@ -98,7 +98,7 @@ impl Delivery {
             Update::Roster(roster) => self.client.put_roster(&roster).await,
             Update::Schedule(schedule) => self.client.put_schedule(&schedule).await,
             Update::Verdict { height, block_hash, body } => {
-                self.client.post_verdict(height, block_hash, body.result).await
+                self.client.submit_verdict(height, block_hash, body).await
             }
             Update::Finalized(height) => {
                 // A relay with a stored finality has this one, or an operator has lowered it.

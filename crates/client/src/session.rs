@@ -84,16 +84,28 @@ impl Session {
         block_hash: Hash,
         timeout: Duration,
     ) -> Result<Witness> {
-        self.retry_call(timeout, |remaining_time| async move {
+        let read = self.retry_call(timeout, |remaining_time| async move {
             let wait = remaining_time.min(REQUEST_WAIT_MAX);
             self.client().stream_witness(height, block_hash, wait).await?.read_all().await
-        })
-        .await
+        });
+        let witness = read.await?;
+        self.delivery.lock_state().record_read(height, block_hash, witness.witness_root);
+        Ok(witness)
     }
 
-    /// Reports the result of execution.
+    /// Reports the result of executing the witness that [`Session::wait_for_witness`] returned.
     pub async fn post_verdict(&self, height: u64, block_hash: Hash, result: Verdict) -> Result<()> {
-        let body = VerdictBody { result };
+        let witness_root = self.delivery.lock_state().get_read_root(height, block_hash);
+        self.submit_verdict(height, block_hash, VerdictBody { result, witness_root }).await
+    }
+
+    /// Like [`Session::post_verdict`], also where two producers' witnesses of the block were read.
+    pub async fn submit_verdict(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        body: VerdictBody,
+    ) -> Result<()> {
         self.submit_update(Update::Verdict { height, block_hash, body }, Stage::Results).await
     }
 

@@ -90,6 +90,9 @@ pub type PinBody = witness_protocol::Pin;
 #[serde(deny_unknown_fields)]
 pub struct VerdictBody {
     pub result: Verdict,
+    /// The root of the bytes that were executed. By default, of those that the relay has delivered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness_root: Option<Hash>,
 }
 
 /// The body of `GET /v1/status`.

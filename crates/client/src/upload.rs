@@ -1,9 +1,38 @@
-//! The body of a publish, which must never end as a prefix of the witness.
+//! The body of a publish, which is never a prefix of the witness, and stops with its call.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// A proxy may withhold `100 Continue`. The body then starts after this long.
+const CONTINUE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The most that is still queued for the socket when a call ends.
+const PIECE_LEN_MAX: usize = 1 << 20;
+
+/// Yields the bytes of `body` from the first change of `call` until its sender is dropped.
+///
+/// hyper would send the whole body after a refusal, and so beside the body of each retry.
+pub(crate) fn limit_to_call(
+    body: impl Stream<Item = io::Result<Bytes>> + Send,
+    mut call: watch::Receiver<()>,
+) -> impl Stream<Item = io::Result<Bytes>> + Send {
+    let split_bytes = |bytes: Bytes| {
+        let offsets = (0..bytes.len()).step_by(PIECE_LEN_MAX);
+        futures_util::stream::iter(offsets)
+            .map(move |offset| Ok(bytes.slice(offset..bytes.len().min(offset + PIECE_LEN_MAX))))
+    };
+    let start_body = async move {
+        let _ = timeout(CONTINUE_TIMEOUT, call.changed()).await;
+        body.map_ok(split_bytes).try_flatten().map(move |piece| {
+            call.has_changed().map_err(|_| io::Error::other("the call has ended")).and(piece)
+        })
+    };
+    futures_util::stream::once(start_body).flatten()
+}
 
 /// Yields the bytes of `body`, and the last ones only after `body` has ended at `witness_len`.
 ///

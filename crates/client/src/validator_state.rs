@@ -7,9 +7,9 @@ use tokio::sync::oneshot;
 use crate::types::*;
 use crate::{Error, Result};
 
-/// Bounds the headers and the other updates while finality stalls: 36 hours of blocks. The oldest
-/// are dropped first.
-pub(crate) const BLOCK_COUNT_MAX: usize = 65_536;
+/// Bounds the headers, the roots and each kind of update: 36 hours of blocks. The oldest are dropped
+/// first.
+const BLOCK_COUNT_MAX: usize = 65_536;
 /// Keeps one request near 200 KiB.
 const HEADER_BATCH_COUNT_MAX: usize = 1024;
 /// More than a relay keeps: the previous roster, the active one and those that are pending.
@@ -56,6 +56,8 @@ pub(crate) struct ValidatorState {
     headers: BTreeMap<u64, Header>,
     /// The current instance has the headers up to this sequence number.
     sent_header_sequence: u64,
+    /// The root that was read for each height and block hash, or `None` if there were several.
+    read_roots: BTreeMap<(u64, Hash), Option<Hash>>,
 }
 
 impl Update {
@@ -70,26 +72,23 @@ impl Update {
 }
 
 impl Entry {
-    /// Returns whether `later` repeats or corrects this update. A confirmed roster or schedule
-    /// cannot be corrected within its version, because the relay refuses that.
-    fn is_replaced_by(&self, later: &Update) -> bool {
-        match (&self.update, later) {
+    /// Removes what `later` repeats or corrects, and returns whether that is the whole update. A
+    /// confirmed roster or schedule cannot be corrected within its version: the relay refuses that.
+    fn remove_replaced_part(&mut self, later: &Update) -> bool {
+        match (&mut self.update, later) {
             (Update::Roster(old), Update::Roster(new)) => {
                 old == new || (!self.is_confirmed && old.version == new.version)
             }
-            (Update::Schedule(old), Update::Schedule(new)) => {
-                let is_covered = |old: &Turn| {
-                    (new.turns.iter()).any(|new| {
-                        new.first_height <= old.first_height && old.last_height <= new.last_height
-                    })
-                };
-                let is_correction = old.version == new.version && old.turns.iter().all(is_covered);
-                old == new || (!self.is_confirmed && is_correction)
+            (Update::Schedule(old), Update::Schedule(new)) if old.version == new.version => {
+                if !self.is_confirmed {
+                    new.turns.iter().for_each(|turn| remove_conflicts(&mut old.turns, turn));
+                }
+                old == new || old.turns.is_empty()
             }
             (
                 Update::Verdict { height, block_hash, .. },
                 Update::Verdict { height: new_height, block_hash: new_hash, .. },
-            ) => (height, block_hash) == (new_height, new_hash),
+            ) => height == new_height && block_hash == new_hash,
             (Update::Finalized(_), Update::Finalized(_)) => true,
             _ => false,
         }
@@ -100,10 +99,28 @@ impl Entry {
     }
 }
 
+/// Removes the heights from `turns` for which `correction` names another producer.
+fn remove_conflicts(turns: &mut Vec<Turn>, correction: &Turn) {
+    for turn in std::mem::take(turns) {
+        let first_height = turn.first_height.max(correction.first_height);
+        let last_height = turn.last_height.min(correction.last_height);
+        if turn.producer == correction.producer || first_height > last_height {
+            turns.push(turn);
+            continue;
+        }
+        if turn.first_height < first_height {
+            turns.push(Turn { last_height: first_height - 1, ..turn });
+        }
+        if last_height < turn.last_height {
+            turns.push(Turn { first_height: last_height + 1, ..turn });
+        }
+    }
+}
+
 impl ValidatorState {
     /// Remembers `update`. The receiver gets the relay's first answer to it.
     pub fn add_update(&mut self, update: Update) -> oneshot::Receiver<Result<()>> {
-        self.entries.retain(|_, entry| !entry.is_replaced_by(&update));
+        self.entries.retain(|_, entry| !entry.remove_replaced_part(&update));
         let kind = update.get_kind();
         let count_max = if kind == UpdateKind::Roster { ROSTER_COUNT_MAX } else { BLOCK_COUNT_MAX };
         let excess = self.entries.range((kind, 0)..=(kind, u64::MAX)).nth_back(count_max - 1);
@@ -129,6 +146,18 @@ impl ValidatorState {
         while self.headers.len() > BLOCK_COUNT_MAX.max(headers.len()) {
             self.headers.pop_first();
         }
+    }
+
+    pub fn record_read(&mut self, height: u64, block_hash: Hash, witness_root: Hash) {
+        let root = self.read_roots.entry((height, block_hash)).or_insert(Some(witness_root));
+        root.take_if(|root| *root != witness_root);
+        if self.read_roots.len() > BLOCK_COUNT_MAX {
+            self.read_roots.pop_first();
+        }
+    }
+
+    pub fn get_read_root(&self, height: u64, block_hash: Hash) -> Option<Hash> {
+        *self.read_roots.get(&(height, block_hash))?
     }
 
     /// A new instance lacks everything, because its data directory may be empty.

@@ -93,7 +93,13 @@ pub(super) fn parse_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError
 #[serde(default, deny_unknown_fields)]
 pub(super) struct WaitQuery {
     pub(super) timeout_ms: u64,
-    /// Only for a witness read.
+}
+
+/// The query of a witness read.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ReadQuery {
+    pub(super) timeout_ms: u64,
     pub(super) stream: bool,
 }
 

@@ -11,9 +11,11 @@ use axum::{Extension, Json};
 use tokio::time::{Instant, timeout_at};
 use witness_client::types::{CommitmentBody, PinBody, VerdictBody, WITNESS_ROOT_HEADER};
 use witness_commitment::Commitment;
-use witness_protocol::{BlockId, PinError, ReadResult, VerdictError, WaitingFor, WitnessState};
+use witness_protocol::{
+    BlockId, PinError, ReadResult, Verdict, VerdictError, WaitingFor, WitnessState,
+};
 
-use super::extract::{JsonBody, Path, Query, WaitQuery};
+use super::extract::{JsonBody, Path, Query, ReadQuery, WaitQuery};
 use super::read_priority::is_newest_block;
 use super::response_slots::{RESPONSES_MAX, ResponseSlot};
 use super::server::ConnectionCloser;
@@ -28,9 +30,9 @@ pub(super) async fn get_witness(
     State(api): ApiState,
     Extension(closer): Extension<ConnectionCloser>,
     Path(block): Path<BlockId>,
-    Query(query): Query<WaitQuery>,
+    Query(query): Query<ReadQuery>,
 ) -> Result<Response, ApiError> {
-    let deadline = query.compute_deadline();
+    let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
     api.read_times.record_start(block, api.relay.engine.clock.get_time());
     api.wait_until_ready(block, deadline).await?;
     let (commitment, slot) = loop {
@@ -42,7 +44,9 @@ pub(super) async fn get_witness(
         });
         // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
         if let Ok((commitment, is_stored)) = found
-            && (query.stream || !is_stored || is_stored_body_intact(&api, commitment).await)
+            && (query.stream
+                || !is_stored
+                || is_stored_body_intact(&api, commitment, deadline).await?)
         {
             break (commitment, slot);
         }
@@ -59,7 +63,7 @@ pub(super) async fn get_witness(
 async fn wait_for_witness(
     api: &Api,
     block: BlockId,
-    query: &WaitQuery,
+    query: &ReadQuery,
     deadline: Instant,
 ) -> Result<(), ApiError> {
     let interest = if query.stream { Interest::Chunks } else { Interest::State };
@@ -99,7 +103,7 @@ async fn acquire_response_slot(
     deadline: Instant,
 ) -> Result<Arc<ResponseSlot>, ApiError> {
     let is_newest = api.relay.engine.query_node(|node| is_newest_block(node, block));
-    let slot = api.response_slots.acquire_slot(is_newest, closer);
+    let slot = api.response_slots.acquire_slot(block, is_newest, closer);
     timeout_at(deadline.max(Instant::now() + SLOT_WAIT_MIN), slot).await.map_err(|_| {
         let message = format!("{RESPONSES_MAX} other witness responses are in progress");
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_reads", message)
@@ -142,9 +146,9 @@ pub(super) async fn pin_commitment(
         PinError::AmbiguousLength { .. } => ApiError::invalid_request(error),
         PinError::NotReady => ApiError::not_ready(WaitingFor::Peers),
         PinError::Finalized { .. } => ApiError::conflict("finalized", error),
-        PinError::NotEquivocated { state } => {
-            ApiError::conflict("not_equivocated", error).with_state(state)
-        }
+        PinError::NotEquivocated { state } => ApiError::conflict("not_equivocated", error)
+            .with_state(state)
+            .with_retryable(state != WitnessState::Pruned),
     })?;
     api.sync_records().await?;
     Ok(Json(pin))
@@ -157,13 +161,16 @@ pub(super) async fn post_verdict(
     JsonBody(verdict): JsonBody<VerdictBody>,
 ) -> Result<Json<VerdictBody>, ApiError> {
     api.wait_until_ready(block, query.compute_deadline()).await?;
-    let result = api
-        .relay
-        .engine
-        .update_node(|node, now| node.submit_verdict(now, block, None, verdict.result));
+    let result = api.relay.engine.update_node(|node, now| {
+        node.submit_verdict(now, block, verdict.witness_root, verdict.result)
+    });
     result.map_err(|error| match error {
         VerdictError::NotRead { state } => {
-            ApiError::conflict("witness_not_available", error).with_state(state)
+            // A verdict that blames nobody needs no read, only an available witness.
+            let is_pending = verdict.result != Verdict::Invalid && !state.is_terminal();
+            ApiError::conflict("witness_not_available", error)
+                .with_state(state)
+                .with_retryable(is_pending)
         }
         VerdictError::UnknownRoot { state, .. } => {
             let is_pending =

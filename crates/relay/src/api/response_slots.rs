@@ -1,8 +1,9 @@
 //! The limit on witness responses in progress, which bounds the memory that slow clients pin.
 //!
 //! At the limit, requests wait in order, before their first byte. The first in line closes a response
-//! whose client has stopped reading, so such clients cannot lock out the validator. The time that a
-//! response waits for the relay itself never counts against it.
+//! whose client has stopped reading, so such clients cannot lock out the validator. A response that waits
+//! for a stalled download yields only to a request for another block. The time that a response waits
+//! for the relay itself never counts against it.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
+use witness_protocol::BlockId;
 
 use super::server::ConnectionCloser;
 
@@ -35,10 +37,18 @@ struct SlotPool {
     slots: tokio::sync::Mutex<Vec<Weak<ResponseSlot>>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum IdleCause {
+    Client,
+    /// The response waits for bytes that it has not committed to send.
+    Download,
+}
+
 /// The slot is free again when this is dropped.
 pub(super) struct ResponseSlot {
+    block: BlockId,
     /// `None` while the response waits for the relay.
-    idle_since: Mutex<Option<Instant>>,
+    idle_since: Mutex<Option<(Instant, IdleCause)>>,
     closer: ConnectionCloser,
     _permit: OwnedSemaphorePermit,
 }
@@ -49,9 +59,8 @@ impl ResponseSlot {
         *self.idle_since.lock() = None;
     }
 
-    /// Records that the response waits for its client, or for bytes that it has not committed to send.
-    pub(super) fn mark_idle(&self) {
-        *self.idle_since.lock() = Some(Instant::now());
+    pub(super) fn mark_idle(&self, cause: IdleCause) {
+        *self.idle_since.lock() = Some((Instant::now(), cause));
     }
 }
 
@@ -59,6 +68,7 @@ impl ResponseSlots {
     /// Waits for a slot, which starts as busy. `closer` ends the response if it loses the slot.
     pub(super) async fn acquire_slot(
         &self,
+        block: BlockId,
         is_newest_block: bool,
         closer: ConnectionCloser,
     ) -> Arc<ResponseSlot> {
@@ -67,10 +77,10 @@ impl ResponseSlots {
         let _permit = loop {
             match timeout(IDLE_CHECK_INTERVAL, pool.permits.clone().acquire_owned()).await {
                 Ok(permit) => break permit.expect("the semaphore is never closed"),
-                Err(_) => close_longest_idle_response(&slots),
+                Err(_) => close_longest_idle_response(&slots, block),
             }
         };
-        let slot = Arc::new(ResponseSlot { idle_since: Mutex::new(None), closer, _permit });
+        let slot = Arc::new(ResponseSlot { block, idle_since: Mutex::new(None), closer, _permit });
         slots.retain(|slot| slot.strong_count() > 0);
         slots.push(Arc::downgrade(&slot));
         slot
@@ -83,10 +93,10 @@ impl Default for SlotPool {
     }
 }
 
-fn close_longest_idle_response(slots: &[Weak<ResponseSlot>]) {
+fn close_longest_idle_response(slots: &[Weak<ResponseSlot>], waiting_block: BlockId) {
     let idle_slots = slots.iter().filter_map(Weak::upgrade).filter_map(|slot| {
-        let idle_since = *slot.idle_since.lock();
-        idle_since.map(|idle_since| (idle_since, slot))
+        let (idle_since, cause) = (*slot.idle_since.lock())?;
+        (cause == IdleCause::Client || slot.block != waiting_block).then_some((idle_since, slot))
     });
     if let Some((idle_since, slot)) = idle_slots.min_by_key(|(idle_since, _)| *idle_since)
         && idle_since.elapsed() >= IDLE_DURATION_MAX
@@ -101,11 +111,33 @@ mod tests {
 
     use super::*;
 
+    fn build_block(height: u64) -> BlockId {
+        BlockId { height, block_hash: witness_commitment::Hash([0; 32]) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_that_waits_for_a_download_yields_only_to_another_block() {
+        let (slots, mut held) = (ResponseSlots::default(), Vec::new());
+        let acquire_slot = |height| {
+            let slot = slots.acquire_slot(build_block(height), true, ConnectionCloser::default());
+            timeout(10 * IDLE_DURATION_MAX, slot)
+        };
+        for _ in 0..RESPONSES_MAX {
+            held.push(acquire_slot(1).await.unwrap());
+        }
+        held[0].mark_idle(IdleCause::Download);
+        for (height, expected) in [(1, None), (2, Some(()))] {
+            assert!(acquire_slot(height).await.is_err());
+            assert_eq!(held[0].closer.wait_for_close().now_or_never(), expected);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn closes_only_the_longest_idle_response_and_never_a_busy_one() {
         let (slots, mut held) = (ResponseSlots::default(), Vec::new());
         let acquire_slot = |is_newest_block| {
-            let slot = slots.acquire_slot(is_newest_block, ConnectionCloser::default());
+            let slot =
+                slots.acquire_slot(build_block(1), is_newest_block, ConnectionCloser::default());
             timeout(10 * IDLE_DURATION_MAX, slot)
         };
         for _ in 0..RESPONSES_MAX {
@@ -120,9 +152,9 @@ mod tests {
         assert!(list_closed_indexes(&held).is_empty());
         assert!(acquire_slot(true).await.is_ok());
 
-        held[7].mark_idle();
+        held[7].mark_idle(IdleCause::Client);
         tokio::time::sleep(IDLE_CHECK_INTERVAL).await;
-        held[3].mark_idle();
+        held[3].mark_idle(IdleCause::Client);
         assert!(acquire_slot(false).await.is_err());
         assert_eq!(list_closed_indexes(&held), [7]);
         held.remove(7);

@@ -58,6 +58,9 @@ impl<S: Send + Sync> FromRequest<S> for WitnessBody {
 
 pub(super) struct UploadBudget {
     available_bytes: Arc<Semaphore>,
+    /// Lets one upload of unknown length exceed the budget. Those reserve as their bytes arrive, so
+    /// they could otherwise all wait for each other.
+    overflow_slot: Arc<Semaphore>,
     /// Each waiting upload holds a clone.
     waiters: Arc<()>,
 }
@@ -66,6 +69,7 @@ impl Default for UploadBudget {
     fn default() -> Self {
         Self {
             available_bytes: Arc::new(Semaphore::new(BUDGET_BYTES as usize)),
+            overflow_slot: Arc::new(Semaphore::new(1)),
             waiters: Arc::default(),
         }
     }
@@ -79,16 +83,31 @@ impl UploadBudget {
         permits.await.expect("the semaphore is never closed")
     }
 
+    async fn extend_reservation(&self, reservation: &mut Reservation, len: u64) {
+        if reservation.overflow_slot.is_none() {
+            tokio::select! {
+                biased;
+                bytes = self.reserve_bytes(len) => reservation.bytes.merge(bytes),
+                slot = self.overflow_slot.clone().acquire_owned() => reservation.overflow_slot = slot.ok(),
+            }
+        }
+    }
+
     fn has_waiters(&self) -> bool {
         Arc::strong_count(&self.waiters) > 1
     }
+}
+
+struct Reservation {
+    bytes: OwnedSemaphorePermit,
+    overflow_slot: Option<OwnedSemaphorePermit>,
 }
 
 pub(super) struct Upload {
     pub(super) witness_len: u64,
     pub(super) witness_root: Hash,
     pub(super) chunks: Vec<VerifiedChunk>,
-    _reservation: OwnedSemaphorePermit,
+    _reservation: Reservation,
 }
 
 /// Rejects an empty witness, and one longer than `len_max`.
@@ -110,16 +129,21 @@ pub(super) async fn receive_witness(
     len_max: u64,
     budget: &UploadBudget,
 ) -> Result<Upload, ApiError> {
-    let _reservation = budget.reserve_bytes(body.size_hint().exact().unwrap_or(len_max)).await;
+    let declared_len = body.size_hint().exact();
+    let bytes = budget.reserve_bytes(declared_len.unwrap_or(0)).await;
+    let mut reservation = Reservation { bytes, overflow_slot: None };
     let (mut hasher, mut witness_len) = (ChunkHasher::default(), 0);
     while let Some(bytes) = read_bytes(&mut body, || budget.has_waiters()).await? {
         witness_len += bytes.len() as u64;
         check_witness_len(witness_len.max(1), len_max)?;
+        if declared_len.is_none() {
+            budget.extend_reservation(&mut reservation, bytes.len() as u64).await;
+        }
         hasher.append_bytes(&bytes);
     }
     check_witness_len(witness_len, len_max)?;
     let (witness_root, chunks) = hasher.finish_witness().await;
-    Ok(Upload { witness_len, witness_root, chunks, _reservation })
+    Ok(Upload { witness_len, witness_root, chunks, _reservation: reservation })
 }
 
 /// Returns the next bytes of a request's body, or `None` at its end. Fails if the client is silent.
@@ -183,5 +207,24 @@ impl ChunkHasher {
         }
         assemble_witness(chunks)
             .expect("the indexes are consecutive and only the last chunk is short")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_upload_of_unknown_length_at_a_time_exceeds_the_budget() {
+        let budget = UploadBudget::default();
+        let _other_uploads = budget.reserve_bytes(u64::from(BUDGET_BYTES) - 1).await;
+        let receive_chunked = || {
+            let pieces = futures_util::stream::iter(["a", "b", "c"].map(std::io::Result::Ok));
+            timeout(IDLE_TIMEOUT, receive_witness(Body::from_stream(pieces), 3, &budget))
+        };
+        let first = receive_chunked().await.unwrap().unwrap();
+        assert!(receive_chunked().await.is_err());
+        drop(first);
+        assert_eq!(receive_chunked().await.unwrap().unwrap().witness_len, 3);
     }
 }

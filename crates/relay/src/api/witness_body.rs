@@ -11,15 +11,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::StatusCode;
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_protocol::{BlockId, ReadResult, WitnessState};
 
-use super::response_slots::ResponseSlot;
+use super::response_slots::{IdleCause, ResponseSlot};
 use super::{Api, ApiError, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
+use crate::rate_limited_log::warn_about_peer;
 use crate::storage::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
@@ -33,6 +35,9 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A response waits for a missing chunk until its `timeout_ms` ends, and at least this long.
 const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
+
+/// A request waits for the verification of a file until its `timeout_ms` ends, and at least this long.
+const VERIFICATION_WAIT_MIN: Duration = Duration::from_secs(20);
 
 struct WitnessReader {
     api: Arc<Api>,
@@ -69,7 +74,7 @@ pub(super) fn create_witness_body(
     let batch = VecDeque::new();
     let reader =
         WitnessReader { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot };
-    reader.slot.mark_idle();
+    reader.slot.mark_idle(IdleCause::Client);
     Body::from_stream(futures_util::stream::try_unfold(reader, async |mut reader| {
         reader.read_bytes().await.map(|bytes| bytes.map(|bytes| (bytes, reader)))
     }))
@@ -78,11 +83,12 @@ pub(super) fn create_witness_body(
 impl WitnessReader {
     async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
         let chunk_count = self.commitment.get_chunk_count();
+        let started_at = Instant::now();
         while self.batch.is_empty() && self.next_index < chunk_count {
             self.slot.mark_busy();
             self.api.apply_read_priority(self.block, self.next_index).await;
-            self.batch = self.fetch_batch().await?.into();
-            self.slot.mark_idle();
+            self.batch = self.fetch_batch(started_at).await?.into();
+            self.slot.mark_idle(IdleCause::Client);
         }
         let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
         self.next_index += 1;
@@ -94,7 +100,7 @@ impl WitnessReader {
     }
 
     /// Returns the chunks from `next_index` on, or none if the call must be repeated.
-    async fn fetch_batch(&self) -> Result<Vec<VerifiedChunk>, ApiError> {
+    async fn fetch_batch(&self, first_call_at: Instant) -> Result<Vec<VerifiedChunk>, ApiError> {
         let Self { ref api, block, commitment, next_index, .. } = *self;
         let query = |node: &RelayNode| {
             match node.read_chunks(block, next_index, CHUNKS_PER_BATCH as usize) {
@@ -113,7 +119,7 @@ impl WitnessReader {
             Err(state) => {
                 let demand = || api.demand_witness(block);
                 if self.is_streamed {
-                    self.slot.mark_idle();
+                    self.slot.mark_idle(IdleCause::Download);
                 }
                 // The last chunk changes the state, which ends this wait at once.
                 let batch_deadline = Instant::now() + BATCH_INTERVAL;
@@ -140,40 +146,64 @@ impl WitnessReader {
         let indexes = next_index..commitment.get_chunk_count().min(next_index + CHUNKS_PER_BATCH);
         let read =
             move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
-        Ok(read_from_disk(api, commitment, read).await.unwrap_or_default())
+        let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);
+        Ok(read_from_disk(api, commitment, deadline, read).await?.unwrap_or_default())
     }
 }
 
 /// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.
-pub(super) async fn is_stored_body_intact(api: &Api, commitment: Commitment) -> bool {
+pub(super) async fn is_stored_body_intact(
+    api: &Api,
+    commitment: Commitment,
+    deadline: Instant,
+) -> Result<bool, ApiError> {
+    // The verification stops when this future, and so `request`, is dropped.
+    let request = Arc::new(());
+    let weak_request = Arc::downgrade(&request);
     let verify = move |cache: &BodyCache| {
-        let indexes = 0..commitment.get_chunk_count();
-        read_stored_chunks(cache, commitment, indexes)?.try_for_each(|chunk| chunk.map(drop))
+        let chunks = read_stored_chunks(cache, commitment, 0..commitment.get_chunk_count())?;
+        chunks.take_while(|_| weak_request.strong_count() > 0).try_for_each(|chunk| chunk.map(drop))
     };
-    read_from_disk(api, commitment, verify).await.is_some()
+    let verification = read_from_disk(api, commitment, deadline, verify);
+    let result = timeout_at(deadline.max(Instant::now() + VERIFICATION_WAIT_MIN), verification);
+    let result = result.await.map_err(|_| {
+        let message = "the disk is too slow or too busy to verify the stored witness in time";
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_reads", message)
+    })?;
+    Ok(result?.is_some())
 }
 
-/// Runs `read` on a blocking thread. After a failure the caller asks the core again.
+/// Runs `read` on a blocking thread. After `None` the caller asks the core again. A lack of file
+/// descriptors or memory is an error from `deadline` on.
 async fn read_from_disk<T: Send + 'static>(
     api: &Api,
     commitment: Commitment,
+    deadline: Instant,
     read: impl FnOnce(&BodyCache) -> io::Result<T> + Send + 'static,
-) -> Option<T> {
+) -> Result<Option<T>, ApiError> {
     let relay = api.relay.clone();
-    let slot = api.disk_read_slots.acquire().await;
-    let result = run_blocking(move || read(&relay.body_queue.cache)).await;
-    drop(slot);
-    let error = match result {
-        Ok(value) => return Some(value),
+    let slot = api.disk_read_slots.clone().acquire_owned().await;
+    let result = run_blocking(move || {
+        // A blocking call outlives a request whose client has gone, so it holds the slot itself.
+        let _slot = slot;
+        read(&relay.body_queue.cache)
+    });
+    let error = match result.await {
+        Ok(value) => return Ok(Some(value)),
         Err(error) => error,
     };
     if is_transient_error(&error) {
+        let message = format!("cannot read a stored witness: {error}");
+        warn_about_peer(format_args!("{message}"));
+        if Instant::now() >= deadline {
+            return Err(ApiError::storage_failed(message));
+        }
         tokio::time::sleep(READ_RETRY_DELAY).await;
     } else {
         warn!(height = commitment.height, %error, "discarding an unreadable stored witness");
         api.relay.body_queue.discard_body(commitment.compute_id());
     }
-    None
+    Ok(None)
 }
 
 fn read_stored_chunks(

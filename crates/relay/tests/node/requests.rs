@@ -5,7 +5,8 @@ use std::fs;
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use serde_json::json;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 use witness_client::Client;
 use witness_client::types::RelayEvent;
@@ -118,7 +119,7 @@ async fn every_call_refuses_a_parameter_that_it_does_not_have() {
         (&format!("GET /v1/commitments/1/{hash}"), json!(null)),
         (&format!("PUT /v1/commitments/1/{hash}"), json!({ "witness_root": hash })),
     ] {
-        for name in ["dry_run", "timeout"] {
+        for name in ["dry_run", "stream"] {
             let request_line = format!("{request_line}?{name}=true");
             let response = node.send_request(&request_line, body.to_string()).await;
             assert_eq!(response.status, 400, "{request_line}");
@@ -127,6 +128,26 @@ async fn every_call_refuses_a_parameter_that_it_does_not_have() {
     }
     assert_eq!(node.send_request("POST /v1/ready", r#"{"dry_run":true}"#).await.status, 400);
     assert_eq!(node.client.get_status().await.unwrap().finalized_height, None);
+}
+
+#[tokio::test]
+async fn error_that_a_peer_can_resolve_is_retryable() {
+    let network = Network::start_line(2).await;
+    let block = Block::generate(1, 1);
+    let (witness_path, hash) = (block.get_witness_path(), block.hash);
+    for (request_line, body) in [
+        ("GET /v1/roster", json!(null)),
+        (&format!("PUT {witness_path}"), json!("witness")),
+        (&format!("POST {witness_path}/verdict"), json!({ "result": "valid" })),
+        (
+            &format!("POST {witness_path}/verdict"),
+            json!({ "result": "invalid", "witness_root": hash }),
+        ),
+        (&format!("PUT /v1/commitments/1/{hash}"), json!({ "witness_root": hash })),
+    ] {
+        let error = network[1].send_request(request_line, body.to_string()).await.json;
+        assert_eq!(error["retryable"], true, "{request_line}: {error}");
+    }
 }
 
 #[tokio::test]
@@ -166,5 +187,41 @@ async fn stopping_relay_reports_no_storage_failure() {
         };
         join_all((0..8).map(send_until_failure)).await;
         assert!(network[0].wait_for_exit().await.success());
+    }
+}
+
+#[tokio::test]
+async fn chunked_upload_reserves_only_the_bytes_that_it_has_sent() {
+    let network = Network::start_line(1).await;
+    let request_line = format!("PUT {}", Block::generate(1, 1).get_witness_path());
+    let headers = "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n";
+    let mut chunked = network[0].send_head(&request_line, headers).await;
+    assert!(read_head(&mut chunked).await.starts_with("http/1.1 100"));
+    chunked.write_all(b"1\r\nx\r\n").await.unwrap();
+    network[0].publish_witness(&Block::generate(2, 1000)).await.unwrap();
+    chunked.write_all(b"0\r\n\r\n").await.unwrap();
+    assert_eq!(read_response(&mut chunked).await.status, 200);
+}
+
+#[tokio::test]
+async fn client_stops_an_upload_that_is_refused() {
+    let (listener, block) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Block::generate(1, 60 << 20));
+    let client = Client::new(&listener.local_addr().unwrap().to_string(), TOKEN).unwrap();
+    // A proxy sends the interim response before the relay has seen the request.
+    for interim_response in ["", "HTTP/1.1 100 Continue\r\n\r\n"] {
+        let refuse_upload = async {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            read_head(&mut stream).await;
+            let response = format!("{interim_response}HTTP/1.1 503 \r\nContent-Length: 0\r\n\r\n");
+            stream.write_all(response.as_bytes()).await.unwrap();
+            stream
+        };
+        let publish = client.publish_witness(1, block.hash, block.witness.clone());
+        let (result, stream) = tokio::join!(publish, refuse_upload);
+        assert!(result.unwrap_err().is_retryable());
+        let witness_len = block.witness.len() as u64;
+        let received_len = copy(&mut stream.take(witness_len), &mut sink()).await;
+        assert_ne!(received_len.ok(), Some(witness_len));
     }
 }

@@ -9,8 +9,10 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
-use witness_client::types::{RelayEvent, Roster, Verdict};
+use witness_client::types::{Header, RelayEvent, Roster, ScheduleUpdate, Turn, Verdict};
 use witness_client::{Client, Error, Session};
+use witness_commitment::{PublicKey, SecretKey};
+use witness_relay::keys::write_key_file;
 
 use crate::support::*;
 
@@ -51,6 +53,44 @@ async fn start_with_block() -> (Network, Session, Block) {
     network[0].publish_witness(&block).await.unwrap();
     session.post_headers(&[block.get_header()]).await.unwrap();
     (network, session, block)
+}
+
+fn build_roster(node: &TestNode, version: u64, uplink_mbit: u32) -> Roster {
+    let node = json!({
+        "identity": node.identity, "address": node.get_peer_address().address, "region": "eu",
+        "uplink_mbit": uplink_mbit,
+    });
+    serde_json::from_value(json!({ "version": version, "nodes": [node] })).unwrap()
+}
+
+async fn restart_with_empty_disk(node: &mut TestNode) {
+    node.kill().await;
+    std::fs::remove_dir_all(node.get_data_directory()).unwrap();
+    node.start().await;
+}
+
+#[tokio::test]
+async fn delivers_a_verdict_from_an_outage_before_the_finality_of_its_block() {
+    let mut network = Network::start_line(2).await;
+    let (session, block) = (Session::new(network[1].client.clone()), Block::generate(1, 1000));
+    session.put_schedule(&build_schedule()).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
+    session.wait_for_witness(1, block.hash, TIMEOUT).await.unwrap();
+
+    network[1].kill().await;
+    network[0].stop().await;
+    std::fs::remove_dir_all(network[1].get_data_directory()).unwrap();
+    for verdict in [Verdict::Valid, Verdict::Invalid] {
+        assert!(session.post_verdict(1, block.hash, verdict).await.unwrap_err().is_retryable());
+    }
+    network[1].start().await;
+    assert!(session.put_finalized(1).await.is_err_and(|error| error.is_retryable()));
+    network[0].start().await;
+    wait_until("the state is sent", async || session.synchronize_state().await.is_ok()).await;
+    let expected = [("invalid_witness", get_producer_key().get_public_key())];
+    assert_eq!(network[1].list_offenses().await, expected);
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(1));
 }
 
 #[tokio::test]
@@ -146,20 +186,13 @@ async fn does_not_undo_a_finality_reset() {
 #[tokio::test]
 async fn delivers_the_last_roster_of_a_version_from_an_outage() {
     let mut network = Network::create(1);
-    let (session, peer) = (Session::new(network[0].client.clone()), network[0].get_peer_address());
-    let build_roster = |version: u64, uplink_mbit: u32| -> Roster {
-        let node = json!({
-            "identity": peer.identity, "address": peer.address, "region": "eu",
-            "uplink_mbit": uplink_mbit,
-        });
-        serde_json::from_value(json!({ "version": version, "nodes": [node] })).unwrap()
-    };
+    let session = Session::new(network[0].client.clone());
     for (version, uplink_mbit) in [(3, 0), (2, 0), (2, 100), (2, 1000)] {
-        session.put_roster(&build_roster(version, uplink_mbit)).await.unwrap_err();
+        session.put_roster(&build_roster(&network[0], version, uplink_mbit)).await.unwrap_err();
     }
     network[0].start().await;
     session.synchronize_state().await.unwrap();
-    assert_eq!(session.client().get_roster().await.unwrap(), build_roster(2, 1000));
+    assert_eq!(session.client().get_roster().await.unwrap(), build_roster(&network[0], 2, 1000));
 }
 
 #[tokio::test]
@@ -188,4 +221,56 @@ async fn reads_with_a_full_disk_and_resends_what_was_not_written() {
     session.synchronize_state().await.unwrap();
     assert_eq!(network[0].list_offenses().await.len(), 1);
     assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(3));
+}
+
+#[tokio::test]
+async fn restores_the_confirmed_schedule_and_not_a_refused_one() {
+    let mut network = Network::create(1);
+    let session = Session::new(network[0].client.clone());
+    let turn = Turn { first_height: 1, last_height: 20_000, producer: PublicKey([1; 32]) };
+    session.put_schedule(&ScheduleUpdate { version: 1, turns: vec![turn] }).await.unwrap_err();
+    network[0].start().await;
+    session.put_schedule(&build_schedule()).await.unwrap();
+    let expected = session.client().get_schedule().await.unwrap();
+    restart_with_empty_disk(&mut network[0]).await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(session.client().get_schedule().await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn restores_the_active_roster_beside_a_pending_one() {
+    let mut network = Network::start_line(1).await;
+    let session = Session::new(network[0].client.clone());
+    for (version, effective_height) in [(1, 0), (2, 1000)] {
+        let mut roster = build_roster(&network[0], version, 1000);
+        roster.effective_height = effective_height;
+        session.put_roster(&roster).await.unwrap();
+    }
+    restart_with_empty_disk(&mut network[0]).await;
+    session.synchronize_state().await.unwrap();
+    let status = session.client().get_status().await.unwrap();
+    assert_eq!((status.active_roster_version, status.roster_version), (Some(1), Some(2)));
+}
+
+#[tokio::test]
+async fn verdict_names_the_witness_that_the_session_has_read() {
+    let (mut network, successor) = (Network::create(1), SecretKey::from_bytes([0xbb; 32]));
+    write_key_file(&network[0].directory.join("successor.key"), &successor).unwrap();
+    network[0].config.producer_key_files.push("successor.key".into());
+    network.start_all().await;
+    let (node, block) = (&network[0], Block::generate(1, 1000));
+    let session = Session::new(node.client.clone());
+    node.publish_witness(&block).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    session.wait_for_witness(1, block.hash, TIMEOUT).await.unwrap();
+
+    let producer = successor.get_public_key();
+    let turns = vec![Turn { first_height: 1, last_height: 10, producer }];
+    session.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
+    session.post_headers(&[Header { producer, ..block.get_header() }]).await.unwrap();
+    let other_witness = block.with_other_witness().witness;
+    session.publish_witness(1, block.hash, other_witness, TIMEOUT).await.unwrap();
+    node.read_witness(&block, TIMEOUT).await.unwrap();
+    session.post_verdict(1, block.hash, Verdict::Invalid).await.unwrap();
+    assert_eq!(node.list_offenses().await, [("invalid_witness", block.get_header().producer)]);
 }

@@ -16,7 +16,7 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use witness_checker::{Client, Content, Event};
-use witness_client::types::{Hash, Verdict};
+use witness_client::types::{Hash, Verdict, VerdictBody};
 use witness_scenario::{Block, REREAD_BLOCK_COUNT, ScheduleUpdate};
 
 pub use self::buffer_pool::BufferPool;
@@ -112,8 +112,10 @@ impl Validator<'_> {
         if !state.lock_unfinished_blocks().contains(&block.sequence) {
             return Ok(());
         }
-        if let Some((content, is_valid)) = self.read_with_retries(block, header_time).await {
-            self.execute_block(block, content, is_valid).await;
+        if let Some((witness_root, content, is_valid)) =
+            self.read_with_retries(block, header_time).await
+        {
+            self.execute_block(block, witness_root, content, is_valid).await;
         }
         state.lock_unfinished_blocks().remove(&block.sequence);
         self.chain.submit_with_retries().await;
@@ -125,7 +127,7 @@ impl Validator<'_> {
         &self,
         block: &Block,
         header_time: Instant,
-    ) -> Option<(Content, bool)> {
+    ) -> Option<(Hash, Content, bool)> {
         let timeout = if block.is_deliverable() { READ_TIMEOUT } else { FAULTY_BLOCK_TIMEOUT };
         let mut last_reason = String::new();
         loop {
@@ -156,7 +158,7 @@ impl Validator<'_> {
         &self,
         block: &Block,
         timeout: Duration,
-    ) -> witness_client::Result<(Content, bool)> {
+    ) -> witness_client::Result<(Hash, Content, bool)> {
         let client = &self.relay.client;
         let mut stream =
             client.stream_witness(block.height, Hash(block.block_hash), timeout).await?;
@@ -164,11 +166,18 @@ impl Validator<'_> {
         while let Some(bytes) = stream.read_bytes().await? {
             checker.append_bytes(&bytes);
         }
-        Ok(checker.finish_witness())
+        let (content, is_valid) = checker.finish_witness();
+        Ok((stream.witness_root, content, is_valid))
     }
 
     /// Call this right after the last byte: its start is the time of the read.
-    async fn execute_block(&self, block: &Block, content: Content, is_valid: bool) {
+    async fn execute_block(
+        &self,
+        block: &Block,
+        witness_root: Hash,
+        content: Content,
+        is_valid: bool,
+    ) {
         let read_time = Instant::now();
         let execution_time = to_duration(self.run.testnet.plan.scenario.chain.execution_ms);
         let event =
@@ -176,9 +185,10 @@ impl Validator<'_> {
         self.run.testnet.recorder.record_at(read_time, self.relay.index, event);
         sleep_until(read_time + execution_time).await;
 
-        // A relay that was restarted meanwhile may refuse the verdict; then none is recorded.
-        let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
-        let call = self.relay.client.post_verdict(block.height, Hash(block.block_hash), verdict);
+        // A relay that is down or catching up takes no verdict; then none is recorded.
+        let result = if is_valid { Verdict::Valid } else { Verdict::Invalid };
+        let verdict = VerdictBody { result, witness_root: Some(witness_root) };
+        let call = self.relay.client.submit_verdict(block.height, Hash(block.block_hash), verdict);
         if call.await.is_ok() {
             self.relay.record_event(Event::VerdictSubmitted { block: block.sequence, is_valid });
         }
