@@ -15,6 +15,7 @@ use crate::connection::Connection;
 use crate::connections::Connections;
 use crate::dialer::Dialer;
 use crate::limits::*;
+use crate::observer_queue::ObserverQueue;
 use crate::{CloseReason, PeerRole, PeersConfig, Rosters};
 
 /// Of `EVICTION_SAMPLE_COUNT` random connections, the one that has been of no use for longest is evicted.
@@ -36,6 +37,7 @@ pub(crate) struct Admission {
     reserve_budget: ObserverBudget,
     /// The source of each admitted observer, newest first.
     recent_sources: VecDeque<Option<IpAddr>>,
+    observer_queue: ObserverQueue,
     random: ChaCha8Rng,
 }
 
@@ -49,6 +51,7 @@ impl Admission {
             observer_budget: TokenBucket::default(),
             reserve_budget: TokenBucket::default(),
             recent_sources: VecDeque::new(),
+            observer_queue: ObserverQueue::default(),
             random: ChaCha8Rng::from_seed(config.seed),
         }
     }
@@ -117,6 +120,11 @@ impl Admission {
             .iter_open()
             .filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer)
             .collect();
+        let has_slot = observers.iter().any(|(_, it)| it.get_endpoint().source == source);
+        let free_count = self.observer_slot_count.saturating_sub(observers.len());
+        if self.observer_queue.record_dial(now, source, has_slot) >= free_count.max(1) {
+            return Err(CloseReason::ConnectionLimit);
+        }
         let mut evicted = None;
         if observers.len() >= self.observer_slot_count {
             let candidate = find_faulty_or_idle_observer(now, &observers, accounts)
@@ -134,6 +142,7 @@ impl Admission {
             || (recent_count < RESERVE_ADMISSIONS_PER_SOURCE
                 && self.reserve_budget.try_charge(now, 1));
         if is_allowed {
+            self.observer_queue.remove_source(source);
             self.recent_sources.push_front(source);
             self.recent_sources.truncate(RECENT_ADMISSIONS_MAX);
         }

@@ -59,6 +59,8 @@ pub(crate) struct Connection {
     served_at: Timestamp,
     reads_paused_until: Timestamp,
     redial_doubling_count: u32,
+    /// A dial has failed since the last frame, so the path did not work.
+    has_failed_redial: bool,
 }
 
 impl Connection {
@@ -72,6 +74,7 @@ impl Connection {
             served_at: now,
             reads_paused_until: 0,
             redial_doubling_count: 0,
+            has_failed_redial: false,
         }
     }
 
@@ -105,7 +108,7 @@ impl Connection {
 
     /// Returns the new liveness if the frame changed it.
     pub fn record_frame(&mut self, now: Timestamp) -> Option<Liveness> {
-        self.last_frame_at = now;
+        (self.last_frame_at, self.has_failed_redial) = (now, false);
         let is_stable = now >= self.connected_at + STABLE_US;
         let liveness = if is_stable { Liveness::Stable } else { Liveness::Confirmed };
         (std::mem::replace(&mut self.liveness, liveness) != liveness).then_some(liveness)
@@ -134,11 +137,18 @@ impl Connection {
         if now < self.connected_at + DOUBLING_RESET_US { self.redial_doubling_count } else { 0 }
     }
 
-    /// Notes that this connection, dialed at `dialed_at`, replaces `old`. If the dial was quick, a
-    /// congested link caused the silence, and a new connection only discards the bytes in flight.
+    pub fn record_failed_redial(&mut self) {
+        self.has_failed_redial = true;
+    }
+
+    /// Notes that this connection, dialed at `dialed_at`, replaces `old`. If the first dial was quick,
+    /// a congested link caused the silence, and a new connection only discards the bytes in flight.
     pub fn record_replacement(&mut self, old: &Self, dialed_at: Timestamp) {
         let now = self.connected_at;
-        if old.liveness == Liveness::Silent && now < dialed_at + SYN_TIMEOUT_US {
+        if old.liveness == Liveness::Silent
+            && !old.has_failed_redial
+            && now < dialed_at + SYN_TIMEOUT_US
+        {
             self.redial_doubling_count =
                 (old.get_doubling_count(now) + 1).min(REDIAL_DOUBLING_COUNT_MAX);
         }

@@ -66,7 +66,7 @@ pub enum Output {
     Removed(PeerKey),
     /// Write this durably. It replaces the previous value.
     Persist(StoredRosters),
-    /// A roster was added or took effect. Targets that are no longer admitted have been removed.
+    /// The rosters or their limits changed. Targets that are no longer admitted have been removed.
     RosterChanged,
 }
 

@@ -19,6 +19,8 @@ pub const UPLINK_MBIT_MAX: u32 = 1_000_000;
 pub const DEFAULT_DEADLINE_MS: u32 = 1500;
 pub const DEADLINE_MS_RANGE: RangeInclusive<u32> = 100..=600_000;
 pub const REGION_LEN_MAX: usize = 64;
+/// The longest DNS name, a colon and a port. A longer address is refused.
+pub const ADDRESS_LEN_MAX: usize = 253 + 1 + 5;
 
 /// Inbound connections of roster nodes that are no targets. A further one evicts one of them. A
 /// roster of up to `INBOUND_CONNECTIONS_MAX` nodes never reaches it.
@@ -31,6 +33,10 @@ pub const OBSERVER_CONNECTIONS_PER_S: u64 = 1;
 pub const OBSERVER_IDLE_US: u64 = 10 * SECOND_US;
 /// After this time, a source with one slot fewer than an observer's source can take its slot.
 pub const OBSERVER_LEASE_US: u64 = 60 * SECOND_US;
+/// Sources that wait for a slot in the order of their first dials. A further one is not queued.
+pub const WAITING_SOURCES_MAX: usize = 4096;
+/// A waiting source that has not dialed for this long leaves the queue. A relay redials after 0.4 s.
+pub const OBSERVER_REDIAL_US_MAX: u64 = 5 * SECOND_US;
 /// Disconnected observers whose budgets are remembered. Beyond it, the oldest is forgotten.
 pub const FORMER_OBSERVERS_MAX: usize = 4096;
 

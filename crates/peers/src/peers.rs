@@ -149,6 +149,33 @@ impl Peers {
         }
     }
 
+    /// Reports a rollback of the chain to `height`. Rosters for later heights are pending again.
+    pub fn lower_height(&mut self, height: u64) {
+        if self.rosters.lower_height(height) {
+            self.apply_rosters();
+        }
+    }
+
+    /// Stops admitting the result of [`Rosters::find_unconfirmed_previous`].
+    pub fn remove_unconfirmed_previous(&mut self) {
+        if self.rosters.remove_unconfirmed_previous() {
+            self.apply_rosters();
+        }
+    }
+
+    /// Applies the limits that a private node's peers report, until the next call.
+    pub fn set_reported_limits(&mut self, limits: WitnessLimitMap) {
+        if self.rosters.set_reported_limits(limits) {
+            self.outputs.push_back(Output::RosterChanged);
+        }
+    }
+
+    pub fn store_addresses(&mut self, addresses: StoredAddresses) {
+        if self.rosters.set_stored_addresses(addresses) {
+            self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));
+        }
+    }
+
     /// Reports the height of a new, live witness of a scheduled producer. A node without headers
     /// follows roster changes by these heights.
     pub fn record_witness_height(&mut self, now: Timestamp, height: u64) {
@@ -209,7 +236,9 @@ impl Peers {
 
     pub fn handle_dial_failure(&mut self, now: Timestamp, identity: PublicKey) {
         self.dialer.finish_dial(now, &identity);
-        let connection = self.find_identity(&identity).and_then(|it| self.connections.get_open(it));
+        let mut connection =
+            self.find_identity(&identity).and_then(|it| self.connections.get_open_mut(it));
+        connection.iter_mut().for_each(|it| it.record_failed_redial());
         if connection.is_none_or(|it| it.get_liveness() == Liveness::Silent) {
             self.report_unreachable(identity);
         }

@@ -76,6 +76,10 @@ pub enum RosterError {
     DuplicateAddress { first: PublicKey, second: PublicKey, address: String },
     #[error("address {address:?} of node {identity} is not the host:port of a single host")]
     InvalidAddress { identity: PublicKey, address: String },
+    #[error("the address of node {identity} has {len} bytes; it may have {ADDRESS_LEN_MAX}")]
+    AddressLength { identity: PublicKey, len: usize },
+    #[error("identity {0} is a secp256k1 address; it must be an Ed25519 key")]
+    InvalidIdentity(PublicKey),
     #[error("region of node {0} must have 1 to {REGION_LEN_MAX} bytes and no control character")]
     InvalidRegion(PublicKey),
     #[error("uplink_mbit of node {identity} is {uplink_mbit}; it must be 1 to {UPLINK_MBIT_MAX}")]
@@ -95,6 +99,11 @@ pub enum RosterError {
          needs {threshold}: it was edited after signing, or signed for another chain_id"
     )]
     Unauthorized { valid_count: usize, threshold: usize },
+    #[error(
+        "the roster has signatures of {valid_count} keys in network.roster_authorities, and needs \
+         {threshold}: have more of those authorities sign it"
+    )]
+    MissingSignatures { valid_count: usize, threshold: usize },
     #[error("roster version {0} is already in use with other content")]
     Conflict(u64),
     #[error("{PENDING_ROSTERS_MAX} rosters already wait for their effective_height")]
@@ -103,6 +112,10 @@ pub enum RosterError {
 
 /// Returns `address` in a canonical form, if it is `host:port` or `[ipv6]:port` of a single host.
 fn normalize_address(address: &str) -> Option<String> {
+    // The parsers accept any number of leading zeros in a port or a scope ID.
+    if address.len() > ADDRESS_LEN_MAX {
+        return None;
+    }
     if let Ok(mut socket_address) = address.parse::<SocketAddr>() {
         let ip = socket_address.ip().to_canonical();
         socket_address.set_ip(ip);
@@ -143,6 +156,12 @@ impl Roster {
             let RosterNode { identity, ref address, ref region, uplink_mbit, .. } = *node;
             if !identities.insert(identity) {
                 return Err(RosterError::DuplicateIdentity(identity));
+            }
+            if identity.get_address().is_some() {
+                return Err(RosterError::InvalidIdentity(identity));
+            }
+            if address.len() > ADDRESS_LEN_MAX {
+                return Err(RosterError::AddressLength { identity, len: address.len() });
             }
             let Some(normalized) = normalize_address(address) else {
                 return Err(RosterError::InvalidAddress { identity, address: address.clone() });

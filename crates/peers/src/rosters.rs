@@ -1,5 +1,6 @@
 //! The previous, the active and the pending rosters, and the height at which each applies.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,12 +8,26 @@ use witness_commitment::PublicKey;
 use witness_primitives::{MIB, SECOND_US, Timestamp};
 
 use crate::limits::{DEFAULT_DEADLINE_MS, PENDING_ROSTERS_MAX, WITNESS_MIB_MAX};
-use crate::{Roster, RosterError, RosterNode};
+use crate::{Roster, RosterError, RosterNode, StoredAddresses};
 
 /// A node without headers takes the lowest new witness of this period as the chain's height.
 const HEIGHT_WINDOW_US: u64 = 10 * SECOND_US;
 /// A node counts as one without headers once its validator has reported no new height for this long.
 const REPORTED_HEIGHT_LIFETIME_US: u64 = 300 * SECOND_US;
+
+/// The limit on `witness_len` from each height on. Height 0 has an entry.
+pub type WitnessLimitMap = BTreeMap<u64, u64>;
+
+/// Returns true if `newer` cancels `older`, provided that it comes before `older` takes effect. A
+/// roster without an `effective_height` takes effect at once, so nothing cancels it.
+fn may_cancel(newer: &Roster, older: &Roster) -> bool {
+    older.effective_height >= newer.effective_height.max(1)
+}
+
+/// Returns true if the two rosters alone show that `older` was in effect until `newer`.
+fn is_predecessor(older: &Roster, newer: &Roster) -> bool {
+    newer.version - older.version == 1 && !may_cancel(newer, older)
+}
 
 /// Everything that decides which roster applies. It survives a restart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,12 +36,24 @@ pub struct StoredRosters {
     rosters: Vec<Arc<Roster>>,
     /// The rosters whose `effective_height` is at most this have taken effect.
     next_height: u64,
+    /// The highest version that has expired. Neither it nor a lower one is admitted again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expired_version: Option<u64>,
+    /// The highest `max_witness_mib` of the expired rosters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expired_witness_mib: Option<u64>,
+    /// A roster that was older than all known ones when it came, and may have expired long ago. It
+    /// applies until the next one does, and does not become the previous roster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    provisional_version: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    addresses: Option<Arc<StoredAddresses>>,
 }
 
 /// Reads the record of store format 1, which holds only the latest roster.
 impl From<Arc<Roster>> for StoredRosters {
     fn from(roster: Arc<Roster>) -> Self {
-        Self { rosters: vec![roster], next_height: 0 }
+        Self { rosters: vec![roster], ..Self::default() }
     }
 }
 
@@ -34,6 +61,12 @@ impl StoredRosters {
     /// Returns the error that applying `roster`, which is valid, would cause.
     pub fn check_roster(&self, roster: &Arc<Roster>) -> Result<(), RosterError> {
         self.clone().insert_roster(roster.clone()).map(drop)
+    }
+
+    /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
+    pub fn lower_height(&mut self, height: u64) -> bool {
+        let next_height = self.next_height.min(height.saturating_add(1));
+        std::mem::replace(&mut self.next_height, next_height) != next_height
     }
 
     /// Returns the index of the newest roster whose `effective_height` is at most `height`.
@@ -63,20 +96,28 @@ impl StoredRosters {
         };
         let (older, newer) = self.rosters.split_at(index);
         let applies_from = roster.effective_height.max(self.next_height);
-        // A roster that arrives after its successor still replaces an older previous one.
-        let is_previous = index > 0 && applies_from == self.next_height;
-        if !is_previous && newer.iter().any(|it| it.effective_height <= applies_from) {
+        // A roster that arrives after its successor still replaces an older previous one, if it
+        // certainly took effect.
+        let is_previous = index > 0
+            && applies_from == self.next_height
+            && !newer.iter().any(|it| may_cancel(it, &roster));
+        if Some(roster.version) <= self.expired_version
+            || (!is_previous && newer.iter().any(|it| it.effective_height <= applies_from))
+        {
             return Ok(false);
         }
         // A pending roster that the new one overtakes would never take effect.
-        let active_index = self.find_effective(self.next_height).unwrap_or(0);
-        let (started, pending) = older.split_at(index.min(active_index + 1));
+        let started_count = self.find_effective(self.next_height).map_or(0, |index| index + 1);
+        let (started, pending) = older.split_at(index.min(started_count));
         let pending = pending.iter().filter(|it| it.effective_height < roster.effective_height);
         let rosters: Vec<_> =
             started.iter().chain(pending).chain([&roster]).chain(newer).cloned().collect();
         let is_pending = |it: &&Arc<Roster>| it.effective_height > self.next_height;
         if rosters.iter().filter(is_pending).count() > PENDING_ROSTERS_MAX {
             return Err(RosterError::TooManyPending);
+        }
+        if index == 0 && newer.first().is_some_and(|it| !is_predecessor(&roster, it)) {
+            self.provisional_version = self.provisional_version.max(Some(roster.version));
         }
         self.rosters = rosters;
         self.remove_expired();
@@ -94,7 +135,17 @@ impl StoredRosters {
 
     fn remove_expired(&mut self) {
         let active_index = self.find_effective(self.next_height).unwrap_or(0);
-        self.rosters.drain(..active_index.saturating_sub(1));
+        let is_provisional = |it: &Arc<Roster>| Some(it.version) <= self.provisional_version;
+        let has_previous =
+            self.rosters[..active_index].last().is_some_and(|it| !is_provisional(it));
+        self.remove_oldest(active_index - usize::from(has_previous));
+    }
+
+    fn remove_oldest(&mut self, count: usize) {
+        for roster in self.rosters.drain(..count) {
+            self.expired_version = Some(roster.version);
+            self.expired_witness_mib = self.expired_witness_mib.max(roster.max_witness_mib);
+        }
     }
 }
 
@@ -106,15 +157,58 @@ pub struct Rosters {
     /// The start of the current period, and its lowest witness height.
     height_window: Option<(Timestamp, u64)>,
     height_reported_at: Option<Timestamp>,
+    /// What a private node's peers report. Unless it is empty, it replaces the rosters' limits.
+    reported_limits: WitnessLimitMap,
 }
 
 impl Rosters {
     pub(crate) fn new(stored: StoredRosters, default_max_witness_bytes: u64) -> Self {
-        Self { stored, default_max_witness_bytes, height_window: None, height_reported_at: None }
+        Self {
+            stored,
+            default_max_witness_bytes,
+            height_window: None,
+            height_reported_at: None,
+            reported_limits: WitnessLimitMap::new(),
+        }
     }
 
     pub(crate) fn get_stored(&self) -> &StoredRosters {
         &self.stored
+    }
+
+    pub(crate) fn lower_height(&mut self, height: u64) -> bool {
+        self.height_window = None;
+        self.stored.lower_height(height)
+    }
+
+    pub fn get_stored_addresses(&self) -> Option<&Arc<StoredAddresses>> {
+        self.stored.addresses.as_ref()
+    }
+
+    /// Returns true if `addresses` differ from the stored ones.
+    pub(crate) fn set_stored_addresses(&mut self, addresses: StoredAddresses) -> bool {
+        let addresses = (addresses != StoredAddresses::default()).then(|| Arc::new(addresses));
+        std::mem::replace(&mut self.stored.addresses, addresses) != self.stored.addresses
+    }
+
+    /// Returns true if `limits` differ from the earlier report.
+    pub(crate) fn set_reported_limits(&mut self, limits: WitnessLimitMap) -> bool {
+        std::mem::replace(&mut self.reported_limits, limits) != self.reported_limits
+    }
+
+    /// Returns the previous roster if it may have been cancelled, or replaced by a version that this
+    /// node lacks.
+    pub fn find_unconfirmed_previous(&self) -> Option<&Arc<Roster>> {
+        let [previous, active, ..] = &self.stored.rosters[..] else { return None };
+        let has_started = active.effective_height <= self.stored.next_height;
+        (has_started && !is_predecessor(previous, active)).then_some(previous)
+    }
+
+    /// Returns true if there was such a roster.
+    pub(crate) fn remove_unconfirmed_previous(&mut self) -> bool {
+        let is_found = self.find_unconfirmed_previous().is_some();
+        self.stored.remove_oldest(usize::from(is_found));
+        is_found
     }
 
     /// Returns true if the rosters changed.
@@ -167,7 +261,7 @@ impl Rosters {
 
     /// Returns true if `version` is unknown, and is not older than all rosters that took effect.
     pub fn lacks_version(&self, version: u64) -> bool {
-        let StoredRosters { rosters, next_height } = &self.stored;
+        let StoredRosters { rosters, next_height, .. } = &self.stored;
         match rosters.binary_search_by_key(&version, |roster| roster.version) {
             Err(0) => self.stored.find_effective(*next_height).is_none(),
             result => result.is_err(),
@@ -176,8 +270,35 @@ impl Rosters {
 
     /// Returns the limit on `witness_len` for a block at `height`.
     pub fn get_max_witness_len(&self, height: u64) -> u64 {
-        let limit_mib = self.stored.get_roster_at(height).and_then(|it| it.max_witness_mib);
-        limit_mib.map_or(self.default_max_witness_bytes, |mib| mib.min(WITNESS_MIB_MAX) * MIB)
+        let reported = self.reported_limits.range(..=height).next_back();
+        reported.map_or_else(|| self.get_own_limit(height), |(_, limit)| *limit)
+    }
+
+    /// Below the oldest roster the limit is unknown. The highest one that may have applied counts,
+    /// so that no witness is refused which the network has accepted.
+    fn get_own_limit(&self, height: u64) -> u64 {
+        let convert_limit = |limit_mib: Option<u64>| {
+            limit_mib.map_or(self.default_max_witness_bytes, |mib| mib.min(WITNESS_MIB_MAX) * MIB)
+        };
+        let roster = self.stored.get_roster_at(height);
+        let limit = convert_limit(roster.and_then(|it| it.max_witness_mib));
+        if roster.is_some_and(|it| it.effective_height <= height) {
+            return limit;
+        }
+        limit.max(convert_limit(self.stored.expired_witness_mib)).max(convert_limit(None))
+    }
+
+    /// Returns the limits of this node's own rosters and configuration.
+    pub fn list_own_limits(&self) -> WitnessLimitMap {
+        let heights = self.iter_rosters().map(|roster| roster.effective_height).chain([0]);
+        heights.map(|height| (height, self.get_own_limit(height))).collect()
+    }
+
+    /// Returns the limits that apply.
+    pub fn list_witness_limits(&self) -> WitnessLimitMap {
+        let heights =
+            self.list_own_limits().into_keys().chain(self.reported_limits.keys().copied());
+        heights.map(|height| (height, self.get_max_witness_len(height))).collect()
     }
 
     /// Returns the delivery deadline of the active roster, or the default without one.

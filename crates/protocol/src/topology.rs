@@ -27,6 +27,8 @@ struct Session {
 
 pub(crate) struct Topology {
     strategy: Box<dyn Strategy>,
+    /// The active roster, then all admitted ones, for which `strategy` was chosen.
+    roster_versions: Vec<u64>,
     sessions: PeerMap<Session>,
     targets: BTreeSet<PublicKey>,
     /// This node's own producer signs soon.
@@ -39,6 +41,7 @@ impl Topology {
     pub fn new() -> Self {
         Self {
             strategy: Box::new(Mesh),
+            roster_versions: Vec::new(),
             sessions: PeerMap::new(),
             targets: BTreeSet::new(),
             is_producer: false,
@@ -54,14 +57,19 @@ impl Topology {
         peers: &Peers,
     ) -> TransferConfig {
         let rosters = peers.get_rosters();
-        let swarm = Swarm::new(now, rosters, &config.identity, &config.seed);
-        self.strategy = match swarm {
-            Some(mut swarm) => {
-                swarm.resume_recovery(now, self.strategy.take_recovery_state());
-                Box::new(swarm)
-            }
-            None => Box::new(Mesh),
-        };
+        let admitted = rosters.get_active().into_iter().chain(rosters.iter_rosters());
+        let versions: Vec<_> = admitted.map(|roster| roster.version).collect();
+        // A private node stays a `Mesh`: a dial of any other node would reveal its address.
+        if !config.roster_exchange.is_private && versions != self.roster_versions {
+            self.roster_versions = versions;
+            self.strategy = match Swarm::new(now, rosters, &config.identity, &config.seed) {
+                Some(mut swarm) => {
+                    swarm.resume_recovery(now, self.strategy.take_recovery_state());
+                    Box::new(swarm)
+                }
+                None => Box::new(Mesh),
+            };
+        }
         self.next_plan_at = now;
         let deadline_ms = rosters
             .get_active()

@@ -309,6 +309,7 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
             authorities: files.roster_authorities,
             identity_key: Some(files.identity_key),
             advertised_address: network.advertised_address.as_ref().map(ToString::to_string),
+            is_private: network.listen_address.is_none() && !network.peers.is_empty(),
         },
         extensions: Extensions::SUPPORTED,
         release: crate::RELEASE.to_owned(),

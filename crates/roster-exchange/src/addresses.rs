@@ -1,15 +1,21 @@
 //! The newest address announcement of each roster node.
 //!
-//! Nothing here is stored. After a restart a node learns all announcements from its peers, its own
+//! They are stored with the rosters. A node also learns all announcements from its peers, its own
 //! too, and signs one with a higher sequence number if its own is outdated. No clock is involved.
 
 use std::collections::BTreeMap;
 
 use witness_commitment::{ChainId, DocumentKind, DocumentSignature, Hash, PublicKey, SecretKey};
-use witness_peers::{Peers, is_valid_address};
+use witness_peers::{
+    AdvertisedAddress, Peers, StoredAddresses, StoredAnnouncement, is_valid_address,
+};
+use witness_primitives::{Timestamp, TokenBucket};
 use witness_wire::{AddressAnnouncement, AddressChange};
 
 use crate::RosterOffense;
+
+/// Each write repeats the rosters, so after a burst of eight, changes are stored every 10 s.
+const WRITE_INTERVAL_S: u64 = 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct AddressBook {
@@ -17,6 +23,15 @@ pub(crate) struct AddressBook {
     announcements: BTreeMap<u64, AddressAnnouncement>,
     revisions: BTreeMap<PublicKey, u64>,
     last_revision: u64,
+    advertised: Option<AdvertisedAddress>,
+    has_unstored_changes: bool,
+    write_budget: TokenBucket<{ 8 * WRITE_INTERVAL_S }, 1>,
+}
+
+/// Returns true if peers accept `change`. A stored roster may list an address that is not valid.
+fn is_valid_change(change: &AddressChange) -> bool {
+    change.listed_address.len() <= witness_peers::ADDRESS_LEN_MAX
+        && is_valid_address(&change.address)
 }
 
 /// Returns true if an admitted roster has the entry that the announcement changes.
@@ -34,6 +49,39 @@ fn apply_announcement(peers: &mut Peers, announcement: &AddressAnnouncement) {
 }
 
 impl AddressBook {
+    /// Applies the stored announcements that are valid.
+    pub fn load_addresses(peers: &mut Peers, chain_id: &ChainId) -> Self {
+        let stored = peers.get_rosters().get_stored_addresses().cloned().unwrap_or_default();
+        let mut book = Self { advertised: stored.advertised.clone(), ..Self::default() };
+        for item in stored.announcements.iter().cloned() {
+            let StoredAnnouncement { sequence_number, listed_address, address, signature } = item;
+            let change = AddressChange { sequence_number, listed_address, address };
+            // Peers supply a damaged one again.
+            let _ = book.handle_announcement(
+                peers,
+                chain_id,
+                AddressAnnouncement { change, signature },
+            );
+        }
+        book
+    }
+
+    pub fn store_changes(&mut self, now: Timestamp, peers: &mut Peers) {
+        if !(self.has_unstored_changes && self.write_budget.try_charge(now, WRITE_INTERVAL_S)) {
+            return;
+        }
+        self.has_unstored_changes = false;
+        let build_item = |AddressAnnouncement { change, signature }| {
+            let AddressChange { sequence_number, listed_address, address } = change;
+            StoredAnnouncement { sequence_number, listed_address, address, signature }
+        };
+        let announcements = self.announcements.values().cloned().map(build_item).collect();
+        peers.store_addresses(StoredAddresses {
+            announcements,
+            advertised: self.advertised.clone(),
+        });
+    }
+
     fn find_announcement(&self, identity: &PublicKey) -> Option<&AddressAnnouncement> {
         self.announcements.get(self.revisions.get(identity)?)
     }
@@ -50,7 +98,7 @@ impl AddressBook {
         let known = self.find_announcement(&signature.signer);
         if known.is_some_and(|known| get_order(known) >= get_order(&announcement))
             || !is_listed(peers, &announcement)
-            || !is_valid_address(&change.address)
+            || !is_valid_change(change)
         {
             return Ok(());
         }
@@ -64,6 +112,7 @@ impl AddressBook {
     fn insert_announcement(&mut self, peers: &mut Peers, announcement: AddressAnnouncement) {
         apply_announcement(peers, &announcement);
         self.last_revision += 1;
+        self.has_unstored_changes = true;
         if let Some(old) = self.revisions.insert(announcement.signature.signer, self.last_revision)
         {
             self.announcements.remove(&old);
@@ -72,7 +121,7 @@ impl AddressBook {
     }
 
     /// Signs an announcement if peers would dial this node at another address than
-    /// `advertised_address`, or than its roster entry's if that is `None`.
+    /// `advertised_address`, or than its roster entry's if that is `None` or older than the entry.
     pub fn announce_own_address(
         &mut self,
         peers: &mut Peers,
@@ -82,18 +131,44 @@ impl AddressBook {
     ) {
         let identity = key.get_public_key();
         let Some(node) = peers.get_rosters().find_node(&identity) else { return };
-        let address = advertised_address.unwrap_or(&node.address);
-        let known = self.find_announcement(&identity).map(|it| &it.change);
-        let applied = known.filter(|it| it.listed_address == node.address);
+        let known = self.find_announcement(&identity).map(|it| it.change.clone());
+        let applied = known.as_ref().filter(|it| it.listed_address == node.address);
+        let overrides_entry = |it: &&AdvertisedAddress| it.listed_addresses.contains(&node.address);
+        let is_edited = self.advertised.as_ref().map(|it| &*it.address) != advertised_address;
+        // After a lost disk, peers show that this node advertised the address for its present entry.
+        let is_restored = self.advertised.as_ref().is_some_and(|advertised| {
+            !overrides_entry(&advertised)
+                && applied.is_some_and(|it| it.address == advertised.address)
+        });
+        if is_edited || is_restored {
+            let rosters = peers.get_rosters();
+            let active_version = rosters.get_active().map(|roster| roster.version);
+            let listed_addresses = (rosters.iter_rosters())
+                .filter(|roster| Some(roster.version) > active_version)
+                .filter_map(|roster| roster.find_node(&identity))
+                .chain([node])
+                .map(|node| node.address.clone())
+                .collect();
+            self.advertised = advertised_address
+                .map(|address| AdvertisedAddress { address: address.to_owned(), listed_addresses });
+            self.has_unstored_changes = true;
+        }
+        let address = self
+            .advertised
+            .as_ref()
+            .filter(overrides_entry)
+            .map_or(&node.address, |it| &it.address);
         if applied.map_or(&node.address, |it| &it.address) != address {
             let change = AddressChange {
                 sequence_number: known.map_or(0, |it| it.sequence_number.saturating_add(1)),
                 listed_address: node.address.clone(),
                 address: address.to_owned(),
             };
-            let signature =
-                DocumentSignature::sign(DocumentKind::Address, chain_id, &change.encode(), key);
-            self.insert_announcement(peers, AddressAnnouncement { change, signature });
+            if is_valid_change(&change) {
+                let signature =
+                    DocumentSignature::sign(DocumentKind::Address, chain_id, &change.encode(), key);
+                self.insert_announcement(peers, AddressAnnouncement { change, signature });
+            }
         }
     }
 

@@ -51,33 +51,54 @@ impl Authorities {
         if self.is_empty() || roster.signatures.is_empty() {
             return Ok(());
         }
-        self.verify_offer(chain_id, &build_offer(roster)).map(drop)
+        self.verify_offer(chain_id, &build_offer(roster), &[]).map(drop)
     }
 
-    /// Returns the valid signatures of authorities, if there are enough. At most one signature per
-    /// authority is verified, which bounds the work.
+    /// Returns the signatures to keep of `offer` and of the `known` ones for the same content, if
+    /// enough are valid ones of authorities. Those of other keys fill the remaining room, because a
+    /// peer may have other authorities. At most two signatures per authority are verified before
+    /// the threshold is met, which bounds the work.
     pub(crate) fn verify_offer(
         &self,
         chain_id: &ChainId,
         offer: &RosterOffer,
+        known: &[DocumentSignature],
     ) -> Result<Vec<DocumentSignature>, RosterError> {
         let payload = offer.digest.encode();
-        let signatures: Vec<_> = (self.keys.iter())
-            .filter_map(|key| offer.signatures.iter().find(|it| it.signer == *key).copied())
-            .filter(|it| it.is_valid(DocumentKind::Roster, chain_id, &payload))
-            .collect();
+        let is_valid =
+            |it: &&DocumentSignature| it.is_valid(DocumentKind::Roster, chain_id, &payload);
+        let list_claims = |key: PublicKey| {
+            let lists = [known, &offer.signatures].into_iter();
+            lists.filter_map(move |list| list.iter().find(|it| it.signer == key))
+        };
+        let mut signatures: Vec<_> =
+            self.keys.iter().filter_map(|key| list_claims(*key).find(is_valid)).copied().collect();
         let (valid_count, threshold) = (signatures.len(), self.threshold.max(1));
-        (valid_count >= threshold)
-            .then_some(signatures)
-            .ok_or(RosterError::Unauthorized { valid_count, threshold })
+        if valid_count < threshold {
+            let claim_count = self.keys.iter().filter_map(|key| list_claims(*key).next()).count();
+            return Err(match claim_count > valid_count {
+                true => RosterError::Unauthorized { valid_count, threshold },
+                false => RosterError::MissingSignatures { valid_count, threshold },
+            });
+        }
+        let mut signers = self.keys.clone();
+        let others = (known.iter().chain(&offer.signatures))
+            .filter(|it| signers.insert(it.signer))
+            .take(ROSTER_SIGNATURES_MAX - valid_count)
+            .filter(|it| known.contains(it) || is_valid(it));
+        signatures.extend(others);
+        Ok(signatures)
     }
 }
 
-pub(crate) fn build_offer(roster: &Roster) -> RosterOffer {
+pub(crate) fn build_digest(roster: &Roster) -> RosterDigest {
     let (content, content_hash) = roster.get_content();
     let content_len = content.len().try_into().unwrap_or(u32::MAX);
-    let digest = RosterDigest { version: roster.version, content_len, content_hash };
-    RosterOffer { digest, signatures: roster.signatures.clone() }
+    RosterDigest { version: roster.version, content_len, content_hash }
+}
+
+pub(crate) fn build_offer(roster: &Roster) -> RosterOffer {
+    RosterOffer { digest: build_digest(roster), signatures: roster.signatures.clone() }
 }
 
 /// Adds the signature of `key`, and removes the signatures that an edit has made invalid.

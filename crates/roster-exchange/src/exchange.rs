@@ -7,21 +7,19 @@ use rand::SeedableRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{ChainId, PublicKey, SecretKey};
-use witness_peers::{PENDING_ROSTERS_MAX, PeerRole, Peers, ROSTER_SIGNATURES_MAX, RosterError};
-use witness_primitives::{FrameClass, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
+use witness_peers::{PeerRole, Peers, ROSTER_SIGNATURES_MAX, Roster, RosterError};
+use witness_primitives::{FrameClass, PeerKey, PeerMap, SECOND_US, Timestamp};
 use witness_wire::{AddressAnnouncement, RosterMessage, RosterOffer, RosterPage, RosterStatus};
 
 use crate::Authorities;
 use crate::addresses::AddressBook;
 use crate::authorities::build_offer;
 use crate::download::Download;
+use crate::limits::{OFFERS_MAX, get_status_len};
+use crate::neighbor::Neighbor;
 use crate::upload::Uploads;
+use crate::witness_limits::{decode_limits, encode_limits, merge_limits};
 
-/// The previous, the active and the pending rosters. A peer's older offers are ignored.
-const OFFERS_MAX: usize = PENDING_ROSTERS_MAX + 2;
-/// Address announcements that are sent to one peer. At zero, they wait.
-const ADDRESS_BURST_ITEMS: u64 = 64;
-const ADDRESS_ITEMS_PER_S: u64 = 4;
 /// A peer that failed to supply a roster is asked again after this time.
 const RETRY_DELAY_US: u64 = 30 * SECOND_US;
 /// A node that no roster lists dials another roster node after this time.
@@ -34,6 +32,9 @@ pub struct ExchangeConfig {
     pub identity_key: Option<SecretKey>,
     /// Where peers are to dial this node. `None`: at the address in its roster entry.
     pub advertised_address: Option<String>,
+    /// The node has configured peers and no listener. It dials only those, whatever a roster says
+    /// of it, and takes the witness limits from them.
+    pub is_private: bool,
 }
 
 /// A frame that no honest node sends.
@@ -55,19 +56,6 @@ pub struct RosterAgreement {
     pub newer_count: usize,
     /// Peers with this node's version and another hash.
     pub conflicting_count: usize,
-}
-
-#[derive(Debug, Default)]
-struct Neighbor {
-    offers: Vec<RosterOffer>,
-    /// When a download from this peer may start again.
-    retry_at: Timestamp,
-    /// The last revision of the address book that the peer has. `None` until its first status.
-    address_revision: Option<u64>,
-    sent_addresses: TokenBucket<ADDRESS_BURST_ITEMS, ADDRESS_ITEMS_PER_S>,
-    /// Bounds signature checks, with room for frames that the network delayed. At zero,
-    /// announcements are ignored.
-    received_addresses: TokenBucket<{ 4 * ADDRESS_BURST_ITEMS }, { 2 * ADDRESS_ITEMS_PER_S }>,
 }
 
 /// Call [`handle_timeout`](Self::handle_timeout) every 50 ms. After any call, drain
@@ -96,10 +84,10 @@ impl RosterExchange {
         peers: &mut Peers,
     ) -> Self {
         let mut exchange = Self {
+            addresses: AddressBook::load_addresses(peers, &chain_id),
             chain_id,
             config,
             neighbors: PeerMap::new(),
-            addresses: AddressBook::default(),
             download: None,
             uploads: Uploads::default(),
             downloaded_versions: BTreeSet::new(),
@@ -119,7 +107,8 @@ impl RosterExchange {
     pub fn add_peer(&mut self, peers: &Peers, peer: PeerKey) {
         if !self.neighbors.contains_key(peer) {
             self.neighbors.insert(peer, Neighbor::default());
-            self.messages.push_back((peer, self.build_status(peers)));
+            self.send_limits(peers, peer);
+            self.messages.push_back((peer, RosterMessage::Status(self.build_status(peers))));
         }
     }
 
@@ -135,16 +124,110 @@ impl RosterExchange {
         self.addresses.apply_rosters(peers);
         self.announce_own_address(peers);
         self.uploads.reset_page_counts();
-        let status = self.build_status(peers);
-        self.messages.extend(self.neighbors.keys().map(|peer| (peer, status.clone())));
+        for peer in self.neighbors.keys().collect::<Vec<_>>() {
+            self.neighbors[peer].needs_status = true;
+            self.send_limits(peers, peer);
+        }
+        self.apply_reported_limits(peers);
     }
 
-    fn build_status(&self, peers: &Peers) -> RosterMessage {
+    /// Sends the rosters' witness limits, if they are new, to a peer that may have no roster.
+    fn send_limits(&mut self, peers: &Peers, peer: PeerKey) {
+        let rosters = peers.get_rosters();
+        if peers.get_role(peer) != PeerRole::Roster && rosters.get_latest().is_some() {
+            let limits = encode_limits(rosters.list_own_limits());
+            if std::mem::replace(&mut self.neighbors[peer].sent_limits, limits.clone()) != limits {
+                self.messages.push_back((peer, RosterMessage::Limits(limits)));
+            }
+        }
+    }
+
+    /// Gives a private node the limits of its configured peers. One that reports none, or has no
+    /// newer roster, counts with this node's own. Without any peer, the last result stays.
+    fn apply_reported_limits(&self, peers: &mut Peers) {
+        if !self.config.is_private {
+            return;
+        }
+        let rosters = peers.get_rosters();
+        let (own_limits, own_version) =
+            (rosters.list_own_limits(), rosters.get_latest().map(|it| it.version));
+        let reports: Vec<_> = (self.neighbors.iter())
+            .filter(|(peer, it)| it.has_status() && peers.get_role(*peer) == PeerRole::Configured)
+            .map(|(_, it)| {
+                let is_newer = it.offers.last().map(|offer| offer.digest.version) > own_version;
+                it.limits.as_ref().filter(|_| is_newer).unwrap_or(&own_limits)
+            })
+            .collect();
+        let limits = merge_limits(&reports);
+        if !limits.is_empty() && limits != rosters.list_witness_limits() {
+            peers.set_reported_limits(limits);
+        }
+    }
+
+    /// Ends a previous roster that this node cannot confirm itself, if most of the members that
+    /// have the active one lack it. Peers can thereby only end an admission, never grant one.
+    fn check_previous_roster(&self, peers: &mut Peers) {
+        let rosters = peers.get_rosters();
+        let Some((previous, active)) =
+            rosters.find_unconfirmed_previous().zip(rosters.get_active())
+        else {
+            return;
+        };
+        let (mut confirming_count, mut lacking_count) = (0, 0);
+        for (peer, neighbor) in &self.neighbors {
+            if neighbor.has_roster(active) && active.find_node(&peers.get_identity(peer)).is_some()
+            {
+                match neighbor.has_roster(previous) {
+                    true => confirming_count += 1,
+                    false => lacking_count += 1,
+                }
+            }
+        }
+        // The first peer to connect does not decide alone, unless there is no second.
+        let lacking_count_min = active.nodes.len().saturating_sub(1).min(2);
+        if lacking_count > confirming_count && lacking_count >= lacking_count_min {
+            peers.remove_unconfirmed_previous();
+        }
+    }
+
+    /// Verifies one offer that has further signatures for a known roster, and adds those.
+    fn merge_signatures(&mut self, peers: &mut Peers) {
+        let rosters = peers.get_rosters();
+        let candidates = (self.neighbors.iter_mut())
+            .filter_map(|(peer, it)| Some((peer, it.find_new_signatures(rosters)?)))
+            .filter(|(peer, _)| peers.get_role(*peer) != PeerRole::Observer);
+        let Some((_, (roster, offer))) = candidates.choose(&mut self.random) else { return };
+        let result =
+            self.config.authorities.verify_offer(&self.chain_id, offer, &roster.signatures);
+        offer.signatures.clear();
+        if let Ok(signatures) = result
+            && !signatures.iter().all(|it| roster.signatures.contains(it))
+        {
+            let roster = Roster { signatures, ..Roster::clone(roster) };
+            // Only a stored roster that this release finds invalid is refused. It stays as it is.
+            let _ = peers.update_roster(Arc::new(roster));
+        }
+    }
+
+    fn send_statuses(&mut self, now: Timestamp, peers: &Peers) {
+        if !self.neighbors.values().any(|neighbor| neighbor.needs_status) {
+            return;
+        }
+        let status = self.build_status(peers);
+        let signature_count = status.offers.iter().map(|offer| offer.signatures.len()).sum();
+        for (peer, neighbor) in &mut self.neighbors {
+            if neighbor.needs_status
+                && neighbor.sent_statuses.try_charge(now, get_status_len(signature_count))
+            {
+                neighbor.needs_status = false;
+                self.messages.push_back((peer, RosterMessage::Status(status.clone())));
+            }
+        }
+    }
+
+    fn build_status(&self, peers: &Peers) -> RosterStatus {
         let offers = peers.get_rosters().iter_rosters().map(|it| build_offer(it)).collect();
-        RosterMessage::Status(RosterStatus {
-            offers,
-            address_digest: self.addresses.compute_digest(),
-        })
+        RosterStatus { offers, address_digest: self.addresses.compute_digest() }
     }
 
     fn announce_own_address(&mut self, peers: &mut Peers) {
@@ -171,6 +254,11 @@ impl RosterExchange {
                 let is_equal = address_digest == self.addresses.compute_digest();
                 neighbor.address_revision =
                     Some(if is_equal { self.addresses.get_last_revision() } else { 0 });
+                self.apply_reported_limits(peers);
+            }
+            RosterMessage::Limits(limits) => {
+                neighbor.limits = decode_limits(&limits);
+                self.apply_reported_limits(peers);
             }
             RosterMessage::Request(request) => {
                 self.uploads.queue_request(peer, request);
@@ -237,16 +325,29 @@ impl RosterExchange {
         }
         if !self.config.authorities.is_empty() {
             self.start_download(now, peers);
+            self.merge_signatures(peers);
             self.rotate_bootstrap_target(now, peers);
         }
+        // A member's download may supply the right previous roster, which needs one to replace.
+        if !self.is_downloading_from_member(peers) {
+            self.check_previous_roster(peers);
+        }
+        self.apply_reported_limits(peers);
+        self.addresses.store_changes(now, peers);
+        self.send_statuses(now, peers);
         self.send_pages(now, peers);
         self.send_addresses(now);
     }
 
+    fn is_downloading_from_member(&self, peers: &Peers) -> bool {
+        self.download.as_ref().is_some_and(|it| peers.get_role(it.get_peer()) != PeerRole::Observer)
+    }
+
     /// Verifies one offer of a random peer, and requests its first page. The oldest missing roster
     /// comes first, so that a node that was offline ends up with the same rosters as its peers.
+    /// An observer, which a new roster may list, is asked only while no other peer has an offer.
     fn start_download(&mut self, now: Timestamp, peers: &Peers) {
-        if self.download.is_some() {
+        if self.is_downloading_from_member(peers) {
             return;
         }
         let rosters = peers.get_rosters();
@@ -256,12 +357,15 @@ impl RosterExchange {
                 && rosters.lacks_version(version)
                 && !self.downloaded_versions.contains(&version)
         };
-        let candidates = (self.neighbors.iter())
-            .filter(|(peer, it)| now >= it.retry_at && peers.get_role(*peer) != PeerRole::Observer)
-            .filter_map(|(peer, it)| Some((peer, it.offers.iter().find(is_missing)?)));
-        let Some((peer, offer)) = candidates.choose(&mut self.random) else { return };
+        let (observers, members): (Vec<_>, Vec<_>) = (self.neighbors.iter())
+            .filter(|(_, it)| now >= it.retry_at)
+            .filter_map(|(peer, it)| Some((peer, it.offers.iter().find(is_missing)?)))
+            .partition(|(peer, _)| peers.get_role(*peer) == PeerRole::Observer);
+        let candidates =
+            if members.is_empty() && self.download.is_none() { observers } else { members };
+        let Some(&(peer, offer)) = candidates.choose(&mut self.random) else { return };
         let (digest, result) =
-            (offer.digest, self.config.authorities.verify_offer(&self.chain_id, offer));
+            (offer.digest, self.config.authorities.verify_offer(&self.chain_id, offer, &[]));
         match result {
             Ok(signatures) => {
                 self.neighbors[peer].retry_at = now + RETRY_DELAY_US;

@@ -11,7 +11,10 @@ mod addresses;
 mod authorities;
 mod download;
 mod exchange;
+mod limits;
+mod neighbor;
 mod upload;
+mod witness_limits;
 
 pub use authorities::{Authorities, AuthoritiesError, sign_roster};
 pub use exchange::{ExchangeConfig, RosterAgreement, RosterExchange, RosterOffense};

@@ -16,6 +16,8 @@ pub enum RosterMessage {
     Request(RosterRequest),
     Page(RosterPage),
     Addresses(Vec<AddressAnnouncement>),
+    /// The witness limits of the sender's rosters, for a peer that may have no roster.
+    Limits(Vec<WitnessLimit>),
 }
 
 impl Field for RosterMessage {
@@ -29,6 +31,7 @@ impl Field for RosterMessage {
             Self::Request(request) => encode_tagged(1, request, output),
             Self::Page(page) => encode_tagged(2, page, output),
             Self::Addresses(announcements) => encode_tagged(3, announcements, output),
+            Self::Limits(limits) => encode_tagged(4, limits, output),
         }
     }
 
@@ -38,6 +41,7 @@ impl Field for RosterMessage {
             1 => Field::decode_field(input).map(Self::Request),
             2 => Field::decode_field(input).map(Self::Page),
             3 => Field::decode_field(input).map(Self::Addresses),
+            4 => Field::decode_field(input).map(Self::Limits),
             _ => Err(DecodeError::UnknownVersion),
         }
     }
@@ -124,6 +128,15 @@ pub struct AddressAnnouncement {
 }
 
 impl_field!(AddressAnnouncement { change, signature });
+
+/// The limit on `witness_len` from `first_height` until the next limit's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WitnessLimit {
+    pub first_height: u64,
+    pub witness_len_max: u64,
+}
+
+impl_field!(WitnessLimit { first_height, witness_len_max });
 
 fn encode_payload(field: &impl Field) -> Bytes {
     let mut output = bytes::BytesMut::new();

@@ -156,3 +156,15 @@ fn removed_node_is_no_target_and_a_private_node_has_none() {
     host.peers.add_target(host.now, get_identity(2));
     assert_eq!(host.take_dials(), [get_identity(1)]);
 }
+
+#[test]
+fn repeated_outages_do_not_delay_the_redial() {
+    let (mut host, _) = start_connected();
+    for outage_index in 0..4 {
+        assert_eq!(measure_redial_silence_us(&mut host), 2 * SECOND_US, "outage {outage_index}");
+        host.run_silently(SECOND_US);
+        host.peers.handle_dial_failure(host.now, get_identity(1));
+        measure_redial_silence_us(&mut host);
+        host.add_connection(get_identity(1), true).unwrap();
+    }
+}

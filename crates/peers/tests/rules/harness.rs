@@ -11,7 +11,7 @@ pub const TICK_US: u64 = 50 * MILLISECOND_US;
 pub const CHUNK_LEN: u64 = witness_commitment::CHUNK_LEN as u64;
 
 pub fn get_identity(index: usize) -> PublicKey {
-    let mut bytes = [0; 32];
+    let mut bytes = [1; 32];
     bytes[..8].copy_from_slice(&(index as u64).to_be_bytes());
     PublicKey(bytes)
 }

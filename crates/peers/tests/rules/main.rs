@@ -4,4 +4,6 @@ mod budgets;
 mod connections;
 mod dialing;
 mod harness;
+mod observer_queue;
+mod roster_history;
 mod rosters;

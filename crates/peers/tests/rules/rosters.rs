@@ -43,7 +43,7 @@ fn restart_changes_neither_the_active_roster_nor_the_limit_at_any_height() {
         (98, (1, true, 1500, [200, 200, 10, 128])),
         (99, (2, true, 1500, [200, 200, 10, 128])),
         (499, (3, true, 1500, [200, 200, 10, 128])),
-        (899, (4, false, 900, [10, 10, 10, 128])),
+        (899, (4, false, 900, [200, 200, 10, 128])),
     ] {
         host.peers.set_height(host.now, height);
         assert_eq!(describe(&mut host), expected, "height {height}");

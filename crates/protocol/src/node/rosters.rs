@@ -71,12 +71,9 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {
         let rosters = self.peers.get_rosters();
         let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
-        let mut heights: Vec<_> =
-            rosters.iter_rosters().map(|roster| roster.effective_height).collect();
-        heights.sort_unstable();
-        heights
-            .into_iter()
-            .for_each(|height| limits.set_limit_from(height, rosters.get_max_witness_len(height)));
+        for (first_height, witness_len_max) in rosters.list_witness_limits() {
+            limits.set_limit_from(first_height, witness_len_max);
+        }
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
         let mut known_peers = self.topology.list_neighbors(&self.config);

@@ -13,6 +13,7 @@ mod floods;
 mod harness;
 mod missed_witnesses;
 mod peer_isolation;
+mod private_nodes;
 mod repeated_publishes;
 mod restart;
 mod signer_isolation;

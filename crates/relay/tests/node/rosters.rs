@@ -219,3 +219,27 @@ async fn observer_takes_a_slot_from_the_address_that_holds_all() {
     assert_eq!(hello.await, Some(()));
     oldest.wait_until_closed().await;
 }
+
+#[tokio::test]
+async fn node_without_a_listener_dials_only_its_sentry_and_takes_its_limit() {
+    let mut network = create_network();
+    start_members(&mut network).await;
+    network[0].stop().await;
+    network[1].stop().await;
+    let (sentry, producer) = (network[1].get_peer_address(), network[0].identity);
+    let config = &mut network[0].config.network;
+    (config.listen_address, config.roster_file, config.peers) = (None, None, vec![sentry]);
+    network[1].config.network.private_peers.push(producer);
+    network[1].start().await;
+    let roster = Roster { max_witness_mib: Some(1), ..build_roster(&network, 2, &[1, 2]) };
+    for node in &network.nodes[1..3] {
+        node.client.put_roster(&roster).await.unwrap();
+    }
+    network[0].start_ready().await;
+
+    let error = network[0].publish_witness(&Block::generate(1, (1 << 20) + 1)).await.unwrap_err();
+    assert!(error.to_string().contains("1048576"), "{error}");
+    assert_delivery(&network, 1, &[2]).await;
+    let peers = network[0].client.list_peers().await.unwrap();
+    assert_eq!(Vec::from_iter(peers.iter().map(|peer| peer.identity)), [network[1].identity]);
+}

@@ -1,5 +1,9 @@
 //! Networks of `Peers` and `RosterExchange` in virtual time. Every message passes the wire codec.
 
+mod addresses;
+mod previous_roster;
+mod signatures;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,7 +12,9 @@ use witness_commitment::{ChainId, PublicKey, SecretKey};
 use witness_peers::*;
 use witness_primitives::{ConnectionId, MILLISECOND_US, SECOND_US, Timestamp};
 use witness_roster_exchange::*;
-use witness_wire::{FRAME_PREFIX_LEN, Message, RosterMessage, decode_message, encode_message};
+use witness_wire::{
+    FRAME_PREFIX_LEN, Message, RosterMessage, decode_frame_len, decode_message, encode_message,
+};
 
 const TICK_US: u64 = 50 * MILLISECOND_US;
 const AUTHORITIES: [usize; 3] = [9001, 9002, 9003];
@@ -59,6 +65,11 @@ struct Network {
     /// The two hosts of each connection.
     connections: Vec<[usize; 2]>,
     page_count: usize,
+    observer_slot_count: usize,
+    /// What each host has on its disk, as JSON.
+    stored: BTreeMap<usize, String>,
+    /// The hosts that have other authorities than `AUTHORITIES`.
+    authorities: BTreeMap<usize, Authorities>,
     offenses: Vec<(usize, RosterOffense)>,
 }
 
@@ -73,24 +84,33 @@ impl Network {
 
     /// Starts a node with an empty disk. If its roster lists it, it dials the preceding node.
     fn start_host(&mut self, index: usize, roster_len: usize, advertised_address: Option<&str>) {
+        self.stored.remove(&index);
+        self.restart_host(index, roster_len, advertised_address);
+    }
+
+    /// Like `start_host`, with the host's disk.
+    fn restart_host(&mut self, index: usize, roster_len: usize, advertised_address: Option<&str>) {
         self.stop_host(index);
+        let stored = self.stored.get(&index).map(|json| serde_json::from_str(json).unwrap());
         let config = PeersConfig {
             identity: get_identity(index),
             roster: Some(Arc::new(build_roster(1, roster_len, &[]))),
             peers: Vec::new(),
             private_peers: Vec::new(),
-            observer_slot_count: 0,
+            observer_slot_count: self.observer_slot_count,
             max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
             seed: [index as u8; 32],
         };
-        let mut peers = Peers::new(self.now, config, StoredRosters::default());
+        let mut peers = Peers::new(self.now, config, stored.unwrap_or_default());
         if (1..roster_len).contains(&index) {
             peers.add_target(self.now, get_identity(index - 1));
         }
         let config = ExchangeConfig {
-            authorities: Authorities::new(&AUTHORITIES.map(get_identity), None).unwrap(),
+            authorities: (self.authorities.get(&index).cloned())
+                .unwrap_or_else(|| Authorities::new(&AUTHORITIES.map(get_identity), None).unwrap()),
             identity_key: Some(get_key(index)),
             advertised_address: advertised_address.map(str::to_owned),
+            is_private: false,
         };
         let address = config.advertised_address.clone().unwrap_or_else(|| get_address(index));
         let exchange = RosterExchange::new(get_chain_id(), config, [index as u8; 32], &mut peers);
@@ -149,7 +169,11 @@ impl Network {
                 Output::Close { connection, .. } => self.close_connection(connection),
                 Output::Removed(peer) => exchange.remove_peer(peer),
                 Output::RosterChanged => exchange.handle_roster_change(peers),
-                Output::PauseReads { .. } | Output::TargetUnreachable(_) | Output::Persist(_) => {}
+                Output::Persist(stored) => {
+                    self.stored.insert(index, serde_json::to_string(&stored).unwrap());
+                }
+                Output::PauseReads { .. } => panic!("host {index} paused its reads"),
+                Output::TargetUnreachable(_) => {}
             }
         }
     }
@@ -178,6 +202,7 @@ impl Network {
             self.page_count += usize::from(matches!(message, RosterMessage::Page(_)));
             let mut frame = BytesMut::new();
             encode_message(&Message::Roster(Box::new(message)), &mut frame);
+            let frame_len = decode_frame_len(*frame.first_chunk().unwrap()).unwrap();
             let Ok(Message::Roster(message)) =
                 decode_message(frame.split_off(FRAME_PREFIX_LEN).freeze())
             else {
@@ -186,9 +211,11 @@ impl Network {
             let receiver = self.connections[id.0 as usize].into_iter().find(|it| *it != sender);
             if let Some(Host { peers, exchange, .. }) = self.hosts.get_mut(&receiver.unwrap())
                 && let Some(peer) = peers.find_connection(id)
-                && let Err(offense) = exchange.handle_message(now, peers, peer, *message)
             {
-                self.offenses.push((sender, offense));
+                match exchange.handle_message(now, peers, peer, *message) {
+                    Ok(class) => peers.charge_frame(now, peer, frame_len as u64, class),
+                    Err(offense) => self.offenses.push((sender, offense)),
+                }
             }
         }
     }

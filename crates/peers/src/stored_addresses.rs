@@ -1,0 +1,27 @@
+//! The announced addresses that are stored with the rosters.
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::DocumentSignature;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoredAddresses {
+    pub announcements: Vec<StoredAnnouncement>,
+    pub advertised: Option<AdvertisedAddress>,
+}
+
+/// The fields of an address announcement. Its signature is verified again after a restart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredAnnouncement {
+    pub sequence_number: u64,
+    pub listed_address: String,
+    pub address: String,
+    pub signature: DocumentSignature,
+}
+
+/// This node's `advertised_address`, and the roster addresses that it overrides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdvertisedAddress {
+    pub address: String,
+    /// What the active and the pending rosters listed when `address` was first configured.
+    pub listed_addresses: Vec<String>,
+}

@@ -1,0 +1,81 @@
+//! What the rosters mean to a node behind sentries.
+
+use std::sync::Arc;
+
+use crate::harness::*;
+
+const PRIVATE: usize = 4;
+const SENTRIES: [usize; 2] = [1, 2];
+
+/// Configures node `PRIVATE` for its next start, without a roster file.
+fn move_behind_sentries(network: &mut Network) {
+    let config = &mut network.hosts[PRIVATE].config;
+    (config.roster, config.roster_exchange.is_private) = (None, true);
+    for sentry in SENTRIES {
+        network.hosts[PRIVATE].add_peer(sentry);
+        network.hosts[sentry].config.private_peers.push(get_identity(PRIVATE));
+    }
+}
+
+/// Starts a network whose limit is 2 MiB, and `limit_mib` from height 3.
+fn start_with_limit(limit_mib: u64, configure: impl FnOnce(&mut Network)) -> Network {
+    let mut network = Network::configure_mesh(5, &[]);
+    for host in &mut network.hosts {
+        host.config.roster = Some(Network::build_roster(1, 0..PRIVATE));
+        host.config.max_witness_bytes = 2 * MIB as u64;
+    }
+    move_behind_sentries(&mut network);
+    configure(&mut network);
+    let mut network = network.start();
+    let mut roster = Roster::clone(&Network::build_roster(2, 0..PRIVATE));
+    (roster.effective_height, roster.max_witness_mib) = (3, Some(limit_mib));
+    for node in 0..PRIVATE {
+        network
+            .call_node(node, |core, now| core.update_roster(now, Arc::new(roster.clone())))
+            .unwrap();
+    }
+    network.advance_time(200);
+    network
+}
+
+#[test]
+fn node_that_moved_behind_sentries_dials_no_node_of_its_stored_roster() {
+    let mut network = Network::start_managed(5);
+    network.crash_node(PRIVATE);
+    move_behind_sentries(&mut network);
+    let roster = Network::build_roster(2, 0..PRIVATE);
+    for node in 0..PRIVATE {
+        network.hosts[node].config.roster = Some(roster.clone());
+        network.restart_node(node);
+    }
+    network.hosts[PRIVATE].read_byte_counts.clear();
+    network.restart_node(PRIVATE);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    assert_eq!(Vec::from_iter(network.hosts[PRIVATE].read_byte_counts.keys().copied()), SENTRIES);
+}
+
+#[test]
+fn private_node_takes_a_lower_limit_from_its_sentries() {
+    let mut network = start_with_limit(1, |_| {});
+    for _ in 0..2 {
+        let limits = [2, 3].map(|height| network.get_node(PRIVATE).get_max_witness_len(height));
+        assert_eq!(limits, [2 * MIB as u64, MIB as u64]);
+        network.crash_node(SENTRIES[0]);
+        network.restart_node(PRIVATE);
+    }
+}
+
+#[test]
+fn private_node_takes_a_higher_limit_although_one_sentry_reports_a_lower_one() {
+    let mut network = start_with_limit(4, |network| {
+        network.set_filter(SENTRIES[0], |_, message| {
+            if let Message::Roster(message) = message
+                && let wire::RosterMessage::Limits(limits) = &mut **message
+            {
+                limits.iter_mut().for_each(|limit| limit.witness_len_max = MIB as u64);
+            }
+            true
+        });
+    });
+    network.assert_on_time(&Block::new(PRODUCER, 3, 3 * MIB));
+}

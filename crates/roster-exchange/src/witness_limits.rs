@@ -1,0 +1,31 @@
+//! The witness limits that a private node, which has no roster, takes from its configured peers.
+
+use witness_peers::{PENDING_ROSTERS_MAX, WITNESS_MIB_MAX, WitnessLimitMap};
+use witness_primitives::MIB;
+use witness_wire::WitnessLimit;
+
+/// The previous, the active and the pending rosters, and the heights below them.
+const LIMITS_MAX: usize = PENDING_ROSTERS_MAX + 3;
+
+pub(crate) fn encode_limits(limits: WitnessLimitMap) -> Vec<WitnessLimit> {
+    let build_limit =
+        |(first_height, witness_len_max)| WitnessLimit { first_height, witness_len_max };
+    limits.into_iter().map(build_limit).collect()
+}
+
+/// Returns `None` unless `limits` cover every height with values that a roster can have.
+pub(crate) fn decode_limits(limits: &[WitnessLimit]) -> Option<WitnessLimitMap> {
+    let is_valid = limits.len() <= LIMITS_MAX
+        && limits.iter().any(|it| it.first_height == 0)
+        && limits.iter().all(|it| (MIB..=WITNESS_MIB_MAX * MIB).contains(&it.witness_len_max));
+    is_valid.then(|| limits.iter().map(|it| (it.first_height, it.witness_len_max)).collect())
+}
+
+/// Returns the highest of `reports` at each height, so that one faulty peer cannot stop delivery.
+pub(crate) fn merge_limits(reports: &[&WitnessLimitMap]) -> WitnessLimitMap {
+    let find_highest = |height: &u64| {
+        let limits = reports.iter().filter_map(|report| report.range(..=height).next_back());
+        Some((*height, limits.map(|(_, limit)| *limit).max()?))
+    };
+    reports.iter().flat_map(|report| report.keys()).filter_map(find_highest).collect()
+}
