@@ -5,7 +5,7 @@ info:
   description: >-
     The API between a validator and its own relay. Every response has a Relay-Instance header,
     which is new at each start of the relay. Responses may gain fields; requests with unknown
-    fields are rejected.
+    fields or parameters under /v1 are rejected.
   license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7401
@@ -159,7 +159,7 @@ paths:
         content: { application/octet-stream: {} }
       responses:
         "200": { $ref: "#/components/responses/Commitment" }
-        "400": { $ref: "#/components/responses/Error", description: The witness is empty or incomplete. }
+        "400": { $ref: "#/components/responses/Error", description: The witness is empty or incomplete or has a Content-Range. }
         "403":
           $ref: "#/components/responses/Error"
           description: None of the relay's producer keys is scheduled at this height.
@@ -167,6 +167,7 @@ paths:
           $ref: "#/components/responses/Error"
           description: Other bytes are signed for this block, or the height is final.
         "413": { $ref: "#/components/responses/Error", description: The witness exceeds the limit. }
+        "415": { $ref: "#/components/responses/Error", description: The body is compressed or multipart. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/witnesses/{height}/{block_hash}/verdict:
@@ -181,7 +182,11 @@ paths:
         "200":
           description: The verdict.
           content: { application/json: { schema: { $ref: "#/components/schemas/Verdict" } } }
-        "409": { $ref: "#/components/responses/Error", description: The witness was not available. }
+        "409":
+          $ref: "#/components/responses/Error"
+          description: >-
+            No commitment has witness_root. Without that field: no read is on record, or two
+            witnesses of the block may have been read.
         default: { $ref: "#/components/responses/Error" }
 
   /v1/commitments/{height}/{block_hash}:
@@ -207,7 +212,7 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Pin" } } }
         "409":
           $ref: "#/components/responses/Error"
-          description: Another commitment is accepted, or the block is not equivocated.
+          description: Another commitment is accepted, the block is not equivocated, or the height is final.
         default: { $ref: "#/components/responses/Error" }
 
   /v1/evidence:
@@ -278,7 +283,9 @@ paths:
           schema: { type: string }
       responses:
         "200":
-          description: An endless stream. x-events gives the JSON data of each event type.
+          description: >-
+            An endless stream, with a comment after every 15 s of silence. Without Last-Event-ID, it
+            starts with an id that has no data. x-events gives the JSON data of each event type.
           content:
             text/event-stream:
               x-events:
@@ -311,7 +318,7 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [ready], properties: { ready: { const: true } } }
-        "503": { $ref: "#/components/responses/Error", description: The error has waiting_for. }
+        "503": { $ref: "#/components/responses/Error", description: The error has waiting_for unless the relay is stopping. }
 
   /metrics:
     get:
@@ -378,7 +385,7 @@ components:
       properties:
         code: { type: string, description: A stable identifier. }
         message: { type: string }
-        retryable: { type: boolean, description: Whether the same request can succeed later. }
+        retryable: { type: boolean, description: Whether the same request can succeed without another call or an operator's change. }
         state: { $ref: "#/components/schemas/State" }
         signed: { type: boolean, description: Whether only the signed bytes can now be published. }
         waiting_for: { enum: [schedule, peers] }
@@ -491,6 +498,9 @@ components:
         result:
           description: invalid blames the producer; error is a local failure and blames nobody.
           enum: [valid, invalid, error]
+        witness_root:
+          $ref: "#/components/schemas/Hex32"
+          description: The Witness-Root of the executed bytes. By default, of those that this relay delivered.
 
     Announcement:
       type: object

@@ -111,9 +111,11 @@ class Relay:
             self.process.kill()
             self.process.wait()
 
-    def send_request(self, method: str, path: str, body: object = None) -> Response:
+    def send_request(
+        self, method: str, path: str, body: object = None, headers: dict[str, str] | None = None
+    ) -> Response:
         """Send `body` as it is if it is binary, and otherwise as JSON."""
-        headers = {"Authorization": f"Bearer {self.token}"}
+        headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
         if not (body is None or isinstance(body, bytes | memoryview)):
             body = json.dumps(body).encode()
             headers["Content-Type"] = "application/json"

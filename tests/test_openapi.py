@@ -57,10 +57,10 @@ class CheckedApi:
         if isinstance(body, dict | list):
             schema = operation["requestBody"]["content"]["application/json"]["schema"]
             jsonschema.validate(body, schema)
-        height = parameters.pop("height", 1)
+        height, headers = parameters.pop("height", 1), parameters.pop("headers", None)
         query = "&".join(f"{name}={value}" for name, value in parameters.items())
         path = path.format(height=height, block_hash=f"{height:064x}")
-        response = relay.send_request(method, f"{path}?{query}", body)
+        response = relay.send_request(method, f"{path}?{query}", body, headers)
         assert response.status == status, f"{operation_id}: {response.body!r}"
         assert response.headers["Relay-Instance"]
 
@@ -128,6 +128,7 @@ def test_server_follows_the_document(network: Network) -> None:
     api.call(first, "publishWitness", 400, b"")
     api.call(first, "publishWitness", 403, b"first", height=0)
     api.call(first, "publishWitness", 413, bytes((1 << 20) + 1))
+    api.call(first, "publishWitness", 415, b"first", headers={"Content-Encoding": "gzip"})
     first_root = api.call(first, "publishWitness", 200, b"first")["witness_root"]
     assert api.call(first, "publishWitness", 409, b"second")["signed"]
     second_root = api.call(second, "publishWitness", 200, b"second")["witness_root"]
@@ -136,6 +137,7 @@ def test_server_follows_the_document(network: Network) -> None:
     assert api.call(first, "getWitness", 200, timeout_ms=TIMEOUT_S * 1000) == b"first"
     api.call(first, "getCommitment", 200)
     api.call(first, "postVerdict", 200, {"result": "invalid"})
+    api.call(first, "postVerdict", 200, {"result": "invalid", "witness_root": first_root})
 
     write_roster(network.roster_file, network.relays, version=1, effective_height=0)
     first.run_cli("roster", "apply", network.roster_file)

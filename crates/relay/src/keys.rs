@@ -83,7 +83,7 @@ pub fn read_or_create_token_file(path: &Path) -> Result<String> {
 
 /// Fails if [`read_or_create_token_file`] would. Changes nothing.
 pub fn check_token_file(path: &Path) -> Result<()> {
-    if path.exists() {
+    if path.symlink_metadata().is_ok() {
         return read_token_file(path).map(drop);
     }
     let directory = get_parent_directory(path);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use witness_relay::Config;
 use witness_relay::config::{Address, LogFormat};
 use witness_relay::config_warnings::list_config_warnings;
-use witness_relay::keys::read_token_file;
+use witness_relay::keys::check_token_file;
 use witness_relay::logging::initialize_logging;
 
 use super::connection::DEFAULT_CONFIG_FILE;
@@ -99,9 +99,8 @@ pub fn run_config_command(command: ConfigCommand) -> Result<()> {
 fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     let files = config.read_files()?;
     config.check_storage(&files)?;
-    if config.api.token_file.exists() {
-        read_token_file(&config.api.token_file).context("api.token_file")?;
-    }
+    config.check_listen_addresses()?;
+    check_token_file(&config.api.token_file).context("api.token_file")?;
     let identity = files.identity_key.get_public_key();
     let network = &config.network;
     let mut rows =

@@ -119,11 +119,15 @@ fn config_check_names_the_cause_of_each_error() {
         ("[api]\ntoken_file = 'config.toml'", "config.toml is not a token file"),
         ("[api]\ntoken_file = ''", "api.token_file is an empty path"),
         ("[metrics]\nlisten_address = '127.0.0.1:7401'", "the listen_address 127.0.0.1:7401"),
+        ("[metrics]\nlisten_address = '0.0.0.0:7401'", "overlaps api.listen_address"),
+        ("[api]\nlisten_address = '192.0.2.1:7401'", "cannot listen on api.listen_address"),
+        ("[api]\ntoken_file = 'dangling.token'", "api.token_file: cannot read"),
         ("[log]\nfilter = 'verbose'", "log filter \"verbose\" is invalid"),
     ] {
         let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
         fs::write(directory.path().join("roster.toml"), format_roster(&peer).replace("1000", "0"))
             .unwrap();
+        std::os::unix::fs::symlink("deleted", directory.path().join("dangling.token")).unwrap();
         expect_failure(&mut build_command(&directory, "config check"), 1, expected_message);
     }
 }
