@@ -1,7 +1,7 @@
 //! `PUT /v1/witnesses/{block}`: hash, record, sign, announce, and store, in that order.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -31,7 +31,10 @@ pub(super) async fn put_witness(
         // A task of its own: once the block is signed, a client's disconnect must not stop the rest.
         tokio::spawn(publish_upload(api.clone(), block, upload)).await.expect("publishing panicked")
     };
-    let announcement = result.await.map_err(|error| error.with_signed(is_signed(&api, block)))?;
+    let announcement = match result.await {
+        Ok(announcement) => announcement,
+        Err(error) => return Err(error.with_signed(is_signed(&api, block).await)),
+    };
     api.relay.metrics.record_publish(started_at.elapsed());
     Ok(Json(api.relay.engine.query_node(|node| describe_commitment(node, &announcement))))
 }
@@ -62,6 +65,10 @@ async fn publish_upload(
     block: BlockId,
     upload: Upload,
 ) -> Result<VerifiedAnnouncement, ApiError> {
+    // Without a durable commitment the relay could announce the witness, but not serve it.
+    if api.relay.records.get_error().is_some() {
+        api.sync_records().await?;
+    }
     // The schedule or the known commitments may have changed during the upload.
     let (target, signer) = find_signer(&api, block)?;
     let commitment = Commitment {
@@ -75,54 +82,53 @@ async fn publish_upload(
         return Err(describe_conflict(existing.commitment.witness_root));
     }
 
-    check_space(&api, commitment).await?;
+    let relay = api.relay.clone();
+    let reservation = run_blocking(move || relay.body_queue.reserve_space(&commitment));
+    let reservation = reservation.await.map_err(ApiError::storage_failed)?;
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
     let announcement = signer.sign_commitment(commitment, finalized_height);
     let announcement = announcement.await.map_err(|error| match error {
         SignError::Conflict(signed_root) => describe_conflict(signed_root),
         SignError::Finalized(_) => ApiError::conflict("finalized", error),
-        SignError::Storage(_) => ApiError::storage_failed(error),
+        SignError::Storage(_) => {
+            api.relay.metrics.record_storage_error();
+            ApiError::storage_failed(error)
+        }
         SignError::Unavailable(_) => {
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", error)
         }
     })?;
     api.relay.engine.submit_event(Event::Publish { announcement, chunks: upload.chunks.clone() });
+    // Another relay with this key may have announced other bytes since `find_signer`. The body must
+    // then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
+    if !api.relay.engine.query_node(|node| node.has_choice(&commitment.compute_id())) {
+        return Err(match find_signer(&api, block)?.0.existing {
+            Some(other) => describe_conflict(other.commitment.witness_root),
+            None => ApiError::conflict("equivocated", PublishError::Equivocated),
+        });
+    }
 
     // Serving waits for the commitment's fsync, so that goes to the disk before the body.
     let record_result = api.sync_records().await;
     let relay = api.relay.clone();
     let body_result = run_blocking(move || {
-        let result = relay.body_queue.store_body(&commitment, &upload.chunks, Some(&announcement));
-        // This releases the upload's part of the memory budget.
-        drop(upload);
+        let result = relay.body_queue.store_body(
+            &commitment,
+            &upload.chunks,
+            Some(&announcement),
+            Duration::ZERO,
+        );
+        // This releases the upload's parts of the memory budget and of the disk.
+        drop((upload, reservation));
         result
     });
     body_result.await.map_err(|error| {
         ApiError::storage_failed(format!("the witness is signed, but cannot be stored: {error}"))
     })?;
     record_result?;
-    // Another relay with this key may have announced other bytes since `find_signer`.
-    let accepted = api.relay.engine.query_node(|node| node.get_commitment(block));
-    if let Some(other) = accepted.map(|accepted| accepted.commitment)
-        && other.producer == commitment.producer
-        && other != commitment
-    {
-        return Err(describe_conflict(other.witness_root));
-    }
     tracing::info!(block.height, %block.block_hash, commitment.witness_len, "witness published");
     Ok(announcement)
-}
-
-/// Refuses a witness that could not be kept until it is final. Nothing is signed yet.
-async fn check_space(api: &Api, commitment: Commitment) -> Result<(), ApiError> {
-    let relay = api.relay.clone();
-    let space = run_blocking(move || relay.body_queue.measure_unfinalized_space()).await;
-    let is_repeat = api.relay.body_queue.cache.is_pinned(commitment.compute_id());
-    match is_repeat || space.has_room(commitment.witness_len) {
-        true => Ok(()),
-        false => Err(ApiError::storage_failed(format!("no space for the witness: {space}"))),
-    }
 }
 
 fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), ApiError> {
@@ -151,12 +157,25 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
     Ok((target, signer))
 }
 
-/// Returns whether one of this relay's keys has signed a witness for `block`, here or elsewhere.
-fn is_signed(api: &Api, block: BlockId) -> bool {
-    let signers = &api.relay.signers;
-    let known = api.relay.engine.query_node(|node| node.get_commitment(block));
-    known.is_some_and(|known| signers.get_signer(known.commitment.producer).is_some())
-        || signers.has_signed(block)
+/// Returns false only if the scheduled key is known to have signed no witness for `block`, here or
+/// elsewhere. If the relay lacks that key, each of its keys counts: a later schedule may name any.
+async fn is_signed(api: &Api, block: BlockId) -> bool {
+    let mut producers = api.relay.signers.list_producers();
+    let (scheduled, is_known) = api.relay.engine.query_node(|node| {
+        let is_known = match node.check_publish(block) {
+            Ok(target) => target.existing.is_some(),
+            Err(PublishError::Equivocated) => true,
+            Err(_) => node.get_commitment(block).is_some(),
+        };
+        (node.get_schedule().get_producer(block.height), is_known)
+    });
+    if let Some(scheduled) = scheduled.filter(|producer| producers.contains(producer)) {
+        if is_known {
+            return true;
+        }
+        producers = vec![scheduled];
+    }
+    api.relay.signers.may_have_signed(&producers, block).await
 }
 
 fn describe_conflict(signed_root: Hash) -> ApiError {

@@ -13,7 +13,7 @@ use super::output::print_line;
 pub enum FinalityCommand {
     /// Lower the finalized height of a stopped relay or signer, after a rollback of the chain
     Reset {
-        /// The new finalized height. Above it, a block that was final can be signed a second time
+        /// The new finalized height
         #[arg(long)]
         height: u64,
         /// The relay's configuration file
@@ -30,7 +30,7 @@ pub enum FinalityCommand {
 
 pub fn run_finality_command(command: FinalityCommand) -> Result<()> {
     let FinalityCommand::Reset { height, config, data_directory, signer_config } = command;
-    let changed_paths = match signer_config {
+    let report = match signer_config {
         Some(path) => SignerConfig::load(&path)?.reset_finality(height)?,
         None => {
             let mut config = Config::load(&config)?;
@@ -38,10 +38,11 @@ pub fn run_finality_command(command: FinalityCommand) -> Result<()> {
             config.reset_finality(height)?
         }
     };
-    if changed_paths.is_empty() {
+    report.warnings.iter().try_for_each(|warning| print_line(format!("Warning: {warning}")))?;
+    if report.changed_paths.is_empty() {
         return print_line(format!("Nothing changed: no finalized height is above {height}."));
     }
-    changed_paths.iter().try_for_each(|path| {
+    report.changed_paths.iter().try_for_each(|path| {
         print_line(format!("Lowered the finalized height to {height} in {}", path.display()))
     })
 }

@@ -63,6 +63,7 @@ impl Driver {
                 relay.waiters.wake_all();
             }
             Action::CommitmentAccepted(announcement) => {
+                relay.body_queue.ensure_own_body(announcement.commitment);
                 let commitment =
                     relay.engine.query_node(|node| describe_commitment(node, &announcement));
                 let block = BlockId::from(&announcement.commitment);
@@ -77,7 +78,11 @@ impl Driver {
                 relay.events.push_event(RelayEvent::State(change));
             }
             Action::ChunksReadable(block) => relay.waiters.wake_block(block, Interest::Chunks),
-            Action::BodyCompleted(commitment) => self.record_completion(&commitment),
+            Action::BodyCompleted(commitment) => {
+                relay.body_queue.ensure_own_body(commitment);
+                relay.body_queue.limit_queued_bytes();
+                self.record_completion(&commitment);
+            }
             Action::PublishUnreached(height) => {
                 tracing::warn!(height, "the published witness has reached no peer")
             }

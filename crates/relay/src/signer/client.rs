@@ -12,8 +12,10 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tracing::{info, warn};
-use witness_commitment::{Announcement, ChainId, Commitment, SecretKey, VerifiedAnnouncement};
-use witness_protocol::BlockId;
+use witness_commitment::{
+    Announcement, ChainId, Commitment, PublicKey, SecretKey, VerifiedAnnouncement,
+};
+use witness_protocol::{BlockId, CommitmentKey};
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use crate::config::RemoteSignerConfig;
@@ -29,6 +31,9 @@ const REUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// For the dial, and again for the call on the new connection.
 const NEW_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The longest delay that the question whether a block is signed adds to an error response.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
 type Connection = TlsStream<TcpStream>;
 
 pub(crate) struct SignerClient {
@@ -38,7 +43,7 @@ pub(crate) struct SignerClient {
     /// The one that has been idle longest comes first.
     idle_connections: Mutex<VecDeque<Connection>>,
     /// The blocks above finality for which the signer has, or may have, made a signature.
-    signed_blocks: Mutex<BTreeSet<BlockId>>,
+    signed_blocks: Mutex<BTreeSet<CommitmentKey>>,
     last_error: Mutex<Option<String>>,
 }
 
@@ -63,8 +68,17 @@ impl SignerClient {
         self.last_error.lock().clone()
     }
 
-    pub(super) fn may_have_signed(&self, block: BlockId) -> bool {
-        self.signed_blocks.lock().contains(&block)
+    /// Returns false only if the signer confirms that `producer` has signed nothing for `block`.
+    /// Another relay, or this one before a restart, may have requested a signature.
+    pub(super) async fn may_have_signed(&self, producer: PublicKey, block: BlockId) -> bool {
+        if self.signed_blocks.lock().contains(&CommitmentKey::new(block, producer)) {
+            return true;
+        }
+        let connection = self.idle_connections.lock().pop_front();
+        let call =
+            Call::QuerySigned { producer, height: block.height, block_hash: block.block_hash };
+        let reply = timeout(QUERY_TIMEOUT, self.call_signer(connection, call, &mut false)).await;
+        !matches!(reply, Ok(Ok(Reply::MayHaveSigned(false))))
     }
 
     pub(super) async fn sign_commitment(
@@ -81,7 +95,7 @@ impl SignerClient {
             blocks.pop_first();
         }
         if is_unanswered || matches!(reply, Ok(Reply::Signed(_) | Reply::Conflict(_))) {
-            blocks.insert(BlockId::from(&commitment));
+            blocks.insert(CommitmentKey::from(&commitment));
         }
         drop(blocks);
         let result = match reply {

@@ -7,8 +7,10 @@ mod server;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use witness_commitment::{Commitment, PublicKey, SecretKey, VerifiedAnnouncement};
 use witness_protocol::BlockId;
 
@@ -17,6 +19,24 @@ pub use self::config::SignerConfig;
 pub use self::server::run_signer;
 use crate::Config;
 use crate::storage::{SignError, SigningRecords};
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Starts tasks on the current runtime that rewrite each record after a failed commit, so that its
+/// warning ends before the key's next turn.
+fn start_write_retries(records: &SigningRecords) {
+    for record in records.clone().into_values() {
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+                if record.get_error().is_some() {
+                    let record = record.clone();
+                    _ = tokio::task::spawn_blocking(move || record.retry_write()).await;
+                }
+            }
+        });
+    }
+}
 
 /// Signs with one producer key, and never two witnesses for one block.
 #[derive(Clone)]
@@ -54,6 +74,7 @@ impl Signers {
         identity_key: &SecretKey,
         records: SigningRecords,
     ) -> Result<Self> {
+        start_write_retries(&records);
         let mut by_producer: BTreeMap<_, _> =
             records.into_iter().map(|(key, record)| (key, Signer::Local(record))).collect();
         let Some(remote) = &config.signer else { return Ok(Self { by_producer, client: None }) };
@@ -72,16 +93,23 @@ impl Signers {
         self.by_producer.get(&producer).cloned()
     }
 
-    /// Returns whether a key has signed `block`. A request that got no reply counts as signed.
-    pub(crate) fn has_signed(&self, block: BlockId) -> bool {
-        self.by_producer.values().any(|signer| match signer {
-            Signer::Local(record) => record.has_signed(block),
-            Signer::Remote(client) => client.may_have_signed(block),
-        })
+    /// Returns false only if none of `producers` has signed `block`. Each must be a key of this relay.
+    pub(crate) async fn may_have_signed(&self, producers: &[PublicKey], block: BlockId) -> bool {
+        let queries = producers.iter().map(|&producer| async move {
+            match &self.by_producer[&producer] {
+                Signer::Local(record) => record.may_have_signed(block),
+                Signer::Remote(client) => client.may_have_signed(producer, block).await,
+            }
+        });
+        join_all(queries).await.contains(&true)
     }
 
-    /// Returns why the signer process cannot be used, if it cannot.
+    /// Returns why a signing record or the signer process cannot be used, if one cannot.
     pub(crate) fn get_warning(&self) -> Option<String> {
-        self.client.as_ref()?.get_error()
+        let local_error = self.by_producer.values().find_map(|signer| match signer {
+            Signer::Local(record) => record.get_error(),
+            Signer::Remote(_) => None,
+        });
+        local_error.or_else(|| self.client.as_ref()?.get_error())
     }
 }

@@ -26,7 +26,16 @@ pub(super) struct Request {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Call {
     ListProducers,
-    Sign { commitment: Commitment, finalized_height: Option<u64> },
+    Sign {
+        commitment: Commitment,
+        finalized_height: Option<u64>,
+    },
+    /// A signer of an earlier release closes the connection instead.
+    QuerySigned {
+        producer: PublicKey,
+        height: u64,
+        block_hash: Hash,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +47,8 @@ pub(super) enum Reply {
     Conflict(Hash),
     /// The height is at or below this finalized height.
     Finalized(u64),
+    /// False only if the key has signed nothing for the block.
+    MayHaveSigned(bool),
     /// Nothing was signed, for this reason.
     Refused(String),
 }

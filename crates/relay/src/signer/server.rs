@@ -11,9 +11,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tracing::{debug, info, warn};
 use witness_commitment::{Commitment, PublicKey};
+use witness_protocol::BlockId;
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
-use super::{Signer, SignerConfig};
+use super::{Signer, SignerConfig, start_write_retries};
 use crate::keys::{read_identity_key_file, read_producer_key_files};
 use crate::logging::flush_log;
 use crate::rate_limited_log::warn_about_peer;
@@ -49,7 +50,7 @@ pub fn run_signer(config: SignerConfig) -> Result<()> {
 async fn serve_relays(config: SignerConfig) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    for ignored in [libc::SIGHUP, libc::SIGXFSZ] {
+    for ignored in [libc::SIGHUP, libc::SIGXFSZ, libc::SIGUSR1, libc::SIGUSR2] {
         drop(signal(SignalKind::from_raw(ignored))?);
     }
     let identity_key = read_identity_key_file(&config.identity_key_file)?;
@@ -60,6 +61,7 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
         &config.chain_id,
     )?;
     crate::panics::exit_on_panic();
+    start_write_retries(&records);
     let identity = identity_key.get_public_key();
     info!(%identity, chain_id = %config.chain_id, release = crate::RELEASE, "starting the signer");
     let listener = listen_on("listen_address", &config.listen_address, |address| {
@@ -121,7 +123,16 @@ impl Server {
                     self.config.chain_id.as_str(),
                     chain_id.as_str()
                 )),
-                Call::ListProducers => Reply::Producers(self.records.keys().copied().collect()),
+                // Relays probe with this call, and show a refusal as a warning.
+                Call::ListProducers => match self.records.values().find_map(|it| it.get_error()) {
+                    Some(error) => Reply::Refused(error),
+                    None => Reply::Producers(self.records.keys().copied().collect()),
+                },
+                Call::QuerySigned { producer, height, block_hash } => {
+                    let (record, block) =
+                        (self.records.get(&producer), BlockId { height, block_hash });
+                    Reply::MayHaveSigned(record.is_none_or(|record| record.may_have_signed(block)))
+                }
                 Call::Sign { commitment, finalized_height } => {
                     self.sign_commitment(relay, commitment, finalized_height).await
                 }

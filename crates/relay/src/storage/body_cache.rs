@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -24,8 +25,22 @@ const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 /// Free space that bodies leave for commitments, or a tenth of a smaller file system.
 const RESERVED_BYTES: u64 = 256 << 20;
 
-/// For this long the write of a cached body pauses for commits. No client waits for it.
-const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
+/// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
+const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Returns the available and the total bytes of a directory's file system, if it reports a size.
+type SpaceProbe = Box<dyn Fn(&Path) -> Option<(u64, u64)> + Send + Sync>;
+
+fn probe_space(directory: &Path) -> Option<(u64, u64)> {
+    let stats = rustix::fs::statvfs(directory).ok().filter(|stats| stats.f_blocks > 0)?;
+    let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
+    Some((to_bytes(stats.f_bavail), to_bytes(stats.f_blocks)))
+}
+
+fn get_reserved_bytes(total_bytes: u64) -> u64 {
+    RESERVED_BYTES.min(total_bytes / 10)
+}
 
 /// What the own bodies above the finalized height occupy, and what they may occupy.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -49,8 +64,20 @@ pub(crate) struct UnfinalizedSpace {
 pub(super) struct PinnedCacheError;
 
 impl UnfinalizedSpace {
-    pub(crate) fn has_room(&self, witness_len: u64) -> bool {
+    fn has_room(&self, witness_len: u64) -> bool {
         self.used_bytes + get_disk_len(witness_len) <= self.limit_bytes
+    }
+}
+
+/// Counts an own body toward the limit on those that are not final, until it is dropped.
+pub(crate) struct SpaceReservation {
+    index: Arc<Mutex<Index>>,
+    id: CommitmentId,
+}
+
+impl Drop for SpaceReservation {
+    fn drop(&mut self) {
+        self.index.lock().remove_reservation(self.id);
     }
 }
 
@@ -58,9 +85,12 @@ pub(crate) struct BodyCache {
     directory: PathBuf,
     capacity_bytes: u64,
     unfinalized_limit_bytes: u64,
-    index: Mutex<Index>,
+    index: Arc<Mutex<Index>>,
+    space_probe: SpaceProbe,
     /// What all bodies together may occupy of the file system, as last measured.
     disk_limit_bytes: AtomicU64,
+    /// The own bodies that had no file at the start. The queue takes and repairs them.
+    pub(super) missing_own_ids: Vec<CommitmentId>,
 }
 
 impl BodyCache {
@@ -75,8 +105,10 @@ impl BodyCache {
                 0 => u64::MAX,
                 limit_mib => to_bytes(limit_mib),
             },
-            index: Mutex::default(),
-            disk_limit_bytes: u64::MAX.into(),
+            index: Arc::default(),
+            space_probe: Box::new(probe_space),
+            disk_limit_bytes: 0.into(),
+            missing_own_ids: Vec::new(),
         };
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
@@ -91,7 +123,53 @@ impl BodyCache {
         for entry in entries {
             cache.insert_entry(entry);
         }
+        cache.measure_file_system();
         Ok(cache)
+    }
+
+    /// Applies a lowered `disk_cache_mib`. Call it at the start, once finality is known.
+    pub(super) fn remove_excess_bodies(&self) {
+        let mut index = self.index.lock();
+        let mut removed = index.list_entries();
+        removed.retain(|entry| self.capacity_bytes == 0 && !entry.is_own);
+        removed.iter().for_each(|entry| _ = index.remove_entry(entry.id));
+        while index.get_total_bytes() > self.get_eviction_threshold()
+            && let Some(entry) = index.evict_oldest(None)
+        {
+            removed.push(entry);
+        }
+        removed.iter().for_each(|entry| self.remove_file(entry));
+    }
+
+    /// Removes a body, even a pinned one.
+    pub(super) fn remove_body(&self, id: CommitmentId) {
+        let entry = self.index.lock().remove_entry(id);
+        entry.inspect(|entry| self.remove_file(entry));
+    }
+
+    /// Takes the bodies whose files someone else has removed out of the index, and returns them.
+    pub(super) fn remove_missing_entries(&self) -> Vec<CommitmentId> {
+        let mut entries = self.index.lock().list_entries();
+        entries.retain(|entry| matches!(self.get_path(entry).try_exists(), Ok(false)));
+        let mut index = self.index.lock();
+        entries.retain(|entry| index.get_entry(entry.id) == Some(*entry));
+        entries.iter().filter_map(|entry| Some(index.remove_entry(entry.id)?.id)).collect()
+    }
+
+    /// Creates the directory if it was removed since the start, and then returns true.
+    pub(super) fn restore_directory(&self) -> io::Result<bool> {
+        match self.directory.try_exists()? {
+            true => Ok(false),
+            false => create_directory(&self.directory).map(|()| true),
+        }
+    }
+
+    /// Fails if the file system rejects writes for another reason than a lack of space.
+    pub(super) fn probe_write(&self) -> io::Result<()> {
+        match tempfile::tempfile_in(&self.directory).and_then(|mut file| file.write_all(&[0])) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+            result => result,
+        }
     }
 
     pub(crate) fn list_ids(&self) -> BTreeSet<CommitmentId> {
@@ -119,33 +197,48 @@ impl BodyCache {
 
     /// Returns the available bytes, and how many of them are reserved.
     fn measure_file_system(&self) -> Option<(u64, u64)> {
-        let stats = rustix::fs::statvfs(&self.directory).ok().filter(|stats| stats.f_blocks > 0);
-        let file_system = stats.map(|stats| {
-            let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
-            (to_bytes(stats.f_bavail), RESERVED_BYTES.min(to_bytes(stats.f_blocks) / 10))
-        });
-        let limit_bytes = file_system.map_or(u64::MAX, |(available, reserved)| {
-            available.saturating_add(self.get_used_bytes()).saturating_sub(reserved)
-        });
+        let Some((available_bytes, total_bytes)) = (self.space_probe)(&self.directory) else {
+            self.disk_limit_bytes.store(u64::MAX, Ordering::Relaxed);
+            return None;
+        };
+        let reserved_bytes = get_reserved_bytes(total_bytes);
+        let usable_bytes = available_bytes.saturating_add(self.get_used_bytes());
+        // Unfinished writes and removals make the measurement too low. Half of the reserve absorbs
+        // that, so that the next write does not evict for the same bytes again.
+        let limit_bytes = (self.disk_limit_bytes.load(Ordering::Relaxed)).clamp(
+            usable_bytes.saturating_sub(reserved_bytes),
+            usable_bytes.saturating_sub(reserved_bytes / 2),
+        );
         self.disk_limit_bytes.store(limit_bytes, Ordering::Relaxed);
-        file_system
+        Some((available_bytes, reserved_bytes))
     }
 
-    pub(super) fn measure_unfinalized_space(&self) -> UnfinalizedSpace {
+    /// Reserves the space of an own body, or returns what is left if that does not suffice.
+    pub(super) fn reserve_space(
+        &self,
+        commitment: &Commitment,
+    ) -> Result<SpaceReservation, UnfinalizedSpace> {
         self.measure_file_system();
-        self.get_unfinalized_space()
+        let (mut index, id) = (self.index.lock(), commitment.compute_id());
+        let space = self.get_unfinalized_space(&index);
+        if !index.is_pinned(id) && !index.is_reserved(id) && !space.has_room(commitment.witness_len)
+        {
+            return Err(space);
+        }
+        index.add_reservation(id, commitment.witness_len);
+        Ok(SpaceReservation { index: self.index.clone(), id })
     }
 
     /// Does no I/O. Every body that is not pinned can be evicted for one that is.
-    fn get_unfinalized_space(&self) -> UnfinalizedSpace {
+    fn get_unfinalized_space(&self, index: &Index) -> UnfinalizedSpace {
         let limit_bytes =
             self.disk_limit_bytes.load(Ordering::Relaxed).min(self.unfinalized_limit_bytes);
-        UnfinalizedSpace { used_bytes: self.index.lock().get_pinned_bytes(), limit_bytes }
+        UnfinalizedSpace { used_bytes: index.get_pinned_bytes(), limit_bytes }
     }
 
     /// Returns the space of the pinned bodies if they fill half of it, or the whole disk cache.
     pub(super) fn check_unfinalized_space(&self) -> Option<UnfinalizedSpace> {
-        let space = self.get_unfinalized_space();
+        let space = self.get_unfinalized_space(&self.index.lock());
         (space.used_bytes > self.get_eviction_threshold().min(space.limit_bytes / 2))
             .then_some(space)
     }
@@ -155,11 +248,10 @@ impl BodyCache {
     }
 
     /// Returns whether a body from peers is worth writing: it is not stored, and it fits the cap or
-    /// repairs an own body.
-    pub(super) fn needs_body(&self, commitment: &Commitment) -> bool {
-        let id = commitment.compute_id();
-        !self.has_body(id)
-            && (get_disk_len(commitment.witness_len) <= self.capacity_bytes || self.is_pinned(id))
+    /// `is_own`.
+    pub(super) fn needs_body(&self, commitment: &Commitment, is_own: bool) -> bool {
+        !self.has_body(commitment.compute_id())
+            && (get_disk_len(commitment.witness_len) <= self.capacity_bytes || is_own)
     }
 
     pub(super) fn has_body(&self, id: CommitmentId) -> bool {
@@ -178,26 +270,30 @@ impl BodyCache {
 
     /// Stores a whole body. An own body, which comes with its `announcement`, is durable on return;
     /// any other may be lost in a crash. `handle_eviction` gets each body that is evicted for it.
+    /// The write pauses for commits for up to `yield_duration`.
     pub(super) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
         announcement: Option<&Announcement>,
+        yield_duration: Duration,
         mut handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
-        // The directory may have been removed since the start.
-        create_directory(&self.directory)?;
         let (id, witness_len) = (commitment.compute_id(), commitment.witness_len);
         let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
         let entry = Entry { sequence, id, witness_len, is_own };
+        self.measure_file_system();
         while let Some(evicted) = self.evict_for(&entry)? {
             handle_eviction(evicted.id);
             self.remove_file(&evicted);
         }
+        if !self.wait_for_space(entry.get_disk_len()) && !is_own {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
-        let yield_until = Instant::now() + if is_own { Duration::ZERO } else { YIELD_DURATION_MAX };
+        let yield_until = Instant::now() + yield_duration;
         let result = write_body(&partial_path, chunks, yield_until).and_then(|file| {
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
@@ -220,16 +316,31 @@ impl BodyCache {
         excess.inspect(|entry| self.remove_file(entry));
     }
 
-    /// Takes the next body out of the index that must go before `new_entry` is written.
+    /// Returns true once a write of `new_bytes` leaves a quarter of the reserve, or false after
+    /// [`RECLAIM_TIMEOUT`].
+    fn wait_for_space(&self, new_bytes: u64) -> bool {
+        let deadline = Instant::now() + RECLAIM_TIMEOUT;
+        let is_low = |(available, total)| available < new_bytes + get_reserved_bytes(total) / 4;
+        while (self.space_probe)(&self.directory).is_some_and(is_low) {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            std::thread::sleep(RECLAIM_POLL_INTERVAL);
+        }
+        true
+    }
+
+    /// Takes the next body out of the index that must go before `new_entry` is written. It counts
+    /// bytes instead of measuring, because the space of a removed file may not be free yet.
     fn evict_for(&self, new_entry: &Entry) -> io::Result<Option<Entry>> {
         let new_bytes = new_entry.get_disk_len();
-        let is_disk_low = (self.measure_file_system())
-            .is_some_and(|(available, reserved)| available < new_bytes + reserved);
         let mut index = self.index.lock();
+        let is_disk_low =
+            index.get_total_bytes() + new_bytes > self.disk_limit_bytes.load(Ordering::Relaxed);
         if !is_disk_low && index.get_total_bytes() + new_bytes <= self.get_eviction_threshold() {
             return Ok(None);
         }
-        match index.evict_oldest(new_entry.id) {
+        match index.evict_oldest(Some(new_entry.id)) {
             None if new_entry.is_own => Ok(None),
             None if is_disk_low => Err(ErrorKind::StorageFull.into()),
             None => Err(io::Error::other(PinnedCacheError)),
@@ -290,7 +401,13 @@ mod tests {
         let mut evicted = Vec::new();
         let record_eviction = |id: CommitmentId| evicted.push(id.height);
         cache
-            .store_body(&commitment, &chunks, is_own.then_some(&announcement), record_eviction)
+            .store_body(
+                &commitment,
+                &chunks,
+                is_own.then_some(&announcement),
+                Duration::ZERO,
+                record_eviction,
+            )
             .unwrap();
         evicted
     }
@@ -349,7 +466,7 @@ mod tests {
         let (cache, commitment) = (open_cache(directory.path()), build_body(1).0);
         store_body(&cache, 1, true);
         assert_eq!(cache.discard_body(commitment.compute_id()), None);
-        assert!(cache.needs_body(&commitment));
+        assert!(cache.needs_body(&commitment, true));
         cache.reinstate_body(&commitment).unwrap();
         assert!(cache.has_body(commitment.compute_id()));
     }
@@ -361,7 +478,35 @@ mod tests {
         let cache = BodyCache { directory: "/proc".into(), ..open_cache(directory.path()) };
         let id = build_body(1).0.compute_id();
         let entry = Entry { sequence: 0, id, witness_len: 100, is_own: false };
+        assert!(
+            cache.reserve_space(&Commitment { witness_len: 60 << 20, ..build_body(2).0 }).is_ok()
+        );
         assert_eq!(cache.evict_for(&entry).unwrap(), None);
-        assert!(cache.measure_unfinalized_space().has_room(60 << 20));
+    }
+
+    #[test]
+    fn evicts_one_body_per_write_if_removed_files_are_freed_late() {
+        const TOTAL_BLOCK_COUNT: u64 = 100;
+        let directory = tempfile::tempdir().unwrap();
+        let allocated_count = Arc::new(AtomicU64::new(0));
+        let probed_count = allocated_count.clone();
+        let cache = BodyCache {
+            capacity_bytes: u64::MAX,
+            disk_limit_bytes: 0.into(),
+            space_probe: Box::new(move |_| {
+                let free_count = TOTAL_BLOCK_COUNT - probed_count.load(Ordering::Relaxed);
+                Some((free_count * BLOCK_BYTES, TOTAL_BLOCK_COUNT * BLOCK_BYTES))
+            }),
+            ..open_cache(directory.path())
+        };
+        // A tenth is reserved, so 90 bodies fit. Removals take effect after every fourth write.
+        for height in 1..=120 {
+            let expected = Vec::from_iter((height > 90).then(|| height - 90));
+            assert_eq!(store_body(&cache, height, false), expected);
+            allocated_count.fetch_add(1, Ordering::Relaxed);
+            if height % 4 == 0 {
+                allocated_count.store(cache.get_used_bytes() / BLOCK_BYTES, Ordering::Relaxed);
+            }
+        }
     }
 }

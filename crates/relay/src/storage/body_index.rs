@@ -62,6 +62,8 @@ pub(super) struct Index {
     pinned: BTreeSet<CommitmentId>,
     /// The pinned entries that a read has failed on, and that are not served.
     suspects: BTreeSet<CommitmentId>,
+    /// The ID and the disk length of each own body that is about to be written.
+    reservations: Vec<(CommitmentId, u64)>,
     finalized_height: Option<u64>,
     next_sequence: u64,
     total_bytes: u64,
@@ -78,8 +80,27 @@ impl Index {
         self.total_bytes
     }
 
+    /// Includes each reserved body once.
     pub fn get_pinned_bytes(&self) -> u64 {
-        self.pinned_bytes
+        let unwritten = self.reservations.iter().copied().filter(|(id, _)| !self.is_pinned(*id));
+        self.pinned_bytes + BTreeMap::from_iter(unwritten).values().sum::<u64>()
+    }
+
+    pub fn is_reserved(&self, id: CommitmentId) -> bool {
+        self.reservations.iter().any(|(reserved_id, _)| *reserved_id == id)
+    }
+
+    pub fn add_reservation(&mut self, id: CommitmentId, witness_len: u64) {
+        self.reservations.push((id, get_disk_len(witness_len)));
+    }
+
+    pub fn remove_reservation(&mut self, id: CommitmentId) {
+        let index = self.reservations.iter().position(|(reserved_id, _)| *reserved_id == id);
+        self.reservations.swap_remove(index.expect("each reservation is removed once"));
+    }
+
+    pub fn list_entries(&self) -> Vec<Entry> {
+        self.entries.values().copied().collect()
     }
 
     pub fn list_ids(&self) -> BTreeSet<CommitmentId> {
@@ -135,8 +156,8 @@ impl Index {
     }
 
     /// Removes the oldest entry that is not pinned, other than `kept_id`.
-    pub fn evict_oldest(&mut self, kept_id: CommitmentId) -> Option<Entry> {
-        let &(_, id) = self.evictable.iter().find(|(_, id)| *id != kept_id)?;
+    pub fn evict_oldest(&mut self, kept_id: Option<CommitmentId>) -> Option<Entry> {
+        let &(_, id) = self.evictable.iter().find(|(_, id)| Some(*id) != kept_id)?;
         self.remove_entry(id)
     }
 
@@ -153,7 +174,7 @@ impl Index {
         self.suspects.remove(&id);
     }
 
-    fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
+    pub fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         self.total_bytes -= entry.get_disk_len();
         self.evictable.remove(&(entry.sequence, id));

@@ -1,18 +1,19 @@
 //! The disk cache's work queues, and the reports of their results to the core.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::io::{self, ErrorKind};
+use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tracing::{debug, error, warn};
+use tracing::{debug, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
-use witness_protocol::{BlockId, Event};
+use witness_protocol::Event;
 
-use super::body_cache::{PinnedCacheError, UnfinalizedSpace};
+use super::body_cache::{PinnedCacheError, SpaceReservation};
 use super::body_index::Entry;
+use super::repair_queue::RepairQueue;
 use super::{BodyCache, DISK_ADVICE, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
 use crate::metrics::Metrics;
@@ -21,12 +22,11 @@ use crate::metrics::Metrics;
 /// validator has read it.
 const WRITE_DELAY: Duration = Duration::from_millis(400);
 
-/// Beyond this the oldest waiting body is not cached. The newest ones are in the memory cache too,
-/// so a slow disk pins little more than the body that it is writing.
+/// The waiting bodies that have left the memory cache. Beyond this the oldest of them is not stored.
 const QUEUED_BYTES_MAX: u64 = 128 << 20;
 
-/// The time between two verifications of own bodies that a read has failed on.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// For this long the write of a body from peers pauses for commits. No client waits for it.
+const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
 
 struct Write {
     commitment: Commitment,
@@ -37,19 +37,11 @@ struct Write {
 #[derive(Default)]
 struct Jobs {
     writes: VecDeque<Write>,
-    write_bytes: u64,
     removals: Vec<Entry>,
-    /// Pinned bodies to verify, because a read error may have been temporary.
-    rechecks: BTreeSet<CommitmentId>,
+    repairs: RepairQueue,
     /// The core bounds the chunks that it is loading.
     reads: VecDeque<(CommitmentId, u32)>,
     is_closed: bool,
-}
-
-impl Jobs {
-    fn pop_write(&mut self) -> Option<Write> {
-        self.writes.pop_front().inspect(|write| self.write_bytes -= write.commitment.witness_len)
-    }
 }
 
 fn describe_write_error(error: &io::Error) -> String {
@@ -61,7 +53,7 @@ fn describe_write_error(error: &io::Error) -> String {
 
 pub(crate) struct BodyQueue {
     pub(crate) cache: BodyCache,
-    engine: Arc<EngineHandle>,
+    pub(super) engine: Arc<EngineHandle>,
     metrics: Metrics,
     jobs: Mutex<Jobs>,
     writer_has_work: Condvar,
@@ -71,12 +63,16 @@ pub(crate) struct BodyQueue {
 }
 
 impl BodyQueue {
-    pub(crate) fn new(cache: BodyCache, engine: Arc<EngineHandle>, metrics: Metrics) -> Self {
+    pub(crate) fn new(mut cache: BodyCache, engine: Arc<EngineHandle>, metrics: Metrics) -> Self {
+        let mut jobs = Jobs::default();
+        for id in std::mem::take(&mut cache.missing_own_ids) {
+            jobs.repairs.schedule_retry(id, Duration::ZERO);
+        }
         Self {
             cache,
             engine,
             metrics,
-            jobs: Mutex::default(),
+            jobs: Mutex::new(jobs),
             writer_has_work: Condvar::new(),
             reader_has_work: Condvar::new(),
             last_error: Mutex::new(None),
@@ -85,18 +81,62 @@ impl BodyQueue {
     }
 
     pub(crate) fn queue_write(&self, commitment: Commitment, chunks: Vec<VerifiedChunk>) {
-        if !self.cache.needs_body(&commitment) {
+        if !self.cache.needs_body(&commitment, self.is_own(&commitment)) {
             return;
         }
         let mut jobs = self.jobs.lock();
-        while jobs.write_bytes + commitment.witness_len > QUEUED_BYTES_MAX
-            && let Some(skipped) = jobs.pop_write()
-        {
-            debug!(height = skipped.commitment.height, "the disk is too slow to cache a witness");
+        match jobs.writes.iter_mut().find(|write| write.commitment == commitment) {
+            // After a second download, these are the chunks that the memory cache has.
+            Some(write) => write.chunks = chunks,
+            None => {
+                let due_at = Instant::now() + WRITE_DELAY;
+                jobs.writes.push_back(Write { commitment, chunks, due_at });
+            }
         }
-        jobs.write_bytes += commitment.witness_len;
-        jobs.writes.push_back(Write { commitment, chunks, due_at: Instant::now() + WRITE_DELAY });
+        drop(jobs);
         self.writer_has_work.notify_one();
+        self.limit_queued_bytes();
+    }
+
+    /// Enforces [`QUEUED_BYTES_MAX`], but keeps one body of any size. Call it after each download,
+    /// which may have displaced waiting bodies from the memory cache.
+    pub(crate) fn limit_queued_bytes(&self) {
+        let is_over_limit = |commitments: &VecDeque<Commitment>| {
+            commitments.len() > 1
+                && commitments.iter().map(|it| it.witness_len).sum::<u64>() > QUEUED_BYTES_MAX
+        };
+        let mut queued = self.jobs.lock().writes.iter().map(|write| write.commitment).collect();
+        if !is_over_limit(&queued) {
+            return;
+        }
+        self.engine.query_node(|node| {
+            queued.retain(|it| node.list_chunks_to_store(&it.compute_id()).is_none());
+        });
+        while is_over_limit(&queued)
+            && let Some(skipped) = queued.pop_front()
+        {
+            let mut jobs = self.jobs.lock();
+            if let Some(index) = jobs.writes.iter().position(|write| write.commitment == skipped) {
+                jobs.writes.remove(index);
+                jobs.repairs.schedule_retry(skipped.compute_id(), Duration::ZERO);
+                self.record_write_error(&skipped, &io::Error::other("the disk is too slow"));
+            }
+        }
+    }
+
+    /// Checks after `delay` that each of these bodies is on disk, and restores it if it is not.
+    pub(crate) fn queue_repairs(
+        &self,
+        ids: impl IntoIterator<Item = CommitmentId>,
+        delay: Duration,
+    ) {
+        let mut jobs = self.jobs.lock();
+        ids.into_iter().for_each(|id| jobs.repairs.schedule_attempt(id, delay));
+        self.writer_has_work.notify_one();
+    }
+
+    pub(super) fn pause_repairs(&self) {
+        self.jobs.lock().repairs.pause_attempts();
     }
 
     /// An own body above the finalized height is kept, and verified again.
@@ -104,7 +144,7 @@ impl BodyQueue {
         self.update_finality();
         match self.cache.discard_body(id) {
             Some(entry) => self.jobs.lock().removals.push(entry),
-            None => self.jobs.lock().rechecks.extend(self.cache.is_pinned(id).then_some(id)),
+            None => self.queue_repairs(self.cache.is_pinned(id).then_some(id), Duration::ZERO),
         }
         self.writer_has_work.notify_one();
     }
@@ -132,9 +172,39 @@ impl BodyQueue {
         self.last_error.lock().clone()
     }
 
-    pub(crate) fn measure_unfinalized_space(&self) -> UnfinalizedSpace {
+    /// Fails if an own body could not be written, or not be kept until it is final.
+    pub(crate) fn reserve_space(
+        &self,
+        commitment: &Commitment,
+    ) -> Result<SpaceReservation, String> {
         self.update_finality();
-        self.cache.measure_unfinalized_space()
+        (self.restore_directory().and_then(|()| self.cache.probe_write()))
+            .map_err(|error| self.record_write_error(commitment, &error))?;
+        let reservation = self.cache.reserve_space(commitment).or_else(|_| {
+            self.report_missing_files();
+            self.cache.reserve_space(commitment)
+        });
+        reservation.map_err(|space| format!("no space for the witness: {space}"))
+    }
+
+    fn restore_directory(&self) -> io::Result<()> {
+        if self.cache.restore_directory()? {
+            self.report_missing_files();
+        }
+        Ok(())
+    }
+
+    fn report_missing_files(&self) {
+        let ids = self.cache.remove_missing_entries();
+        ids.iter().for_each(|id| self.engine.submit_event(Event::BodyLost(*id)));
+        self.queue_repairs(ids, Duration::ZERO);
+    }
+
+    /// Logs and counts `error`, and returns the warning that `status` now shows.
+    fn record_write_error(&self, commitment: &Commitment, error: &io::Error) -> String {
+        warn!(height = commitment.height, %error, "cannot store a witness");
+        self.metrics.record_storage_error();
+        self.last_error.lock().insert(describe_write_error(error)).clone()
     }
 
     /// Returns a warning long before own bodies that are not final fill their space.
@@ -144,75 +214,56 @@ impl BodyQueue {
         space.map(|space| format!("{space}; publishing is refused at the limit"))
     }
 
-    fn update_finality(&self) {
+    pub(super) fn update_finality(&self) {
         self.cache
             .advance_finality(self.engine.query_node(|node| node.get_status().finalized_height));
     }
 
     /// Stores a body on the calling thread, and reports the result and the evictions to the core.
-    /// An own body comes with its `announcement`.
+    /// An own body comes with its `announcement`. The write pauses for commits for up to
+    /// `yield_duration`.
     pub(crate) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
         announcement: Option<&Announcement>,
+        yield_duration: Duration,
     ) -> io::Result<()> {
         self.update_finality();
         let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
-        let result = self.cache.store_body(commitment, chunks, announcement, report_loss);
+        let result = self.restore_directory().and_then(|()| {
+            self.cache.store_body(commitment, chunks, announcement, yield_duration, report_loss)
+        });
         let warning = self.get_space_warning();
         if !self.has_logged_space_warning.swap(warning.is_some(), Ordering::Relaxed) {
             warning.inspect(|warning| warn!("{warning}"));
         }
         let id = commitment.compute_id();
-        if let Err(error) = &result {
-            warn!(height = commitment.height, %error, "cannot store a witness");
-            self.metrics.record_storage_error();
+        match &result {
+            Ok(()) => *self.last_error.lock() = None,
+            Err(error) => _ = self.record_write_error(commitment, error),
         }
         // A failed write leaves an earlier copy in place.
         match self.cache.has_body(id) {
             true => self.engine.submit_event(Event::BodyStored(id)),
             false => report_loss(id),
         }
-        *self.last_error.lock() = result.as_ref().err().map(describe_write_error);
         result
     }
 
-    /// Returns the announcement that the core has accepted for the pinned body `id`.
-    fn find_own_announcement(&self, id: CommitmentId, block: BlockId) -> Option<Announcement> {
-        let accepted = self.engine.query_node(|node| node.get_commitment(block))?;
-        (self.cache.is_pinned(id) && accepted.commitment.compute_id() == id).then_some(*accepted)
-    }
-
-    /// Offers a discarded own body to the core again if it is intact.
-    fn recheck_body(&self, id: CommitmentId) {
-        let recheck = || {
-            let block = BlockId::from(&self.cache.open_body(id)?.read_announcement()?.commitment);
-            if let Some(announcement) = self.find_own_announcement(id, block) {
-                self.cache.reinstate_body(&announcement.commitment)?;
-                self.engine.submit_event(Event::BodyStored(id));
-            }
-            io::Result::Ok(())
-        };
-        let Err(error) = recheck() else { return };
-        match error.kind() {
-            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
-                error!(height = id.height, %error, "a published witness is damaged on disk");
-            }
-            _ => _ = self.jobs.lock().rechecks.insert(id),
+    /// Stores a body from peers. Returns false if it should be on disk and is not.
+    pub(super) fn write_body(&self, commitment: &Commitment, chunks: &[VerifiedChunk]) -> bool {
+        let (id, is_own) = (commitment.compute_id(), self.is_own(commitment));
+        let reservation = is_own.then(|| self.reserve_space(commitment).ok()).flatten();
+        let announcement = (reservation.as_ref())
+            .and_then(|_| self.engine.query_node(|node| node.find_announcement(&id)));
+        if !self.cache.needs_body(commitment, announcement.is_some()) {
+            return !self.cache.needs_body(commitment, is_own);
         }
-    }
-
-    fn write_body(&self, Write { commitment, chunks, .. }: Write) {
-        // A copy from peers that replaces a damaged own one is own too.
-        let announcement =
-            self.find_own_announcement(commitment.compute_id(), (&commitment).into());
-        // The failure is already reported, and peers still have the body.
-        let _ = self.store_body(&commitment, &chunks, announcement.as_ref());
+        self.store_body(commitment, chunks, announcement.as_deref(), YIELD_DURATION_MAX).is_ok()
     }
 
     pub(crate) fn run_writer(&self) {
-        let mut recheck_at = Instant::now();
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
             let write_at = jobs.writes.front().map(|write| write.due_at);
@@ -220,20 +271,22 @@ impl BodyQueue {
                 drop(jobs);
                 self.cache.remove_file(&entry);
             } else if write_at.is_some_and(|at| jobs.is_closed || at <= now)
-                && let Some(write) = jobs.pop_write()
+                && let Some(write) = jobs.writes.pop_front()
             {
                 drop(jobs);
-                self.write_body(write);
+                if !self.write_body(&write.commitment, &write.chunks) {
+                    let id = write.commitment.compute_id();
+                    self.jobs.lock().repairs.schedule_retry(id, Duration::ZERO);
+                }
             } else if jobs.is_closed {
                 return;
-            } else if recheck_at <= now && !jobs.rechecks.is_empty() {
-                let ids = std::mem::take(&mut jobs.rechecks);
+            } else if let Some((id, delay)) = jobs.repairs.pop_due(now) {
                 drop(jobs);
-                ids.into_iter().for_each(|id| self.recheck_body(id));
-                recheck_at = Instant::now() + RECHECK_INTERVAL;
+                if !self.repair_body(id) {
+                    self.jobs.lock().repairs.schedule_retry(id, delay);
+                }
             } else {
-                let recheck_at = (!jobs.rechecks.is_empty()).then_some(recheck_at);
-                match write_at.into_iter().chain(recheck_at).min() {
+                match write_at.into_iter().chain(jobs.repairs.get_due_time()).min() {
                     Some(wake_at) => _ = self.writer_has_work.wait_until(&mut jobs, wake_at),
                     None => self.writer_has_work.wait(&mut jobs),
                 }

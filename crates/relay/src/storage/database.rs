@@ -8,30 +8,34 @@
 //! After a failed fsync Linux keeps the unwritten pages in its cache and marks them clean, also for
 //! the next process. A commit that builds on them would be lost. So no file is ever reopened for
 //! writing: at the start and after any error, the rows are copied into a new one.
+//!
+//! redb does not verify a page that it reads from an open file, and gives it a new checksum if it
+//! writes it again. So each commit also stores a checksum of all rows, which is kept in memory.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use redb::backends::InMemoryBackend;
+use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
 use super::commit_priority::run_commit;
 use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_parent_directory};
 
-/// Covers the tables, the encoding of records and the body files.
-const FORMAT_VERSION: u64 = 1;
+/// Covers the tables, the encoding of records and the body files. Raise it for every new kind or
+/// field of a record, so that earlier releases refuse the store.
+const FORMAT_VERSION: u64 = 2;
+
+/// It has no `row_checksum`, and is converted when it is opened.
+const FIRST_FORMAT_VERSION: u64 = 1;
 
 /// redb's default cache of 1 GiB would count against the relay's memory.
 const CACHE_BYTES: usize = 4 << 20;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
-
-/// The key of the finalized height, in the commitment store and in a signing record.
-pub(super) const FINALIZED_KEY: &str = "finalized";
 
 const RECORDS: TableDefinition<&str, &str> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
@@ -45,8 +49,14 @@ pub(crate) type Changes = BTreeMap<String, Option<String>>;
 pub(crate) enum DatabaseError {
     #[error("it is in use by another process")]
     Locked,
-    #[error("it has format version {0}: this release reads version {FORMAT_VERSION}")]
+    #[error("it has format version {0}: this release reads versions up to {FORMAT_VERSION}")]
     UnsupportedVersion(u64),
+    /// A row is intact, but cannot be decoded.
+    #[error("this release cannot read its record {key:?}: use the release that wrote it")]
+    UnsupportedRecord { key: String, source: serde_json::Error },
+    /// The device or the file system reports that the file's content is lost.
+    #[error("its content is unreadable: {0}")]
+    Unreadable(io::Error),
     #[error("it is damaged: {0}")]
     Damaged(String),
     #[error(transparent)]
@@ -72,6 +82,14 @@ fn is_damage_error(error: &io::Error) -> bool {
     }
 }
 
+fn classify_read_error(error: io::Error) -> DatabaseError {
+    match error.raw_os_error() {
+        // ext4 and XFS report a wrong checksum as EBADMSG, and inconsistent metadata as EUCLEAN.
+        Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN) => DatabaseError::Unreadable(error),
+        _ => error.into(),
+    }
+}
+
 impl From<TryLockError> for DatabaseError {
     fn from(error: TryLockError) -> Self {
         match error {
@@ -94,6 +112,8 @@ pub(crate) struct Database {
     /// Reverts the commit that failed, which `source_file` may contain.
     undo_changes: Changes,
     sequence: u64,
+    /// The result of [`compute_row_checksum`] for the confirmed rows.
+    row_checksum: u64,
 }
 
 impl Database {
@@ -101,7 +121,15 @@ impl Database {
     pub(crate) fn lock(path: PathBuf) -> Result<Self, DatabaseError> {
         let lock_file = create_lock_file(&path)?;
         let undo_changes = Changes::new();
-        Ok(Self { path, lock_file, source_file: None, handle: None, undo_changes, sequence: 0 })
+        Ok(Self {
+            path,
+            lock_file,
+            source_file: None,
+            handle: None,
+            undo_changes,
+            sequence: 0,
+            row_checksum: 0,
+        })
     }
 
     pub(crate) fn get_path(&self) -> &Path {
@@ -110,6 +138,15 @@ impl Database {
 
     /// Verifies the file, or creates it, and returns every row. All of them are durable.
     pub(crate) fn load_rows(&mut self) -> Result<Rows, DatabaseError> {
+        self.load_decoded(|rows| Ok(rows.clone()))
+    }
+
+    /// Like [`Self::load_rows`], but returns the result of `decode`. If that fails, the file is
+    /// unchanged.
+    pub(crate) fn load_decoded<T>(
+        &mut self,
+        decode: impl FnOnce(&Rows) -> Result<T, DatabaseError>,
+    ) -> Result<T, DatabaseError> {
         let rows;
         (self.sequence, rows) = match open_if_exists(&self.path)? {
             // redb's own lock reveals a process whose lock file was removed.
@@ -124,8 +161,19 @@ impl Database {
                 (0, Rows::new())
             }
         };
+        let decoded = decode(&rows)?;
+        self.row_checksum = compute_row_checksum(&rows);
         self.write_new_file(&rows)?;
-        Ok(rows)
+        Ok(decoded)
+    }
+
+    /// Returns true after a failed commit, or if the file was removed. Any commit repairs both.
+    pub(crate) fn needs_rewrite(&self) -> bool {
+        self.handle.is_none() || !self.is_linked().unwrap_or(false)
+    }
+
+    fn is_linked(&self) -> io::Result<bool> {
+        self.source_file.as_ref().map_or(Ok(false), |file| is_file_at(file, &self.path))
     }
 
     /// Applies all of `changes` durably. After an error none is applied, unless the process ends
@@ -136,14 +184,18 @@ impl Database {
         }
         let handle = self.handle.take().expect("replace_file sets the handle");
         let changes = changes.iter().map(|(key, value)| (key, value.as_ref()));
-        run_commit(|| write_changes(&handle, self.sequence + 1, changes, &mut self.undo_changes))?;
+        let (sequence, previous_checksum) = (self.sequence + 1, self.row_checksum);
+        self.row_checksum = run_commit(|| {
+            write_changes(&handle, sequence, previous_checksum, changes, &mut self.undo_changes)
+        })?;
         let undo_changes = std::mem::take(&mut self.undo_changes);
-        let is_linked = self.source_file.as_ref().is_some_and(|file| is_file_at(file, &self.path));
-        let result = match is_linked {
+        let result = match self.is_linked().unwrap_or(false) {
             true => self.confirm_commit(handle),
             false => self.replace_file(),
         };
-        result.inspect_err(|_| self.undo_changes = undo_changes)
+        result.inspect_err(|_| {
+            (self.undo_changes, self.row_checksum) = (undo_changes, previous_checksum);
+        })
     }
 
     /// Renames a damaged file, so that the next use creates an empty one. Returns the new path.
@@ -157,7 +209,7 @@ impl Database {
     /// Copies the confirmed rows into a new file, also if the old one or its directory was removed.
     fn replace_file(&mut self) -> Result<(), DatabaseError> {
         let Some(source_file) = &self.source_file else { return self.load_rows().map(drop) };
-        if !is_file_at(&self.lock_file, &get_lock_path(&self.path)) {
+        if !is_file_at(&self.lock_file, &get_lock_path(&self.path))? {
             self.lock_file = create_lock_file(&self.path)?;
         }
         // While the disk is full, this fails before the whole file is read.
@@ -169,6 +221,8 @@ impl Database {
                 None => rows.remove(key),
             };
         }
+        // `undo_changes` was read from the open file.
+        verify_row_checksum(&rows, self.row_checksum)?;
         self.write_new_file(&rows)
     }
 
@@ -176,11 +230,14 @@ impl Database {
     fn write_new_file(&mut self, rows: &Rows) -> Result<(), DatabaseError> {
         let partial_path = self.path.with_added_extension("partial");
         let mut write = || {
-            File::create(&partial_path)?;
-            let handle = redb::Builder::new().set_cache_size(CACHE_BYTES).create(&partial_path);
+            // A file that a crash has left may belong to another user.
+            let _ = fs::remove_file(&partial_path);
+            let backend = FileBackend::new(create_file_like(&partial_path, &self.path)?);
+            let handle =
+                redb::Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
             let handle = handle.map_err(redb::Error::from)?;
             let changes = rows.iter().map(|(key, value)| (key, Some(value)));
-            write_changes(&handle, self.sequence + 1, changes, &mut Changes::new())?;
+            write_changes(&handle, self.sequence + 1, 0, changes, &mut Changes::new())?;
             let source_file = File::open(&partial_path)?;
             fs::rename(&partial_path, &self.path)?;
             self.source_file = Some(source_file);
@@ -225,10 +282,28 @@ fn get_lock_path(path: &Path) -> PathBuf {
 
 fn create_lock_file(path: &Path) -> Result<File, DatabaseError> {
     create_directory(get_parent_directory(path))?;
-    let mut options = File::options();
-    let file =
-        options.read(true).write(true).create(true).truncate(false).open(get_lock_path(path))?;
+    let lock_path = get_lock_path(path);
+    let file = match create_file_like(&lock_path, path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            File::options().read(true).write(true).open(lock_path)?
+        }
+        result => result?,
+    };
     file.try_lock()?;
+    Ok(file)
+}
+
+/// Creates `path` with the owner and the mode of `database_path`, if that exists. A command that
+/// runs as root must leave files that the service's user can open.
+fn create_file_like(path: &Path, database_path: &Path) -> io::Result<File> {
+    let file = File::create_new(path)?;
+    if let Ok(metadata) = fs::metadata(database_path)
+        && file.metadata()?.uid() != metadata.uid()
+        // Only root may do this. Any other user keeps the file.
+        && fchown(&file, Some(metadata.uid()), Some(metadata.gid())).is_ok()
+    {
+        file.set_permissions(metadata.permissions())?;
+    }
     Ok(file)
 }
 
@@ -240,10 +315,39 @@ fn open_if_exists(path: &Path) -> io::Result<Option<File>> {
 }
 
 /// Returns whether `path` still names the open `file`.
-fn is_file_at(file: &File, path: &Path) -> bool {
+fn is_file_at(file: &File, path: &Path) -> io::Result<bool> {
     let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-    let inodes = (file.metadata().map(get_inode), fs::metadata(path).map(get_inode));
-    matches!(inodes, (Ok(open), Ok(named)) if open == named)
+    match fs::metadata(path).and_then(|named| Ok(get_inode(named) == get_inode(file.metadata()?))) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESTALE)) => {
+            Ok(false)
+        }
+        result => result,
+    }
+}
+
+fn hash_row(key: &str, value: &str) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    hasher
+        .update(&(key.len() as u64).to_be_bytes())
+        .update(key.as_bytes())
+        .update(value.as_bytes());
+    let mut prefix = [0; 8];
+    hasher.finalize_xof().fill(&mut prefix);
+    u64::from_be_bytes(prefix)
+}
+
+/// Returns the sum of the rows' hashes, which a commit updates without reading the other rows.
+fn compute_row_checksum(rows: &Rows) -> u64 {
+    rows.iter().map(|(key, value)| hash_row(key, value)).fold(0, u64::wrapping_add)
+}
+
+fn verify_row_checksum(rows: &Rows, expected: u64) -> Result<(), DatabaseError> {
+    match compute_row_checksum(rows) {
+        actual if actual == expected => Ok(()),
+        actual => Err(DatabaseError::Damaged(format!(
+            "its row_checksum is {actual:016x}: expected {expected:016x}"
+        ))),
+    }
 }
 
 /// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
@@ -265,7 +369,9 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), Databa
     let mut buffer = vec![0; COPY_BUFFER_BYTES];
     for offset in (0..file_len).step_by(COPY_BUFFER_BYTES) {
         let buffer = &mut buffer[..COPY_BUFFER_BYTES.min((file_len - offset) as usize)];
-        file.read_exact_at(buffer, offset)?;
+        // A single error may be temporary.
+        let result = file.read_exact_at(buffer, offset);
+        result.or_else(|_| file.read_exact_at(buffer, offset)).map_err(classify_read_error)?;
         backend.write(offset, buffer).map_err(io::Error::other)?;
     }
     let handle = redb::Builder::new()
@@ -273,8 +379,8 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), Databa
         .set_check_integrity_on_open(true)
         .create_with_backend(backend)
         .map_err(redb::Error::from)?;
-    let (format_version, sequence) = read_metadata(&handle)?;
-    if format_version != FORMAT_VERSION {
+    let (format_version, sequence, row_checksum) = read_metadata(&handle)?;
+    if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
         return Err(DatabaseError::UnsupportedVersion(format_version));
     }
     if sequence < confirmed_sequence {
@@ -282,17 +388,21 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), Databa
             format!("its last commit is {sequence}, but {confirmed_sequence} was confirmed");
         return Err(DatabaseError::Damaged(detail));
     }
-    Ok((sequence, if sequence == 0 { Rows::new() } else { read_rows(&handle)? }))
+    let rows = if sequence == 0 { Rows::new() } else { read_rows(&handle)? };
+    if format_version != FIRST_FORMAT_VERSION {
+        verify_row_checksum(&rows, row_checksum)?;
+    }
+    Ok((sequence, rows))
 }
 
-/// Returns the format version and the sequence number, which is 0 before the first commit.
-fn read_metadata(handle: &redb::Database) -> Result<(u64, u64), redb::Error> {
+/// Returns `format_version`, `sequence` and `row_checksum`. `sequence` is 0 before the first commit.
+fn read_metadata(handle: &redb::Database) -> Result<(u64, u64, u64), redb::Error> {
     let metadata = match handle.begin_read()?.open_table(METADATA) {
-        Err(redb::TableError::TableDoesNotExist(_)) => return Ok((FORMAT_VERSION, 0)),
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok((FORMAT_VERSION, 0, 0)),
         metadata => metadata?,
     };
     let get_value = |key| metadata.get(key).map(|value| value.map_or(0, |value| value.value()));
-    Ok((get_value("format_version")?, get_value("sequence")?))
+    Ok((get_value("format_version")?, get_value("sequence")?, get_value("row_checksum")?))
 }
 
 fn read_rows(handle: &redb::Database) -> Result<Rows, redb::Error> {
@@ -304,13 +414,15 @@ fn read_rows(handle: &redb::Database) -> Result<Rows, redb::Error> {
     rows.collect()
 }
 
-/// Commits `changes`, and adds the previous value of each key to `undo_changes`.
+/// Commits `changes`, and adds the previous value of each key to `undo_changes`. Returns the new
+/// `row_checksum`. If a previous value was damaged, it no longer matches the rows.
 fn write_changes<'a>(
     handle: &redb::Database,
     sequence: u64,
+    mut row_checksum: u64,
     changes: impl Iterator<Item = (&'a String, Option<&'a String>)>,
     undo_changes: &mut Changes,
-) -> Result<(), redb::Error> {
+) -> Result<u64, redb::Error> {
     let transaction = handle.begin_write()?;
     {
         let mut metadata = transaction.open_table(METADATA)?;
@@ -322,10 +434,17 @@ fn write_changes<'a>(
                 Some(value) => records.insert(key.as_str(), value.as_str())?,
                 None => records.remove(key.as_str())?,
             };
-            undo_changes.insert(key.clone(), previous.map(|value| value.value().to_owned()));
+            let previous = previous.map(|value| value.value().to_owned());
+            let hash_value = |value: Option<&String>| value.map_or(0, |value| hash_row(key, value));
+            row_checksum = row_checksum
+                .wrapping_add(hash_value(value))
+                .wrapping_sub(hash_value(previous.as_ref()));
+            undo_changes.insert(key.clone(), previous);
         }
+        metadata.insert("row_checksum", row_checksum)?;
     }
-    Ok(transaction.commit()?)
+    transaction.commit()?;
+    Ok(row_checksum)
 }
 
 #[cfg(test)]
@@ -389,6 +508,34 @@ mod tests {
     }
 
     #[test]
+    fn reports_damage_that_a_later_commit_has_rewritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.redb");
+        let mut database = Database::lock(path.clone()).unwrap();
+        let format_row = |index| (format!("key-{index:05}"), Some(format!("value-{index:0<400}.")));
+        // These rows exceed `CACHE_BYTES`, so the first page is read from the file again.
+        database.commit_changes(&(10_000..40_000).map(format_row).collect()).unwrap();
+        let content = fs::read(&path).unwrap();
+        let file = File::options().write(true).open(&path).unwrap();
+        for offset in (0..content.len()).filter(|&at| content[at..].starts_with(b"value-10001")) {
+            file.write_all_at(b"w", offset as u64).unwrap();
+        }
+        database.commit_changes(&[(format_row(10_000).0, None)].into()).unwrap();
+        drop(database);
+        let error = load_rows(&path).map(|rows| rows.len()).unwrap_err();
+        assert!(error.to_string().contains("row_checksum"), "{error}");
+    }
+
+    #[test]
+    fn does_not_take_a_failed_lookup_for_a_removal() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, path) = (tempfile::tempfile().unwrap(), directory.path().join("link"));
+        assert!(!is_file_at(&file, &path).unwrap());
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert_eq!(is_file_at(&file, &path).unwrap_err().raw_os_error(), Some(libc::ELOOP));
+    }
+
+    #[test]
     fn classifies_an_offset_beyond_the_copy_as_damage_and_einval_as_io() {
         let classify_error = |error| DatabaseError::from(redb::Error::Io(error));
         let range_error = InMemoryBackend::new().read(1, &mut [0]).unwrap_err();
@@ -411,7 +558,7 @@ mod tests {
         database.commit_changes(&changes.into()).unwrap_err();
         database.lock_file = lock_file;
         commit_rows(&mut database, &build_rows(3..4));
-        assert!(!is_file_at(&old_file, &path));
+        assert!(!is_file_at(&old_file, &path).unwrap());
         assert_eq!(inspect_rows(&path).unwrap(), build_rows(0..4));
     }
 

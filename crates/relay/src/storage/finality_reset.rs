@@ -2,80 +2,111 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use witness_commitment::ChainId;
 use witness_protocol::{Record, StoreRecord};
 
-use super::database::{Database, FINALIZED_KEY, inspect_rows};
+use super::database::{Changes, Database, Rows, inspect_rows};
+use super::record_store::decode_row;
+use super::signed_state::{SignedState, Summary};
 use super::{RecordPaths, record_store};
 use crate::Config;
 use crate::keys::read_producer_key_files;
 use crate::signer::SignerConfig;
 
+/// The result of a reset.
+#[derive(Debug, Default)]
+pub struct ResetReport {
+    /// The files whose finalized height was lowered.
+    pub changed_paths: Vec<PathBuf>,
+    /// One for each key that cannot sign all heights above the new finalized height.
+    pub warnings: Vec<String>,
+}
+
 impl Config {
     /// Lowers the finalized height of the commitment store and of each local signing record to
-    /// `height`. Returns the files that changed. After an error the call can be repeated.
-    pub fn reset_finality(&self, height: u64) -> Result<Vec<PathBuf>> {
+    /// `height`. After an error the call can be repeated.
+    pub fn reset_finality(&self, height: u64) -> Result<ResetReport> {
         self.read_files()?;
         let path = self.data_directory.join(record_store::FILE_NAME);
-        let is_above = |value: &str| match serde_json::from_str(value)? {
-            Record::Store(StoreRecord::Finalized(stored_height)) => Ok(stored_height > height),
-            _ => Ok(false),
-        };
-        let new_value = serde_json::to_string(&Record::Store(StoreRecord::Finalized(height)))?;
-        let mut changed_paths = Vec::from_iter(lower_finality(path, is_above, new_value)?);
+        ensure!(
+            path.try_exists().with_context(|| describe_failure(&path))?,
+            "{} does not exist: expected the data_directory of a relay that has run",
+            path.display()
+        );
+        let plan = || plan_store_reset(&inspect_rows(&path)?, height);
+        let changes = plan().with_context(|| describe_failure(&path))?;
+        let mut report = ResetReport::default();
+        report.commit_changes(path, &changes)?;
         let directory = self.signing_record_directory.as_deref();
-        changed_paths.extend(reset_keys(
-            &self.producer_key_files,
-            directory,
-            &self.chain_id,
-            height,
-        )?);
-        Ok(changed_paths)
+        report.reset_keys(&self.producer_key_files, directory, &self.chain_id, height)?;
+        Ok(report)
     }
 }
 
 impl SignerConfig {
     /// Like [`Config::reset_finality`], for the signing records of a signer.
-    pub fn reset_finality(&self, height: u64) -> Result<Vec<PathBuf>> {
+    pub fn reset_finality(&self, height: u64) -> Result<ResetReport> {
+        let mut report = ResetReport::default();
         let directory = self.signing_record_directory.as_deref();
-        reset_keys(&self.producer_key_files, directory, &self.chain_id, height)
+        report.reset_keys(&self.producer_key_files, directory, &self.chain_id, height)?;
+        Ok(report)
     }
 }
 
-fn reset_keys(
-    key_files: &[PathBuf],
-    record_directory: Option<&Path>,
-    chain_id: &ChainId,
-    height: u64,
-) -> Result<Vec<PathBuf>> {
-    let mut changed_paths = Vec::new();
-    for (key_file, key) in key_files.iter().zip(read_producer_key_files(key_files)?) {
-        let paths =
-            RecordPaths::resolve(key_file, key.get_public_key(), record_directory, chain_id)?;
-        // The next start would copy a higher height from one of the other records.
-        for path in std::iter::once(paths.record).chain(paths.other_records) {
-            let is_above = |value: &str| Ok(value.parse::<u64>()? > height);
-            changed_paths.extend(lower_finality(path, is_above, height.to_string())?);
-        }
+/// Returns the changes that lower the commitment store with these `rows` to `height`.
+fn plan_store_reset(rows: &Rows, height: u64) -> Result<Changes> {
+    let mut changes = Changes::new();
+    for (key, value) in rows {
+        let lowered = match decode_row(key, value)? {
+            Record::Store(StoreRecord::Finalized(stored_height)) if stored_height > height => {
+                Record::Store(StoreRecord::Finalized(height))
+            }
+            _ => continue,
+        };
+        changes.insert(key.clone(), Some(serde_json::to_string(&lowered)?));
     }
-    Ok(changed_paths)
+    Ok(changes)
 }
 
-/// Writes `new_value` if `is_above` holds for the stored one, and then returns `path`.
-fn lower_finality(
-    path: PathBuf,
-    is_above: impl Fn(&str) -> Result<bool>,
-    new_value: String,
-) -> Result<Option<PathBuf>> {
-    let lower = || -> Result<bool> {
-        if !inspect_rows(&path)?.get(FINALIZED_KEY).map_or(Ok(false), |value| is_above(value))? {
-            return Ok(false);
+impl ResetReport {
+    fn reset_keys(
+        &mut self,
+        key_files: &[PathBuf],
+        record_directory: Option<&Path>,
+        chain_id: &ChainId,
+        height: u64,
+    ) -> Result<()> {
+        for (key_file, key) in key_files.iter().zip(read_producer_key_files(key_files)?) {
+            let producer = key.get_public_key();
+            let paths = RecordPaths::resolve(key_file, producer, record_directory, chain_id)?;
+            let _locked_key_file = paths.lock_key_file()?;
+            let (SignedState { summary, .. }, path) = SignedState::inspect_files(&paths)?;
+            if summary.finalized_height > Some(height) {
+                let lowered = Summary { finalized_height: Some(height), ..summary };
+                self.commit_changes(path, &[lowered.encode_row(producer)].into())?;
+            }
+            if let Some(pruned_height) = summary.pruned_height.filter(|pruned| *pruned > height) {
+                self.warnings.push(format!(
+                    "the key {producer} signs nothing at or below height {pruned_height}, because \
+                     its signing record no longer lists those blocks: schedule another key for them"
+                ));
+            }
         }
-        let changes = [(FINALIZED_KEY.to_owned(), Some(new_value))];
-        Database::lock(path.clone())?.commit_changes(&changes.into())?;
-        Ok(true)
-    };
-    let is_changed = lower().with_context(|| format!("cannot change {}", path.display()))?;
-    Ok(is_changed.then_some(path))
+        Ok(())
+    }
+
+    fn commit_changes(&mut self, path: PathBuf, changes: &Changes) -> Result<()> {
+        if !changes.is_empty() {
+            (Database::lock(path.clone())
+                .and_then(|mut database| database.commit_changes(changes)))
+            .with_context(|| describe_failure(&path))?;
+            self.changed_paths.push(path);
+        }
+        Ok(())
+    }
+}
+
+fn describe_failure(path: &Path) -> String {
+    format!("cannot change {}", path.display())
 }

@@ -7,13 +7,17 @@ mod body_cache;
 mod body_file;
 mod body_index;
 mod body_queue;
+mod body_repair;
 mod commit_priority;
 mod database;
 mod finality_reset;
 mod record_queue;
 mod record_store;
 mod recovery;
+mod repair_queue;
+mod signed_state;
 mod signing_record;
+mod signing_record_location;
 mod signing_record_paths;
 mod startup;
 

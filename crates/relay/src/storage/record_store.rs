@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tracing::{error, info};
+use witness_commitment::ChainId;
 use witness_protocol::{Record, StoredState};
 
 use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
 use super::record_queue::{RecordQueue, Records, merge_records};
-use crate::files::check_writable_directory;
+use crate::data_directory::write_chain_marker;
+use crate::files::{check_writable_directory, get_parent_directory};
 use crate::metrics::Metrics;
 
 pub(super) const FILE_NAME: &str = "state.redb";
@@ -20,20 +22,25 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct RecordStore {
     database: Database,
+    chain_id: ChainId,
     /// Where the damaged file is now, if one was found at the start.
     pub(crate) damaged_path: Option<PathBuf>,
 }
 
 impl RecordStore {
     /// Locks `data_directory` and loads the records. A damaged store is quarantined and replaced.
-    pub(crate) fn open(data_directory: &Path) -> anyhow::Result<(Self, StoredState)> {
+    /// One that this release cannot decode is an error, and stays unchanged.
+    pub(crate) fn open(
+        data_directory: &Path,
+        chain_id: &ChainId,
+    ) -> anyhow::Result<(Self, StoredState)> {
         let describe_directory =
             || format!("cannot use data_directory {}", data_directory.display());
         let mut database =
             Database::lock(data_directory.join(FILE_NAME)).with_context(describe_directory)?;
         let mut damaged_path = None;
         let mut stored = load_state(&mut database);
-        if let Err(cause @ DatabaseError::Damaged(_)) = &stored {
+        if let Err(cause @ (DatabaseError::Damaged(_) | DatabaseError::Unreadable(_))) = &stored {
             let new_path = database.quarantine_file().with_context(describe_directory)?;
             error!(%cause, path = %new_path.display(), "the commitment store was set aside");
             damaged_path = Some(new_path);
@@ -41,15 +48,17 @@ impl RecordStore {
         }
         let stored =
             stored.with_context(|| format!("cannot open {}", database.get_path().display()))?;
-        Ok((Self { database, damaged_path }, stored))
+        Ok((Self { database, chain_id: chain_id.clone(), damaged_path }, stored))
     }
 
     /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
     pub(crate) fn check(data_directory: &Path) -> anyhow::Result<StoredState> {
         check_writable_directory(data_directory)?;
         let path = data_directory.join(FILE_NAME);
-        match inspect_rows(&path).and_then(decode_rows) {
-            Err(DatabaseError::Damaged(_)) => Ok(StoredState::default()),
+        match inspect_rows(&path).and_then(|rows| decode_rows(&rows)) {
+            Err(DatabaseError::Damaged(_) | DatabaseError::Unreadable(_)) => {
+                Ok(StoredState::default())
+            }
             result => result.with_context(|| format!("cannot open {}", path.display())),
         }
     }
@@ -64,7 +73,7 @@ impl RecordStore {
     ) -> anyhow::Result<()> {
         let mut records = Records::new();
         loop {
-            let batch = queue.take_batch(!records.is_empty());
+            let batch = queue.take_batch(queue.get_error().is_some());
             merge_records(&mut records, batch.records);
             let result = match self.commit_records(&records, metrics) {
                 Ok(()) => {
@@ -77,6 +86,13 @@ impl RecordStore {
                 Err(DatabaseError::Io(error)) => {
                     metrics.record_storage_error();
                     Err(format!("cannot write {}: {error}", self.database.get_path().display()))
+                }
+                Err(DatabaseError::Unreadable(error)) => {
+                    metrics.record_storage_error();
+                    let path = self.database.get_path().display();
+                    Err(format!(
+                        "cannot read {path}: {error} (if this persists, a restart rebuilds it)"
+                    ))
                 }
                 Err(error) => return Err(error).context("cannot write the commitment store"),
             };
@@ -103,7 +119,8 @@ impl RecordStore {
         records: &Records,
         metrics: &Metrics,
     ) -> Result<(), DatabaseError> {
-        if !records.is_empty() {
+        let needs_rewrite = self.database.needs_rewrite();
+        if !records.is_empty() || needs_rewrite {
             let encode = |record: &Record| serde_json::to_string(record).expect("a record is JSON");
             let changes: Changes = records
                 .iter()
@@ -113,20 +130,33 @@ impl RecordStore {
             self.database.commit_changes(&changes)?;
             metrics.record_fsync(started_at.elapsed());
         }
+        if needs_rewrite {
+            // The records are durable, so this must not fail the commit. Each start repeats it.
+            let directory = get_parent_directory(self.database.get_path());
+            _ = write_chain_marker(directory, &self.chain_id)
+                .inspect_err(|error| error!("{error:#}"));
+        }
         Ok(())
     }
 }
 
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
-    decode_rows(database.load_rows()?)
+    database.load_decoded(decode_rows)
 }
 
-fn decode_rows(rows: Rows) -> Result<StoredState, DatabaseError> {
+/// Parses the JSON `value` of the row `key`.
+pub(super) fn decode_row<T: serde::de::DeserializeOwned>(
+    key: &str,
+    value: &str,
+) -> Result<T, DatabaseError> {
+    serde_json::from_str(value)
+        .map_err(|source| DatabaseError::UnsupportedRecord { key: key.to_owned(), source })
+}
+
+fn decode_rows(rows: &Rows) -> Result<StoredState, DatabaseError> {
     let mut stored = StoredState::default();
     for (key, value) in rows {
-        let record = serde_json::from_str(&value)
-            .map_err(|error| DatabaseError::Damaged(format!("record {key}: {error}")))?;
-        stored.apply_record(record);
+        stored.apply_record(decode_row(key, value)?);
     }
     Ok(stored)
 }

@@ -3,40 +3,46 @@
 use std::collections::BTreeSet;
 
 use tracing::warn;
-use witness_commitment::{Announcement, ChainId};
-use witness_protocol::{Record, StoreRecord, StoredState};
+use witness_commitment::{ChainId, CommitmentId, PublicKey};
+use witness_protocol::{CommitmentKey, Record, StoreRecord, StoredState};
 
-use super::BodyCache;
+use super::{BodyCache, SigningRecords};
 
 /// Adds to `stored` the commitment of each own body above finality that has none. It comes from
-/// the end of the body's file, or else from `signed`, the announcements of the signing records.
-/// Returns the records to persist.
+/// the end of the body's file, or else from `signing_records`. Returns the records to persist.
+/// Removes an own body whose commitment the store has rejected, so that it is never restored.
 ///
 /// A body's name has the hash of its commitment, and each chunk is verified whenever it is read.
 pub(crate) fn restore_own_commitments(
     stored: &mut StoredState,
     cache: &BodyCache,
     chain_id: &ChainId,
-    signed: impl Iterator<Item = Announcement>,
+    signing_records: &SigningRecords,
 ) -> Vec<Record> {
     cache.advance_finality(stored.store.finalized_height);
     let mut missing_ids = BTreeSet::from_iter(cache.list_pinned_ids());
     for announcement in stored.store.commitments.values() {
         missing_ids.remove(&announcement.commitment.compute_id());
     }
-    let appended = (missing_ids.clone().into_iter())
-        .filter_map(|id| cache.open_body(id).and_then(|body| body.read_announcement()).ok())
+    let appended = (missing_ids.iter())
+        .filter_map(|id| cache.open_body(*id).and_then(|body| body.read_announcement()).ok())
         .filter(|announcement| announcement.verify(chain_id).is_ok());
-    let mut candidates = appended.chain(signed);
+    let signed = (signing_records.values())
+        .flat_map(|record| record.list_announcements(|it| missing_ids.contains(&it.compute_id())));
     let mut records = Vec::new();
-    while !missing_ids.is_empty()
-        && let Some(announcement) = candidates.next()
-    {
-        let commitment = &announcement.commitment;
-        // An accepted commitment is never replaced, not even by an own one.
-        if missing_ids.remove(&commitment.compute_id())
-            && !stored.store.commitments.contains_key(&commitment.into())
-        {
+    for announcement in Vec::from_iter(appended.chain(signed)) {
+        let id = announcement.commitment.compute_id();
+        let key = CommitmentKey::from(&announcement.commitment);
+        if !missing_ids.remove(&id) {
+            continue;
+        }
+        if stored.store.commitments.contains_key(&key) {
+            warn!(
+                height = id.height,
+                "removing a published witness that conflicts with the accepted one"
+            );
+            cache.remove_body(id);
+        } else if !stored.store.equivocations.contains_key(&key) {
             stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
             records.push(Record::Store(StoreRecord::Commitment(announcement)));
         }
@@ -45,4 +51,18 @@ pub(crate) fn restore_own_commitments(
         warn!(witness_count = records.len(), "restored the commitments of published witnesses");
     }
     records
+}
+
+/// Returns the commitments of `producers` above finality that have no body file.
+pub(super) fn list_missing_own_ids(
+    stored: &StoredState,
+    producers: &[PublicKey],
+) -> Vec<CommitmentId> {
+    (stored.store.commitments.values().map(|announcement| announcement.commitment))
+        .filter(|it| {
+            producers.contains(&it.producer) && Some(it.height) > stored.store.finalized_height
+        })
+        .map(|commitment| commitment.compute_id())
+        .filter(|id| !stored.bodies.contains(id))
+        .collect()
 }

@@ -1,22 +1,27 @@
 //! Where a producer key's signing record is, whatever name the key file is reached by.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use witness_commitment::{ChainId, PublicKey};
+use witness_commitment::{ChainId, PublicKey, SecretKey};
 
 use crate::data_directory::format_chain_digest;
-use crate::files::{has_other_lock, is_unsupported, lock_bytes_shared};
+use crate::files::{get_parent_directory, has_other_lock, is_unsupported, lock_bytes_shared};
+use crate::keys::read_key_file;
 
 pub(crate) struct RecordPaths {
     /// The key file, with every symbolic link resolved.
-    key_file: PathBuf,
-    chain_digest: String,
+    pub(super) key_file: PathBuf,
+    pub(super) producer: PublicKey,
+    pub(super) chain_digest: String,
     /// The record that is written.
     pub(super) record: PathBuf,
-    /// Where another configuration may have kept the record. Their entries are copied into it.
-    pub(super) other_records: Vec<PathBuf>,
+    /// The chain's other records in the record's and the key's directories, whatever their names.
+    /// The key's entries are copied from them.
+    pub(super) other_records: BTreeSet<PathBuf>,
 }
 
 impl RecordPaths {
@@ -33,14 +38,33 @@ impl RecordPaths {
         let extension = format!("signed-{chain_digest}.redb");
         let in_directory = record_directory.map(|directory| directory.join(producer.to_string()));
         let beside_link = key_file.is_symlink().then(|| key_file.to_owned());
-        let mut paths = [in_directory, Some(real_key_file.clone()), beside_link]
+        let paths: Vec<_> = [in_directory, Some(real_key_file.clone()), beside_link]
             .into_iter()
             .flatten()
-            .map(|path| path.with_added_extension(&extension));
-        let record = paths.next().expect("the path beside the key file is always listed");
+            .map(|path| path.with_added_extension(&extension))
+            .collect();
         // A new file is renamed over the record, which would replace a link to it.
-        let record = fs::canonicalize(&record).unwrap_or(record);
-        Ok(Self { key_file: real_key_file, chain_digest, record, other_records: paths.collect() })
+        let resolve_links = |path: PathBuf| fs::canonicalize(&path).unwrap_or(path);
+        let record = resolve_links(paths[0].clone());
+        let mut other_records = BTreeSet::new();
+        for path in paths {
+            let listed = list_records(get_parent_directory(&path), &extension)?;
+            other_records.extend(listed.into_iter().chain([path]).map(resolve_links));
+        }
+        other_records.remove(&record);
+        Ok(Self { key_file: real_key_file, producer, chain_digest, record, other_records })
+    }
+
+    /// Returns whether `record` is named after another public key, or after the file of another key.
+    pub(super) fn is_named_for_other_key(&self, record: &Path) -> bool {
+        let key_file = record.with_extension("").with_extension("");
+        match key_file.file_name().and_then(|name| name.to_str()?.parse::<PublicKey>().ok()) {
+            Some(producer) => producer != self.producer,
+            None => {
+                let is_own = |key: SecretKey| key.get_public_key() == self.producer;
+                key_file.is_file() && !read_key_file(&key_file).is_ok_and(is_own)
+            }
+        }
     }
 
     /// Excludes, until the result is dropped, other processes that use this key file for this chain,
@@ -61,4 +85,20 @@ impl RecordPaths {
         ensure!(!is_locked, "the key {} is in use by another process", self.key_file.display());
         Ok(file)
     }
+}
+
+/// Returns the files in `directory` whose names end with `extension`. A directory that is missing,
+/// or that this user may not list, has none.
+fn list_records(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    let paths =
+        fs::read_dir(directory).and_then(|entries| entries.map(|it| Ok(it?.path())).collect());
+    let mut paths: Vec<PathBuf> = match paths {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => {
+            Vec::new()
+        }
+        result => result.with_context(|| format!("cannot list {}", directory.display()))?,
+    };
+    paths.retain(|path| path.as_os_str().as_encoded_bytes().ends_with(extension.as_bytes()));
+    Ok(paths)
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use witness_protocol::StoredState;
 
-use super::recovery::restore_own_commitments;
+use super::recovery::{list_missing_own_ids, restore_own_commitments};
 use super::{
     BodyCache, RecordPaths, RecordQueue, RecordStore, SigningRecord, SigningRecords,
     open_signing_records,
@@ -24,13 +24,13 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn open(config: &Config, files: &ConfigFiles) -> Result<Self> {
-        let (record_store, mut stored) = RecordStore::open(&config.data_directory)?;
+        let (record_store, mut stored) =
+            RecordStore::open(&config.data_directory, &config.chain_id)?;
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
         let body_directory = config.get_body_directory();
-        let body_cache = BodyCache::open(&body_directory, &config.storage)
+        let mut body_cache = BodyCache::open(&body_directory, &config.storage)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
-        stored.bodies = body_cache.list_ids();
         let signing_records = open_signing_records(
             config.producer_key_files.iter().zip(&files.producer_keys),
             config.signing_record_directory.as_deref(),
@@ -39,11 +39,17 @@ impl Storage {
         let records = RecordQueue::new(
             stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
         );
-        let signed = signing_records.values().flat_map(|record| record.list_announcements());
         // A crash before these are written is harmless: the next start restores the same ones.
-        for record in restore_own_commitments(&mut stored, &body_cache, &config.chain_id, signed) {
+        for record in
+            restore_own_commitments(&mut stored, &body_cache, &config.chain_id, &signing_records)
+        {
             records.queue_record(record);
         }
+        body_cache.remove_excess_bodies();
+        stored.bodies = body_cache.list_ids();
+        let remote_producers = config.signer.iter().flat_map(|signer| &signer.producers);
+        let producers = Vec::from_iter(signing_records.keys().chain(remote_producers).copied());
+        body_cache.missing_own_ids = list_missing_own_ids(&stored, &producers);
         Ok(Self { record_store, records, body_cache, signing_records, stored })
     }
 }

@@ -27,7 +27,7 @@ fn set_mode(path: &Path, mode: u32) {
     fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
 }
 
-fn list_signing_records(directory: &Path) -> Vec<PathBuf> {
+pub fn list_signing_records(directory: &Path) -> Vec<PathBuf> {
     let files = list_files(directory).into_iter();
     files.filter(|path| path.to_string_lossy().contains(".signed-")).collect()
 }
@@ -41,7 +41,7 @@ fn move_producer_key(node: &TestNode) -> PathBuf {
 }
 
 /// Runs a command with the node's configuration, and returns its error if it fails.
-fn run_command(node: &TestNode, arguments: &str) -> Result<(), String> {
+pub fn run_command(node: &TestNode, arguments: &str) -> Result<(), String> {
     let path = node.directory.join("command.toml");
     fs::write(&path, toml::to_string(&node.config).unwrap()).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
@@ -49,18 +49,18 @@ fn run_command(node: &TestNode, arguments: &str) -> Result<(), String> {
     output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
 }
 
-fn check_config(node: &TestNode) -> Result<(), String> {
+pub fn check_config(node: &TestNode) -> Result<(), String> {
     run_command(node, "config check")
 }
 
-async fn assert_refuses_to_start(node: &mut TestNode, expected: &str) {
+pub async fn assert_refuses_to_start(node: &mut TestNode, expected: &str) {
     node.spawn_process();
     assert!(!node.wait_for_exit().await.success());
     assert!(node.read_log().contains(expected));
 }
 
 /// Restarts `node` with an empty data directory, so that only the signing record knows `block`.
-async fn assert_signing_record_has(node: &mut TestNode, block: &Block) {
+pub async fn assert_signing_record_has(node: &mut TestNode, block: &Block) {
     fs::remove_dir_all(node.get_data_directory()).unwrap();
     node.start_ready().await;
     let error = node.publish_witness(&block.with_other_witness()).await.unwrap_err();
@@ -69,8 +69,12 @@ async fn assert_signing_record_has(node: &mut TestNode, block: &Block) {
 }
 
 /// Unpacks the stores of commit d7c1c22, and returns their blocks. Height 1 is final.
-fn unpack_store_format_1(node: &TestNode) -> [Block; 3] {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/store-format-1.tar.gz");
+pub fn unpack_store_format_1(node: &TestNode) -> [Block; 3] {
+    unpack_archive(node, "store-format-1.tar.gz")
+}
+
+fn unpack_archive(node: &TestNode, archive_name: &str) -> [Block; 3] {
+    let archive = &format!("{}/tests/fixtures/{archive_name}", env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new("tar");
     assert!(
         command.args(["-xzf", archive]).current_dir(&node.directory).status().unwrap().success()
@@ -84,9 +88,18 @@ fn unpack_store_format_1(node: &TestNode) -> [Block; 3] {
 
 #[tokio::test]
 async fn opens_stores_of_format_1_whole() {
+    assert_opens_whole("store-format-1.tar.gz").await;
+}
+
+#[tokio::test]
+async fn opens_stores_of_format_1_with_the_later_kinds_of_record_whole() {
+    assert_opens_whole("store-format-1-9b6254a.tar.gz").await;
+}
+
+async fn assert_opens_whole(archive_name: &str) {
     let mut network = Network::create(1);
     let node = &mut network[0];
-    let blocks = unpack_store_format_1(node);
+    let blocks = unpack_archive(node, archive_name);
     // The stored roster lists only this identity, so there is no peer to wait for.
     fs::write(node.directory.join("identity.key"), "bb".repeat(32)).unwrap();
     for _ in 0..2 {

@@ -13,15 +13,15 @@ use witness_relay::signer::SignerConfig;
 
 use crate::support::*;
 
-struct TestSigner {
+pub struct TestSigner {
     config: SignerConfig,
-    directory: PathBuf,
+    pub directory: PathBuf,
     process: Option<Child>,
 }
 
 impl TestSigner {
     /// Takes node 0's producer key, and makes the first `relay_count` nodes use it from here.
-    fn create(network: &mut Network, relay_count: usize) -> Self {
+    pub fn create(network: &mut Network, relay_count: usize) -> Self {
         let directory = network[0].directory.with_file_name("signer");
         fs::create_dir(&directory).unwrap();
         fs::rename(network[0].directory.join("producer.key"), directory.join("producer.key"))
@@ -52,7 +52,7 @@ impl TestSigner {
     }
 
     /// Kills the process if it runs, starts a new one, and waits until it listens.
-    async fn restart(&mut self) {
+    pub async fn restart(&mut self) {
         self.kill_process();
         let (config_path, log_path) =
             (self.directory.join("signer.toml"), self.directory.join("log"));
@@ -69,7 +69,7 @@ impl TestSigner {
         .await;
     }
 
-    fn send_signal(&self, signal: Signal) {
+    pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
     }
 
@@ -87,7 +87,7 @@ impl Drop for TestSigner {
 }
 
 /// Returns the status of a publish call, and the `code` and `signed` fields of its error.
-async fn try_publish(node: &TestNode, block: &Block) -> (u16, String, Option<bool>) {
+pub async fn try_publish(node: &TestNode, block: &Block) -> (u16, String, Option<bool>) {
     let request_line = format!("PUT {}", block.get_witness_path());
     let response = node.send_request(&request_line, &block.witness).await;
     let code = response.json["code"].as_str().unwrap_or_default().to_owned();
@@ -164,15 +164,16 @@ async fn reports_an_absent_or_silent_signer_and_recovers() {
     let mut signer = TestSigner::create(&mut network, 1);
     network.start_all().await;
     let (node, block) = (&network[0], Block::generate(1, 1000));
-    let build_expected = |signed| (503, "signer_unavailable".to_owned(), Some(signed));
+    // Without a reply the relay cannot know what another relay has had signed.
+    let expected = (503, "signer_unavailable".to_owned(), Some(true));
     wait_for_signer_warning(node, Some("Connection refused")).await;
-    assert_eq!(try_publish(node, &block).await, build_expected(false));
+    assert_eq!(try_publish(node, &block).await, expected);
 
     signer.restart().await;
     wait_for_signer_warning(node, None).await;
     signer.send_signal(Signal::STOP);
     // The request is in the signer's socket, and is signed when the process continues.
-    assert_eq!(try_publish(node, &block).await, build_expected(true));
+    assert_eq!(try_publish(node, &block).await, expected);
     signer.send_signal(Signal::CONT);
     node.publish_witness(&block).await.unwrap();
     node.assert_delivers(&block).await;
@@ -196,7 +197,7 @@ async fn signs_nothing_unless_both_identities_and_the_chain_match() {
         wait_for_signer_warning(&network[index], Some(expected)).await;
         assert_eq!(
             try_publish(&network[index], &block.with_other_witness()).await,
-            (503, "signer_unavailable".to_owned(), Some(false))
+            (503, "signer_unavailable".to_owned(), Some(true))
         );
     }
     network[0].publish_witness(&block).await.unwrap();

@@ -1,0 +1,66 @@
+//! Returns a body to the disk after a failed write, and an own body after damage or a removal.
+//!
+//! A body is *own* if one of this relay's producer keys signed it and its height is not final,
+//! whoever supplied the bytes.
+
+use std::time::Duration;
+
+use tracing::error;
+use witness_commitment::{Commitment, CommitmentId};
+use witness_protocol::Event;
+
+use super::BodyQueue;
+
+/// A publish or a live download has normally stored an own body this long after its acceptance.
+const FIRST_CHECK_DELAY: Duration = Duration::from_secs(5);
+
+impl BodyQueue {
+    pub(super) fn is_own(&self, commitment: &Commitment) -> bool {
+        self.engine.query_node(|node| {
+            node.get_config().producers.contains(&commitment.producer)
+                && Some(commitment.height) > node.get_status().finalized_height
+        }) || self.cache.is_pinned(commitment.compute_id())
+    }
+
+    /// Call it when `commitment` is accepted, and when its body is complete in memory. The core
+    /// offers only its share to the disk, and no body that it fetched for a peer.
+    pub(crate) fn ensure_own_body(&self, commitment: Commitment) {
+        let id = commitment.compute_id();
+        if self.is_own(&commitment) {
+            match self.engine.query_node(|node| node.list_chunks_to_store(&id)) {
+                Some(chunks) => self.queue_write(commitment, chunks),
+                None => self.queue_repairs([id], FIRST_CHECK_DELAY),
+            }
+        }
+    }
+
+    /// Tries the file, the memory cache, and for an own body the peers. Returns true if no further
+    /// attempt is needed.
+    pub(super) fn repair_body(&self, id: CommitmentId) -> bool {
+        self.update_finality();
+        let Some(announcement) = self.engine.query_node(|node| node.find_announcement(&id)) else {
+            return !self.cache.is_pinned(id) || self.cache.has_body(id);
+        };
+        let commitment = announcement.commitment;
+        let is_own = self.is_own(&commitment);
+        if !self.cache.needs_body(&commitment, is_own) {
+            return true;
+        }
+        // The read error may have been temporary.
+        if self.cache.is_pinned(id) {
+            let Err(error) = self.cache.reinstate_body(&commitment) else {
+                self.engine.submit_event(Event::BodyStored(id));
+                return true;
+            };
+            error!(height = id.height, %error, "a published witness is damaged on disk");
+        }
+        if let Some(chunks) = self.engine.query_node(|node| node.list_chunks_to_store(&id)) {
+            return self.write_body(&commitment, &chunks);
+        }
+        if is_own && self.reserve_space(&commitment).is_ok() {
+            self.engine.update_node(|node, now| node.demand_witness(now, (&commitment).into()));
+            self.pause_repairs();
+        }
+        !is_own
+    }
+}

@@ -1,0 +1,137 @@
+//! What one producer key has signed, and its rows in a signing record.
+//!
+//! Each row names its key, so a file's name and location do not matter, and keys can share a file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use witness_commitment::{Commitment, PublicKey};
+use witness_protocol::BlockId;
+
+use super::database::{Changes, DatabaseError, Rows};
+use super::record_store::decode_row;
+
+/// Final entries stay for a rollback of the chain while a key has at most this many entries: 9 hours
+/// of its own blocks. Beyond it the lowest final ones are removed, and `pruned_height` rises.
+pub(super) const RETAINED_ENTRY_COUNT: usize = 16_384;
+
+const SUMMARY_KEY_PREFIX: &str = "summary/";
+
+/// Only store format 1 wrote this row.
+const FINALIZED_KEY: &str = "finalized";
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    /// Rises at each start, which tells the current record from an earlier copy.
+    pub generation: u64,
+    /// Nothing is signed at or below it until `finality reset` lowers it.
+    pub finalized_height: Option<u64>,
+    /// Entries at or below it may have been removed, so nothing is ever signed there again.
+    pub pruned_height: Option<u64>,
+}
+
+impl Summary {
+    pub fn encode_row(&self, producer: PublicKey) -> (String, Option<String>) {
+        let value = serde_json::to_string(self).expect("a summary is JSON");
+        (format!("{SUMMARY_KEY_PREFIX}{producer}"), Some(value))
+    }
+}
+
+pub(super) struct SignedState {
+    pub producer: PublicKey,
+    pub commitments: BTreeMap<BlockId, Commitment>,
+    pub summary: Summary,
+}
+
+impl SignedState {
+    pub fn new(producer: PublicKey) -> Self {
+        Self { producer, commitments: BTreeMap::new(), summary: Summary::default() }
+    }
+
+    /// Adds the rows of `producer`, and returns the changes that remove them from their file.
+    /// `is_own_file` says that this is the file to which the key writes.
+    pub fn merge_rows(&mut self, rows: &Rows, is_own_file: bool) -> Result<Changes, DatabaseError> {
+        let mut removals = Changes::new();
+        for (key, value) in rows.iter().filter(|(key, _)| *key != FINALIZED_KEY) {
+            if let Some(producer) = key.strip_prefix(SUMMARY_KEY_PREFIX) {
+                if producer == self.producer.to_string() {
+                    self.merge_summary(decode_row(key, value)?);
+                }
+                continue;
+            }
+            let commitment: Commitment = decode_row(key, value)?;
+            if commitment.producer == self.producer {
+                self.commitments.entry(BlockId::from(&commitment)).or_insert(commitment);
+                removals.insert(key.clone(), None);
+            }
+        }
+        // Store format 1 has one finalized height for the file, and no entry at or below it.
+        if let Some(value) = rows.get(FINALIZED_KEY)
+            && (is_own_file || !removals.is_empty())
+        {
+            let pruned_height = Some(decode_row(FINALIZED_KEY, value)?);
+            self.merge_summary(Summary { pruned_height, ..Summary::default() });
+        }
+        Ok(removals)
+    }
+
+    fn merge_summary(&mut self, other: Summary) {
+        let pruned_height = self.summary.pruned_height.max(other.pruned_height);
+        let latest = if other.generation > self.summary.generation { other } else { self.summary };
+        self.summary = Summary { pruned_height, ..latest };
+    }
+
+    /// Returns the changes that store the whole state.
+    pub fn encode_rows(&self) -> impl Iterator<Item = (String, Option<String>)> {
+        self.commitments.values().map(encode_entry).chain([self.summary.encode_row(self.producer)])
+    }
+
+    /// Returns false only if the key has signed nothing for `block`.
+    pub fn may_have_signed(&self, block: BlockId) -> bool {
+        self.commitments.contains_key(&block) || Some(block.height) <= self.summary.pruned_height
+    }
+
+    /// Returns the update that adds `commitment`, and removes the excess of final entries.
+    pub fn plan_update(&self, commitment: Commitment, finalized_height: Option<u64>) -> Update {
+        let finalized_height = finalized_height.max(self.summary.finalized_height);
+        let excess_count = (self.commitments.len() + 1).saturating_sub(RETAINED_ENTRY_COUNT);
+        let pruned_blocks: Vec<_> = (self.commitments.keys().copied().take(excess_count))
+            .take_while(|block| Some(block.height) <= finalized_height)
+            .collect();
+        let pruned_height =
+            self.summary.pruned_height.max(pruned_blocks.last().map(|block| block.height));
+        let summary = Summary { finalized_height, pruned_height, ..self.summary };
+        Update { commitment, summary, pruned_blocks }
+    }
+
+    pub fn apply_update(&mut self, Update { commitment, summary, pruned_blocks }: Update) {
+        pruned_blocks.iter().for_each(|block| _ = self.commitments.remove(block));
+        self.commitments.insert(BlockId::from(&commitment), commitment);
+        self.summary = summary;
+    }
+}
+
+/// The effect of one signature. It is applied in memory only after it is durable.
+pub(super) struct Update {
+    commitment: Commitment,
+    summary: Summary,
+    pruned_blocks: Vec<BlockId>,
+}
+
+impl Update {
+    pub fn encode_rows(&self) -> Changes {
+        let producer = self.commitment.producer;
+        (self.pruned_blocks.iter().map(|block| (format_entry_key(producer, *block), None)))
+            .chain([encode_entry(&self.commitment), self.summary.encode_row(producer)])
+            .collect()
+    }
+}
+
+fn encode_entry(commitment: &Commitment) -> (String, Option<String>) {
+    let value = serde_json::to_string(commitment).expect("a commitment is JSON");
+    (format_entry_key(commitment.producer, commitment.into()), Some(value))
+}
+
+fn format_entry_key(producer: PublicKey, block: BlockId) -> String {
+    format!("signed/{:020}/{}/{producer}", block.height, block.block_hash)
+}

@@ -1,0 +1,146 @@
+//! Stalled, failed and unreadable disks, and the limits on stored bytes.
+
+use std::fs::{self, File};
+
+use futures_util::future::join_all;
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::signer::{TestSigner, try_publish};
+use crate::support::*;
+
+#[tokio::test]
+async fn writes_every_witness_that_is_in_memory_after_a_stall() {
+    let network = Network::start_line(2).await;
+    let first = Block::generate(1, 100);
+    let id = first.sign(&get_producer_key()).0.commitment.compute_id();
+    // The first write blocks until this FIFO has a reader, and then fails.
+    let fifo_path = network[1].get_data_directory().join(format!("bodies/{id}-100-0.partial"));
+    mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+    let blocks = Vec::from_iter(
+        [first].into_iter().chain((2..=4).map(|height| Block::generate(height, 43 << 20))),
+    );
+    for block in &blocks {
+        network[0].publish_witness(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+    }
+    let _reader = File::options().read(true).write(true).open(fifo_path).unwrap();
+    for block in blocks.iter().rev() {
+        network[1].wait_for_body_file(block).await;
+    }
+}
+
+#[tokio::test]
+async fn signs_nothing_while_the_data_directory_rejects_writes() {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    network.start_all().await;
+    let (node, block) = (&network[0], Block::generate(1, 100));
+
+    // A directory in the place of the new file fails only the writes of the commitment store.
+    let partial_path = node.get_data_directory().join("state.redb.partial");
+    fs::create_dir(&partial_path).unwrap();
+    fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
+    assert_eq!(node.client.put_finalized(0).await.unwrap_err().status(), Some(507));
+    assert_eq!(try_publish(node, &block).await.0, 507);
+    fs::remove_dir(partial_path).unwrap();
+    node.client.put_finalized(0).await.unwrap();
+
+    // No earlier write has revealed this failure.
+    node.set_disk_full(true);
+    assert_eq!(try_publish(node, &block).await.0, 507);
+    node.set_disk_full(false);
+    node.publish_witness(&block.with_other_witness()).await.unwrap();
+}
+
+#[tokio::test]
+async fn concurrent_publishes_stay_within_the_unfinalized_limit() {
+    let mut network = Network::create(1);
+    network[0].config.storage.unfinalized_limit_mib = 1;
+    network.start_all().await;
+    let blocks = Vec::from_iter((1..=8).map(|height| Block::generate(height, 600 << 10)));
+    let results = join_all(blocks.iter().map(|block| try_publish(&network[0], block))).await;
+    let mut results =
+        Vec::from_iter(results.into_iter().map(|(status, _, signed)| (status, signed)));
+    results.sort();
+    assert_eq!((results[0], &results[1..]), ((200, None), &[(507, Some(false)); 7][..]));
+}
+
+#[tokio::test]
+async fn applies_a_lowered_disk_cache_limit_at_the_start() {
+    let mut network = Network::start_line(2).await;
+    for block in (1..=3).map(|height| Block::generate(height, 600 << 10)) {
+        network[0].publish_witness(&block).await.unwrap();
+        network[1].assert_delivers(&block).await;
+        network[1].wait_for_body_file(&block).await;
+    }
+    for (index, limit_mib, expected_count) in [(1, 1, 1), (1, 0, 0), (0, 1, 3), (0, 0, 3)] {
+        let node = &mut network[index];
+        node.stop().await;
+        node.config.storage.disk_cache_mib = limit_mib;
+        node.start().await;
+        let file_count = list_files(&node.get_data_directory().join("bodies")).len();
+        assert_eq!(file_count, expected_count, "node {index}, disk_cache_mib {limit_mib}");
+    }
+}
+
+#[tokio::test]
+async fn restores_a_removed_data_directory_before_it_confirms_a_repeated_call() {
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    node.config.storage.unfinalized_limit_mib = 1;
+    node.start_ready().await;
+    node.publish_witness(&Block::generate(1, 600 << 10)).await.unwrap();
+    // After a restart the witness is not in memory, so the removal destroys the only copy.
+    node.stop().await;
+    node.start_ready().await;
+    let mut expected_paths = list_files(&node.get_data_directory());
+    expected_paths.retain(|path| path.is_file());
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    node.client.put_schedule(&build_schedule()).await.unwrap();
+    expected_paths.iter().for_each(|path| assert!(path.exists(), "{} is missing", path.display()));
+    node.publish_witness(&Block::generate(2, 600 << 10)).await.unwrap();
+}
+
+/// Makes each `pread` of `read_len` bytes fail with EIO, in this thread and in its children.
+fn inject_read_errors(read_len: u32) {
+    use std::mem::offset_of;
+
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_ulong, seccomp_data};
+    let build_step = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut filter = [
+        build_step(BPF_LD | BPF_W | BPF_ABS, offset_of!(seccomp_data, nr) as u32, 0),
+        build_step(BPF_JMP | BPF_JEQ, libc::SYS_pread64 as u32, 3),
+        // The low half of the third argument.
+        build_step(BPF_LD | BPF_W | BPF_ABS, offset_of!(seccomp_data, args) as u32 + 16, 0),
+        build_step(BPF_JMP | BPF_JEQ, read_len, 1),
+        build_step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EIO as u32, 0),
+        build_step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    rustix::thread::set_no_new_privs(true).unwrap();
+    let mode = c_ulong::from(libc::SECCOMP_MODE_FILTER);
+    // SAFETY: `program` and `filter` outlive the call, which copies them.
+    assert_eq!(unsafe { libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program) }, 0);
+}
+
+#[tokio::test]
+async fn rebuilds_a_commitment_store_that_has_an_unreadable_block() {
+    let mut network = Network::start_line(1).await;
+    let (node, block) = (&mut network[0], Block::generate(1, 100));
+    node.publish_witness(&block).await.unwrap();
+    node.kill().await;
+    let file_len = node.get_data_directory().join("state.redb").metadata().unwrap().len();
+    // A signing record is read in blocks of the same length.
+    node.config.producer_key_files.clear();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            inject_read_errors(file_len.min(256 << 10) as u32);
+            node.spawn_process();
+        });
+    });
+    node.wait_for_log("its content is unreadable").await;
+    let put_schedule = async || node.client.put_schedule(&build_schedule()).await.is_ok();
+    wait_until("the API answers", put_schedule).await;
+    node.assert_delivers(&block).await;
+}

@@ -1,0 +1,134 @@
+//! A producer's files hold exactly the witnesses that it has accepted, until they are final.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use witness_commitment::{Announcement, CHUNK_LEN};
+use witness_relay::keys::write_key_file;
+
+use crate::signer::{TestSigner, try_publish};
+use crate::support::*;
+
+const WITNESS_LEN: usize = 2 * CHUNK_LEN + 100;
+
+fn list_own_files(node: &TestNode, block: &Block) -> Vec<PathBuf> {
+    let mut paths = list_files(&node.get_data_directory().join("bodies"));
+    paths.retain(|path| {
+        path.extension() == Some("own".as_ref())
+            && fs::read(path).is_ok_and(|content| content.starts_with(&block.witness))
+    });
+    paths
+}
+
+async fn wait_for_own_file(node: &TestNode, block: &Block) {
+    wait_until("an own file has the witness", async || !list_own_files(node, block).is_empty())
+        .await;
+}
+
+/// Publishes `blocks`, lets node 1 read them, kills the producer, and returns its files.
+async fn publish_and_kill(network: &mut Network, blocks: &[Block]) -> Vec<PathBuf> {
+    for block in blocks {
+        network[0].publish_witness(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+    }
+    network[0].kill().await;
+    blocks.iter().flat_map(|block| list_own_files(&network[0], block)).collect()
+}
+
+#[tokio::test]
+async fn repairs_a_damaged_file_inside_and_outside_its_share() {
+    // Each of 32 nodes stores every second height.
+    let mut network = Network::create_managed(32, &["eu"]);
+    network.nodes.iter_mut().for_each(|node| node.config.storage.memory_cache_mib = 1);
+    network.start_all().await;
+    let blocks = [1, 2, 3, 4].map(|height| Block::generate(height, WITNESS_LEN));
+    for path in publish_and_kill(&mut network, &blocks).await {
+        fs::write(path, "damaged").unwrap();
+    }
+    network[0].start_ready().await;
+    for block in &blocks {
+        network[0].assert_delivers(block).await;
+        wait_for_own_file(&network[0], block).await;
+    }
+}
+
+#[tokio::test]
+async fn repairs_a_file_whose_damage_a_peer_reveals() {
+    let mut network = Network::create(3);
+    network.link_nodes(0, 1);
+    network.link_nodes(0, 2);
+    network.start_all().await;
+    network[2].kill().await;
+    let blocks = [Block::generate(1, WITNESS_LEN)];
+    fs::write(&publish_and_kill(&mut network, &blocks).await[0], "damaged").unwrap();
+    network[2].start().await;
+    network[0].start_ready().await;
+    network[2].assert_delivers(&blocks[0]).await;
+    wait_for_own_file(&network[0], &blocks[0]).await;
+}
+
+#[tokio::test]
+async fn fetches_a_missing_file_although_nobody_reads_it() {
+    let mut network = Network::start_line(2).await;
+    let blocks = [Block::generate(1, WITNESS_LEN)];
+    fs::remove_file(&publish_and_kill(&mut network, &blocks).await[0]).unwrap();
+    network[0].start_ready().await;
+    wait_for_own_file(&network[0], &blocks[0]).await;
+
+    network[0].kill().await;
+    fs::remove_dir_all(network[0].get_data_directory()).unwrap();
+    network[0].start_ready().await;
+    wait_for_own_file(&network[0], &blocks[0]).await;
+}
+
+#[tokio::test]
+async fn does_not_restore_a_publish_that_was_refused_after_its_signature() {
+    let mut network = Network::create_line(2);
+    let mut signer = TestSigner::create(&mut network, 1);
+    write_key_file(&network[1].directory.join("producer.key"), &get_producer_key()).unwrap();
+    network[1].config.producer_key_files.push("producer.key".into());
+    signer.restart().await;
+    network.start_all().await;
+    // The other side must arrive while node 0 waits for its signer. On a busy machine the request
+    // can be late or time out, so heights are tried until the signer has signed a refused one.
+    let mut blocks = (1..=20).map(|height| Block::generate(height, WITNESS_LEN));
+    let accepted = loop {
+        let accepted = blocks.next().expect("no publish was refused after its signature");
+        let refused = accepted.with_other_witness();
+        signer.send_signal(Signal::STOP);
+        let ((status, ..), ()) = tokio::join!(try_publish(&network[0], &refused), async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            network[1].publish_witness(&accepted).await.unwrap();
+            network[0].assert_delivers(&accepted).await;
+            signer.send_signal(Signal::CONT);
+        });
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let log = fs::read_to_string(signer.directory.join("log")).unwrap();
+        if status == 409 && log.contains(&accepted.hash.to_string()) {
+            break accepted;
+        }
+    };
+    network[0].kill().await;
+    fs::write(network[0].get_data_directory().join("state.redb"), "damaged").unwrap();
+    network[0].start_ready().await;
+    network[0].assert_delivers(&accepted).await;
+}
+
+#[tokio::test]
+async fn removes_the_file_of_a_refused_publish_that_an_earlier_release_left() {
+    let mut network = Network::start_line(2).await;
+    let blocks = [Block::generate(1, 100)];
+    let mut content = fs::read(&publish_and_kill(&mut network, &blocks).await[0]).unwrap();
+    let refused = blocks[0].with_other_witness();
+    let (announcement, _) = refused.sign(&get_producer_key());
+    content[..100].copy_from_slice(&refused.witness);
+    content.truncate(content.len() - Announcement::ENCODED_LEN);
+    content.extend(announcement.encode());
+    let name = format!("bodies/{}-100-9.own", announcement.commitment.compute_id());
+    fs::write(network[0].get_data_directory().join(name), content).unwrap();
+    network[0].start().await;
+    let file_counts = [&blocks[0], &refused].map(|block| list_own_files(&network[0], block).len());
+    assert_eq!(file_counts, [1, 0]);
+}

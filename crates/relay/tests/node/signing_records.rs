@@ -1,0 +1,199 @@
+//! A producer key finds its record, and errors say truly whether it has signed.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
+
+use witness_client::types::{ScheduleUpdate, Turn};
+use witness_commitment::SecretKey;
+use witness_relay::keys::write_key_file;
+
+use crate::durability::*;
+use crate::signer::{TestSigner, try_publish};
+use crate::support::*;
+
+/// Returns a stopped producer that has signed the returned block.
+async fn sign_block(record_directory: Option<&str>) -> (TestNode, Block) {
+    let (mut node, block) = (Network::create(1).nodes.remove(0), Block::generate(1, 10));
+    node.config.signing_record_directory = record_directory.map(Into::into);
+    node.start_ready().await;
+    node.publish_witness(&block).await.unwrap();
+    node.kill().await;
+    (node, block)
+}
+
+fn move_records(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for path in list_signing_records(source) {
+        if path.to_string_lossy().contains(".redb") {
+            fs::rename(&path, target.join(path.file_name().unwrap())).unwrap();
+        }
+    }
+}
+
+async fn schedule_key(node: &TestNode, key: &SecretKey) {
+    let turns = vec![Turn { first_height: 1, last_height: 10_000, producer: key.get_public_key() }];
+    node.client.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
+}
+
+/// Returns `signed` of the error for an empty witness.
+async fn query_signed(node: &TestNode, block: &Block) -> bool {
+    try_publish(node, &Block::generate(block.height, 0)).await.2.unwrap()
+}
+
+#[tokio::test]
+async fn finds_a_record_that_moved_between_the_key_and_a_record_directory() {
+    for (source, target) in [(None, Some("signed")), (Some("signed"), None)] {
+        let (old_node, block) = sign_block(source).await;
+        let mut new_node = Network::create(1).nodes.remove(0);
+        new_node.config.signing_record_directory = target.map(Into::into);
+        move_records(
+            &old_node.directory.join(source.unwrap_or_default()),
+            &new_node.directory.join(target.unwrap_or_default()),
+        );
+        fs::create_dir(new_node.get_data_directory()).unwrap();
+        assert_signing_record_has(&mut new_node, &block).await;
+    }
+}
+
+#[tokio::test]
+async fn finds_its_record_after_the_record_directory_changes() {
+    let (mut node, mut block) = sign_block(Some("first")).await;
+    for directory in [Some("second"), None, Some("first")] {
+        node.config.signing_record_directory = directory.map(Into::into);
+        assert_signing_record_has(&mut node, &block).await;
+        block = Block::generate(block.height + 1, 10);
+        node.start_ready().await;
+        node.publish_witness(&block).await.unwrap();
+        node.kill().await;
+    }
+}
+
+#[tokio::test]
+async fn a_renamed_key_keeps_its_entries_and_its_successor_gets_none() {
+    let (mut node, block) = sign_block(None).await;
+    let (key_path, new_key) = (node.directory.join("producer.key"), SecretKey::from_bytes([1; 32]));
+    fs::rename(&key_path, node.directory.join("old.key")).unwrap();
+    write_key_file(&key_path, &new_key).unwrap();
+    node.start_ready().await;
+    schedule_key(&node, &new_key).await;
+    node.publish_witness(&block.with_other_witness()).await.unwrap();
+    node.kill().await;
+    node.config.producer_key_files.push("old.key".into());
+    assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn refuses_to_start_with_a_missing_or_earlier_record() {
+    let (mut node, block) = sign_block(None).await;
+    let (directory, elsewhere) = (node.directory.clone(), node.directory.join("elsewhere"));
+    move_records(&directory, &elsewhere);
+    assert_refuses_to_start(&mut node, "is now missing or an earlier copy").await;
+    move_records(&elsewhere, &directory);
+    node.config.signing_record_directory = Some("signed".into());
+    assert_signing_record_has(&mut node, &block).await;
+
+    // The record beside the key remains, but it is not the latest.
+    fs::remove_dir_all(directory.join("signed")).unwrap();
+    let error = check_config(&node).unwrap_err();
+    fs::remove_file(error.rsplit_once("delete ").unwrap().1.trim()).unwrap();
+    assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn refuses_other_bytes_for_a_formerly_final_block_after_a_reset() {
+    let (mut node, block) = sign_block(None).await;
+    node.start_ready().await;
+    node.client.put_finalized(2000).await.unwrap();
+    node.publish_witness(&Block::generate(2001, 10)).await.unwrap();
+    node.stop().await;
+    run_command(&node, "finality reset --height 0").unwrap();
+    assert_signing_record_has(&mut node, &block).await;
+    node.start_ready().await;
+    node.publish_witness(&block).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_reset_does_not_reopen_the_heights_that_format_1_has_pruned() {
+    let mut node = Network::create(1).nodes.remove(0);
+    let blocks = unpack_store_format_1(&node);
+    // The first reset precedes the conversion to format 2.
+    for _ in 0..2 {
+        run_command(&node, "finality reset --height 0").unwrap();
+        assert_signing_record_has(&mut node, &blocks[0]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_reset_needs_a_store_and_keeps_its_owner() {
+    let node = Network::create(1).nodes.remove(0);
+    let reset = "finality reset --height 0";
+    assert!(run_command(&node, reset).unwrap_err().contains("state.redb does not exist"));
+    unpack_store_format_1(&node);
+    let path = node.get_data_directory().join("state.redb");
+    if rustix::process::geteuid().is_root() {
+        chown(&path, Some(1), Some(1)).unwrap();
+    }
+    let get_ownership = || path.metadata().map(|it| (it.uid(), it.gid())).unwrap();
+    let expected = get_ownership();
+    run_command(&node, reset).unwrap();
+    assert_eq!(get_ownership(), expected);
+}
+
+#[tokio::test]
+async fn signed_refers_to_the_scheduled_key() {
+    let (mut node, block) = sign_block(None).await;
+    let new_key = SecretKey::from_bytes([1; 32]);
+    write_key_file(&node.directory.join("new.key"), &new_key).unwrap();
+    node.config.producer_key_files.push("new.key".into());
+    node.start_ready().await;
+    assert!(query_signed(&node, &block).await);
+    schedule_key(&node, &new_key).await;
+    assert!(!query_signed(&node, &block).await);
+    node.publish_witness(&block.with_other_witness()).await.unwrap();
+}
+
+#[tokio::test]
+async fn signed_is_false_only_if_the_signer_confirms_it() {
+    // The relays are not linked, so only the signer can tell the standby what is signed.
+    let mut network = Network::create(2);
+    let mut signer = TestSigner::create(&mut network, 2);
+    signer.restart().await;
+    network.start_all().await;
+    let [signed, unsigned] = [1, 2].map(|height| Block::generate(height, 10));
+    network[0].publish_witness(&signed).await.unwrap();
+    wait_until("the signer answers", async || !query_signed(&network[1], &unsigned).await).await;
+    assert!(query_signed(&network[1], &signed).await);
+    drop(signer);
+    let expected = (503, "signer_unavailable".to_owned(), Some(true));
+    network[1].stop().await;
+    network[1].start_ready().await;
+    assert_eq!(try_publish(&network[1], &signed).await, expected);
+}
+
+#[tokio::test]
+async fn warns_while_a_local_or_remote_signing_record_cannot_be_written() {
+    for is_remote in [false, true] {
+        let mut network = Network::create(1);
+        let mut signer = is_remote.then(|| TestSigner::create(&mut network, 1));
+        if let Some(signer) = &mut signer {
+            signer.restart().await;
+        }
+        network.start_all().await;
+        let (node, block) = (&network[0], Block::generate(1, 10));
+        let paths = list_files(signer.as_ref().map_or(&node.directory, |it| &it.directory));
+        let path = paths.iter().find(|path| path.extension() == Some("redb".as_ref())).unwrap();
+        // A directory in the place of the new file fails the rewrite of the removed record.
+        fs::create_dir(path.with_added_extension("partial")).unwrap();
+        fs::remove_file(path).unwrap();
+        assert_eq!(try_publish(node, &block).await.0, if is_remote { 503 } else { 507 });
+        let has_warning = async || {
+            let warnings = node.client.get_status().await.unwrap().warnings;
+            warnings.iter().any(|warning| warning.contains("cannot write the signing record"))
+        };
+        wait_until("the status warns", has_warning).await;
+        fs::remove_dir(path.with_added_extension("partial")).unwrap();
+        wait_until("the warning ends", async || !has_warning().await).await;
+        node.publish_witness(&block.with_other_witness()).await.unwrap();
+    }
+}

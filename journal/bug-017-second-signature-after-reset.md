@@ -1,0 +1,22 @@
+# Bug 17: `finality reset` and `force-ready` permitted a second signature
+
+Known from the manual's warnings. A language model testing earlier leads showed both on real relays.
+
+## `finality reset`
+
+**Symptom.** After a reset, other bytes for a block that had been final got 200.
+
+**Cause.** The signing record replaced final entries by one height, and the reset lowered that height.
+
+**Fix.** The record keeps final entries while it has at most 16,384, and has two heights. A reset lowers the finalized height. Nothing
+lowers the pruned height, the highest of any removed entry. Keeping all entries was rejected: a start loads the whole file, and a
+single producer would add 16 million a year. Format 1 has no entry at or below its finalized height, so that becomes its pruned height.
+
+Two leads in the same command were fixed with it. Run as root, it left files that the service's user could not open; a new file now
+takes the owner of the one that it replaces. With a wrong `data_directory` it reported success; it now fails.
+
+**Cost.** A record grows to about 8 MB of rows. After a rollback below the pruned height, another key must sign those heights, and
+the command says so.
+
+**Tests.** The three tests of a reset in `crates/relay/tests/node/signing_records.rs`, and
+`bounds_final_entries_and_refuses_their_heights_also_after_a_reset` in `crates/relay/src/storage/signing_record.rs`.
