@@ -19,6 +19,10 @@ const EXCESS_PERCENT: u64 = 70;
 /// Consecutive excess announcements for one height that show a backlog. An honest node forwards a
 /// handful. They cost a sixth of the wasted budget, so the producer keeps credit for its next block.
 const BACKLOG_ANNOUNCEMENT_COUNT: u32 = 8192;
+/// The provisional frames that no sent chunk has paid for yet: the requests for several windows.
+const PROVISIONAL_BYTES_MAX: u64 = 128 * KIB;
+/// A sent chunk pays for one part in this many of its length: several frames for a full chunk.
+const PROVISIONAL_REFUND_DIVISOR: u64 = 64;
 /// A peer floods if it sends useless bytes while this share of their budget is used.
 const FLOODING_PERCENT: u64 = 50;
 /// How long a peer is out of good standing after a flood, and after an offense.
@@ -44,6 +48,7 @@ pub(crate) struct Account {
     padding: TokenBucket<PADDING_BURST_BYTES, PADDING_BYTES_PER_S>,
     /// Pays for wasted bytes before `wasted` does.
     earned_bytes: u64,
+    provisional_bytes: u64,
     /// The height of the latest excess announcement, and how many in a row have had it.
     excess_run: (u64, u32),
     /// Reads pause until then because the shared budget of useless bytes is exhausted.
@@ -62,6 +67,10 @@ impl Account {
     pub fn charge_frame(&mut self, now: Timestamp, len: u64, class: FrameClass) {
         match class {
             FrameClass::Useful => {}
+            FrameClass::Provisional if self.provisional_bytes + len <= PROVISIONAL_BYTES_MAX => {
+                self.provisional_bytes += len
+            }
+            FrameClass::Provisional => self.charge_frame(now, len, FrameClass::Control),
             FrameClass::Control if self.control.try_charge(now, len) => {}
             FrameClass::Surplus if self.wasted.get_used_percent(now) < EXCESS_PERCENT => {
                 self.counters.wasted_bytes_received += len;
@@ -137,6 +146,8 @@ impl Account {
 
     pub fn record_sent_chunk(&mut self, len: u64) {
         self.counters.chunk_bytes_sent += len;
+        self.provisional_bytes =
+            self.provisional_bytes.saturating_sub(len / PROVISIONAL_REFUND_DIVISOR);
     }
 
     /// Charges an offense, and bans the identity if that exhausts its invalid budget.

@@ -31,6 +31,9 @@ pub type PeerMap<T> = slotmap::SecondaryMap<PeerKey, T>;
 pub enum FrameClass {
     /// New or requested. The receiver itself bounds the amount.
     Useful,
+    /// New as far as the receiver remembers, which a peer can make it forget. The chunks that are
+    /// sent to the peer pay for it, and the excess counts as `Control`.
+    Provisional,
     /// Carries nothing new, but every peer sends some: heartbeats and repeated announcements.
     Control,
     /// Possibly honest, and of no use. Beyond its budget, reads pause.

@@ -1,14 +1,17 @@
 //! Which witnesses this node downloads, and in which order among equals.
 //!
-//! It downloads a new witness that peers announce as live, one that its own clients wait for, and
-//! one for which a peer has no other source. No signer and no peer can make it download without end.
+//! It downloads a new witness that peers announce as live, one that it has missed, one that its own
+//! clients wait for, and one for which a peer has no other source. No signer and no peer can make it
+//! download without end.
 
 use std::collections::BTreeMap;
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_commitment_store::BlockId;
-use witness_primitives::{SECOND_US, Timestamp};
+use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
 
+use crate::fair_clock::FairClock;
+use crate::missed::MissedWitnesses;
 use crate::timing::Timing;
 
 /// A client repeats its demand within this time while it waits.
@@ -17,23 +20,33 @@ const DEMAND_US: u64 = 5 * SECOND_US;
 const ENTRIES_MAX: usize = 1024;
 /// One signer's witnesses, or those fetched for peers, are entitled to one part in this many of the link.
 const LINK_SHARE_DIVISOR: f64 = 2.0;
+/// A search costs about 300 bytes of control frames on every link. At this interval, those for
+/// private peers take half of each neighbor's budget. A further query is ignored.
+const PRIVATE_SEARCH_INTERVAL_US: u64 = 25 * MILLISECOND_US;
+const PRIVATE_SEARCH_BURST_COUNT: u64 = 512;
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
-    /// When each recent commitment became known. Only these can be live.
+    pub missed: MissedWitnesses,
+    /// When each recent commitment became known. Any other is live only after a repeated publish.
     recent: BTreeMap<CommitmentId, Timestamp>,
     /// Until when a client waits for each block.
     demands: BTreeMap<BlockId, Timestamp>,
     /// When each signer's witnesses would end at its share of the link.
     signer_clocks: BTreeMap<PublicKey, Timestamp>,
     /// The same for all witnesses that are fetched for peers.
-    proxy_clock: Timestamp,
+    proxy_clock: FairClock,
     /// When each of those was started. The pause before the next keeps searches from sustaining each other.
     searches: BTreeMap<CommitmentId, Timestamp>,
+    private_search_clock: FairClock,
+    /// Any peer can claim that a witness was published again.
+    repeat_clock: FairClock,
 }
 
-fn get_share_us(commitment: &Commitment, bytes_per_us: f64) -> u64 {
-    (commitment.witness_len as f64 / bytes_per_us * LINK_SHARE_DIVISOR) as u64
+/// The limit keeps a moment of a slow link from being charged long after its end.
+fn get_share_us(commitment: &Commitment, bytes_per_us: f64, timing: &Timing) -> u64 {
+    let share_us = commitment.witness_len as f64 / bytes_per_us * LINK_SHARE_DIVISOR;
+    (share_us as u64).min(timing.deadline_us)
 }
 
 /// A transfer costs control frames on every link, however small its witness is.
@@ -51,11 +64,13 @@ impl Admission {
             self.recent.remove(&oldest_id);
         }
         self.recent.insert(id, now);
+        self.missed.add_commitment(now, id);
     }
 
     /// A witness that was complete once has not been missed, also if it is evicted.
     pub fn record_completion(&mut self, id: &CommitmentId) {
         self.recent.remove(id);
+        self.missed.remove_witness(id);
     }
 
     pub fn is_recent(&self, id: &CommitmentId) -> bool {
@@ -99,7 +114,7 @@ impl Admission {
         }
         let order = (*clock).clamp(now, order_max);
         let cost_us_min = if is_speculative { get_speculative_cost_us(timing) } else { 0 };
-        *clock = order + get_share_us(commitment, bytes_per_us).max(cost_us_min);
+        *clock = order + get_share_us(commitment, bytes_per_us, timing).max(cost_us_min);
         Some(order)
     }
 
@@ -110,20 +125,51 @@ impl Admission {
         }
     }
 
-    /// Returns true if the witness may be fetched for a peer.
-    pub fn admit_proxy(
+    /// Returns true if a missed witness may be fetched. Such downloads leave half of their signer's
+    /// burst to its live witnesses.
+    pub fn admit_missed(
         &mut self,
         now: Timestamp,
-        id: CommitmentId,
-        commitment: &Commitment,
+        (id, commitment): (CommitmentId, &Commitment),
         bytes_per_us: f64,
         timing: &Timing,
     ) -> bool {
-        let is_admitted =
-            self.proxy_clock <= now + timing.get_idle_us() && !self.searches.contains_key(&id);
+        let clock = self.signer_clocks.get(&commitment.producer).copied().unwrap_or(0);
+        if self.missed.contains_witness(&id)
+            && !self.missed.is_admitted(&id)
+            && clock <= now + timing.get_idle_us() / 2
+        {
+            self.admit_live(now, commitment, true, bytes_per_us, timing);
+            self.missed.mark_admitted(id);
+        }
+        self.missed.is_admitted(&id)
+    }
+
+    /// Returns true if a witness may become live again on the announcement of `identity`.
+    pub fn admit_repeat(&mut self, now: Timestamp, identity: PublicKey, timing: &Timing) -> bool {
+        let cost_us = get_speculative_cost_us(timing);
+        self.repeat_clock.try_charge(now, identity, cost_us, timing.get_idle_us())
+    }
+
+    /// Returns true if a witness may be fetched for the private peer `identity`, whatever its length.
+    pub fn admit_private_search(&mut self, now: Timestamp, identity: PublicKey) -> bool {
+        let burst_us = PRIVATE_SEARCH_BURST_COUNT * PRIVATE_SEARCH_INTERVAL_US;
+        self.private_search_clock.try_charge(now, identity, PRIVATE_SEARCH_INTERVAL_US, burst_us)
+    }
+
+    /// Returns true if the witness may be fetched for the peer `identity`.
+    pub fn admit_proxy(
+        &mut self,
+        now: Timestamp,
+        identity: PublicKey,
+        (id, commitment): (CommitmentId, &Commitment),
+        bytes_per_us: f64,
+        timing: &Timing,
+    ) -> bool {
+        let cost_us = get_share_us(commitment, bytes_per_us, timing).max(timing.deadline_us / 16);
+        let is_admitted = !self.searches.contains_key(&id)
+            && self.proxy_clock.try_charge(now, identity, cost_us, timing.get_idle_us());
         if is_admitted {
-            let cost_us = get_share_us(commitment, bytes_per_us).max(timing.deadline_us / 16);
-            self.proxy_clock = self.proxy_clock.max(now) + cost_us;
             self.searches.insert(id, now);
         }
         is_admitted
@@ -136,6 +182,7 @@ impl Admission {
 
     pub fn expire_entries(&mut self, now: Timestamp, timing: &Timing) {
         self.recent.retain(|_, known_at| now < *known_at + timing.get_idle_us());
+        self.missed.expire_latest(now, timing);
         self.demands.retain(|_, until| now < *until);
         self.signer_clocks.retain(|_, clock| now < *clock);
         self.searches.retain(|_, started_at| now < *started_at + 2 * timing.get_idle_us());

@@ -272,7 +272,7 @@ impl Availability {
         now: Timestamp,
         links: &Links,
         timing: &Timing,
-        is_origin: impl Fn(&Link) -> bool,
+        is_origin: impl Fn(PeerKey, &Link) -> bool,
     ) -> Vec<PeerKey> {
         let is_due = |&(peer, exchange): &(PeerKey, &Exchange)| {
             let link = &links[peer];
@@ -293,7 +293,7 @@ impl Availability {
                     != 0
             };
             exchange.is_offer_pending
-                || exchange.advertised_is_origin != is_origin(link)
+                || exchange.advertised_is_origin != is_origin(peer, link)
                 || (!exchange.advertised_is_origin
                     && (0..self.chunk_count.div_ceil(64) as usize).any(has_news))
         };

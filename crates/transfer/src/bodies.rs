@@ -97,13 +97,15 @@ impl<S: ChunkScheme> Bodies<S> {
 
     /// Returns the bytes that must be evicted before the body of `commitment` can be reserved.
     /// Two bodies always fit, so that the next block does not evict the one being read.
-    pub fn get_excess_bytes(&self, commitment: &Commitment) -> u64 {
+    /// So do this one and another of `retained_bytes`.
+    pub fn get_excess_bytes(&self, commitment: &Commitment, retained_bytes: u64) -> u64 {
         let cost_bytes = get_cost_bytes(commitment);
-        (self.used_bytes + cost_bytes).saturating_sub(self.capacity_bytes.max(2 * cost_bytes))
+        let capacity_bytes = self.capacity_bytes.max(cost_bytes + cost_bytes.max(retained_bytes));
+        (self.used_bytes + cost_bytes).saturating_sub(capacity_bytes)
     }
 
     pub fn is_over_capacity(&self, commitment: &Commitment) -> bool {
-        self.get_excess_bytes(commitment) > get_cost_bytes(commitment)
+        self.get_excess_bytes(commitment, 0) > get_cost_bytes(commitment)
     }
 
     pub fn find_body(&self, id: &CommitmentId) -> Option<&Body<S::Verified>> {

@@ -1,5 +1,6 @@
 //! One round of all downloads: requests go out in the order of priority, and stalls are detected.
 
+use witness_commitment::CommitmentId;
 use witness_commitment_store::CommitmentStore;
 use witness_primitives::Timestamp;
 use witness_wire::ChunkScheme;
@@ -7,6 +8,7 @@ use witness_wire::ChunkScheme;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Download, Scheduler};
 use crate::table::Table;
+use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 pub(crate) fn request_chunks<S: ChunkScheme>(
@@ -24,7 +26,6 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     }
     let ids: Vec<_> =
         table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
-    let mut is_behind_another = false;
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
@@ -49,14 +50,14 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         }
         // On a slow link, the replies may wait behind the chunks of another witness.
         let is_queued = outbox.links.is_downlink_congested() && scheduler.is_window_full();
-        if (needs_memory && !has_memory)
+        let is_waiting = (needs_memory && !has_memory)
             || is_queued
-            || (is_behind_another && (has_memory || transfer.lifecycle.is_live()))
-        {
+            || is_behind_another(now, table, &id, &outbox.timing);
+        let Some(transfer) = table.find_transfer_mut(&id) else { continue };
+        if is_waiting {
             transfer.lifecycle.record_wait(now);
         }
         check_stall(now, transfer, scheduler, outbox);
-        is_behind_another |= has_memory && transfer.is_downloading();
     }
     let (transfers, bodies) = table.list_transfers_mut();
     for transfer in transfers {
@@ -72,6 +73,26 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     } else if scheduler.has_deferred_requests() {
         outbox.links.record_deferred_requests();
     }
+}
+
+/// Returns true if the download `id` waits its turn: here, because it has a source, or at its
+/// origin, which sends one witness after another. Any other download without a source has stalled.
+fn is_behind_another<S: ChunkScheme>(
+    now: Timestamp,
+    table: &Table<S>,
+    id: &CommitmentId,
+    timing: &Timing,
+) -> bool {
+    let Some(transfer) = table.find_transfer(id) else { return false };
+    let signer = &transfer.get_commitment().producer;
+    let mut earlier = (table.list_transfers().iter().take_while(|it| it.id != *id))
+        .filter(|it| it.downloads_before(now, signer, timing))
+        .filter(|it| table.bodies.find_body(&it.id).is_some())
+        .peekable();
+    earlier.peek().is_some()
+        && (transfer.availability.has_obtainable_chunk()
+            || transfer.has_forecast()
+            || (transfer.lifecycle.is_live() && earlier.any(|it| it.has_signer(signer))))
 }
 
 /// Asks all neighbors again for a witness that makes no progress, and to fetch it if they lack it.

@@ -11,8 +11,8 @@
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `bodies` |
 //!
-//! `admission`, `selection`, `lifecycle` and `table` decide which witnesses are transferred, and in
-//! which order.
+//! `admission`, `missed`, `selection`, `lifecycle`, `precedence` and `table` decide which witnesses
+//! are transferred, and in which order.
 
 #![forbid(unsafe_code)]
 
@@ -20,11 +20,14 @@ mod admission;
 mod availability;
 mod bodies;
 mod download;
+mod fair_clock;
 mod forecast;
 mod holders;
 mod lifecycle;
 mod link;
+mod missed;
 mod outbox;
+mod precedence;
 mod receive;
 mod scatter;
 mod scheduler;

@@ -13,7 +13,7 @@ use crate::timing::Timing;
 pub(crate) enum Class {
     /// Live, and expected by the headers.
     Current,
-    /// Live, but the headers say nothing about it.
+    /// Live, but the headers say nothing about it, or it was published again.
     Unconfirmed,
     /// A client of this node waits for it.
     Demanded,
@@ -38,8 +38,10 @@ pub(crate) struct Lifecycle {
     signer_order: Timestamp,
     /// The estimated time of publishing, while the witness is spreading through the network.
     published_at: Option<Timestamp>,
-    /// A witness becomes live only once, so that announcements cannot circulate.
+    /// A witness becomes live only once for each publish, so that announcements cannot circulate.
     has_been_live: bool,
+    /// The witness was published again. Peers may hold it, so it goes after every other live one.
+    is_repeat: bool,
     /// The headers that supersede the witness preceded its publishing, as they do in a reorg.
     follows_headers: bool,
     /// The peer for which the transfer exists, if this node does not need it itself.
@@ -76,6 +78,7 @@ impl Lifecycle {
             signer_order: now,
             published_at: None,
             has_been_live: false,
+            is_repeat: false,
             follows_headers: true,
             client,
             progressed_at: now,
@@ -99,6 +102,11 @@ impl Lifecycle {
 
     pub fn has_been_live(&self) -> bool {
         self.has_been_live
+    }
+
+    /// Returns the time since the transfer opened or became live.
+    pub fn get_age_us(&self, now: Timestamp) -> u64 {
+        now - self.admitted_at
     }
 
     pub fn get_publish_time(&self) -> Option<Timestamp> {
@@ -131,6 +139,11 @@ impl Lifecycle {
         (self.published_at, self.client) = (Some(published_at), None);
         (self.admitted_at, self.signer_order, self.has_been_live) = (now, signer_order, true);
         self.record_progress(now);
+    }
+
+    pub fn mark_repeated(&mut self, now: Timestamp, published_at: Timestamp, timing: &Timing) {
+        self.mark_spreading(now, published_at, now + 2 * timing.get_idle_us());
+        (self.is_repeat, self.longest_gap_us) = (true, 0);
     }
 
     pub fn record_use(&mut self, now: Timestamp) {
@@ -198,8 +211,11 @@ impl Lifecycle {
         self.follows_headers &= standing.relevance == Relevance::Superseded;
         let is_spreading = self.published_at.is_some() && !self.is_stalled();
         self.class = match standing.relevance {
+            relevance if is_spreading && self.is_repeat && relevance != Relevance::Old => {
+                Class::Unconfirmed
+            }
             // A header keeps a witness current while it waits in a backlog.
-            _ if is_spreading && standing.has_header => Class::Current,
+            _ if is_spreading && standing.has_header && !self.is_repeat => Class::Current,
             Relevance::Current if is_spreading => Class::Current,
             Relevance::Unconfirmed if is_spreading => Class::Unconfirmed,
             Relevance::Superseded if is_spreading && self.follows_headers => Class::Unconfirmed,

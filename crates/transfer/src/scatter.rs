@@ -3,14 +3,15 @@
 //! The origin's uplink is idle after one copy. It then repeats the chunks that its peers' offers show
 //! to be missing, the rarest first. No peer's claim can make it skip a chunk for the others.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use witness_commitment::PublicKey;
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 
 use witness_wire::Delivery;
 
 use crate::availability::{Availability, Exchange};
-use crate::link::{Link, Links};
+use crate::link::{Link, Links, ServiceClass};
 use crate::send_queue::SendQueue;
 use crate::timing::Timing;
 
@@ -89,7 +90,9 @@ impl ScatterContext<'_> {
             .availability
             .list_exchanges()
             .map(|(peer, exchange)| (peer, &self.links[peer], exchange));
-        exchanges.filter(|(_, link, exchange)| is_target(link) && !exchange.is_excluded())
+        exchanges.filter(|(peer, link, exchange)| {
+            is_target(link) && !exchange.is_excluded() && !self.queue.has_excess_chunks(*peer)
+        })
     }
 
     /// Returns the count of offered chunks below which a target is behind. Up to half may be faulty.
@@ -148,6 +151,8 @@ pub(crate) struct Scatter {
     drained_at: Timestamp,
     /// When a chunk was last added or sent, or a peer last offered a new one.
     active_at: Timestamp,
+    /// The most chunks that each identity has offered. Offers that start over are no activity.
+    offered_counts: BTreeMap<PublicKey, u32>,
     /// When `unsent` last became nonempty, or one of its chunks was sent.
     advanced_at: Timestamp,
     /// When a chunk was last sent or repeated.
@@ -164,6 +169,7 @@ impl Scatter {
             acknowledgement_delays_us: VecDeque::new(),
             drained_at: 0,
             active_at: now,
+            offered_counts: BTreeMap::new(),
             advanced_at: now,
             sent_at: None,
         }
@@ -191,7 +197,12 @@ impl Scatter {
         exchange: &Exchange,
         link: &Link,
     ) {
-        self.record_activity(now);
+        let offered_count = self.offered_counts.entry(link.get_identity()).or_default();
+        if exchange.get_offered_count() > *offered_count
+            && link.get_policy().service_class != ServiceClass::Spare
+        {
+            (*offered_count, self.active_at) = (exchange.get_offered_count(), now);
+        }
         for assignment in self.assignments.get_mut(peer).into_iter().flatten() {
             if !assignment.is_acknowledged && exchange.has_chunk(assignment.index) {
                 assignment.is_acknowledged = true;
@@ -231,11 +242,13 @@ impl Scatter {
     /// Returns true if nothing more can be gained, so that peers should request what they still lack.
     pub fn is_finished(&self, now: Timestamp, context: &ScatterContext) -> bool {
         let ScatterContext { availability, timing, .. } = *context;
+        // One peer can keep a chunk rare, so repeats for a minority have a time limit.
         let has_spread = self.unsent.is_empty()
             && availability.get_majority_completion().is_some_and(|completed_at| {
-                now > completed_at.max(self.advanced_at) + timing.deadline_us / 8
-            })
-            && !self.has_rare_chunk(now, context);
+                let elapsed_us = now.saturating_sub(completed_at.max(self.advanced_at));
+                elapsed_us > timing.deadline_us / 2
+                    || (elapsed_us > timing.deadline_us / 8 && !self.has_rare_chunk(now, context))
+            });
         has_spread || now > self.active_at + timing.get_stall_us()
     }
 

@@ -1,21 +1,30 @@
-//! Which transfers are open besides the live ones, and the priority of all of them.
+//! Which transfers are open, and their priorities.
 
-use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::{BlockId, CommitmentStore, Relevance};
 use witness_primitives::{PeerKey, Timestamp};
-use witness_wire::{ChunkScheme, Offer};
+use witness_wire::{ChunkScheme, ChunkSummary, Message, Offer, Progress};
 
 use crate::admission::Admission;
 use crate::lifecycle::Standing;
 use crate::link::ServiceClass;
 use crate::outbox::Outbox;
-use crate::table::Table;
+use crate::precedence::is_below_limit;
+use crate::table::{TRANSFERS_PER_CLIENT_MAX, Table};
 use crate::transfer::Transfer;
 
-/// Demanded witnesses of several chunks that are open and not stalled. Further demands wait.
-const DEMANDED_TRANSFERS_MAX: usize = 4;
+/// A live witness this far above the latest header is fetched only within its signer's share.
+const SPECULATIVE_HEIGHT_COUNT: u64 = 16;
+/// Large demanded witnesses that are open and not stalled. Further demands wait.
+const DEMANDED_TRANSFERS_MAX: u32 = 4;
 /// All open demanded witnesses. Each sends queries, and more would replace each other in the table.
-const SEARCHES_MAX: usize = 16;
+const SEARCHES_MAX: usize = 64;
+/// At most this many stalled searches give way to new ones in one deadline, which bounds their frames.
+const REPLACED_SEARCHES_MAX: usize = 16;
+
+fn is_whole(chunks: &ChunkSummary, chunk_count: u32) -> bool {
+    chunks.list_words(chunk_count).map(|(_, word)| word.count_ones()).sum::<u32>() == chunk_count
+}
 
 /// The components that one decision reads and changes.
 pub(crate) struct Selection<'a, S: ChunkScheme> {
@@ -26,37 +35,196 @@ pub(crate) struct Selection<'a, S: ChunkScheme> {
 }
 
 impl<S: ChunkScheme> Selection<'_, S> {
+    /// Makes a witness live that `peer` announces as published `age_us` ago. Returns false if that
+    /// publish is old, known already, or beyond a limit.
+    pub fn open_for_announce(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        id: CommitmentId,
+        age_us: u64,
+    ) -> bool {
+        let Self { admission, table, outbox, store } = self;
+        let (timing, link) = (outbox.timing, &outbox.links[peer]);
+        let lifecycle = table.find_transfer(&id).map(|it| &it.lifecycle);
+        let previous = lifecycle.filter(|it| it.has_been_live());
+        let is_known = previous
+            .is_some_and(|it| it.is_live() || it.get_age_us(now) < age_us + timing.get_stall_us());
+        if is_known || age_us > timing.deadline_us || table.bodies.is_held(&id) {
+            return false;
+        }
+        let Some(announcement) = store.find_announcement(&id) else { return false };
+        let commitment = &announcement.commitment;
+        let relevance = store.get_relevance(commitment);
+        let is_private = link.get_service_class() == ServiceClass::Preferred;
+        let is_repeat = previous.is_some() || !admission.is_recent(&id);
+        let mut order = None;
+        if is_repeat {
+            let is_needed = is_private
+                || admission.missed.contains_witness(&id)
+                || admission.is_demanded(commitment);
+            if !is_needed
+                || relevance == Relevance::Old
+                || !admission.admit_repeat(now, link.get_identity(), &timing)
+            {
+                return false;
+            }
+        } else {
+            let is_speculative = relevance >= Relevance::Superseded
+                || store.get_header_height().is_some_and(|height| {
+                    commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT)
+                });
+            let bytes_per_us = outbox.links.get_uplink_bytes_per_us();
+            order = admission.admit_live(now, commitment, is_speculative, bytes_per_us, &timing);
+            if order.is_none() {
+                return false;
+            }
+            admission.missed.require_witness(now, id);
+            admission.missed.mark_admitted(id);
+        }
+        let is_current = relevance == Relevance::Current || store.has_header(commitment.into());
+        if !table.make_room_for_live(now, (id, commitment), is_current && !is_repeat, outbox) {
+            return false;
+        }
+        let Some(transfer) = table.open_transfer(now, (id, announcement), None, store, outbox)
+        else {
+            return false;
+        };
+        let published_at = now.saturating_sub(age_us);
+        match order {
+            Some(order) => transfer.lifecycle.mark_spreading(now, published_at, order),
+            None => transfer.lifecycle.mark_repeated(now, published_at, &timing),
+        }
+        transfer.queried_peers = (is_repeat && is_private).then(Default::default);
+        true
+    }
+
     /// Opens a transfer to serve the sender of `offer`, to fetch the body for it, or to take what it
     /// offers of a witness that this node has missed.
     pub fn open_for_offer(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer) -> bool {
         let id = offer.progress.id;
         let Some(announcement) = self.store.find_announcement(&id) else { return false };
-        let (commitment, links) = (&announcement.commitment, &self.outbox.links);
-        let class = links[peer].get_service_class();
+        let (commitment, link) = (&announcement.commitment, &self.outbox.links[peer]);
+        let (class, identity) = (link.get_service_class(), link.get_identity());
         let is_asked = (offer.is_stalled && class != ServiceClass::Spare)
             || (offer.is_query && class == ServiceClass::Preferred);
-        let is_missed = !offer.progress.chunks.is_empty() && self.admission.is_recent(&id);
-        let is_needed = match self.table.bodies.is_held(&id) {
-            true => offer.is_query || offer.is_stalled,
-            false => {
-                let is_trusted = class == ServiceClass::Preferred && !offer.is_stalled;
-                (is_asked && is_trusted)
-                    || ((is_asked || is_missed)
-                        && self.admission.admit_proxy(
-                            now,
-                            id,
-                            commitment,
-                            links.get_uplink_bytes_per_us(),
-                            &self.outbox.timing,
-                        ))
+        let (is_held, is_offered) =
+            (self.table.bodies.is_held(&id), !offer.progress.chunks.is_empty());
+        // Nodes that hold the same part of a witness would otherwise restart each other without end.
+        let is_admitted = !is_held
+            && self.admission.missed.has_attempt(&id, &identity)
+            && is_whole(&offer.progress.chunks, commitment.get_chunk_count())
+            && self.admit_missed(now, id, commitment);
+        let is_missed = is_admitted || (is_offered && self.admission.is_recent(&id));
+        let is_needed = if is_held {
+            offer.is_query || offer.is_stalled
+        } else if is_admitted {
+            let has_room = self.has_room_for_missed(now, commitment, &[]);
+            match has_room {
+                true => self.admission.missed.record_attempt(id, identity),
+                false => self.admission.missed.repeat_query(now, id),
             }
+            has_room
+        } else if !(is_missed || (is_asked && self.has_room_for_proxy(now, peer))) {
+            false
+        } else if is_asked && !offer.is_stalled {
+            self.admission.admit_private_search(now, identity)
+        } else {
+            let Outbox { links, timing, .. } = &*self.outbox;
+            let bytes_per_us = links.get_uplink_bytes_per_us();
+            self.admission.admit_proxy(now, identity, (id, commitment), bytes_per_us, timing)
         };
-        let client = Some(peer).filter(|_| !is_missed);
+        let client = Some(peer).filter(|_| !is_missed && !self.admission.missed.is_admitted(&id));
         is_needed
             && self
                 .table
                 .open_transfer(now, (id, announcement), client, self.store, self.outbox)
                 .is_some()
+    }
+
+    /// Returns how long one of `search_count` searches must have stalled before it gives way.
+    fn get_replacement_us(&self, search_count: usize) -> u64 {
+        self.outbox.timing.deadline_us * search_count as u64 / REPLACED_SEARCHES_MAX as u64
+    }
+
+    /// Returns true if one more download for `client` would replace none that may still succeed.
+    /// The replies to a replaced download would be charged to the peers that sent them.
+    fn has_room_for_proxy(&self, now: Timestamp, client: PeerKey) -> bool {
+        let is_proxy =
+            |it: &&Transfer| !it.is_complete() && it.lifecycle.get_client() == Some(client);
+        let proxies = || self.table.list_transfers().iter().filter(is_proxy);
+        let stalled_us_min = self.get_replacement_us(proxies().count());
+        let active = proxies().filter(|it| it.lifecycle.get_stalled_us(now) <= stalled_us_min);
+        is_below_limit(active.map(Transfer::get_chunk_count), TRANSFERS_PER_CLIENT_MAX)
+    }
+
+    /// Returns true if the witness is missed, may be on the chain, and is within its signer's share.
+    fn admit_missed(&mut self, now: Timestamp, id: CommitmentId, commitment: &Commitment) -> bool {
+        let Outbox { links, timing, .. } = &*self.outbox;
+        let bytes_per_us = links.get_uplink_bytes_per_us();
+        let is_relevant = match self.store.get_relevance(commitment) {
+            Relevance::Current | Relevance::Unconfirmed => true,
+            Relevance::Superseded => self.store.has_header(commitment.into()),
+            Relevance::Old => false,
+        };
+        is_relevant && self.admission.admit_missed(now, (id, commitment), bytes_per_us, timing)
+    }
+
+    /// Returns true if the download of a missed witness may start, beside the open ones and those
+    /// with `queried_chunk_counts`.
+    fn has_room_for_missed(
+        &self,
+        now: Timestamp,
+        commitment: &Commitment,
+        queried_chunk_counts: &[u32],
+    ) -> bool {
+        let is_own = |it: &&Transfer| {
+            !it.is_complete() && !it.lifecycle.is_live() && it.lifecycle.get_client().is_none()
+        };
+        let own = || self.table.list_transfers().iter().filter(is_own);
+        let chunk_counts = own()
+            .filter(|it| it.downloads_before(now, &commitment.producer, &self.outbox.timing))
+            .map(Transfer::get_chunk_count)
+            .chain(queried_chunk_counts.iter().copied());
+        own().count() < SEARCHES_MAX
+            && is_below_limit(chunk_counts, DEMANDED_TRANSFERS_MAX)
+            && self.table.has_spare_slot()
+    }
+
+    /// Asks the neighbors for the missed witnesses that have no transfer. A holder's answer opens one.
+    pub fn query_missed(&mut self, now: Timestamp) {
+        let mut queried_chunk_counts = Vec::new();
+        for id in self.admission.missed.list_due(now) {
+            let is_obsolete = self.table.bodies.is_held(&id)
+                || Some(id.height) <= self.store.get_finalized_height();
+            let Some(announcement) = self.store.find_announcement(&id).filter(|_| !is_obsolete)
+            else {
+                self.admission.missed.remove_witness(&id);
+                continue;
+            };
+            let commitment = &announcement.commitment;
+            if self.table.find_transfer(&id).is_none() && self.admit_missed(now, id, commitment) {
+                if !self.has_room_for_missed(now, commitment, &queried_chunk_counts) {
+                    continue;
+                }
+                if !self.admission.missed.try_charge_query(now) {
+                    return;
+                }
+                queried_chunk_counts.push(commitment.get_chunk_count());
+                self.query_neighbors(now, id);
+            }
+            self.admission.missed.postpone_query(now, id, &self.outbox.timing);
+        }
+    }
+
+    fn query_neighbors(&mut self, now: Timestamp, id: CommitmentId) {
+        let links = self.outbox.links.list_links().filter(|(_, it)| it.get_policy().is_neighbor);
+        for peer in links.map(|(peer, _)| peer).collect::<Vec<_>>() {
+            let link = self.outbox.links[peer].build_report(now);
+            let progress = Progress { link, id, chunks: ChunkSummary::default(), is_origin: false };
+            let offer = Offer { progress, is_query: true, is_stalled: false };
+            self.outbox.send_message(now, peer, Message::Offer(offer));
+        }
     }
 
     /// Takes a header, a schedule or an accepted commitment into account.
@@ -100,7 +268,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
         let mut demands = self.admission.list_demands();
         // Demands take turns, so that witnesses which nobody holds cannot block the others.
         if self.list_searches().count() >= SEARCHES_MAX {
-            let first_index = (now / self.outbox.timing.deadline_us) as usize * SEARCHES_MAX
+            let first_index = (now / self.get_replacement_us(SEARCHES_MAX)) as usize * SEARCHES_MAX
                 % demands.len().max(1);
             demands.rotate_left(first_index);
         }
@@ -115,9 +283,11 @@ impl<S: ChunkScheme> Selection<'_, S> {
             self.table.bodies.record_use(now, &id);
             return self.admission.remove_demand(&block);
         }
+        let signer = &announcement.commitment.producer;
+        let earlier =
+            self.list_searches().filter(|it| it.downloads_before(now, signer, &self.outbox.timing));
         let has_room =
-            self.list_searches().filter(|it| it.is_downloading() && !it.is_single_chunk()).count()
-                < DEMANDED_TRANSFERS_MAX;
+            is_below_limit(earlier.map(Transfer::get_chunk_count), DEMANDED_TRANSFERS_MAX);
         let is_new = self.table.find_transfer(&id).is_none();
         if has_room
             && (!is_new || self.make_room_for_search(now))
@@ -140,12 +310,13 @@ impl<S: ChunkScheme> Selection<'_, S> {
         })
     }
 
-    /// Returns true if one more may open. One that has stalled for a whole deadline gives way.
+    /// Returns true if one more may open. One that has stalled for long enough gives way.
     fn make_room_for_search(&mut self, now: Timestamp) -> bool {
         if self.list_searches().count() < SEARCHES_MAX && self.table.has_spare_slot() {
             return true;
         }
-        let stalled_us_min = self.outbox.timing.deadline_us;
+        let search_count = self.list_searches().count().max(REPLACED_SEARCHES_MAX);
+        let stalled_us_min = self.get_replacement_us(search_count.min(SEARCHES_MAX));
         let stalled =
             self.list_searches().find(|it| it.lifecycle.get_stalled_us(now) > stalled_us_min);
         let Some(id) = stalled.map(|transfer| transfer.id) else { return false };

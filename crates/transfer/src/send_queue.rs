@@ -1,7 +1,8 @@
 //! The chunks of one witness that this node has yet to send to its peers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use witness_commitment::PublicKey;
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
@@ -24,6 +25,8 @@ struct Client {
     is_background: bool,
     /// The peer has started over, so it may be asking for the same chunks again and again.
     is_repeating: bool,
+    /// The peer's identity was sent more chunks than the witness has.
+    has_excess_chunks: bool,
     /// The peer uploads so slowly that a chunk for it would hardly reach any other node.
     is_deferred: bool,
     /// The peer has voided its offers, so it may be repeating them.
@@ -68,8 +71,13 @@ pub(crate) struct SendQueue {
     /// The peer that announced the witness first, which is most likely its origin.
     first_announcer: Option<PeerKey>,
     /// The pushes for the chunks of all other peers, and for those of `first_announcer`. Any peer can
-    /// scatter, so each count is bounded, and no other peer can use up the origin's share.
+    /// scatter, so each count is bounded.
     push_counts: [u32; 2],
+    /// The same for each source. Each has an equal share beyond `push_counts`, because any peer can
+    /// announce first.
+    source_push_counts: BTreeMap<PublicKey, u32>,
+    /// The chunks sent to each identity. Neither a reset nor a reconnect lowers the count.
+    sent_counts: BTreeMap<PublicKey, u32>,
     clients: PeerMap<Client>,
     /// The peers with open requests, in the order of their next turns.
     turns: VecDeque<PeerKey>,
@@ -96,8 +104,29 @@ impl SendQueue {
         self.remove_peer(peer);
         self.get_client(peer).is_repeating =
             client.as_ref().is_some_and(|it| it.is_repeating || !it.assigned.is_empty());
+        self.get_client(peer).has_excess_chunks =
+            client.as_ref().is_some_and(|it| it.has_excess_chunks);
         self.get_client(peer).was_reset = true;
         client.map_or(Vec::new(), |client| client.requests.into())
+    }
+
+    /// Counts one sent chunk of a witness that has `chunk_count`.
+    pub fn record_send(&mut self, peer: PeerKey, identity: PublicKey, chunk_count: u32) {
+        let sent_count = self.sent_counts.entry(identity).or_default();
+        *sent_count = sent_count.saturating_add(1);
+        if *sent_count > chunk_count {
+            let client = self.get_client(peer);
+            (client.has_excess_chunks, client.is_repeating) = (true, true);
+        }
+    }
+
+    /// Returns true if `peer` gets further chunks only on request, and from an idle uplink.
+    pub fn has_excess_chunks(&self, peer: PeerKey) -> bool {
+        self.clients.get(peer).is_some_and(|client| client.has_excess_chunks)
+    }
+
+    pub fn has_open_requests(&self) -> bool {
+        self.turns.iter().any(|peer| !self.clients[*peer].requests.is_empty())
     }
 
     pub fn set_deferred(&mut self, peer: PeerKey, is_deferred: bool) {
@@ -246,10 +275,16 @@ impl SendQueue {
             .map(|(.., peer)| *peer)
             .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
+        let (identity, count_max) =
+            (links[source].get_identity(), availability.get_chunk_count().max(64));
+        let source_count = *self.source_push_counts.entry(identity).or_default();
+        let share_count = count_max / self.source_push_counts.len() as u32;
         let push_count = &mut self.push_counts[usize::from(self.first_announcer == Some(source))];
-        targets
-            .truncate(availability.get_chunk_count().max(64).saturating_sub(*push_count) as usize);
+        let unused_count =
+            count_max.saturating_sub(*push_count).max(share_count.saturating_sub(source_count));
+        targets.truncate(unused_count as usize);
         *push_count += targets.len() as u32;
+        self.source_push_counts.insert(identity, source_count + targets.len() as u32);
         targets.iter().for_each(|peer| self.get_client(*peer).push_count += 1);
         self.pushes.extend(targets.into_iter().map(|peer| (peer, index)));
     }

@@ -1,6 +1,7 @@
 //! The open transfers in the order of their priority, and which of them get memory.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::CommitmentStore;
@@ -12,15 +13,18 @@ use crate::bodies::{Bodies, Body};
 use crate::forecast::Forecasts;
 use crate::lifecycle::{Class, Lifecycle, Priority};
 use crate::outbox::{Outbox, Output};
+use crate::precedence::{Precedence, is_below_limit};
 use crate::send_queue::SendQueue;
 use crate::transfer::Transfer;
 
-/// A further transfer replaces the least recently used one that is complete or not live.
-const TRANSFERS_MAX: usize = 64;
-/// Transfers that exist only for one peer. A further one replaces that peer's least recently used.
-const TRANSFERS_PER_CLIENT_MAX: usize = 8;
-/// Two keep the link busy while one of them waits for its last chunks. Single chunks do not count.
-const BACKGROUND_DOWNLOADS_MAX: usize = 2;
+/// Transfers of witnesses that are spreading. See [`Table::make_room_for_live`].
+const LIVE_TRANSFERS_MAX: usize = 64;
+/// A further transfer replaces one that is not live, and if possible one that nobody waits for.
+const TRANSFERS_MAX: usize = 3 * LIVE_TRANSFERS_MAX;
+/// Transfers of large witnesses that exist only for one peer. A further one replaces one of them.
+pub(crate) const TRANSFERS_PER_CLIENT_MAX: u32 = 8;
+/// Two large witnesses keep the link busy while one of them waits for its last chunks.
+const BACKGROUND_DOWNLOADS_MAX: u32 = 2;
 /// Beyond it, the lowest abandoned download is forgotten.
 const ABANDONED_DOWNLOADS_MAX: usize = 1024;
 
@@ -28,12 +32,14 @@ const ABANDONED_DOWNLOADS_MAX: usize = 1024;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum EvictionRank {
     Unneeded,
+    /// Being downloaded, but neither live nor awaited by a client of this node.
+    BackgroundDownload,
     /// The only local copy of a body that the validator has not read.
     Unread,
     /// Being read, or still requested by peers as a live witness.
     InUse,
-    /// Being downloaded or scattered, at a lower priority.
-    InProgress,
+    /// Being downloaded or scattered, at a lower precedence.
+    InProgress(Reverse<Precedence>),
 }
 
 fn is_spare(transfer: &Transfer) -> bool {
@@ -43,6 +49,12 @@ fn is_spare(transfer: &Transfer) -> bool {
             transfer.lifecycle.get_priority().0 == Class::Background && transfer.scatter.is_none()
         }
     }
+}
+
+fn count_keys<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
+    let mut counts = BTreeMap::new();
+    keys.for_each(|key| *counts.entry(key).or_default() += 1);
+    counts
 }
 
 pub(crate) struct Table<S: ChunkScheme> {
@@ -92,6 +104,76 @@ impl<S: ChunkScheme> Table<S> {
         self.transfers.len() < TRANSFERS_MAX || self.transfers.iter().any(is_spare)
     }
 
+    /// Returns true if the witness `id` may become live. `is_current` says that the headers expect it.
+    /// It replaces a spare transfer, else the last download of a signer that has more than its own,
+    /// else a download that the headers do not expect.
+    pub fn make_room_for_live(
+        &mut self,
+        now: Timestamp,
+        (id, commitment): (CommitmentId, &Commitment),
+        is_current: bool,
+        outbox: &mut Outbox<S>,
+    ) -> bool {
+        let is_counted = |it: &&Transfer| it.lifecycle.get_publish_time().is_some() && it.id != id;
+        let live = || self.transfers.iter().filter(is_counted);
+        if live().count() < LIVE_TRANSFERS_MAX {
+            return true;
+        }
+        let counts = count_keys(live().map(|it| it.get_commitment().producer));
+        let get_count = |it: &Transfer| counts[&it.get_commitment().producer];
+        let own_count = counts.get(&commitment.producer).copied().unwrap_or(0);
+        let get_class = |it: &Transfer| it.lifecycle.get_priority().0;
+        let get_rank = |it: &&Transfer| (Reverse(get_class(it)), it.lifecycle.get_use_time());
+        let is_beyond_share = |it: &&Transfer| {
+            !it.is_complete()
+                && get_count(it) > own_count + 1
+                && (is_current || own_count == 0 || get_class(it) != Class::Current)
+        };
+        let is_unexpected =
+            |it: &&Transfer| get_class(it) != Class::Current && it.scatter.is_none();
+        let replaced = (live().filter(|it| is_spare(it)).min_by_key(get_rank))
+            .or_else(|| {
+                let candidates = live().filter(is_beyond_share);
+                candidates.max_by_key(|it| (get_count(it), it.lifecycle.get_priority()))
+            })
+            .or_else(|| live().filter(is_unexpected).min_by_key(get_rank));
+        replaced.map(|it| it.id).inspect(|id| self.close_transfer(now, id, outbox)).is_some()
+    }
+
+    /// Closes the transfers that one more for `client` replaces. Returns `None` if there is no room.
+    fn make_room(
+        &mut self,
+        now: Timestamp,
+        client: Option<PeerKey>,
+        outbox: &mut Outbox<S>,
+    ) -> Option<()> {
+        let is_same_client =
+            |it: &&Transfer| client.is_some() && it.lifecycle.get_client() == client;
+        loop {
+            let own = self.transfers.iter().filter(is_same_client);
+            let is_client_full =
+                !is_below_limit(own.map(Transfer::get_chunk_count), TRANSFERS_PER_CLIENT_MAX);
+            if !is_client_full && self.transfers.len() < TRANSFERS_MAX {
+                return Some(());
+            }
+            let is_replaceable = |it: &&Transfer| match client {
+                _ if is_client_full => is_same_client(it),
+                Some(_) if !it.is_complete() => it.lifecycle.get_client().is_some(),
+                _ => !it.lifecycle.is_live() && (it.scatter.is_none() || client.is_none()),
+            };
+            let counts =
+                count_keys(self.transfers.iter().filter_map(|it| it.lifecycle.get_client()));
+            let get_rank = |it: &&Transfer| {
+                let is_awaited =
+                    !is_spare(it) || it.is_downloading() || it.queue.has_open_requests();
+                let client_count = it.lifecycle.get_client().map_or(0, |client| counts[&client]);
+                (is_awaited, !it.is_complete(), Reverse(client_count), it.lifecycle.get_use_time())
+            };
+            let replaced_id = self.transfers.iter().filter(is_replaceable).min_by_key(get_rank)?.id;
+            self.close_transfer(now, &replaced_id, outbox);
+        }
+    }
+
     /// Returns the transfer of `announcement`, which is opened if necessary and if there is room.
     pub fn open_transfer(
         &mut self,
@@ -102,26 +184,7 @@ impl<S: ChunkScheme> Table<S> {
         outbox: &mut Outbox<S>,
     ) -> Option<&mut Transfer> {
         if self.find_transfer(&id).is_none() {
-            let is_same_client =
-                |it: &&Transfer| client.is_some() && it.lifecycle.get_client() == client;
-            let is_client_full =
-                self.transfers.iter().filter(is_same_client).count() >= TRANSFERS_PER_CLIENT_MAX;
-            if is_client_full || self.transfers.len() >= TRANSFERS_MAX {
-                let is_replaceable = |it: &&Transfer| match client {
-                    _ if is_client_full => is_same_client(it),
-                    Some(_) if it.is_complete() && !it.lifecycle.is_live() => it.scatter.is_none(),
-                    Some(_) => it.lifecycle.get_client().is_some(),
-                    None if it.is_complete() => !it.has_unsent_chunks(),
-                    None => it.lifecycle.get_priority().0 != Class::Current && it.scatter.is_none(),
-                };
-                let get_rank = |it: &&Transfer| {
-                    let class = it.lifecycle.get_priority().0;
-                    (!is_spare(it), std::cmp::Reverse(class), it.lifecycle.get_use_time())
-                };
-                let replaced_id =
-                    self.transfers.iter().filter(is_replaceable).min_by_key(get_rank)?.id;
-                self.close_transfer(now, &replaced_id, outbox);
-            }
+            self.make_room(now, client, outbox)?;
             self.abandoned_ids.remove(&id);
             let chunk_count = announcement.commitment.get_chunk_count();
             self.transfers.push(Transfer {
@@ -137,6 +200,7 @@ impl<S: ChunkScheme> Table<S> {
                 forecasts: Forecasts::default(),
                 scatter: None,
                 has_invited_peers: false,
+                queried_peers: None,
             });
             outbox.push_output(Output::BodyChanged(id));
         }
@@ -208,13 +272,13 @@ impl<S: ChunkScheme> Table<S> {
             (*transfer.get_commitment(), transfer.lifecycle.get_priority());
         let is_for_peer = transfer.lifecycle.get_client().is_some();
         let is_ahead = |it: &&Transfer| {
-            it.is_downloading()
-                && !it.is_single_chunk()
+            it.downloads_before(now, &commitment.producer, &outbox.timing)
                 && !it.lifecycle.is_live()
                 && it.lifecycle.get_priority().0 <= priority.0
                 && self.bodies.find_body(&it.id).is_some()
         };
-        let is_admitted = self.transfers.iter().filter(is_ahead).count() < BACKGROUND_DOWNLOADS_MAX
+        let chunk_counts = self.transfers.iter().filter(is_ahead).map(Transfer::get_chunk_count);
+        let is_admitted = is_below_limit(chunk_counts, BACKGROUND_DOWNLOADS_MAX)
             && self.evict_bodies(now, &commitment, priority, store, outbox);
         if is_admitted {
             self.bodies.reserve_body(now, *id, commitment, is_for_peer);
@@ -231,10 +295,25 @@ impl<S: ChunkScheme> Table<S> {
         store: &CommitmentStore,
         outbox: &mut Outbox<S>,
     ) -> bool {
+        if self.bodies.get_excess_bytes(commitment, 0) == 0 {
+            return true;
+        }
+        let signer = &commitment.producer;
+        let precedence =
+            Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
+        // The first transfer keeps its memory, so that an overloaded node completes it. One body of
+        // another signer always fits beside it.
+        let first = (self.transfers.iter())
+            .filter(|it| it.is_in_progress() && it.lifecycle.get_priority() <= priority)
+            .find_map(|it| Some((it, self.bodies.find_body(&it.id)?.get_cost_bytes())));
+        let retained_bytes = first
+            .filter(|(it, _)| !it.has_signer(signer) && precedence.is_needed_first())
+            .map_or(0, |(_, cost_bytes)| cost_bytes);
         let mut candidates: Vec<_> = (self.bodies.list_bodies())
+            .filter(|(id, _)| first.is_none_or(|(it, _)| it.id != **id))
             .filter_map(|(id, body)| {
                 Some((
-                    self.rank_eviction(now, id, body, priority, outbox)?,
+                    self.rank_eviction(now, id, body, (priority, precedence), outbox)?,
                     body.get_use_time(),
                     *id,
                     body.get_cost_bytes(),
@@ -242,14 +321,22 @@ impl<S: ChunkScheme> Table<S> {
             })
             .collect();
         if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>()
-            < self.bodies.get_excess_bytes(commitment)
+            < self.bodies.get_excess_bytes(commitment, retained_bytes)
         {
             return false;
         }
         candidates.sort_unstable();
         for (_, _, id, _) in candidates {
-            if self.bodies.get_excess_bytes(commitment) == 0 {
+            if self.bodies.get_excess_bytes(commitment, retained_bytes) == 0 {
                 break;
+            }
+            // A live download that has no chunk yet loses only its reservation.
+            if self.find_transfer(&id).is_some_and(|it| {
+                it.lifecycle.is_live()
+                    && it.availability.get_missing_count() == it.get_chunk_count()
+            }) {
+                self.bodies.remove_body(&id);
+                continue;
             }
             if self.stores_unread_bodies
                 && self.bodies.find_body(&id).is_some_and(|body| !body.is_consumed())
@@ -268,19 +355,21 @@ impl<S: ChunkScheme> Table<S> {
         now: Timestamp,
         id: &CommitmentId,
         body: &Body<S::Verified>,
-        priority: Priority,
+        (priority, precedence): (Priority, Precedence),
         outbox: &Outbox<S>,
     ) -> Option<EvictionRank> {
         let transfer = self.find_transfer(id);
         let is_recent = now < body.get_use_time() + outbox.timing.get_stall_us();
         if body.is_pinned() {
             None
-        } else if let Some(transfer) =
-            transfer.filter(|it| it.is_downloading() || it.has_unsent_chunks())
-        {
-            let other = transfer.lifecycle.get_priority();
-            (priority < other && (priority.0.is_live() || priority.0 < other.0))
-                .then_some(EvictionRank::InProgress)
+        } else if let Some(transfer) = transfer.filter(|it| it.is_in_progress()) {
+            let (signer, priority) =
+                (&transfer.get_commitment().producer, transfer.lifecycle.get_priority());
+            let other = Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
+            precedence.can_displace(other).then_some(match is_spare(transfer) {
+                true => EvictionRank::BackgroundDownload,
+                false => EvictionRank::InProgress(Reverse(other)),
+            })
         } else if !body.is_complete() {
             Some(EvictionRank::Unneeded)
         } else if is_recent || transfer.is_some_and(|it| it.lifecycle.is_live()) {
@@ -298,7 +387,12 @@ impl<S: ChunkScheme> Table<S> {
         } else if body.is_consumed() || self.bodies.is_stored(id) {
             Some(EvictionRank::Unneeded)
         } else {
-            Some(EvictionRank::Unread)
+            // A download that nobody waits for takes the memory of another one when that ends.
+            let can_wait = priority.0 == Class::Background
+                && now < body.get_use_time() + outbox.timing.get_idle_us()
+                && (self.transfers.iter())
+                    .any(|it| it.is_downloading() && self.bodies.find_body(&it.id).is_some());
+            (!can_wait).then_some(EvictionRank::Unread)
         }
     }
 

@@ -1,17 +1,20 @@
 //! The exchange of one witness with all peers: its frames in both directions.
 
-use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
+use std::collections::BTreeSet;
+
+use witness_commitment::{Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::Servable;
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{Announce, ChunkScheme, Delivery, Message, Offer, Progress, Request};
 
-use crate::availability::Availability;
+use crate::availability::{Availability, Exchange};
 use crate::forecast::Forecasts;
 use crate::lifecycle::Lifecycle;
 use crate::link::{Link, ServiceClass};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::send_queue::SendQueue;
+use crate::timing::Timing;
 
 /// The offers of a fallback peer wait for at most this multiple of `queue_us`.
 const FALLBACK_WAIT_QUEUES: f64 = 4.0;
@@ -33,6 +36,9 @@ pub(crate) struct Transfer {
     pub scatter: Option<Scatter>,
     /// The peers that were connected when the transfer opened have been invited.
     pub has_invited_peers: bool,
+    /// Present at an origin of a repeated publish. A peer that has had the witness ignores its
+    /// chunks, so an exchange starts only with the peer's answer to a query.
+    pub queried_peers: Option<BTreeSet<PeerKey>>,
 }
 
 pub(crate) fn build_announce<R>(
@@ -76,15 +82,48 @@ impl Transfer {
         self.scatter.as_ref().is_some_and(Scatter::has_unsent_chunks)
     }
 
+    /// Returns true if the transfer still needs its body in memory.
+    pub fn is_in_progress(&self) -> bool {
+        self.is_downloading() || self.has_unsent_chunks()
+    }
+
+    pub fn has_signer(&self, signer: &PublicKey) -> bool {
+        self.get_commitment().producer == *signer
+    }
+
+    pub fn get_chunk_count(&self) -> u32 {
+        self.availability.get_chunk_count()
+    }
+
+    /// Returns true if a later download of `signer` may have to wait for this one. It waits only for
+    /// a limited time for that of another signer, who decides how slow that is.
+    pub fn downloads_before(&self, now: Timestamp, signer: &PublicKey, timing: &Timing) -> bool {
+        self.is_downloading()
+            && (self.has_signer(signer) || self.lifecycle.get_age_us(now) < timing.get_idle_us())
+    }
+
+    /// Returns true if the scatter of `later` may have to wait for this one. It does not while
+    /// another signer has yet to supply the chunks, or while no peer has asked for a repeat.
+    pub fn scatters_before(&self, later: &Self) -> bool {
+        let is_lacking = |(_, exchange): (PeerKey, &Exchange)| !exchange.is_complete();
+        self.scatter.is_some()
+            && (self.is_complete() || self.has_signer(&later.get_commitment().producer))
+            && (self.queried_peers.is_none() || self.availability.list_exchanges().any(is_lacking))
+    }
+
     /// Such a witness can be requested ahead of the data without a forecast.
     pub fn is_single_chunk(&self) -> bool {
         self.availability.get_chunk_count() == 1
     }
 
-    fn is_origin_for(&self, link: &Link) -> bool {
+    fn is_origin_for(&self, peer: PeerKey, link: &Link) -> bool {
         match link.exchanges_forecasts() {
             true => self.is_scattering(),
-            false => self.scatter.is_some() && scatter::is_target(link),
+            false => {
+                self.scatter.is_some()
+                    && scatter::is_target(link)
+                    && !self.queue.has_excess_chunks(peer)
+            }
         }
     }
 
@@ -92,6 +131,7 @@ impl Transfer {
         self.availability.remove_peer(peer);
         self.queue.remove_peer(peer);
         self.forecasts.remove_peer(peer);
+        self.queried_peers.as_mut().map(|peers| peers.remove(&peer));
     }
 
     fn build_progress<S: ChunkScheme>(
@@ -101,7 +141,7 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) -> Progress {
         let link = &mut outbox.links[peer];
-        let is_origin = self.is_origin_for(link);
+        let is_origin = self.is_origin_for(peer, link);
         let chunks = self.availability.take_offer(now, peer, self.servable.is_some(), is_origin);
         Progress { link: link.build_report(now), id: self.id, chunks, is_origin }
     }
@@ -130,11 +170,12 @@ impl Transfer {
 
     pub fn send_due_offers<S: ChunkScheme>(&mut self, now: Timestamp, outbox: &mut Outbox<S>) {
         if self.servable.is_some() {
-            for peer in
-                self.availability.list_offers_due(now, &outbox.links, &outbox.timing, |link| {
-                    self.is_origin_for(link)
-                })
-            {
+            for peer in self.availability.list_offers_due(
+                now,
+                &outbox.links,
+                &outbox.timing,
+                |peer, link| self.is_origin_for(peer, link),
+            ) {
                 // Backpressure: without offers, a private origin prefers its other sentries.
                 let is_deferred = outbox.links[peer].get_policy().service_class
                     == ServiceClass::Preferred
@@ -168,6 +209,8 @@ impl Transfer {
         chunk: &S::Verified,
         outbox: &mut Outbox<S>,
     ) {
+        let (identity, chunk_count) = (outbox.links[peer].get_identity(), self.get_chunk_count());
+        self.queue.record_send(peer, identity, chunk_count);
         let progress = self.build_progress(now, peer, outbox);
         if delivery != Delivery::Reply {
             outbox.links[peer].record_push();
@@ -195,12 +238,19 @@ impl Transfer {
         let policy = outbox.links[peer].get_policy();
         let is_used = policy.is_neighbor || (self.scatter.is_some() && policy.is_scatter_target);
         let is_spreading = self.lifecycle.get_publish_time().is_some();
-        if !is_used || (self.is_complete() && !is_spreading) || !self.availability.add_peer(peer) {
+        if !is_used || (self.is_complete() && !is_spreading) {
             return;
         }
-        match is_spreading {
-            true => self.send_announce(now, peer, outbox),
-            false => self.send_offer(now, peer, true, outbox),
+        if let Some(queried_peers) = self.queried_peers.as_mut().filter(|_| is_spreading) {
+            if self.availability.find_exchange(peer).is_none() && queried_peers.insert(peer) {
+                self.send_announce(now, peer, outbox);
+                self.send_offer(now, peer, true, outbox);
+            }
+        } else if self.availability.add_peer(peer) {
+            match is_spreading {
+                true => self.send_announce(now, peer, outbox),
+                false => self.send_offer(now, peer, true, outbox),
+            }
         }
     }
 
@@ -325,9 +375,20 @@ impl Transfer {
         self.scatter = self.scatter.take().or(scatter);
         // A peer that resets its exchange could repeat the same offers without end.
         if is_new && !self.queue.was_reset(peer) && self.lifecycle.is_live() {
-            FrameClass::Useful
+            self.classify_new_frame(now, &outbox.links[peer])
         } else {
             FrameClass::Control
+        }
+    }
+
+    /// Returns the class of an offer or request that is new to this transfer. The transfer knows all
+    /// earlier ones only if it is live, and the connection is older. A peer can replace any other
+    /// transfer, and its own connection.
+    fn classify_new_frame(&self, now: Timestamp, link: &Link) -> FrameClass {
+        let is_link_older = now - link.get_open_time() >= self.lifecycle.get_age_us(now);
+        match self.lifecycle.has_been_live() && is_link_older {
+            true => FrameClass::Useful,
+            false => FrameClass::Provisional,
         }
     }
 
@@ -352,7 +413,7 @@ impl Transfer {
         outbox.reject_requests(now, peer, self.id, &rejected);
         let is_new = !self.queue.is_repeating(peer) && outbox.links[peer].is_in_good_standing();
         if is_new && accepted.len() > rejected.len() {
-            FrameClass::Useful
+            self.classify_new_frame(now, &outbox.links[peer])
         } else {
             classify_rejection(rejected.len())
         }

@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
-use witness_commitment_store::{
-    BlockId, BodyState, CommitmentStore, Deliverable, Offense, Relevance,
-};
+use witness_commitment_store::{BlockId, BodyState, CommitmentStore, Deliverable, Offense};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{
     Announce, ChunkScheme, Extensions, LinkReport, Message, Offer, Reject, Request, get_frame_len,
@@ -24,9 +22,6 @@ use crate::table::Table;
 use crate::timing::{Timing, convert_rate};
 use crate::transfer::{Transfer, build_announce, classify_rejection};
 use crate::uplink::Uplink;
-
-/// A live witness this far above the latest header is fetched only within its signer's share.
-const SPECULATIVE_HEIGHT_COUNT: u64 = 16;
 
 /// What the roster and the configuration say about this node and its network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +110,9 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn set_policy(&mut self, now: Timestamp, peer: PeerKey, policy: LinkPolicy) {
+        if policy.is_neighbor && !self.outbox.links[peer].get_policy().is_neighbor {
+            self.admission.missed.repeat_all_queries(now);
+        }
         self.outbox.links[peer].set_policy(policy);
         for transfer in self.table.list_transfers_mut().0 {
             transfer.invite_peer(now, peer, &mut self.outbox);
@@ -182,6 +180,7 @@ impl<S: ChunkScheme> Transfers<S> {
                 if S::get_encoded_len(&chunk) >= witness_commitment::CHUNK_LEN {
                     self.outbox.links.record_chunk_transit(peer, &self.outbox.timing);
                 }
+                let (id, identity) = (progress.id, self.outbox.links[peer].get_identity());
                 let arrival = Arrival { peer, progress, delivery, chunk };
                 receive::check_credit(now, &arrival, &mut self.scheduler, &mut self.outbox)?;
                 return receive::keep_chunk(
@@ -191,7 +190,8 @@ impl<S: ChunkScheme> Transfers<S> {
                     &mut self.scheduler,
                     store,
                     &mut self.outbox,
-                );
+                )
+                .inspect_err(|_| self.admission.missed.exclude_identity(&id, identity));
             }
             Message::PaddingRequest(len) => {
                 self.outbox.links[peer].receive_padding_request(len);
@@ -250,6 +250,8 @@ impl<S: ChunkScheme> Transfers<S> {
         let class = transfer.receive_offer(now, peer, offer, &mut self.outbox);
         if offer.is_query && transfer.servable.is_some() {
             transfer.send_offer(now, peer, false, &mut self.outbox);
+        } else if offer.is_query {
+            transfer.availability.schedule_offer(peer);
         }
         transfer.invite_peers_once(now, &mut self.outbox);
         class
@@ -311,6 +313,11 @@ impl<S: ChunkScheme> Transfers<S> {
         self.admission.add_commitment(now, id);
     }
 
+    /// Fetches a witness whose announcement this node could not use when it arrived.
+    pub fn require_witness(&mut self, now: Timestamp, id: CommitmentId) {
+        self.admission.missed.require_witness(now, id);
+    }
+
     /// Starts the download of an announced witness if it is live, and then announces it to all
     /// neighbors. Returns true if it has done so.
     pub fn receive_announce(
@@ -321,39 +328,14 @@ impl<S: ChunkScheme> Transfers<S> {
         announce: &Announce,
         store: &CommitmentStore,
     ) -> bool {
-        let Outbox { links, timing, .. } = &self.outbox;
-        let age_us = u64::from(announce.age_us) + links[peer].get_wait_us(now, announce.sent_at_us);
+        let wait_us = self.outbox.links[peer].get_wait_us(now, announce.sent_at_us);
+        let age_us = u64::from(announce.age_us) + wait_us;
         let transfer = self.table.find_transfer_mut(&id);
-        let is_spreading = transfer.as_ref().is_some_and(|it| it.lifecycle.has_been_live());
         transfer.into_iter().for_each(|transfer| transfer.availability.repeat_offers(peer));
-        if is_spreading
-            || age_us > timing.deadline_us
-            || !self.admission.is_recent(&id)
-            || self.table.bodies.is_held(&id)
-        {
+        if !self.build_selection(store).open_for_announce(now, peer, id, age_us) {
             return false;
         }
-        let Some(announcement) = store.find_announcement(&id) else { return false };
-        let commitment = &announcement.commitment;
-        let is_speculative = store.get_relevance(commitment) >= Relevance::Superseded
-            || store.get_header_height().is_some_and(|height| {
-                commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT)
-            });
-        let Some(order) = self.admission.admit_live(
-            now,
-            commitment,
-            is_speculative,
-            links.get_uplink_bytes_per_us(),
-            timing,
-        ) else {
-            return false;
-        };
-        let Some(transfer) =
-            self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
-        else {
-            return false;
-        };
-        transfer.lifecycle.mark_spreading(now, now.saturating_sub(age_us), order);
+        let transfer = self.table.find_transfer_mut(&id).expect("the transfer is open");
         transfer.spread_announcement(now, Some(peer), &mut self.outbox);
         // A single chunk needs no plan: it follows the announcement, at one one-way delay for each hop.
         let link = &self.outbox.links[peer];
@@ -388,31 +370,49 @@ impl<S: ChunkScheme> Transfers<S> {
         }
     }
 
-    /// Takes the whole body that this node's producer has signed, and scatters it.
+    /// Takes the whole body that this node's producer has signed, and scatters it. With `is_repeat`,
+    /// the commitment was known before, and only the peers that lack the body get it.
     pub fn publish_body(
         &mut self,
         now: Timestamp,
         announcement: VerifiedAnnouncement,
         chunks: Vec<S::Verified>,
+        is_repeat: bool,
         store: &CommitmentStore,
     ) {
         let (commitment, id) = (announcement.commitment, announcement.commitment.compute_id());
-        if self.table.bodies.find_body(&id).is_some_and(|body| body.is_complete()) {
+        let is_in_memory = self.table.bodies.find_body(&id).is_some_and(|body| body.is_complete());
+        let is_spreading = self.table.find_transfer(&id).is_some_and(|it| {
+            let mut exchanges = it.availability.list_exchanges();
+            it.scatter.is_some()
+                || (it.lifecycle.is_live() && exchanges.any(|(_, it)| it.get_offered_count() > 0))
+        });
+        if is_in_memory && is_spreading {
             return;
         }
         self.table.close_transfer(now, &id, &mut self.outbox);
-        self.table.bodies.remove_body(&id);
-        // The body is in memory already and cannot be fetched, so it is kept even without room.
-        self.table.evict_bodies(now, &commitment, (Class::Current, now), store, &mut self.outbox);
-        self.table.bodies.insert_published(now, id, commitment, chunks);
-        self.outbox.push_output(Output::ChunksReadable(commitment));
-        self.outbox.push_output(Output::BodyCompleted(commitment));
+        if !is_in_memory {
+            self.table.bodies.remove_body(&id);
+            // The body is in memory already and cannot be fetched, so it is kept even without room.
+            let priority = (Class::Current, now);
+            self.table.evict_bodies(now, &commitment, priority, store, &mut self.outbox);
+            self.table.bodies.insert_published(now, id, commitment, chunks);
+            self.outbox.push_output(Output::ChunksReadable(commitment));
+            self.outbox.push_output(Output::BodyCompleted(commitment));
+        }
+        if !self.table.make_room_for_live(now, (id, &commitment), true, &mut self.outbox) {
+            return self.forward_announcement(now, &announcement, None);
+        }
         let Some(transfer) =
             self.table.open_transfer(now, (id, announcement), None, store, &mut self.outbox)
         else {
             return self.forward_announcement(now, &announcement, None);
         };
-        transfer.lifecycle.mark_spreading(now, now, now);
+        match is_repeat {
+            true => transfer.lifecycle.mark_repeated(now, now, &self.outbox.timing),
+            false => transfer.lifecycle.mark_spreading(now, now, now),
+        }
+        transfer.queried_peers = is_repeat.then(BTreeSet::new);
         transfer.lifecycle.record_completion(now);
         transfer.start_scatter(now, 0..commitment.get_chunk_count(), &mut self.outbox);
         self.update_priorities(now, store);
@@ -541,6 +541,7 @@ impl<S: ChunkScheme> Transfers<S> {
         }
         self.table.bodies.expire_disk_reads(now);
         self.build_selection(store).open_all_demanded(now);
+        self.build_selection(store).query_missed(now);
         self.update_priorities(now, store);
         for id in self.table.close_idle_transfers(now, &mut self.outbox) {
             self.admission.finish_search(&id);

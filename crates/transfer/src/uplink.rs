@@ -211,12 +211,12 @@ fn drain_kernel_queue<S: ChunkScheme>(
 /// Returns true if the last of `transfers` must wait, because most peers are far behind with the
 /// earlier ones that this node scatters. That bounds the memory which they need for a backlog.
 fn is_held_back<S: ChunkScheme>(transfers: &[Transfer], outbox: &Outbox<S>) -> bool {
-    let Some((_, earlier)) = transfers.split_last().filter(|(last, _)| last.scatter.is_some())
+    let Some((last, earlier)) = transfers.split_last().filter(|(last, _)| last.scatter.is_some())
     else {
         return false;
     };
     let is_unfinished = |it: &&Transfer| {
-        it.scatter.is_some() && it.availability.get_majority_completion().is_none()
+        it.scatters_before(last) && it.availability.get_majority_completion().is_none()
     };
     let unfinished = || earlier.iter().filter(is_unfinished);
     let unfinished_bytes: u64 = unfinished().map(|it| it.get_commitment().witness_len).sum();
@@ -232,12 +232,19 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
     transfers: &mut [Transfer],
     outbox: &Outbox<S>,
 ) {
-    let mut is_behind_another = false;
     // Peers without pushes request from all witnesses at once, so none of those waits its turn.
     let is_recipient = |link: &Link| link.get_policy().is_scatter_target && link.supports_push();
     let has_recipient = outbox.links.list_links().any(|(_, link)| is_recipient(link));
     for position in 0..transfers.len() {
-        let is_waiting = is_behind_another || is_held_back(&transfers[..=position], outbox);
+        if transfers[position].scatter.is_none() {
+            continue;
+        }
+        let is_ahead = |it: &Transfer| {
+            it.scatters_before(&transfers[position])
+                && it.scatter.as_ref().is_some_and(|it| it.is_using_uplink(now, &outbox.timing))
+        };
+        let is_waiting = (has_recipient && transfers[..position].iter().any(is_ahead))
+            || is_held_back(&transfers[..=position], outbox);
         let Transfer { scatter: slot, availability, queue, forecasts, .. } =
             &mut transfers[position];
         let Some(scatter) = slot else { continue };
@@ -245,7 +252,6 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         if is_waiting && scatter.has_unsent_chunks() {
             scatter.record_activity(now);
         }
-        is_behind_another |= has_recipient && scatter.is_using_uplink(now, &outbox.timing);
         let Outbox { links, timing, .. } = outbox;
         let context = ScatterContext { availability, queue, links, timing };
         slot.take_if(|scatter| scatter.is_finished(now, &context));

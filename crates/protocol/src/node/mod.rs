@@ -385,7 +385,7 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
                     }
                     (self.publishing_until, self.witness_height) =
                         (now + PUBLISHING_US, Some(id.height));
-                    self.transfers.publish_body(now, announcement, chunks, &self.store);
+                    self.transfers.publish_body(now, announcement, chunks, !is_new, &self.store);
                     self.route_store_outputs(now, Some(id));
                 }
             }

@@ -80,6 +80,10 @@ impl<S: ChunkScheme> Node<S> {
                     self.store
                         .set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
                     self.transfers.add_commitment(now, id);
+                    // An announcement that has waited for the schedule has no source.
+                    if source.is_none() {
+                        self.transfers.require_witness(now, id);
+                    }
                     self.transfers.fetch_if_missed(
                         now,
                         (&announcement.commitment).into(),

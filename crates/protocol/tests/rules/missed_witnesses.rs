@@ -1,1 +1,91 @@
 //! A node fetches what it has missed, without a header and at the rate of its link.
+
+use crate::harness::*;
+
+#[test]
+fn witness_that_precedes_its_schedule_is_fetched_without_a_header() {
+    for lag_ms in [300, 9000] {
+        for network in [Network::configure_managed(4), Network::configure_line(4)] {
+            let mut network = network.start();
+            let block = Block::new(1, 10, 4 * MIB);
+            network.schedule_producer([1], 2, 10..=20, 1);
+            network.publish_witness(&block);
+            network.advance_time(lag_ms);
+
+            network.schedule_producer([0, 2, 3], 2, 10..=20, 1);
+            network.advance_time(DEADLINE_MS);
+
+            assert!((0..4).all(|node| network.is_held(node, &block)), "lag_ms {lag_ms}");
+        }
+    }
+}
+
+#[test]
+fn witness_that_no_neighbor_had_while_it_was_live_is_fetched_without_a_header() {
+    let mut network = Network::start_line(4);
+    network.set_filter(PRODUCER, |_, message| {
+        !matches!(message, Message::Chunk { .. } | Message::Offer(_) | Message::Forecast(_))
+    });
+    let blocks: Vec<_> = (1..=8).map(|height| Block::new(PRODUCER, height, 100 * KIB)).collect();
+    blocks.iter().for_each(|block| network.publish_witness(block));
+    network.advance_time(100);
+    network.crash_node(PRODUCER);
+    network.advance_time(60_000);
+
+    network.set_filter(PRODUCER, |_, _| true);
+    network.restart_node(PRODUCER);
+    network.advance_time(DEADLINE_MS);
+
+    assert!(blocks.iter().all(|block| network.is_held(3, block)));
+}
+
+#[test]
+fn returning_node_without_headers_fetches_only_the_latest_four_witnesses() {
+    let mut network = Network::start_line(3);
+    network.crash_node(2);
+    let blocks = [1, 2, 3, 4, 5, 6].map(|height| Block::new(PRODUCER, height, MIB));
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    network.advance_time(10_000);
+
+    network.restart_node(2);
+    network.advance_time(DEADLINE_MS);
+
+    let expected = [false, false, true, true, true, true];
+    assert_eq!(blocks.map(|block| network.is_held(2, &block)), expected);
+}
+
+#[test]
+fn list_of_missed_headers_fetches_the_latest_four_witnesses_over_a_slow_link() {
+    let mut network = Network::configure_line(2);
+    network.hosts[PRODUCER].config.uplink_mbit = Some(20);
+    let mut network = network.start();
+    network.crash_node(1);
+    let blocks: Vec<_> = (1..=30).map(|height| Block::new(PRODUCER, height, MIB)).collect();
+    blocks.iter().for_each(|block| network.publish_block(block));
+    network.advance_time(20_000);
+    network.restart_node(1);
+
+    blocks.iter().for_each(|block| network.submit_header(1, block));
+    network.advance_time(15_000);
+
+    blocks[26..].iter().for_each(|block| network.assert_delivered(block));
+}
+
+#[test]
+fn backlog_of_small_witnesses_drains_within_3_s() {
+    for witness_len in [4 * KIB, 100 * KIB] {
+        let mut network = Network::start_line(5);
+        let blocks: Vec<_> = (1..=220).map(|it| Block::new(PRODUCER, it, witness_len)).collect();
+        network.pause_node(2, 11_000);
+        for block in &blocks {
+            network.publish_block(block);
+            network.advance_time(50);
+        }
+        for (block, node) in blocks.iter().flat_map(|it| (2..5).map(move |node| (it, node))) {
+            network.submit_header(node, block);
+            network.demand_witness(node, block);
+        }
+        network.advance_time(3000);
+        blocks.iter().for_each(|block| network.assert_delivered(block));
+    }
+}

@@ -1,1 +1,178 @@
 //! One peer cannot take the uplink, the pushes or the searches that a node owes to the others.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use crate::harness::*;
+
+const FIRST_MINUTE_BYTES_MAX: u64 = 16 * MIB as u64;
+
+/// Publishes `block_count` blocks with headers, one every 50 ms, and waits until no transfer is open.
+fn publish_old_blocks(network: &mut Network, block_count: u64, witness_len: usize) -> Vec<Block> {
+    let blocks: Vec<_> =
+        (1..=block_count).map(|it| Block::new(PRODUCER, it, witness_len)).collect();
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(50);
+    }
+    network.advance_time(10_000);
+    blocks
+}
+
+fn build_empty_offer(block: &Block) -> Offer {
+    build_offer(block.get_commitment_id(), ChunkSummary::default())
+}
+
+#[test]
+fn requests_that_cycle_through_more_bodies_than_the_table_holds_are_capped() {
+    let mut network = Network::start_line(3);
+    let blocks = publish_old_blocks(&mut network, 200, KIB);
+    let ids = blocks.iter().map(Block::get_commitment_id);
+    network.hosts[2].ignored_ids.extend(ids.clone());
+    network.hosts[2].is_faulty = true;
+    network.hosts[1].read_byte_counts.clear();
+    let messages: Vec<_> = ids.map(|id| build_request(id, vec![0])).collect();
+
+    network.repeat_messages(2, 1, &messages, FIRST_MINUTE_BYTES_MAX, 60_000);
+
+    let read_bytes = network.hosts[1].read_byte_counts[&2];
+    assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "read {read_bytes} bytes");
+}
+
+/// Once the others hold the first witness, node 4 grants push credit and voids its exchange every 50 ms.
+fn assert_on_time_beside_withdraw_loop(network: Network) {
+    let mut network = network.start();
+    let [first, second] = [1, 2].map(|height| Block::new(PRODUCER, height, 8 * MIB));
+    network.hosts[4].is_faulty = true;
+    network.hosts[4].ignored_ids.extend([&first, &second].map(Block::get_commitment_id));
+    network.set_filter(4, |target, message| {
+        target != PRODUCER && matches!(message, Message::Heartbeat(_))
+    });
+    let mut offer = build_empty_offer(&first);
+    offer.progress.link.push_limit = 1 << 30;
+    let repeat_withdrawal = |network: &mut Network, duration_ms: u64| {
+        for _ in 0..duration_ms / 50 {
+            network.inject_message(4, PRODUCER, &Message::Withdraw(first.get_commitment_id()));
+            network.inject_message(4, PRODUCER, &Message::Offer(offer.clone()));
+            network.advance_time(50);
+        }
+    };
+    network.inject_message(4, PRODUCER, &Message::Heartbeat(LinkReport::default()));
+    network.advance_time(20);
+    network.publish_block(&first);
+    while !network.is_held(1, &first) {
+        network.advance_time(10);
+    }
+    repeat_withdrawal(&mut network, 2000);
+    let sent_bytes = network.get_peer(PRODUCER, 4).chunk_bytes_sent;
+    assert!(sent_bytes <= 9 * MIB as u64, "sent {sent_bytes} bytes of 8 MiB to one peer");
+    network.publish_block(&second);
+    repeat_withdrawal(&mut network, DEADLINE_MS);
+    network.assert_delivered(&second);
+}
+
+#[test]
+fn withdraw_loop_does_not_delay_a_producer_with_a_roster() {
+    assert_on_time_beside_withdraw_loop(Network::configure_managed(5));
+}
+
+#[test]
+fn withdraw_loop_does_not_delay_a_producer_in_a_mesh() {
+    let links: Vec<_> = (0..5).flat_map(|node| (0..node).map(move |peer| (peer, node))).collect();
+    let mut network = Network::configure_mesh(5, &links);
+    network.hosts[4].config.extensions = wire::Extensions::PUSH;
+    assert_on_time_beside_withdraw_loop(network);
+}
+
+#[test]
+fn withdraw_loop_of_one_sentry_does_not_delay_a_private_producer() {
+    let mut network = Network::configure_managed(5);
+    let roster = Network::build_roster(1, 1..5);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    network.hosts[PRODUCER].config.roster = None;
+    for sentry in [1, 4] {
+        network.hosts[PRODUCER].add_peer(sentry);
+        network.hosts[sentry].config.private_peers.push(get_identity(PRODUCER));
+    }
+    assert_on_time_beside_withdraw_loop(network);
+}
+
+/// Returns a star around node 1, which keeps two bodies. Node 2 is its private peer.
+fn configure_star_without_cache() -> Network {
+    let mut network = Network::configure_mesh(5, &[(1, 0), (1, 3), (1, 4)]);
+    network.hosts[2].add_peer(1);
+    network.hosts[1].config.private_peers.push(get_identity(2));
+    for host in &mut network.hosts[1..] {
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (256 * KIB as u64, false);
+    }
+    network
+}
+
+#[test]
+fn queries_of_a_private_peer_do_not_exhaust_the_budgets_of_its_sentry() {
+    for has_holder in [false, true] {
+        let mut network = configure_star_without_cache().start();
+        let blocks = publish_old_blocks(&mut network, 200, KIB);
+        if !has_holder {
+            network.crash_node(PRODUCER);
+        }
+        network.hosts[2].is_faulty = true;
+        for batch in blocks.chunks(20).cycle().take(1200) {
+            for block in batch {
+                let query = Offer { is_query: true, ..build_empty_offer(block) };
+                network.inject_message(2, 1, &Message::Offer(query));
+            }
+            network.advance_time(50);
+        }
+        assert_eq!(network.get_peer(3, 1).useless_bytes_received, 0, "has_holder {has_holder}");
+    }
+}
+
+#[test]
+fn stalled_offers_of_one_peer_do_not_block_the_search_of_another() {
+    let mut network = configure_star_without_cache();
+    network.hosts.iter_mut().for_each(|host| host.config.memory_cache_bytes = 16 * MIB as u64);
+    let mut network = network.start();
+    let blocks = publish_old_blocks(&mut network, 400, KIB);
+    network.hosts[4].is_faulty = true;
+    for (index, block) in blocks[1..].iter().cycle().take(6000).enumerate() {
+        let offer = Offer { is_stalled: true, ..build_empty_offer(block) };
+        network.inject_message(4, 1, &Message::Offer(offer));
+        if index == 3000 {
+            network.demand_witness(3, &blocks[0]);
+        }
+        network.advance_time(index as u64 % 2);
+    }
+    assert!(network.is_delivered(3, &blocks[0]));
+}
+
+/// Node 11 announces before the origin, and nodes 10 and 11 scatter one chunk again and again.
+#[test]
+fn faulty_first_announcer_leaves_the_pushes_for_the_origin() {
+    let mut network = Network::start_managed(12);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    let block = Block::new(PRODUCER, 2, 8 * MIB);
+    let mut message = block.build_chunk_message(127);
+    if let Message::Chunk { delivery, .. } = &mut message {
+        *delivery = Delivery::Scatter;
+    }
+    let push_count = Rc::new(Cell::new(0));
+    let counter = push_count.clone();
+    network.set_filter(1, move |_, message| {
+        if let Message::Chunk { delivery: Delivery::Push, chunk, .. } = message {
+            counter.set(counter.get() + u32::from(chunk.index != 127));
+        }
+        true
+    });
+    network.inject_message(11, 1, &block.build_announce());
+    network.advance_time(1);
+    for node in [10, 11] {
+        network.hosts[node].is_faulty = true;
+        (0..70).for_each(|_| network.inject_message(node, 1, &message));
+    }
+    network.advance_time(15);
+    network.publish_block(&block);
+    network.advance_time(DEADLINE_MS);
+
+    assert!(push_count.get() >= 20, "{} pushes", push_count.get());
+}

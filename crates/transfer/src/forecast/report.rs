@@ -5,9 +5,9 @@ use witness_commitment::{CHUNK_LEN, CommitmentId};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Forecast, Message};
 
-use super::Arrival;
 use super::planner::Due;
 use super::schedule::{Job, Schedule};
+use super::{Arrival, FRAME_CHUNKS_MAX};
 use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::scheduler::Scheduler;
@@ -110,7 +110,7 @@ impl Transfer {
         &mut self,
         now: Timestamp,
         peer: PeerKey,
-        (cancelled_indexes, reply_interval_us): (Vec<u32>, f64),
+        (mut cancelled_indexes, reply_interval_us): (Vec<u32>, f64),
         Outlook { dues, downstream_delays_us, schedule }: &Outlook,
         outbox: &mut Outbox<S>,
     ) {
@@ -152,6 +152,8 @@ impl Transfer {
             || peers[peer].has_frame_allowance() || outbox.links[peer].try_charge_keepalive(now);
         if report_count > 0 || (is_frame_due && try_charge_frame()) {
             peers[peer].record_send(now, report_count, reply_interval_us);
+            let further_indexes =
+                cancelled_indexes.split_off(cancelled_indexes.len().min(FRAME_CHUNKS_MAX));
             let forecast = Forecast {
                 offer: self.build_offer(now, peer, false, outbox),
                 backlog_us: schedule.backlog_us as u32,
@@ -161,6 +163,7 @@ impl Transfer {
                 cancelled_indexes,
             };
             outbox.send_message(now, peer, Message::Forecast(forecast));
+            self.send_cancellations(now, peer, &further_indexes, outbox);
         }
     }
 
@@ -175,10 +178,20 @@ impl Transfer {
         let source = scheduler.get_source(peer);
         let cancelled_indexes: Vec<_> = source.list_indexes(self.id).collect();
         source.abandon_requests(self.id);
-        if !cancelled_indexes.is_empty()
-            && !self.lifecycle.is_live()
-            && !self.lifecycle.is_stalled()
-        {
+        if !self.lifecycle.is_live() && !self.lifecycle.is_stalled() {
+            self.send_cancellations(now, peer, &cancelled_indexes, outbox);
+        }
+    }
+
+    /// Cancels the requests for `indexes`, in as many frames as the limit on their length requires.
+    fn send_cancellations<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        indexes: &[u32],
+        outbox: &mut Outbox<S>,
+    ) {
+        for cancelled_indexes in indexes.chunks(FRAME_CHUNKS_MAX).map(Vec::from) {
             let forecast = Forecast {
                 offer: self.build_offer(now, peer, false, outbox),
                 backlog_us: 0,
