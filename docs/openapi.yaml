@@ -57,8 +57,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version]
-                properties: { version: { $ref: "#/components/schemas/Unsigned" } }
+                required: [version, superseded]
+                properties:
+                  version: { $ref: "#/components/schemas/Unsigned" }
+                  superseded: { type: boolean, description: Whether a higher version keeps this roster from taking effect. }
         "409":
           $ref: "#/components/responses/Error"
           description: This version is in use with other content.
@@ -387,7 +389,11 @@ components:
         message: { type: string }
         retryable: { type: boolean, description: Whether the same request can succeed without another call or an operator's change. }
         state: { $ref: "#/components/schemas/State" }
-        signed: { type: boolean, description: Whether only the signed bytes can now be published. }
+        signed:
+          type: boolean
+          description: >-
+            False only if the scheduled key is known to have signed nothing for the block. If true,
+            publish only the same bytes.
         waiting_for: { enum: [schedule, peers] }
 
     ScheduleUpdate:

@@ -3,6 +3,7 @@
 import random
 import re
 from pathlib import Path
+from subprocess import STDOUT
 
 from relay import (
     RELEASE_DIRECTORY,
@@ -62,7 +63,7 @@ def test_package_upgrade_leaves_the_restart_to_the_operator(tmp_path: Path) -> N
         (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@" >>{tmp_path}/calls\n')
         (tmp_path / name).chmod(0o755)
     arguments = ["-c", script, "postinst", "configure", "0.1.0"]
-    output = run_command("/bin/sh", *arguments, env={"PATH": str(tmp_path)})
+    output = run_command("/bin/sh", *arguments, env={"PATH": str(tmp_path)}, stderr=STDOUT)
     calls = (tmp_path / "calls").read_text()
     assert "systemctl daemon-reload" in calls and "restart" not in calls
     assert "systemctl restart witness-relay" in output

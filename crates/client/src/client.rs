@@ -72,6 +72,11 @@ impl Client {
         self.send_json(Method::PUT, "/v1/roster", roster).await
     }
 
+    /// Like [`Client::put_roster`], and returns whether the roster is superseded.
+    pub async fn apply_roster(&self, roster: &Roster) -> Result<RosterResult> {
+        read_json(self.send_body(Method::PUT, "/v1/roster", roster).await?).await
+    }
+
     pub async fn get_roster(&self) -> Result<Roster> {
         self.get_json("/v1/roster").await
     }

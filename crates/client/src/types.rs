@@ -23,7 +23,8 @@ pub struct ErrorBody {
     /// Why a witness or a commitment is not available.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<WitnessState>,
-    /// After a failed publish: whether the block is signed, so that only the same bytes are accepted.
+    /// After a failed publish: false only if the scheduled key is known to have signed nothing for
+    /// the block. If true, publish only the same bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signed: Option<bool>,
     /// What a relay that is not ready lacks.
@@ -52,6 +53,15 @@ pub struct ScheduleBody {
     /// and another producer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub not_applied: Vec<VersionedTurn>,
+}
+
+/// The result of `PUT /v1/roster`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterResult {
+    /// The highest version that the relay now has.
+    pub version: u64,
+    /// Whether a higher version keeps the roster from taking effect.
+    pub superseded: bool,
 }
 
 /// One item of `GET /v1/timeline/{height}`. Every time is in microseconds since the Unix epoch.

@@ -63,6 +63,11 @@ impl StoredRosters {
         self.clone().insert_roster(roster.clone()).map(drop)
     }
 
+    /// Returns the roster with the highest version.
+    pub fn get_latest(&self) -> Option<&Arc<Roster>> {
+        self.rosters.last()
+    }
+
     /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
     pub fn lower_height(&mut self, height: u64) -> bool {
         let next_height = self.next_height.min(height.saturating_add(1));
@@ -251,7 +256,12 @@ impl Rosters {
 
     /// Returns the roster with the highest version, which may be pending.
     pub fn get_latest(&self) -> Option<&Arc<Roster>> {
-        self.stored.rosters.last()
+        self.stored.get_latest()
+    }
+
+    pub fn is_active_or_pending(&self, version: u64) -> bool {
+        self.get_active().is_none_or(|active| active.version <= version)
+            && self.stored.rosters.iter().any(|roster| roster.version == version)
     }
 
     /// Iterates over the admitted rosters by ascending version.

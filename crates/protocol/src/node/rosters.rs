@@ -29,6 +29,11 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.get_rosters().get_latest()
     }
 
+    /// Returns true if the roster with `version` is neither active nor pending.
+    pub fn is_roster_superseded(&self, version: u64) -> bool {
+        !self.peers.get_rosters().is_active_or_pending(version)
+    }
+
     /// Returns the delivery deadline of the active roster, or else the configured one.
     pub fn get_deadline_ms(&self) -> u32 {
         let roster = self.peers.get_rosters().get_active();

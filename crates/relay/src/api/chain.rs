@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use witness_client::types::{FinalizedBody, ScheduleBody};
+use witness_client::types::{FinalizedBody, RosterResult, ScheduleBody};
 use witness_protocol::{Header, Roster, RosterError, ScheduleError, ScheduleUpdate};
 
 use super::extract::{JsonBody, NoFields, parse_json};
@@ -50,24 +50,27 @@ pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>
 pub(super) async fn put_roster(
     State(api): ApiState,
     JsonBody(roster): JsonBody<Arc<Roster>>,
-) -> Result<Json<Value>, ApiError> {
-    let version = apply_roster(&api, roster)?;
+) -> Result<Json<RosterResult>, ApiError> {
+    let result = apply_roster(&api, roster)?;
     api.sync_records().await?;
-    Ok(Json(json!({ "version": version })))
+    Ok(Json(result))
 }
 
-/// Returns the highest version that the relay now has.
-pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<Option<u64>, ApiError> {
+pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<RosterResult, ApiError> {
+    let version = roster.version;
     let result = api.relay.engine.update_node(|node, now| {
-        node.update_roster(now, roster).map(|()| node.get_status().roster_version)
+        node.update_roster(now, roster).map(|()| RosterResult {
+            version: node.get_roster().map_or(version, |latest| latest.version),
+            superseded: node.is_roster_superseded(version),
+        })
     });
-    let version = result.map_err(|error| match error {
+    let result = result.map_err(|error| match error {
         RosterError::Conflict(_) => ApiError::conflict("roster_conflict", error),
         RosterError::TooManyPending => ApiError::invalid_request(error).with_retryable(true),
         _ => ApiError::invalid_request(error),
     })?;
     api.relay.connector.reload_roster();
-    Ok(version)
+    Ok(result)
 }
 
 pub(super) async fn post_headers(

@@ -8,7 +8,7 @@ use witness_client::Client;
 use witness_relay::Config;
 use witness_relay::keys::read_token_file;
 
-use super::output::print_line;
+use super::output::{format_json, print_line};
 
 pub const DEFAULT_CONFIG_FILE: &str = "config.toml";
 
@@ -53,11 +53,7 @@ impl ConnectionArguments {
         value: &T,
         format_text: impl FnOnce(&T) -> String,
     ) -> Result<()> {
-        print_line(if self.json {
-            serde_json::to_string_pretty(value)?
-        } else {
-            format_text(value)
-        })
+        print_line(if self.json { format_json(value)? } else { format_text(value) })
     }
 }
 

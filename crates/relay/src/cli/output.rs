@@ -27,6 +27,16 @@ pub fn format_table<const N: usize>(
     table.trim_fmt()
 }
 
+/// Returns indented JSON. `serde_json` leaves the control characters from U+007F on unescaped, and
+/// a peer's text can contain them.
+pub fn format_json(value: &impl serde::Serialize) -> Result<String> {
+    let mut json = serde_json::to_string_pretty(value)?;
+    for control in '\u{7f}'..='\u{9f}' {
+        json = json.replace(control, &format!("\\u{:04x}", u32::from(control)));
+    }
+    Ok(json)
+}
+
 pub fn format_optional(value: Option<impl Display>) -> String {
     value.map_or("-".to_owned(), |value| value.to_string())
 }
@@ -38,4 +48,18 @@ pub fn format_bytes(byte_count: u64) -> String {
 /// Returns the name that a unit variant has in JSON.
 pub fn format_variant(variant: impl serde::Serialize) -> String {
     std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prints_no_control_character_of_a_value() {
+        let text = "a\u{1b}[2J\r\u{7f}\u{9b}2J";
+        assert_eq!(format_table(&[], [[text.to_owned()]]), "a?[2J???2J");
+        let json = format_json(&text).unwrap();
+        assert!(!json.contains(char::is_control), "{json:?}");
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), text);
+    }
 }

@@ -59,12 +59,12 @@ pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
         }
         RosterCommand::Apply { file, connection } => {
             let (roster, client) = (read_roster_file(&file)?, connection.create_client()?);
-            client.put_roster(&roster).await?;
-            let current_version = client.get_roster().await?.version;
+            let result = client.apply_roster(&roster).await?;
             ensure!(
-                current_version == roster.version,
-                "roster version {} is ignored: the relay has version {current_version}",
-                roster.version
+                !result.superseded,
+                "roster version {} is ignored: the relay has version {}",
+                roster.version,
+                result.version
             );
             connection.print_result(&roster, format_summary)
         }

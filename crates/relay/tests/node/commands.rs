@@ -75,3 +75,19 @@ async fn reload_with_a_refused_roster_keeps_the_token() {
     node.client.get_status().await.unwrap();
     assert!(!token_file.exists(), "the token file has a token that the relay refuses");
 }
+
+#[tokio::test]
+async fn roster_apply_fails_only_if_the_roster_never_takes_effect() {
+    let mut network = Network::create_managed(1, &["eu"]);
+    network[0].start().await;
+    let node = &network[0];
+    let text = fs::read_to_string(node.directory.join("roster.toml")).unwrap();
+    for (version, effective_height, expected_code) in
+        [(9, 1000, 0), (3, 0, 0), (4, 500, 0), (5, 2000, 1), (2, 0, 1)]
+    {
+        let keys = format!("version = {version}\neffective_height = {effective_height}");
+        fs::write(node.directory.join("new.toml"), text.replace("version = 1", &keys)).unwrap();
+        let output = build_command(node, "roster apply new.toml").output().await.unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "version {version}: {output:?}");
+    }
+}

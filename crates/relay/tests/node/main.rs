@@ -6,6 +6,7 @@ mod commands;
 mod connections;
 mod diagnosis;
 mod disk_faults;
+mod disk_reads;
 mod disk_share;
 mod durability;
 mod floods;
