@@ -7,7 +7,7 @@ with a damaged `state.redb`, it served the bytes that it had refused.
 
 **Cause.** The publish wrote its `.own` file before it looked for a conflict. Recovery takes such a file for an accepted commitment.
 
-**Fix.** A publish stores its body only if the core has made the commitment its choice. This also corrects a publish that got 200
+**Fix.** A publish stores its body only if the core, asked again after the signature, takes the commitment. This also corrects a publish that got 200
 although a proof of equivocation had arrived during the signature. For files of earlier releases, a start removes an own file whose
 block has another accepted commitment, and does not restore one whose block has a proof and no choice.
 

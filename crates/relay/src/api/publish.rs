@@ -78,9 +78,7 @@ async fn publish_upload(
         witness_root: upload.witness_root,
         producer: target.producer,
     };
-    if let Some(existing) = target.existing.filter(|existing| existing.commitment != commitment) {
-        return Err(describe_conflict(existing.commitment.witness_root));
-    }
+    check_target(&target, &commitment)?;
 
     let relay = api.relay.clone();
     let reservation = run_blocking(move || relay.body_queue.reserve_space(&commitment));
@@ -99,15 +97,16 @@ async fn publish_upload(
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", error)
         }
     })?;
-    api.relay.engine.submit_event(Event::Publish { announcement, chunks: upload.chunks.clone() });
-    // Another relay with this key may have announced other bytes since `find_signer`. The body must
-    // then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
-    if !api.relay.engine.query_node(|node| node.has_choice(&commitment.compute_id())) {
-        return Err(match find_signer(&api, block)?.0.existing {
-            Some(other) => describe_conflict(other.commitment.witness_root),
-            None => ApiError::conflict("equivocated", PublishError::Equivocated),
-        });
-    }
+    // Finality, the schedule or another relay with this key may have overtaken the signature. The body
+    // must then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
+    let result = api.relay.engine.call_engine(|engine, now| {
+        let target = engine.get_node().check_publish(block).map_err(describe_publish_error)?;
+        check_target(&target, &commitment)?;
+        engine.handle_event(now, Event::Publish { announcement, chunks: upload.chunks.clone() });
+        Ok::<_, ApiError>(())
+    });
+    api.relay.engine.wake_driver();
+    result?;
 
     // Serving waits for the commitment's fsync, so that goes to the disk before the body.
     let record_result = api.sync_records().await;
@@ -131,9 +130,22 @@ async fn publish_upload(
     Ok(announcement)
 }
 
-fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), ApiError> {
-    let target = api.relay.engine.query_node(|node| node.check_publish(block));
-    let target = target.map_err(|error| match error {
+fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), ApiError> {
+    if target.producer != commitment.producer {
+        let message =
+            format!("the producer of height {} is now {}", commitment.height, target.producer);
+        return Err(
+            ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message).with_retryable(true)
+        );
+    }
+    match target.existing.filter(|existing| existing.commitment != *commitment) {
+        Some(existing) => Err(describe_conflict(existing.commitment.witness_root)),
+        None => Ok(()),
+    }
+}
+
+fn describe_publish_error(error: PublishError) -> ApiError {
+    match error {
         PublishError::NotReady => ApiError::not_ready(WaitingFor::Peers),
         PublishError::Unscheduled { .. } => {
             ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", error).with_retryable(true)
@@ -144,7 +156,12 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
             ApiError::storage_failed(format!("{error}: send PUT /v1/finalized"))
         }
         PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
-    })?;
+    }
+}
+
+fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), ApiError> {
+    let target = api.relay.engine.query_node(|node| node.check_publish(block));
+    let target = target.map_err(describe_publish_error)?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(
             "the producer of height {} is {}, whose key is not in producer_key_files or \

@@ -1,11 +1,13 @@
 //! A relay's connections to its signer. They are opened ahead, so a signature takes one round trip.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::select_ok;
+use futures_util::future::{Either, select, select_ok};
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
@@ -40,6 +42,8 @@ pub(crate) struct SignerClient {
     config: RemoteSignerConfig,
     chain_id: ChainId,
     connector: TlsConnector,
+    /// The result of the latest lookup of the signer's host name.
+    addresses: Arc<Mutex<Vec<SocketAddr>>>,
     /// The one that has been idle longest comes first.
     idle_connections: Mutex<VecDeque<Connection>>,
     /// The blocks above finality for which the signer has, or may have, made a signature.
@@ -57,6 +61,7 @@ impl SignerClient {
             config: config.clone(),
             chain_id: chain_id.clone(),
             connector: build_tls(identity_key)?.0,
+            addresses: Arc::default(),
             idle_connections: Mutex::default(),
             signed_blocks: Mutex::default(),
             last_error: Mutex::new(Some("the signer has not replied yet".to_owned())),
@@ -181,15 +186,45 @@ impl SignerClient {
         Ok(reply)
     }
 
+    /// Dials the known addresses while the name is resolved again.
     async fn dial_signer(&self) -> Result<Connection> {
-        let addresses = lookup_host(self.config.address.address.as_str()).await?;
-        // All addresses are tried at once, so a stale one costs no time.
-        let connects =
-            Vec::from_iter(addresses.map(|address| Box::pin(TcpStream::connect(address))));
-        ensure!(!connects.is_empty(), "the host name has no address");
-        let (stream, _) = select_ok(connects).await?;
+        let known = self.addresses.lock().clone();
+        let (host, addresses) = (self.config.address.address.clone(), self.addresses.clone());
+        // A task of its own: a lookup that outlasts this dial still serves the next one.
+        let lookup = tokio::spawn(async move {
+            let resolved = lookup_host(host.as_str()).await;
+            resolved.map(|resolved| *addresses.lock() = resolved.collect())
+        });
+        let dial_new = async {
+            lookup.await??;
+            let mut addresses = self.addresses.lock().clone();
+            addresses.retain(|address| !known.contains(address));
+            self.dial_addresses(&addresses).await
+        };
+        if known.is_empty() {
+            return dial_new.await;
+        }
+        match select(pin!(self.dial_addresses(&known)), pin!(dial_new)).await {
+            Either::Left((Ok(connection), _)) | Either::Right((Ok(connection), _)) => {
+                Ok(connection)
+            }
+            Either::Left((Err(error), dial_new)) => dial_new.await.or(Err(error)),
+            Either::Right((Err(_), dial_known)) => dial_known.await,
+        }
+    }
+
+    /// Races whole handshakes, because a stale address may accept the connection.
+    async fn dial_addresses(&self, addresses: &[SocketAddr]) -> Result<Connection> {
+        ensure!(!addresses.is_empty(), "the host name has no address");
+        Ok(select_ok(addresses.iter().map(|address| Box::pin(self.dial_address(*address))))
+            .await?
+            .0)
+    }
+
+    async fn dial_address(&self, address: SocketAddr) -> Result<Connection> {
+        let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        let connection = self.connector.connect(stream.peer_addr()?.ip().into(), stream).await?;
+        let connection = self.connector.connect(address.ip().into(), stream).await?;
         let (actual, expected) =
             (get_peer_identity(connection.get_ref().1)?, self.config.address.identity);
         ensure!(actual == expected, "it has the identity {actual}: expected {expected}");
@@ -198,5 +233,35 @@ impl SignerClient {
 
     fn describe_error(&self, error: &anyhow::Error) -> String {
         format!("cannot use the signer at {}: {error:#}", self.config.address.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::config::PeerAddress;
+
+    #[tokio::test]
+    async fn reaches_a_known_address_although_a_stale_one_accepts_first() {
+        let signer_key = SecretKey::from_bytes([1; 32]);
+        let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (stale, signer) = (bind_listener().await, bind_listener().await);
+        let addresses = [&stale, &signer].map(|listener| listener.local_addr().unwrap());
+        // A new lookup returns only the stale address.
+        let address =
+            PeerAddress { identity: signer_key.get_public_key(), address: addresses[0].into() };
+        let config = RemoteSignerConfig { address, producers: Vec::new() };
+        let client =
+            SignerClient::new(&config, &SecretKey::from_bytes([2; 32]), &"a".parse().unwrap())
+                .unwrap();
+        *client.addresses.lock() = addresses.to_vec();
+        let _server = tokio::spawn(async move {
+            drop(stale.accept().await);
+            build_tls(&signer_key).unwrap().1.accept(signer.accept().await.unwrap().0).await
+        });
+        let connection = client.dial_signer().await.unwrap();
+        assert_eq!(connection.get_ref().0.peer_addr().unwrap(), addresses[1]);
     }
 }

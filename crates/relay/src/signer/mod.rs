@@ -20,19 +20,16 @@ pub use self::server::run_signer;
 use crate::Config;
 use crate::storage::{SignError, SigningRecords};
 
-const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts tasks on the current runtime that rewrite each record after a failed commit, so that its
-/// warning ends before the key's next turn.
-fn start_write_retries(records: &SigningRecords) {
+/// Starts tasks on the current runtime that refresh each record, also outside its key's turns.
+fn start_record_refresh(records: &SigningRecords) {
     for record in records.clone().into_values() {
         tokio::spawn(async move {
             loop {
-                tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
-                if record.get_error().is_some() {
-                    let record = record.clone();
-                    _ = tokio::task::spawn_blocking(move || record.retry_write()).await;
-                }
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+                let record = record.clone();
+                _ = tokio::task::spawn_blocking(move || record.refresh_state()).await;
             }
         });
     }
@@ -74,7 +71,7 @@ impl Signers {
         identity_key: &SecretKey,
         records: SigningRecords,
     ) -> Result<Self> {
-        start_write_retries(&records);
+        start_record_refresh(&records);
         let mut by_producer: BTreeMap<_, _> =
             records.into_iter().map(|(key, record)| (key, Signer::Local(record))).collect();
         let Some(remote) = &config.signer else { return Ok(Self { by_producer, client: None }) };

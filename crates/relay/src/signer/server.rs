@@ -14,7 +14,7 @@ use witness_commitment::{Commitment, PublicKey};
 use witness_protocol::BlockId;
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
-use super::{Signer, SignerConfig, start_write_retries};
+use super::{Signer, SignerConfig, start_record_refresh};
 use crate::keys::{read_identity_key_file, read_producer_key_files};
 use crate::logging::flush_log;
 use crate::rate_limited_log::warn_about_peer;
@@ -61,7 +61,7 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
         &config.chain_id,
     )?;
     crate::panics::exit_on_panic();
-    start_write_retries(&records);
+    start_record_refresh(&records);
     let identity = identity_key.get_public_key();
     info!(%identity, chain_id = %config.chain_id, release = crate::RELEASE, "starting the signer");
     let listener = listen_on("listen_address", &config.listen_address, |address| {

@@ -16,31 +16,17 @@ use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 
 use super::body_file::{BodyReader, append_announcement, write_body};
 use super::body_index::{Entry, Index, get_disk_len};
+use super::disk_space::{DiskSpace, SpaceProbe, probe_space};
+use super::reopened_bodies::read_reopened_ids;
 use crate::config::StorageConfig;
 use crate::files::{create_directory, sync_parent_directory};
 
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 
-/// Free space that bodies leave for commitments, or a tenth of a smaller file system.
-const RESERVED_BYTES: u64 = 256 << 20;
-
 /// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
-
-/// Returns the available and the total bytes of a directory's file system, if it reports a size.
-type SpaceProbe = Box<dyn Fn(&Path) -> Option<(u64, u64)> + Send + Sync>;
-
-fn probe_space(directory: &Path) -> Option<(u64, u64)> {
-    let stats = rustix::fs::statvfs(directory).ok().filter(|stats| stats.f_blocks > 0)?;
-    let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
-    Some((to_bytes(stats.f_bavail), to_bytes(stats.f_blocks)))
-}
-
-fn get_reserved_bytes(total_bytes: u64) -> u64 {
-    RESERVED_BYTES.min(total_bytes / 10)
-}
 
 /// What the own bodies above the finalized height occupy, and what they may occupy.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -91,6 +77,8 @@ pub(crate) struct BodyCache {
     disk_limit_bytes: AtomicU64,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub(super) missing_own_ids: Vec<CommitmentId>,
+    /// The commitments that were final before a `finality reset`.
+    pub(super) reopened_ids: BTreeSet<CommitmentId>,
 }
 
 impl BodyCache {
@@ -109,6 +97,7 @@ impl BodyCache {
             space_probe: Box::new(probe_space),
             disk_limit_bytes: 0.into(),
             missing_own_ids: Vec::new(),
+            reopened_ids: read_reopened_ids(directory),
         };
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
@@ -164,10 +153,14 @@ impl BodyCache {
         }
     }
 
-    /// Fails if the file system rejects writes for another reason than a lack of space.
+    /// Fails if the file system rejects writes, unless an eviction can make room.
     pub(super) fn probe_write(&self) -> io::Result<()> {
         match tempfile::tempfile_in(&self.directory).and_then(|mut file| file.write_all(&[0])) {
-            Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+            Err(error)
+                if error.kind() == ErrorKind::StorageFull && self.index.lock().can_evict() =>
+            {
+                Ok(())
+            }
             result => result,
         }
     }
@@ -192,16 +185,17 @@ impl BodyCache {
 
     /// Returns `None` if the file system reports no size.
     pub(crate) fn measure_available_bytes(&self) -> Option<u64> {
-        self.measure_file_system().map(|(available_bytes, _)| available_bytes)
+        self.measure_file_system().map(|space| space.available_bytes)
     }
 
-    /// Returns the available bytes, and how many of them are reserved.
-    fn measure_file_system(&self) -> Option<(u64, u64)> {
-        let Some((available_bytes, total_bytes)) = (self.space_probe)(&self.directory) else {
+    /// Updates `disk_limit_bytes`.
+    fn measure_file_system(&self) -> Option<DiskSpace> {
+        let Some(space @ DiskSpace { available_bytes, reserved_bytes, .. }) =
+            (self.space_probe)(&self.directory)
+        else {
             self.disk_limit_bytes.store(u64::MAX, Ordering::Relaxed);
             return None;
         };
-        let reserved_bytes = get_reserved_bytes(total_bytes);
         let usable_bytes = available_bytes.saturating_add(self.get_used_bytes());
         // Unfinished writes and removals make the measurement too low. Half of the reserve absorbs
         // that, so that the next write does not evict for the same bytes again.
@@ -210,7 +204,7 @@ impl BodyCache {
             usable_bytes.saturating_sub(reserved_bytes / 2),
         );
         self.disk_limit_bytes.store(limit_bytes, Ordering::Relaxed);
-        Some((available_bytes, reserved_bytes))
+        Some(space)
     }
 
     /// Reserves the space of an own body, or returns what is left if that does not suffice.
@@ -227,6 +221,13 @@ impl BodyCache {
         }
         index.add_reservation(id, commitment.witness_len);
         Ok(SpaceReservation { index: self.index.clone(), id })
+    }
+
+    /// Makes the highest pinned body that was final before a reset evictable. Returns false if there is none.
+    pub(super) fn unpin_reopened_body(&self) -> bool {
+        let mut index = self.index.lock();
+        let id = self.reopened_ids.iter().rfind(|id| index.is_pinned(**id));
+        id.inspect(|id| index.unpin_entry(**id)).is_some()
     }
 
     /// Does no I/O. Every body that is not pinned can be evicted for one that is.
@@ -283,8 +284,9 @@ impl BodyCache {
         let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
         let entry = Entry { sequence, id, witness_len, is_own };
-        self.measure_file_system();
-        while let Some(evicted) = self.evict_for(&entry)? {
+        let mut excess_file_count = self.measure_file_system().map_or(0, |it| it.excess_file_count);
+        while let Some(evicted) = self.evict_for(&entry, excess_file_count > 0)? {
+            excess_file_count = excess_file_count.saturating_sub(1);
             handle_eviction(evicted.id);
             self.remove_file(&evicted);
         }
@@ -320,7 +322,8 @@ impl BodyCache {
     /// [`RECLAIM_TIMEOUT`].
     fn wait_for_space(&self, new_bytes: u64) -> bool {
         let deadline = Instant::now() + RECLAIM_TIMEOUT;
-        let is_low = |(available, total)| available < new_bytes + get_reserved_bytes(total) / 4;
+        let is_low =
+            |space: DiskSpace| space.available_bytes < new_bytes + space.reserved_bytes / 4;
         while (self.space_probe)(&self.directory).is_some_and(is_low) {
             if Instant::now() >= deadline {
                 return false;
@@ -332,11 +335,11 @@ impl BodyCache {
 
     /// Takes the next body out of the index that must go before `new_entry` is written. It counts
     /// bytes instead of measuring, because the space of a removed file may not be free yet.
-    fn evict_for(&self, new_entry: &Entry) -> io::Result<Option<Entry>> {
+    fn evict_for(&self, new_entry: &Entry, lacks_inodes: bool) -> io::Result<Option<Entry>> {
         let new_bytes = new_entry.get_disk_len();
         let mut index = self.index.lock();
-        let is_disk_low =
-            index.get_total_bytes() + new_bytes > self.disk_limit_bytes.load(Ordering::Relaxed);
+        let is_disk_low = lacks_inodes
+            || index.get_total_bytes() + new_bytes > self.disk_limit_bytes.load(Ordering::Relaxed);
         if !is_disk_low && index.get_total_bytes() + new_bytes <= self.get_eviction_threshold() {
             return Ok(None);
         }
@@ -481,7 +484,22 @@ mod tests {
         assert!(
             cache.reserve_space(&Commitment { witness_len: 60 << 20, ..build_body(2).0 }).is_ok()
         );
-        assert_eq!(cache.evict_for(&entry).unwrap(), None);
+        assert_eq!(cache.evict_for(&entry, false).unwrap(), None);
+    }
+
+    #[test]
+    fn evicts_for_inodes_as_for_bytes() {
+        let directory = tempfile::tempdir().unwrap();
+        let space_probe = Box::new(|directory: &Path| {
+            let excess_file_count =
+                (fs::read_dir(directory).unwrap().count() as u64).saturating_sub(2);
+            Some(DiskSpace { available_bytes: 1 << 30, reserved_bytes: 0, excess_file_count })
+        });
+        let cache =
+            BodyCache { capacity_bytes: u64::MAX, space_probe, ..open_cache(directory.path()) };
+        (1..=3).for_each(|height| assert!(store_body(&cache, height, false).is_empty()));
+        assert_eq!(store_body(&cache, 4, false), [1]);
+        assert_eq!(store_body(&cache, 5, true), [2]);
     }
 
     #[test]
@@ -495,7 +513,11 @@ mod tests {
             disk_limit_bytes: 0.into(),
             space_probe: Box::new(move |_| {
                 let free_count = TOTAL_BLOCK_COUNT - probed_count.load(Ordering::Relaxed);
-                Some((free_count * BLOCK_BYTES, TOTAL_BLOCK_COUNT * BLOCK_BYTES))
+                Some(DiskSpace {
+                    available_bytes: free_count * BLOCK_BYTES,
+                    reserved_bytes: 10 * BLOCK_BYTES,
+                    excess_file_count: 0,
+                })
             }),
             ..open_cache(directory.path())
         };

@@ -33,12 +33,11 @@ impl Entry {
         else {
             return None;
         };
-        let digest = hex::decode(digest).ok()?.try_into().ok()?;
         Some(Self {
             // Both are far below these limits unless the name is damaged.
             sequence: sequence.parse().ok().filter(|sequence| *sequence < 1 << 62)?,
             witness_len: witness_len.parse().ok().filter(|len| *len < 1 << 40)?,
-            id: CommitmentId { height: height.parse().ok()?, digest },
+            id: parse_id(height, digest)?,
             is_own: extension == "own",
         })
     }
@@ -46,6 +45,14 @@ impl Entry {
     pub fn get_disk_len(&self) -> u64 {
         get_disk_len(self.witness_len)
     }
+}
+
+/// Parses the two fields of a displayed [`CommitmentId`].
+pub(super) fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
+    Some(CommitmentId {
+        height: height.parse().ok()?,
+        digest: hex::decode(digest).ok()?.try_into().ok()?,
+    })
 }
 
 /// Returns the most that the file of a witness occupies.
@@ -129,11 +136,20 @@ impl Index {
         while let Some(&id) = self.pinned.first()
             && Some(id.height) <= self.finalized_height
         {
-            let entry = self.entries[&id];
-            self.pinned.remove(&id);
-            self.pinned_bytes -= entry.get_disk_len();
-            self.evictable.insert((entry.sequence, id));
+            self.unpin_entry(id);
         }
+    }
+
+    /// `id` must be pinned.
+    pub fn unpin_entry(&mut self, id: CommitmentId) {
+        let entry = self.entries[&id];
+        self.pinned.remove(&id);
+        self.pinned_bytes -= entry.get_disk_len();
+        self.evictable.insert((entry.sequence, id));
+    }
+
+    pub fn can_evict(&self) -> bool {
+        !self.evictable.is_empty()
     }
 
     /// Returns the copy that is now redundant: the older one, unless that one is pinned and `entry` is

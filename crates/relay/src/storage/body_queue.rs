@@ -180,10 +180,13 @@ impl BodyQueue {
         self.update_finality();
         (self.restore_directory().and_then(|()| self.cache.probe_write()))
             .map_err(|error| self.record_write_error(commitment, &error))?;
-        let reservation = self.cache.reserve_space(commitment).or_else(|_| {
+        let mut reservation = self.cache.reserve_space(commitment).or_else(|_| {
             self.report_missing_files();
             self.cache.reserve_space(commitment)
         });
+        while reservation.is_err() && self.cache.unpin_reopened_body() {
+            reservation = self.cache.reserve_space(commitment);
+        }
         reservation.map_err(|space| format!("no space for the witness: {space}"))
     }
 

@@ -16,10 +16,12 @@ const FIRST_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 impl BodyQueue {
     pub(super) fn is_own(&self, commitment: &Commitment) -> bool {
-        self.engine.query_node(|node| {
+        let id = commitment.compute_id();
+        let is_open = self.engine.query_node(|node| {
             node.get_config().producers.contains(&commitment.producer)
                 && Some(commitment.height) > node.get_status().finalized_height
-        }) || self.cache.is_pinned(commitment.compute_id())
+        });
+        (is_open && !self.cache.reopened_ids.contains(&id)) || self.cache.is_pinned(id)
     }
 
     /// Call it when `commitment` is accepted, and when its body is complete in memory. The core

@@ -114,6 +114,23 @@ pub(crate) struct Database {
     sequence: u64,
     /// The result of [`compute_row_checksum`] for the confirmed rows.
     row_checksum: u64,
+    /// The stamp of `source_file` after this process last wrote to it.
+    written_stamp: Option<FileStamp>,
+}
+
+/// Changes if a file is replaced or written.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct FileStamp {
+    pub inode: (u64, u64),
+    len: u64,
+    modified_at: Option<SystemTime>,
+}
+
+impl From<fs::Metadata> for FileStamp {
+    fn from(metadata: fs::Metadata) -> Self {
+        let inode = (metadata.dev(), metadata.ino());
+        Self { inode, len: metadata.len(), modified_at: metadata.modified().ok() }
+    }
 }
 
 impl Database {
@@ -129,6 +146,7 @@ impl Database {
             undo_changes,
             sequence: 0,
             row_checksum: 0,
+            written_stamp: None,
         })
     }
 
@@ -162,7 +180,6 @@ impl Database {
             }
         };
         let decoded = decode(&rows)?;
-        self.row_checksum = compute_row_checksum(&rows);
         self.write_new_file(&rows)?;
         Ok(decoded)
     }
@@ -182,7 +199,56 @@ impl Database {
         if self.handle.is_none() {
             self.replace_file()?;
         }
-        let handle = self.handle.take().expect("replace_file sets the handle");
+        self.write_commit(changes, Self::replace_file)
+    }
+
+    /// Like [`Self::commit_changes`], but fails instead of replacing whatever is at the path.
+    pub(super) fn commit_in_place(&mut self, changes: &Changes) -> Result<(), DatabaseError> {
+        let refuse = |_: &mut Self| Err(io::Error::other("it was removed or replaced").into());
+        let result = self.write_commit(changes, refuse);
+        self.update_stamp();
+        result
+    }
+
+    /// Returns whether another program has removed, replaced or written the file or its lock file
+    /// since the latest load, [`Self::commit_in_place`] or [`Self::replace_rows`].
+    pub(super) fn is_changed_externally(&self) -> bool {
+        fs::metadata(&self.path).ok().map(FileStamp::from) != self.written_stamp
+            || !is_file_at(&self.lock_file, &get_lock_path(&self.path)).unwrap_or(false)
+            || read_confirmed_sequence(&self.lock_file) != self.sequence
+    }
+
+    /// Returns the rows of whatever file is now at the path. Its sequence number may be lower.
+    pub(super) fn read_external_rows(&self) -> Result<Rows, DatabaseError> {
+        open_if_exists(&self.path)?.map_or(Ok(Rows::new()), |file| Ok(read_file(&file, 0)?.1))
+    }
+
+    /// Continues in a new file with exactly these `rows`.
+    pub(super) fn replace_rows(&mut self, rows: &Rows) -> Result<(), DatabaseError> {
+        self.restore_lock_file()?;
+        self.sequence = self.sequence.max(read_confirmed_sequence(&self.lock_file));
+        self.write_new_file(rows)
+    }
+
+    fn update_stamp(&mut self) {
+        let metadata = self.source_file.as_ref().and_then(|file| file.metadata().ok());
+        self.written_stamp = metadata.map(FileStamp::from);
+    }
+
+    fn restore_lock_file(&mut self) -> Result<(), DatabaseError> {
+        if !is_file_at(&self.lock_file, &get_lock_path(&self.path))? {
+            self.lock_file = create_lock_file(&self.path)?;
+        }
+        Ok(())
+    }
+
+    fn write_commit(
+        &mut self,
+        changes: &Changes,
+        handle_removal: impl FnOnce(&mut Self) -> Result<(), DatabaseError>,
+    ) -> Result<(), DatabaseError> {
+        let handle =
+            self.handle.take().ok_or_else(|| io::Error::other("its latest commit failed"))?;
         let changes = changes.iter().map(|(key, value)| (key, value.as_ref()));
         let (sequence, previous_checksum) = (self.sequence + 1, self.row_checksum);
         self.row_checksum = run_commit(|| {
@@ -191,7 +257,7 @@ impl Database {
         let undo_changes = std::mem::take(&mut self.undo_changes);
         let result = match self.is_linked().unwrap_or(false) {
             true => self.confirm_commit(handle),
-            false => self.replace_file(),
+            false => handle_removal(self),
         };
         result.inspect_err(|_| {
             (self.undo_changes, self.row_checksum) = (undo_changes, previous_checksum);
@@ -208,10 +274,8 @@ impl Database {
 
     /// Copies the confirmed rows into a new file, also if the old one or its directory was removed.
     fn replace_file(&mut self) -> Result<(), DatabaseError> {
+        self.restore_lock_file()?;
         let Some(source_file) = &self.source_file else { return self.load_rows().map(drop) };
-        if !is_file_at(&self.lock_file, &get_lock_path(&self.path))? {
-            self.lock_file = create_lock_file(&self.path)?;
-        }
         // While the disk is full, this fails before the whole file is read.
         fs::write(self.path.with_added_extension("partial"), [0])?;
         let (_, mut rows) = read_file(source_file, self.sequence)?;
@@ -237,10 +301,13 @@ impl Database {
                 redb::Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
             let handle = handle.map_err(redb::Error::from)?;
             let changes = rows.iter().map(|(key, value)| (key, Some(value)));
-            write_changes(&handle, self.sequence + 1, 0, changes, &mut Changes::new())?;
+            let row_checksum =
+                write_changes(&handle, self.sequence + 1, 0, changes, &mut Changes::new())?;
             let source_file = File::open(&partial_path)?;
             fs::rename(&partial_path, &self.path)?;
-            self.source_file = Some(source_file);
+            (self.source_file, self.handle) = (Some(source_file), None);
+            self.row_checksum = row_checksum;
+            self.update_stamp();
             self.undo_changes.clear();
             sync_parent_directory(&self.path)?;
             self.confirm_commit(handle)
@@ -316,7 +383,7 @@ fn open_if_exists(path: &Path) -> io::Result<Option<File>> {
 
 /// Returns whether `path` still names the open `file`.
 fn is_file_at(file: &File, path: &Path) -> io::Result<bool> {
-    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    let get_inode = |metadata| FileStamp::from(metadata).inode;
     match fs::metadata(path).and_then(|named| Ok(get_inode(named) == get_inode(file.metadata()?))) {
         Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESTALE)) => {
             Ok(false)

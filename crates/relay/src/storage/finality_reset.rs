@@ -36,6 +36,7 @@ impl Config {
         );
         let plan = || plan_store_reset(&inspect_rows(&path)?, height);
         let changes = plan().with_context(|| describe_failure(&path))?;
+        self.record_reopened_bodies(&path, height).with_context(|| describe_failure(&path))?;
         let mut report = ResetReport::default();
         report.commit_changes(path, &changes)?;
         let directory = self.signing_record_directory.as_deref();

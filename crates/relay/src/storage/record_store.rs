@@ -153,7 +153,7 @@ pub(super) fn decode_row<T: serde::de::DeserializeOwned>(
         .map_err(|source| DatabaseError::UnsupportedRecord { key: key.to_owned(), source })
 }
 
-fn decode_rows(rows: &Rows) -> Result<StoredState, DatabaseError> {
+pub(super) fn decode_rows(rows: &Rows) -> Result<StoredState, DatabaseError> {
     let mut stored = StoredState::default();
     for (key, value) in rows {
         stored.apply_record(decode_row(key, value)?);

@@ -20,9 +20,9 @@ const SUMMARY_KEY_PREFIX: &str = "summary/";
 /// Only store format 1 wrote this row.
 const FINALIZED_KEY: &str = "finalized";
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Summary {
-    /// Rises at each start, which tells the current record from an earlier copy.
+    /// Rises with each new file, which tells the current record from an earlier copy.
     pub generation: u64,
     /// Nothing is signed at or below it until `finality reset` lowers it.
     pub finalized_height: Option<u64>,
@@ -37,6 +37,7 @@ impl Summary {
     }
 }
 
+#[derive(Clone, PartialEq)]
 pub(super) struct SignedState {
     pub producer: PublicKey,
     pub commitments: BTreeMap<BlockId, Commitment>,
@@ -48,10 +49,10 @@ impl SignedState {
         Self { producer, commitments: BTreeMap::new(), summary: Summary::default() }
     }
 
-    /// Adds the rows of `producer`, and returns the changes that remove them from their file.
+    /// Adds the rows of `producer`, and returns all rows other than its entries.
     /// `is_own_file` says that this is the file to which the key writes.
-    pub fn merge_rows(&mut self, rows: &Rows, is_own_file: bool) -> Result<Changes, DatabaseError> {
-        let mut removals = Changes::new();
+    pub fn merge_rows(&mut self, rows: &Rows, is_own_file: bool) -> Result<Rows, DatabaseError> {
+        let mut other_rows = rows.clone();
         for (key, value) in rows.iter().filter(|(key, _)| *key != FINALIZED_KEY) {
             if let Some(producer) = key.strip_prefix(SUMMARY_KEY_PREFIX) {
                 if producer == self.producer.to_string() {
@@ -62,17 +63,17 @@ impl SignedState {
             let commitment: Commitment = decode_row(key, value)?;
             if commitment.producer == self.producer {
                 self.commitments.entry(BlockId::from(&commitment)).or_insert(commitment);
-                removals.insert(key.clone(), None);
+                other_rows.remove(key);
             }
         }
         // Store format 1 has one finalized height for the file, and no entry at or below it.
         if let Some(value) = rows.get(FINALIZED_KEY)
-            && (is_own_file || !removals.is_empty())
+            && (is_own_file || other_rows.len() < rows.len())
         {
             let pruned_height = Some(decode_row(FINALIZED_KEY, value)?);
             self.merge_summary(Summary { pruned_height, ..Summary::default() });
         }
-        Ok(removals)
+        Ok(other_rows)
     }
 
     fn merge_summary(&mut self, other: Summary) {

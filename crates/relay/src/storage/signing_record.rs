@@ -3,12 +3,11 @@
 //! The record is outside the data directory, so it survives an emptied or restored one.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use parking_lot::Mutex;
 use tracing::{error, info};
 use witness_commitment::{
@@ -17,8 +16,8 @@ use witness_commitment::{
 use witness_protocol::BlockId;
 
 use super::RecordPaths;
-use super::database::{Changes, Database, DatabaseError, inspect_rows};
 use super::signed_state::{SignedState, Summary};
+use super::signing_record_file::RecordFile;
 use crate::files::{check_writable_directory, get_parent_directory};
 
 /// A commit that takes longer than this is reported as a stalled disk.
@@ -34,7 +33,7 @@ pub(crate) enum SignError {
     )]
     Finalized(u64),
     #[error("cannot write the signing record: {0}")]
-    Storage(#[from] DatabaseError),
+    Storage(String),
     /// Only a separate signer process causes this.
     #[error("{0}")]
     Unavailable(String),
@@ -46,12 +45,11 @@ pub(crate) struct SigningRecord {
     secret_key: SecretKey,
     chain_id: ChainId,
     /// Held from the check to the end of the commit.
-    database: Mutex<Database>,
+    file: Mutex<RecordFile>,
     /// Locked only briefly, so that a lookup does not wait for an fsync.
     state: Mutex<SignedState>,
     health: Mutex<WriteHealth>,
     path: PathBuf,
-    _locked_key_file: File,
 }
 
 #[derive(Default)]
@@ -59,61 +57,6 @@ struct WriteHealth {
     /// The block whose entry is being committed, and since when.
     pending: Option<(BlockId, Instant)>,
     last_error: Option<String>,
-}
-
-impl SignedState {
-    /// Adds the key's rows from every file other than `paths.record` that may have some. Returns the
-    /// file with the highest generation. Fails if that is not the record that the key used last.
-    fn merge_other_files(&mut self, paths: &RecordPaths) -> anyhow::Result<PathBuf> {
-        let mut latest_path = paths.record.clone();
-        let mut merge_file = |state: &mut Self, path: &Path| {
-            let generation = state.summary.generation;
-            let result = inspect_rows(path).and_then(|rows| state.merge_rows(&rows, false));
-            if state.summary.generation > generation {
-                latest_path = path.to_owned();
-            }
-            result.with_context(|| describe_file(path))
-        };
-        for path in &paths.other_records {
-            if let Err(error) = merge_file(self, path)
-                && !paths.is_named_for_other_key(path)
-            {
-                return Err(error);
-            }
-        }
-        let location = paths.read_location_file()?;
-        for location in location.iter().chain(&paths.read_location_attribute()) {
-            // After a move the former path may be inaccessible.
-            if location.record != paths.record
-                && let Err(error) = merge_file(self, &location.record)
-                && self.summary.generation < location.generation
-            {
-                return Err(error);
-            }
-        }
-        if let Some(location) = location {
-            ensure!(
-                self.summary.generation >= location.generation,
-                "the signing record of the key {} was last at {}, and is now missing or an earlier \
-                 copy: move it to {}; if it is lost, wait until every height that the key signed is \
-                 final, and delete {}",
-                self.producer,
-                location.record.display(),
-                paths.record.display(),
-                paths.get_location_file().display()
-            );
-        }
-        Ok(latest_path)
-    }
-
-    /// Returns the state that a start would load, and the file with its summary. Changes nothing.
-    pub(super) fn inspect_files(paths: &RecordPaths) -> anyhow::Result<(Self, PathBuf)> {
-        let mut state = Self::new(paths.producer);
-        (inspect_rows(&paths.record).and_then(|rows| state.merge_rows(&rows, true)))
-            .with_context(|| describe_file(&paths.record))?;
-        let latest_path = state.merge_other_files(paths)?;
-        Ok((state, latest_path))
-    }
 }
 
 impl SigningRecord {
@@ -125,31 +68,15 @@ impl SigningRecord {
         secret_key: SecretKey,
         chain_id: &ChainId,
     ) -> anyhow::Result<Self> {
-        let describe_record = || describe_file(&paths.record);
         check_record_directory(paths)?;
-        let locked_key_file = paths.lock_key_file().with_context(describe_record)?;
-        if !paths.record.exists() {
-            // A refusal must not leave an empty record where the operator will put the missing one.
-            SignedState::inspect_files(paths)?;
-        }
-        let mut database = Database::lock(paths.record.clone()).with_context(describe_record)?;
-        let mut state = SignedState::new(paths.producer);
-        let mut changes = database
-            .load_decoded(|rows| state.merge_rows(rows, true))
-            .with_context(describe_record)?;
-        state.merge_other_files(paths)?;
-        state.summary.generation += 1;
-        changes.extend(state.encode_rows());
-        database.commit_changes(&changes).with_context(describe_record)?;
-        paths.write_location(state.summary.generation);
+        let (file, state) = RecordFile::open(paths.clone())?;
         Ok(Self {
             secret_key,
             chain_id: chain_id.clone(),
-            database: Mutex::new(database),
+            file: Mutex::new(file),
             state: Mutex::new(state),
             health: Mutex::default(),
             path: paths.record.clone(),
-            _locked_key_file: locked_key_file,
         })
     }
 
@@ -187,22 +114,16 @@ impl SigningRecord {
         Some(format!("cannot write the signing record {path}: {cause}: {}", super::DISK_ADVICE))
     }
 
-    /// Writes the record again if the latest commit failed, which clears the error if it succeeds.
-    pub(crate) fn retry_write(&self) {
-        if let Some(mut database) = self.database.try_lock()
-            && self.get_error().is_some()
-        {
-            _ = self.commit_changes(&mut database, &Changes::new());
+    /// Merges a record that was moved here, and clears the error of a failed write if it can.
+    pub(crate) fn refresh_state(&self) {
+        if let Some(mut file) = self.file.try_lock() {
+            _ = self.record_result(file.refresh_state(&self.state));
         }
     }
 
-    fn commit_changes(
-        &self,
-        database: &mut Database,
-        changes: &Changes,
-    ) -> Result<(), DatabaseError> {
-        let result = database.commit_changes(changes);
-        let last_error = result.as_ref().err().map(ToString::to_string);
+    fn record_result(&self, result: anyhow::Result<()>) -> Result<(), SignError> {
+        let result = result.map_err(|error| format!("{error:#}"));
+        let last_error = result.clone().err();
         let previous_error = std::mem::replace(&mut self.health.lock().last_error, last_error);
         let path = self.path.display();
         match (&result, previous_error) {
@@ -210,7 +131,7 @@ impl SigningRecord {
             (Ok(()), Some(_)) => info!(%path, "the signing record is writable again"),
             _ => {}
         }
-        result
+        result.map_err(SignError::Storage)
     }
 
     /// Records `commitment` durably and then signs it. Signing the same one again is allowed.
@@ -220,22 +141,27 @@ impl SigningRecord {
         finalized_height: Option<u64>,
     ) -> Result<VerifiedAnnouncement, SignError> {
         let block = BlockId::from(&commitment);
-        let mut database = self.database.lock();
+        let mut file = self.file.lock();
+        self.record_result(file.refresh_state(&self.state))?;
         let state = self.state.lock();
         let Summary { finalized_height: recorded_height, pruned_height, .. } = state.summary;
         let closed_height = finalized_height.max(recorded_height).max(pruned_height);
         if let Some(closed_height) = closed_height.filter(|height| block.height <= *height) {
             return Err(SignError::Finalized(closed_height));
         }
-        if let Some(signed) = state.commitments.get(&block).filter(|signed| **signed != commitment)
-        {
-            return Err(SignError::Conflict(signed.witness_root));
+        match state.commitments.get(&block) {
+            // A repeat needs no commit, so a retry succeeds however slow the disk is.
+            Some(signed) if *signed == commitment => {
+                return Ok(commitment.sign(&self.chain_id, &self.secret_key));
+            }
+            Some(signed) => return Err(SignError::Conflict(signed.witness_root)),
+            None => {}
         }
         let update = state.plan_update(commitment, finalized_height);
         drop(state);
 
         self.health.lock().pending = Some((block, Instant::now()));
-        let result = self.commit_changes(&mut database, &update.encode_rows());
+        let result = self.record_result(file.commit_changes(&update.encode_rows()));
         let mut state = self.state.lock();
         self.health.lock().pending = None;
         result?;
@@ -263,10 +189,6 @@ fn check_record_directory(paths: &RecordPaths) -> anyhow::Result<()> {
         .context("set signing_record_directory to a writable directory for the signing record")
 }
 
-fn describe_file(path: &Path) -> String {
-    format!("cannot open the signing record {}", path.display())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -275,7 +197,7 @@ mod tests {
     fn open_signer(directory: &Path, chain_id: &str) -> SigningRecord {
         let (secret_key, chain_id) = (SecretKey::from_bytes([1; 32]), chain_id.parse().unwrap());
         let key_file = directory.join("producer.key");
-        File::create(&key_file).unwrap();
+        std::fs::File::create(&key_file).unwrap();
         let paths = RecordPaths::resolve(&key_file, secret_key.get_public_key(), None, &chain_id);
         SigningRecord::open(&paths.unwrap(), secret_key, &chain_id).unwrap()
     }
@@ -324,7 +246,7 @@ mod tests {
         let commitments = (1..last_height).map(|height| build_commitment(height, 1));
         signer.state.lock().commitments.extend(commitments.map(|it| (BlockId::from(&it), it)));
         let changes = signer.state.lock().encode_rows().collect();
-        signer.database.lock().commit_changes(&changes).unwrap();
+        signer.file.lock().commit_changes(&changes).unwrap();
         signer.sign_commitment(build_commitment(last_height, 1), Some(last_height - 1)).unwrap();
         drop(signer);
 

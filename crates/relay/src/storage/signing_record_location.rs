@@ -5,16 +5,16 @@
 
 use std::ffi::OsStr;
 use std::fs;
-use std::io::{self, ErrorKind, Write};
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use tracing::warn;
 
 use super::RecordPaths;
-use crate::files::{get_parent_directory, sync_parent_directory};
+use super::replace_file::replace_file;
 
 /// `PATH_MAX` and a generation fit.
 const ATTRIBUTE_BYTES_MAX: usize = 8192;
@@ -83,12 +83,4 @@ impl RecordPaths {
             warn!(path = %path.display(), %error, "cannot store the location of the signing record");
         }
     }
-}
-
-fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(path))?;
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    sync_parent_directory(path)
 }

@@ -12,6 +12,7 @@ use crate::data_directory::format_chain_digest;
 use crate::files::{get_parent_directory, has_other_lock, is_unsupported, lock_bytes_shared};
 use crate::keys::read_key_file;
 
+#[derive(Clone)]
 pub(crate) struct RecordPaths {
     /// The key file, with every symbolic link resolved.
     pub(super) key_file: PathBuf,
@@ -19,6 +20,8 @@ pub(crate) struct RecordPaths {
     pub(super) chain_digest: String,
     /// The record that is written.
     pub(super) record: PathBuf,
+    /// The record's name in each directory where a configuration may have kept it.
+    candidates: Vec<PathBuf>,
     /// The chain's other records in the record's and the key's directories, whatever their names.
     /// The key's entries are copied from them.
     pub(super) other_records: BTreeSet<PathBuf>,
@@ -35,24 +38,43 @@ impl RecordPaths {
         let real_key_file = fs::canonicalize(key_file)
             .with_context(|| format!("cannot resolve {}", key_file.display()))?;
         let chain_digest = format_chain_digest(chain_id);
-        let extension = format!("signed-{chain_digest}.redb");
+        let extension = format_extension(&chain_digest);
         let in_directory = record_directory.map(|directory| directory.join(producer.to_string()));
         let beside_link = key_file.is_symlink().then(|| key_file.to_owned());
-        let paths: Vec<_> = [in_directory, Some(real_key_file.clone()), beside_link]
+        let candidates: Vec<_> = [in_directory, Some(real_key_file.clone()), beside_link]
             .into_iter()
             .flatten()
             .map(|path| path.with_added_extension(&extension))
             .collect();
         // A new file is renamed over the record, which would replace a link to it.
-        let resolve_links = |path: PathBuf| fs::canonicalize(&path).unwrap_or(path);
-        let record = resolve_links(paths[0].clone());
-        let mut other_records = BTreeSet::new();
-        for path in paths {
-            let listed = list_records(get_parent_directory(&path), &extension)?;
-            other_records.extend(listed.into_iter().chain([path]).map(resolve_links));
+        let (record, other_records) = (resolve_links(candidates[0].clone()), BTreeSet::new());
+        let mut paths = Self {
+            key_file: real_key_file,
+            producer,
+            chain_digest,
+            record,
+            candidates,
+            other_records,
+        };
+        paths.update_other_records()?;
+        Ok(paths)
+    }
+
+    pub(super) fn update_other_records(&mut self) -> Result<()> {
+        let mut paths = self.candidates.clone();
+        for candidate in &self.candidates {
+            paths.extend(list_records(
+                get_parent_directory(candidate),
+                &format_extension(&self.chain_digest),
+            )?);
         }
-        other_records.remove(&record);
-        Ok(Self { key_file: real_key_file, producer, chain_digest, record, other_records })
+        self.other_records = paths.into_iter().map(resolve_links).collect();
+        self.other_records.remove(&resolve_links(self.record.clone()));
+        Ok(())
+    }
+
+    pub(super) fn is_record(&self, path: &Path) -> bool {
+        path == resolve_links(self.record.clone())
     }
 
     /// Returns whether `record` is named after another public key, or after the file of another key.
@@ -101,4 +123,12 @@ fn list_records(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
     };
     paths.retain(|path| path.as_os_str().as_encoded_bytes().ends_with(extension.as_bytes()));
     Ok(paths)
+}
+
+fn format_extension(chain_digest: &str) -> String {
+    format!("signed-{chain_digest}.redb")
+}
+
+fn resolve_links(path: PathBuf) -> PathBuf {
+    fs::canonicalize(&path).unwrap_or(path)
 }

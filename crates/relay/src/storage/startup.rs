@@ -75,7 +75,7 @@ impl Config {
         })
     }
 
-    fn get_body_directory(&self) -> PathBuf {
+    pub(super) fn get_body_directory(&self) -> PathBuf {
         self.data_directory.join("bodies")
     }
 }

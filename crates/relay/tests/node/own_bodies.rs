@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use witness_commitment::{Announcement, CHUNK_LEN};
+use witness_commitment::{Announcement, CHUNK_LEN, Hash};
 use witness_relay::keys::write_key_file;
 
+use crate::durability::run_command;
 use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
@@ -131,4 +132,42 @@ async fn removes_the_file_of_a_refused_publish_that_an_earlier_release_left() {
     network[0].start().await;
     let file_counts = [&blocks[0], &refused].map(|block| list_own_files(&network[0], block).len());
     assert_eq!(file_counts, [1, 0]);
+}
+
+#[tokio::test]
+async fn witnesses_that_were_final_before_a_reset_give_way_to_the_new_branch() {
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    node.config.storage.unfinalized_limit_mib = 1;
+    node.start_ready().await;
+    for height in 1..=4 {
+        node.publish_witness(&Block::generate(height, 400 << 10)).await.unwrap();
+        node.client.put_finalized(height).await.unwrap();
+    }
+    node.stop().await;
+    run_command(node, "finality reset --height 0").unwrap();
+    // The limit holds two witnesses, and those of the new branch never give way.
+    for (height, expected_status) in [(1, 200), (2, 200), (3, 507)] {
+        node.start_ready().await;
+        let block = Block { hash: Hash([7; 32]), ..Block::generate(height, 400 << 10) };
+        assert_eq!(try_publish(node, &block).await.0, expected_status, "height {height}");
+        node.stop().await;
+    }
+}
+
+#[tokio::test]
+async fn accepts_no_publish_whose_height_became_final_during_its_signature() {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    network.start_all().await;
+    let (node, block) = (&network[0], Block::generate(1, 100));
+    signer.send_signal(Signal::STOP);
+    let ((status, ..), ()) = tokio::join!(try_publish(node, &block), async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        node.client.put_finalized(1).await.unwrap();
+        signer.send_signal(Signal::CONT);
+    });
+    assert_ne!(status, 200);
+    assert_eq!(node.client.get_commitment(1, block.hash).await.unwrap_err().status(), Some(404));
 }

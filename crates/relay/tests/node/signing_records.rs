@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use witness_client::types::{ScheduleUpdate, Turn};
 use witness_commitment::SecretKey;
@@ -29,6 +29,13 @@ fn move_records(source: &Path, target: &Path) {
             fs::rename(&path, target.join(path.file_name().unwrap())).unwrap();
         }
     }
+}
+
+fn find_record(directory: &Path) -> PathBuf {
+    list_files(directory)
+        .into_iter()
+        .find(|path| path.extension() == Some("redb".as_ref()))
+        .unwrap()
 }
 
 async fn schedule_key(node: &TestNode, key: &SecretKey) {
@@ -181,8 +188,7 @@ async fn warns_while_a_local_or_remote_signing_record_cannot_be_written() {
         }
         network.start_all().await;
         let (node, block) = (&network[0], Block::generate(1, 10));
-        let paths = list_files(signer.as_ref().map_or(&node.directory, |it| &it.directory));
-        let path = paths.iter().find(|path| path.extension() == Some("redb".as_ref())).unwrap();
+        let path = &find_record(signer.as_ref().map_or(&node.directory, |it| &it.directory));
         // A directory in the place of the new file fails the rewrite of the removed record.
         fs::create_dir(path.with_added_extension("partial")).unwrap();
         fs::remove_file(path).unwrap();
@@ -196,4 +202,41 @@ async fn warns_while_a_local_or_remote_signing_record_cannot_be_written() {
         wait_until("the warning ends", async || !has_warning().await).await;
         node.publish_witness(&block.with_other_witness()).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn merges_a_record_that_is_moved_or_copied_to_a_running_signer() {
+    for (record_directory, is_copied) in [(None, false), (None, true), (Some("signed"), false)] {
+        let (old_node, block) = sign_block(record_directory).await;
+        let mut network = Network::create(1);
+        let mut signer = TestSigner::create(&mut network, 1);
+        signer.restart().await;
+        network.start_all().await;
+        let new_block = Block::generate(2, 10);
+        network[0].publish_witness(&new_block).await.unwrap();
+        let source = old_node.directory.join(record_directory.unwrap_or_default());
+        match is_copied {
+            true => _ = fs::copy(find_record(&source), find_record(&signer.directory)).unwrap(),
+            false => move_records(&source, &signer.directory),
+        }
+        assert_eq!(try_publish(&network[0], &block.with_other_witness()).await.0, 409);
+        signer.restart().await;
+        network[0].kill().await;
+        for block in [&block, &new_block] {
+            assert_signing_record_has(&mut network[0], block).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_signature_writes_nothing() {
+    let (mut node, block) = sign_block(None).await;
+    let path = find_record(&node.directory);
+    // The record of a second key in the same directory must not cause a write either.
+    write_key_file(&node.directory.join("new.key"), &SecretKey::from_bytes([1; 32])).unwrap();
+    node.config.producer_key_files.push("new.key".into());
+    node.start_ready().await;
+    let expected_content = fs::read(&path).unwrap();
+    node.publish_witness(&block).await.unwrap();
+    assert!(fs::read(&path).unwrap() == expected_content);
 }

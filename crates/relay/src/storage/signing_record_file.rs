@@ -1,0 +1,174 @@
+//! The file of a signing record, and the merging of every other file that has entries of its key.
+//!
+//! An operator may move a record into place while the key is in use, so this repeats before each
+//! signature.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+
+use super::RecordPaths;
+use super::database::{Changes, Database, DatabaseError, FileStamp, Rows, inspect_rows};
+use super::signed_state::SignedState;
+use crate::files::has_other_lock;
+
+type Stamps = BTreeMap<PathBuf, FileStamp>;
+
+pub(super) struct RecordFile {
+    database: Database,
+    paths: RecordPaths,
+    /// The file's rows that do not belong to the key alone.
+    other_rows: Rows,
+    /// The stamps of `paths.other_records` before they were last merged.
+    merged_stamps: Stamps,
+    /// A merge has reached memory, but not the file.
+    is_behind: bool,
+    _locked_key_file: File,
+}
+
+impl RecordFile {
+    /// Locks the key and its record, and returns everything that the key has signed.
+    pub fn open(paths: RecordPaths) -> anyhow::Result<(Self, SignedState)> {
+        let describe_record = || describe_file(&paths.record);
+        let _locked_key_file = paths.lock_key_file().with_context(describe_record)?;
+        if !paths.record.exists() {
+            // A refusal must not leave an empty record where the operator will put the missing one.
+            SignedState::inspect_files(&paths)?;
+        }
+        let mut database = Database::lock(paths.record.clone()).with_context(describe_record)?;
+        let mut state = SignedState::new(paths.producer);
+        let other_rows = database
+            .load_decoded(|rows| state.merge_rows(rows, true))
+            .with_context(describe_record)?;
+        let merged_stamps = read_stamps(&paths);
+        state.merge_other_files(&paths)?;
+        let mut file = Self {
+            database,
+            paths: paths.clone(),
+            other_rows,
+            merged_stamps,
+            is_behind: false,
+            _locked_key_file,
+        };
+        file.write_state(&mut state).with_context(describe_record)?;
+        Ok((file, state))
+    }
+
+    /// Merges the files that have changed into `state`, and writes a new file if one has, or after
+    /// a failed commit. A file that cannot be read, as during a copy, is an error and stays unchanged.
+    pub fn refresh_state(&mut self, state: &Mutex<SignedState>) -> anyhow::Result<()> {
+        self.paths.update_other_records()?;
+        let (stamps, is_changed) =
+            (read_stamps(&self.paths), self.database.is_changed_externally());
+        let is_merged = stamps.iter().all(|(path, stamp)| self.is_merged(path, stamp));
+        let needs_write = is_changed || self.is_behind || self.database.needs_rewrite();
+        if is_merged && !needs_write {
+            return Ok(());
+        }
+        let mut merged = state.lock().clone();
+        let finalized_height = merged.summary.finalized_height;
+        if is_changed {
+            self.other_rows.extend(merged.merge_rows(&self.database.read_external_rows()?, true)?);
+        }
+        merged.merge_other_files(&self.paths)?;
+        merged.summary.finalized_height = merged.summary.finalized_height.max(finalized_height);
+        // Without this condition, two keys in one directory would cause each other's rewrites.
+        let is_current = !needs_write && merged == *state.lock();
+        // The write can fail after it has replaced the merged file, so memory keeps the entries.
+        let result = if is_current { Ok(()) } else { self.write_state(&mut merged) };
+        self.is_behind = result.is_err();
+        *state.lock() = merged;
+        result?;
+        self.merged_stamps = stamps;
+        Ok(())
+    }
+
+    /// Call it after [`Self::refresh_state`].
+    pub fn commit_changes(&mut self, changes: &Changes) -> anyhow::Result<()> {
+        Ok(self.database.commit_in_place(changes)?)
+    }
+
+    /// The open record of another key changes with each of its signatures, but gains no entry of this key.
+    fn is_merged(&self, path: &Path, stamp: &FileStamp) -> bool {
+        let is_open =
+            || File::open(path).and_then(|file| has_other_lock(&file, 0, 0)).unwrap_or(true);
+        (self.merged_stamps.get(path))
+            .is_some_and(|merged| merged == stamp || (merged.inode == stamp.inode && is_open()))
+    }
+
+    fn write_state(&mut self, state: &mut SignedState) -> Result<(), DatabaseError> {
+        state.summary.generation += 1;
+        let mut rows = self.other_rows.clone();
+        rows.extend(state.encode_rows().filter_map(|(key, value)| Some((key, value?))));
+        self.database.replace_rows(&rows)?;
+        self.paths.write_location(state.summary.generation);
+        Ok(())
+    }
+}
+
+fn read_stamps(paths: &RecordPaths) -> Stamps {
+    let read_stamp = |path: &PathBuf| Some((path.clone(), fs::metadata(path).ok()?.into()));
+    paths.other_records.iter().filter_map(read_stamp).collect()
+}
+
+impl SignedState {
+    /// Adds the key's rows from every file other than `paths.record` that may have some. Returns the
+    /// file with the highest generation. Fails if that is not the record that the key used last.
+    fn merge_other_files(&mut self, paths: &RecordPaths) -> anyhow::Result<PathBuf> {
+        let mut latest_path = paths.record.clone();
+        let mut merge_file = |state: &mut Self, path: &Path| {
+            let generation = state.summary.generation;
+            let result = inspect_rows(path).and_then(|rows| state.merge_rows(&rows, false));
+            if state.summary.generation > generation {
+                latest_path = path.to_owned();
+            }
+            result.with_context(|| describe_file(path))
+        };
+        for path in &paths.other_records {
+            if let Err(error) = merge_file(self, path)
+                && !paths.is_named_for_other_key(path)
+            {
+                return Err(error);
+            }
+        }
+        let location = paths.read_location_file()?;
+        for location in location.iter().chain(&paths.read_location_attribute()) {
+            // After a move the former path may be inaccessible.
+            if !paths.is_record(&location.record)
+                && let Err(error) = merge_file(self, &location.record)
+                && self.summary.generation < location.generation
+            {
+                return Err(error);
+            }
+        }
+        if let Some(location) = location {
+            ensure!(
+                self.summary.generation >= location.generation,
+                "the signing record of the key {} was last at {}, and is now missing or an earlier \
+                 copy: move it to {}; if it is lost, wait until every height that the key signed is \
+                 final, and delete {}",
+                self.producer,
+                location.record.display(),
+                paths.record.display(),
+                paths.get_location_file().display()
+            );
+        }
+        Ok(latest_path)
+    }
+
+    /// Returns the state that a start would load, and the file with its summary. Changes nothing.
+    pub(super) fn inspect_files(paths: &RecordPaths) -> anyhow::Result<(Self, PathBuf)> {
+        let mut state = Self::new(paths.producer);
+        (inspect_rows(&paths.record).and_then(|rows| state.merge_rows(&rows, true)))
+            .with_context(|| describe_file(&paths.record))?;
+        let latest_path = state.merge_other_files(paths)?;
+        Ok((state, latest_path))
+    }
+}
+
+fn describe_file(path: &Path) -> String {
+    format!("cannot open the signing record {}", path.display())
+}
