@@ -63,6 +63,10 @@ fn plan_store_reset(rows: &Rows, height: u64) -> Result<Changes> {
             Record::Store(StoreRecord::Finalized(stored_height)) if stored_height > height => {
                 Record::Store(StoreRecord::Finalized(height))
             }
+            Record::Rosters(mut rosters) => match rosters.lower_height(height) {
+                true => Record::Rosters(rosters),
+                false => continue,
+            },
             _ => continue,
         };
         changes.insert(key.clone(), Some(serde_json::to_string(&lowered)?));

@@ -243,3 +243,20 @@ async fn node_without_a_listener_dials_only_its_sentry_and_takes_its_limit() {
     let peers = network[0].client.list_peers().await.unwrap();
     assert_eq!(Vec::from_iter(peers.iter().map(|peer| peer.identity)), [network[1].identity]);
 }
+
+#[tokio::test]
+async fn roster_for_a_height_above_a_finality_reset_is_pending() {
+    let mut network = create_network();
+    network[0].start().await;
+    network[0].client.put_finalized(1000).await.unwrap();
+    network[0].client.put_roster(&build_roster(&network, 2, &[0, 1, 2])).await.unwrap();
+    network[0].stop().await;
+    assert_eq!(run_command(&network[0], "finality reset --height 100").0, 0);
+    network[0].start().await;
+    let pending = Roster { effective_height: 500, ..build_roster(&network, 3, &[0, 1]) };
+    network[0].client.put_roster(&pending).await.unwrap();
+    assert_eq!(
+        network[0].send_request("GET /v1/status", "").await.json["active_roster_version"],
+        2
+    );
+}
