@@ -25,3 +25,4 @@ the refusal is catch-up's: a node signs nothing until its peers have reported th
 
 **Tests.** `crates/relay/tests/node/signing_records.rs`: the two `finds_` tests,
 `a_renamed_key_keeps_its_entries_and_its_successor_gets_none` and `refuses_to_start_with_a_missing_or_earlier_record`.
+`a_bare_copy_of_a_key_refuses_other_bytes` is expected to fail, and shows the case that remains.

@@ -12,11 +12,9 @@ Known from the manual's warnings. A language model testing earlier leads showed 
 lowers the pruned height, the highest of any removed entry. Keeping all entries was rejected: a start loads the whole file, and a
 single producer would add 16 million a year. Format 1 has no entry at or below its finalized height, so that becomes its pruned height.
 
-Two leads in the same command were fixed with it. Run as root, it left files that the service's user could not open; a new file now
-takes the owner of the one that it replaces. With a wrong `data_directory` it reported success; it now fails.
-
 **Cost.** A record grows to about 8 MB of rows. After a rollback below the pruned height, another key must sign those heights, and
 the command says so.
 
-**Tests.** The three tests of a reset in `crates/relay/tests/node/signing_records.rs`, and
+**Tests.** `refuses_other_bytes_for_a_formerly_final_block_after_a_reset` and
+`a_reset_does_not_reopen_the_heights_that_format_1_has_pruned` in `crates/relay/tests/node/signing_records.rs`, and
 `bounds_final_entries_and_refuses_their_heights_also_after_a_reset` in `crates/relay/src/storage/signing_record.rs`.

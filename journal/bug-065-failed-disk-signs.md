@@ -11,11 +11,6 @@ accepted a commitment whose witness nobody could serve.
 revealed yet is found by writing one byte to a temporary file. A disk that fails after that, or only in an fsync, still gives 507 with
 `signed: true`, and the same bytes can be published at a standby.
 
-A related lead: after the data directory was removed, a repeated call got 200 although no `state.redb` existed, because it had no new
-record to write. Every confirmation now checks that the file is in place, and rewrites it and the chain's marker if not. Removed own
-files no longer count toward `unfinalized_limit_mib`.
-
 **Cost.** One temporary file per publish, without an fsync.
 
-**Tests.** `crates/relay/tests/node/disk_faults.rs`: `signs_nothing_while_the_data_directory_rejects_writes` and
-`restores_a_removed_data_directory_before_it_confirms_a_repeated_call`.
+**Test.** `signs_nothing_while_the_data_directory_rejects_writes` in `crates/relay/tests/node/disk_faults.rs`.

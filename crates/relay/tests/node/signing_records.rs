@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, setxattr};
 use witness_client::types::{ScheduleUpdate, Turn};
 use witness_commitment::SecretKey;
 use witness_relay::keys::write_key_file;
@@ -239,4 +240,27 @@ async fn a_repeated_signature_writes_nothing() {
     let expected_content = fs::read(&path).unwrap();
     node.publish_witness(&block).await.unwrap();
     assert!(fs::read(&path).unwrap() == expected_content);
+}
+
+/// The copy has no record, no reference to one and no peer, so it equals a key that has never signed.
+#[tokio::test]
+#[should_panic(expected = "the key signed a second witness")]
+async fn a_bare_copy_of_a_key_refuses_other_bytes() {
+    let (_, block) = sign_block(None).await;
+    let network = Network::start_line(1).await;
+    let (status, ..) = try_publish(&network[0], &block.with_other_witness()).await;
+    assert_ne!(status, 200, "the key signed a second witness");
+}
+
+#[tokio::test]
+async fn a_hard_link_to_the_key_finds_its_record() {
+    let (mut node, block) = sign_block(None).await;
+    let key_path = node.directory.join("producer.key");
+    // Without extended attributes, only a link in the key's directory can find it.
+    let has_attributes = setxattr(&key_path, "user.test", b"", XattrFlags::empty()).is_ok();
+    let link_path = node.directory.join(if has_attributes { "other/link.key" } else { "link.key" });
+    fs::create_dir_all(link_path.parent().unwrap()).unwrap();
+    fs::hard_link(key_path, &link_path).unwrap();
+    node.config.producer_key_files = vec![link_path];
+    assert_signing_record_has(&mut node, &block).await;
 }
