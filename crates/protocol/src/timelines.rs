@@ -3,11 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
+use witness_primitives::SECOND_US;
 
 use crate::{ChunkSource, Header, Stall, Timeline, Timestamp};
 
-/// Beyond it, the oldest timeline of the signer with the most is removed.
+/// Beyond it, an expired timeline is removed, or else the oldest of the signer with the most.
 const TIMELINES_MAX: usize = 512;
+/// A timeline expires this far below the latest header, or after the time of that many blocks.
+const EXPIRY_HEIGHT_COUNT: u64 = 256;
+const EXPIRY_AGE_US: u64 = EXPIRY_HEIGHT_COUNT * 2 * SECOND_US;
 const STALLS_MAX: usize = 32;
 
 #[derive(Debug, Default)]
@@ -25,7 +29,7 @@ impl Timelines {
         commitment: &Commitment,
         announced_by: Option<PublicKey>,
     ) {
-        if self.timelines.len() >= TIMELINES_MAX {
+        if self.timelines.len() >= TIMELINES_MAX && !self.remove_expired_timeline(now) {
             let mut by_signer = BTreeMap::<_, Vec<_>>::new();
             for (id, timeline) in &self.timelines {
                 by_signer.entry(timeline.producer).or_default().push((timeline.announced_at, *id));
@@ -52,6 +56,16 @@ impl Timelines {
             stalls: Vec::new(),
         };
         self.timelines.insert(id, timeline);
+    }
+
+    /// Removes the lowest expired timeline. Returns false if there is none.
+    fn remove_expired_timeline(&mut self, now: Timestamp) -> bool {
+        let header_height = self.headers.back().map_or(0, |(header, _)| header.height);
+        let mut expired = self.timelines.extract_if(.., |_, timeline| {
+            header_height.saturating_sub(timeline.height) > EXPIRY_HEIGHT_COUNT
+                || now.saturating_sub(timeline.announced_at) > EXPIRY_AGE_US
+        });
+        expired.next().is_some()
     }
 
     pub fn remove_timeline(&mut self, id: &CommitmentId) {
@@ -118,4 +132,35 @@ fn end_stalls<'a>(now: Timestamp, stalls: impl Iterator<Item = &'a mut Stall>) {
 
 fn get_id_range(height: u64) -> std::ops::RangeInclusive<CommitmentId> {
     CommitmentId { height, digest: [0; 24] }..=CommitmentId { height, digest: [u8::MAX; 24] }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::Hash;
+
+    use super::*;
+
+    #[test]
+    fn keeps_the_current_turn_after_many_producers() {
+        for (has_headers, block_interval_us) in [(true, 1), (false, 2_000_000)] {
+            let mut timelines = Timelines::default();
+            for height in 0..1080 {
+                let (block_hash, producer) = (Hash([0; 32]), PublicKey([(height / 90) as u8; 32]));
+                let commitment = Commitment {
+                    height,
+                    block_hash,
+                    producer,
+                    witness_len: 1,
+                    witness_root: block_hash,
+                };
+                let now = height * block_interval_us;
+                timelines.start_timeline(now, commitment.compute_id(), &commitment, None);
+                if has_headers {
+                    timelines.record_header(now, Header { height, block_hash, producer });
+                }
+            }
+            let kept = (990..1080).flat_map(|height| timelines.list_timelines(height));
+            assert_eq!(kept.count(), 90, "has_headers is {has_headers}");
+        }
+    }
 }
