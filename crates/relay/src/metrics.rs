@@ -99,7 +99,10 @@ impl Default for Metrics {
                 "Reads that reached their timeout_ms, before or during the response.",
             ),
             pauses: counter("pauses_total", "Times that the relay did not run for 250 ms or more."),
-            storage_errors: counter("storage_errors_total", "Failed writes to the disk."),
+            storage_errors: counter(
+                "storage_errors_total",
+                "Failed or stalled writes to the disk.",
+            ),
             api_responses: labeled_counter(
                 "api_responses_total",
                 "API responses, by route pattern and HTTP status.",
@@ -179,7 +182,7 @@ impl Snapshot {
             ("connected_peers", "Connected peers.", Some(status.connected_peer_count as u64)),
             ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),
             ("header_height", "Height of the latest new header.", status.header_height),
-            ("tip_height", "Height of the chain, from headers or, without them, from the latest live witness.", status.tip_height),
+            ("tip_height", "Height of the chain, from headers or, after 10 s without one, from the latest live witness.", status.tip_height),
             ("finalized_height", "Finalized height.", status.finalized_height),
             ("schedule_last_height", "Last height that the schedule covers.", status.schedule_last_height),
             ("roster_version", "Highest roster version.", status.roster_version),

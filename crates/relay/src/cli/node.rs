@@ -98,7 +98,7 @@ pub fn run_config_command(command: ConfigCommand) -> Result<()> {
 
 fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     let files = config.read_files()?;
-    config.check_storage(&files)?;
+    let stored_roster = config.check_storage(&files)?;
     config.check_listen_addresses()?;
     check_token_file(&config.api.token_file).context("api.token_file")?;
     let identity = files.identity_key.get_public_key();
@@ -114,7 +114,8 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     }
     rows.extend(network.peers.iter().map(|peer| ("peer", peer.clone().into())));
     rows.extend(network.private_peers.iter().map(|peer| ("private peer", peer.to_string())));
-    if let Some(roster) = &files.roster {
+    let rosters = files.roster.iter().chain(stored_roster.as_deref());
+    if let Some(roster) = rosters.max_by_key(|roster| roster.version) {
         rows.push(("roster", format!("version {}, {} nodes", roster.version, roster.nodes.len())));
         let is_member = roster.nodes.iter().any(|node| node.identity == identity);
         if !is_member && network.peers.is_empty() {

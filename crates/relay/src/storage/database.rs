@@ -296,13 +296,8 @@ impl Database {
         let mut write = || {
             // A file that a crash has left may belong to another user.
             let _ = fs::remove_file(&partial_path);
-            let backend = FileBackend::new(create_file_like(&partial_path, &self.path)?);
-            let handle =
-                redb::Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
-            let handle = handle.map_err(redb::Error::from)?;
-            let changes = rows.iter().map(|(key, value)| (key, Some(value)));
-            let row_checksum =
-                write_changes(&handle, self.sequence + 1, 0, changes, &mut Changes::new())?;
+            let file = create_file_like(&partial_path, &self.path)?;
+            let (handle, row_checksum) = write_database(file, self.sequence + 1, rows)?;
             let source_file = File::open(&partial_path)?;
             fs::rename(&partial_path, &self.path)?;
             (self.source_file, self.handle) = (Some(source_file), None);
@@ -341,6 +336,28 @@ pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
             result => return result.map(|(_, rows)| rows),
         }
     }
+}
+
+/// Fails unless a copy of the database at `path`, which each start writes, fits beside it. The trial
+/// copy has no name.
+pub(super) fn check_space(path: &Path) -> Result<(), DatabaseError> {
+    let directory = path.ancestors().find(|path| path.is_dir()).unwrap_or(Path::new("."));
+    let rows = inspect_rows(path).unwrap_or_default();
+    write_database(tempfile::tempfile_in(directory)?, 1, &rows).map(drop)
+}
+
+/// Writes `rows` to the empty `file`. Returns the database and the checksum of its rows.
+fn write_database(
+    file: File,
+    sequence: u64,
+    rows: &Rows,
+) -> Result<(redb::Database, u64), DatabaseError> {
+    let backend = FileBackend::new(file);
+    let handle = redb::Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
+    let handle = handle.map_err(redb::Error::from)?;
+    let changes = rows.iter().map(|(key, value)| (key, Some(value)));
+    let row_checksum = write_changes(&handle, sequence, 0, changes, &mut Changes::new())?;
+    Ok((handle, row_checksum))
 }
 
 fn get_lock_path(path: &Path) -> PathBuf {

@@ -1,10 +1,13 @@
 //! Opening everything that a relay has on disk, and checking beforehand that this will succeed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use witness_protocol::StoredState;
+use witness_protocol::{Roster, StoredState};
 
+use super::database::check_space;
+use super::record_store::FILE_NAME;
 use super::recovery::{list_missing_own_ids, restore_own_commitments};
 use super::{
     BodyCache, RecordPaths, RecordQueue, RecordStore, SigningRecord, SigningRecords,
@@ -12,7 +15,7 @@ use super::{
 };
 use crate::config::{Config, ConfigFiles};
 use crate::data_directory::write_chain_marker;
-use crate::files::{check_writable_directory, get_parent_directory};
+use crate::files::check_writable_directory;
 
 pub(crate) struct Storage {
     pub(crate) record_store: RecordStore,
@@ -55,24 +58,24 @@ impl Storage {
 }
 
 impl Config {
-    /// Fails if a relay could not open its stores or create its token file. Changes nothing on
-    /// disk, and passes while the relay runs.
-    pub fn check_storage(&self, files: &ConfigFiles) -> Result<()> {
+    /// Fails if a relay could not open its stores. Changes nothing on disk, and passes while the
+    /// relay runs. Returns the stored roster with the highest version.
+    pub fn check_storage(&self, files: &ConfigFiles) -> Result<Option<Arc<Roster>>> {
+        let check_copy = |path: &Path| {
+            check_space(path).with_context(|| format!("cannot rewrite {}", path.display()))
+        };
         let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
         check_writable_directory(&self.get_body_directory()).context("data_directory")?;
         files.check_roster(&stored.rosters)?;
-        if !self.api.token_file.exists() {
-            let directory = get_parent_directory(&self.api.token_file);
-            std::fs::metadata(directory)
-                .with_context(|| format!("cannot create a file in {}", directory.display()))
-                .and_then(|_| check_writable_directory(directory))
-                .context("api.token_file")?;
-        }
+        check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
         let directory = self.signing_record_directory.as_deref();
-        self.producer_key_files.iter().zip(&files.producer_keys).try_for_each(|(file, key)| {
-            let paths = RecordPaths::resolve(file, key.get_public_key(), directory, &self.chain_id);
-            SigningRecord::check(&paths?)
-        })
+        for (file, key) in self.producer_key_files.iter().zip(&files.producer_keys) {
+            let paths =
+                RecordPaths::resolve(file, key.get_public_key(), directory, &self.chain_id)?;
+            SigningRecord::check(&paths)?;
+            check_copy(&paths.record)?;
+        }
+        Ok(stored.rosters.get_latest().cloned())
     }
 
     pub(super) fn get_body_directory(&self) -> PathBuf {

@@ -91,3 +91,37 @@ async fn roster_apply_fails_only_if_the_roster_never_takes_effect() {
         assert_eq!(output.status.code(), Some(expected_code), "version {version}: {output:?}");
     }
 }
+
+#[tokio::test]
+async fn config_check_uses_a_stored_roster_with_a_higher_version() {
+    let mut network = Network::create_managed(1, &["eu"]);
+    let directory = network[0].directory.clone();
+    let text = fs::read_to_string(directory.join("roster.toml")).unwrap();
+    let omitting_text = text.replace(&network[0].identity.to_string(), &"11".repeat(32));
+    fs::write(directory.join("roster.toml"), &omitting_text).unwrap();
+    network[0].start().await;
+    for (version, text, expects_warning) in [(2, &text, false), (3, &omitting_text, true)] {
+        let text = text.replace("version = 1", &format!("version = {version}"));
+        fs::write(directory.join("new.toml"), text).unwrap();
+        build_command(&network[0], "roster apply new.toml").output().await.unwrap();
+        let output = build_command(&network[0], "config check").output().await.unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(report.contains("no peer admits it"), expects_warning, "{report}");
+    }
+}
+
+#[tokio::test]
+async fn config_check_fails_like_run_if_nothing_can_be_written() {
+    let mut network = Network::start_line(1).await;
+    network[0].stop().await;
+    for arguments in ["run", "config check"] {
+        let script =
+            format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" {arguments} --config relay.toml");
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_witness-relay")]).kill_on_drop(true);
+        let output = command.current_dir(&network[0].directory).output();
+        let output = tokio::time::timeout(TIMEOUT, output).await.unwrap().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{arguments}: {output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("File too large"), "{output:?}");
+    }
+}
