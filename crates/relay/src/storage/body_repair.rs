@@ -59,9 +59,11 @@ impl BodyQueue {
         if let Some(chunks) = self.engine.query_node(|node| node.list_chunks_to_store(&id)) {
             return self.write_body(&commitment, &chunks);
         }
-        if is_own && self.reserve_space(&commitment).is_ok() {
-            self.engine.update_node(|node, now| node.demand_witness(now, (&commitment).into()));
+        if is_own {
             self.pause_repairs();
+            if self.reserve_space(&commitment).is_ok() {
+                self.engine.update_node(|node, now| node.demand_witness(now, (&commitment).into()));
+            }
         }
         !is_own
     }

@@ -264,3 +264,17 @@ async fn a_hard_link_to_the_key_finds_its_record() {
     node.config.producer_key_files = vec![link_path];
     assert_signing_record_has(&mut node, &block).await;
 }
+
+#[tokio::test]
+async fn signs_nothing_while_its_record_is_overwritten_and_rewrites_it_after_a_removal() {
+    let (mut node, block) = sign_block(None).await;
+    node.start_ready().await;
+    let (path, next_block) = (find_record(&node.directory), Block::generate(2, 10));
+    fs::write(&path, "partial copy").unwrap();
+    assert_eq!(try_publish(&node, &next_block).await.0, 507);
+    assert_eq!(fs::read(&path).unwrap(), b"partial copy");
+    fs::remove_file(path).unwrap();
+    node.publish_witness(&next_block).await.unwrap();
+    node.kill().await;
+    assert_signing_record_has(&mut node, &block).await;
+}
