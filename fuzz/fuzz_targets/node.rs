@@ -161,6 +161,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
         PeerMessage::SyncRequest(first, last, digests) => Message::SyncRequest(SyncRequest {
             first_height: first.get_value(),
             last_block: BlockId::build_last(last.get_value()),
+            catch_up: digests.len().is_multiple_of(2).then(Box::default),
             digests: digests
                 .into_iter()
                 .map(|(index, digest)| BucketDigest { index: index.get_value(), digest })
@@ -173,6 +174,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
                 last_stage_height: [u64::MAX, 0, 1, 100][usize::from((stage >> 4) & 3)],
                 last_scheduled_height: [u64::MAX, 0, 1, 100][usize::from(stage >> 6)],
                 is_lagging: stage & 8 != 0,
+                catch_up: None,
                 equivocations: Vec::new(),
                 announcements: witnesses.into_iter().map(get_announcement).collect(),
                 next_block: next_height.map(|height| BlockId::build_last(height.get_value())),

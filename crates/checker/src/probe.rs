@@ -137,6 +137,7 @@ impl<S: ChunkScheme> Probe<S> {
     pub fn build_sync_request(&self) -> Message<S::Raw> {
         let heights = || self.task.blocks.iter().map(|block| block.height);
         Message::SyncRequest(SyncRequest {
+            catch_up: None,
             first_height: heights().min().unwrap_or(0),
             last_block: BlockId {
                 height: heights().max().unwrap_or(0),

@@ -1,6 +1,7 @@
 //! The store's state that survives a restart.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
@@ -69,6 +70,10 @@ pub enum StoreRecord {
         producer: PublicKey,
         height: u64,
     },
+    /// Covers the heights of all announcements that the node has seen, and its schedule excluded.
+    UnscheduledHeights(Vec<RangeInclusive<u64>>),
+    /// The node has completed a catch-up with this store.
+    CaughtUp,
 }
 
 /// What the store starts from. It verifies every signature again.
@@ -82,6 +87,8 @@ pub struct Restored {
     pub evidence: BTreeMap<u64, Evidence>,
     pub last_evidence_id: u64,
     pub expired_heights: BTreeMap<PublicKey, u64>,
+    pub unscheduled_heights: Vec<RangeInclusive<u64>>,
+    pub has_caught_up: bool,
 }
 
 impl Restored {
@@ -101,6 +108,8 @@ impl Restored {
                 self.commitments.remove(&key);
                 self.equivocations.remove(&key);
             }
+            StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
+            StoreRecord::CaughtUp => self.has_caught_up = true,
             StoreRecord::Schedule(schedule) => self.schedule = schedule,
             StoreRecord::Finalized(height) => self.finalized_height = Some(height),
             StoreRecord::Evidence(evidence) => {

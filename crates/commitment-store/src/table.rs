@@ -75,8 +75,8 @@ pub(crate) struct Table {
     /// Boxed, because a B-tree that is filled in order leaves half of its slots empty.
     entries: BTreeMap<CommitmentKey, Box<Entry>>,
     keys: BTreeMap<CommitmentId, CommitmentKey>,
-    /// The digests of whole buckets, by index.
-    digest_cache: BTreeMap<u64, [u8; 24]>,
+    /// The digests of whole buckets, by index, and whether each has an entry that is descheduled.
+    digest_cache: BTreeMap<u64, ([u8; 24], bool)>,
 }
 
 impl Table {
@@ -190,11 +190,17 @@ impl Table {
             Heights::new(first_height, first_height + (BUCKET_HEIGHT_COUNT - 1)).to_blocks();
         let covered = *bucket.start().max(blocks.start())..=*bucket.end().min(blocks.end());
         let cached = self.digest_cache.get(&index).copied().filter(|_| covered == bucket);
-        let digest = cached.unwrap_or_else(|| self.hash_entries(chain, covered.clone()));
-        if covered == bucket {
-            self.digest_cache.insert(index, digest);
+        let digest = cached.map_or_else(|| self.hash_entries(chain, covered.clone()), |it| it.0);
+        if covered == bucket && cached.is_none() {
+            let has_descheduled = self.list_entries(bucket).any(|it| !chain.is_scheduled(&it.0));
+            self.digest_cache.insert(index, (digest, has_descheduled));
         }
         Some((BucketDigest { index, digest }, covered))
+    }
+
+    /// Returns false if the digest of the bucket is known to cover all of its entries.
+    pub fn may_have_descheduled(&self, bucket_index: u64) -> bool {
+        self.digest_cache.get(&bucket_index).is_none_or(|(_, has_descheduled)| *has_descheduled)
     }
 
     /// Nodes that both have a proof agree, whichever side each has chosen, unless one needs the

@@ -1,11 +1,13 @@
 //! The frames by which peers reconcile commitments.
 
+use std::ops::RangeInclusive;
+
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Hash};
 
-use crate::DecodeError;
 use crate::field::{Field, Output, impl_field};
+use crate::{DecodeError, VersionedTurn};
 
 /// Two signed commitments for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,9 +77,91 @@ pub struct SyncRequest {
     pub last_block: BlockId,
     /// By descending `index`. The reply omits each bucket whose digest is the same at the receiver.
     pub digests: Vec<BucketDigest>,
+    /// A trailing field. It asks for [`SyncReply::catch_up`].
+    pub catch_up: Option<Box<CatchUpRequest>>,
 }
 
-impl_field!(SyncRequest { first_height, last_block, digests });
+impl SyncRequest {
+    /// Returns a request without digests that is no part of catch-up.
+    pub fn new(first_height: u64, last_block: BlockId) -> Self {
+        Self { first_height, last_block, digests: Vec::new(), catch_up: None }
+    }
+}
+
+impl Field for SyncRequest {
+    fn encode_field(&self, output: &mut impl Output) {
+        self.first_height.encode_field(output);
+        self.last_block.encode_field(output);
+        self.digests.encode_field(output);
+        self.catch_up.encode_field(output);
+    }
+
+    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
+        Ok(Self {
+            first_height: Field::decode_field(input)?,
+            last_block: Field::decode_field(input)?,
+            digests: Field::decode_field(input)?,
+            catch_up: decode_trailing_field(input)?,
+        })
+    }
+}
+
+/// Decodes an optional field that is also absent if the frame ends before it.
+fn decode_trailing_field<T: Field>(input: &mut Bytes) -> Result<Option<T>, DecodeError> {
+    if input.has_remaining() { Field::decode_field(input) } else { Ok(None) }
+}
+
+/// What a node that may have lost its choices adds to a [`SyncRequest`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CatchUpRequest {
+    /// Asks also for the commitments that match `turns` and that the receiver's schedule excludes.
+    pub needs_unscheduled: bool,
+    /// A part of the sender's schedule, in ascending order.
+    pub turns: Vec<VersionedTurn>,
+}
+
+impl_field!(CatchUpRequest { needs_unscheduled, turns });
+
+/// What the sender of a [`SyncReply`] knows about each requested height.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CatchUpReport {
+    /// It has completed the catch-up after its start.
+    pub is_ready: bool,
+    /// Where its stage is [`SyncStage::Ready`].
+    pub ready_heights: Vec<RangeInclusive<u64>>,
+    /// Where its stage is [`SyncStage::HeardMajority`].
+    pub majority_heights: Vec<RangeInclusive<u64>>,
+    /// Where it knows of a commitment other than those that it has recorded under its schedule.
+    pub unlisted_heights: Vec<RangeInclusive<u64>>,
+    /// Where it cannot supply such a commitment until its schedule changes.
+    pub lost_heights: Vec<RangeInclusive<u64>>,
+    /// Above 0 while it, or a node near it, waits for a private peer. Each hop subtracts 1.
+    pub private_wait_hop_limit: u8,
+    /// A hash of the peers that it chose, other than the requester. `None` if its disk was empty.
+    pub peers_digest: Option<Hash>,
+}
+
+impl_field!(CatchUpReport {
+    is_ready,
+    ready_heights,
+    majority_heights,
+    unlisted_heights,
+    lost_heights,
+    private_wait_hop_limit,
+    peers_digest
+});
+
+/// The first and the last height. The range is empty if the first is higher.
+impl Field for RangeInclusive<u64> {
+    fn encode_field(&self, output: &mut impl Output) {
+        self.start().encode_field(output);
+        self.end().encode_field(output);
+    }
+
+    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
+        Ok(u64::decode_field(input)?..=u64::decode_field(input)?)
+    }
+}
 
 /// How far the sender of a [`SyncReply`] has caught up since its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,6 +187,8 @@ pub struct SyncReply {
     pub announcements: Vec<Announcement>,
     /// The `last_block` with which to request the next page.
     pub next_block: Option<BlockId>,
+    /// A trailing field, which takes precedence over `stage` and `last_stage_height`.
+    pub catch_up: Option<CatchUpReport>,
 }
 
 impl SyncReply {
@@ -129,6 +215,7 @@ impl Field for SyncReply {
         self.equivocations.encode_field(output);
         self.announcements.encode_field(output);
         self.next_block.encode_field(output);
+        self.catch_up.encode_field(output);
     }
 
     fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
@@ -145,6 +232,7 @@ impl Field for SyncReply {
             equivocations: Field::decode_field(input)?,
             announcements: Field::decode_field(input)?,
             next_block: Field::decode_field(input)?,
+            catch_up: decode_trailing_field(input)?,
         })
     }
 }

@@ -62,14 +62,49 @@ fn generate_progress() -> impl Strategy<Value = Progress> {
         .prop_map(|(link, id, chunks, is_origin)| Progress { link, id, chunks, is_origin })
 }
 
+/// Returns 1 if the frame ends with the flag of an absent field that earlier releases lack.
+fn count_optional_bytes(message: &RawMessage) -> usize {
+    match message {
+        Message::SyncRequest(request) => request.catch_up.is_none().into(),
+        Message::SyncReply(reply) => reply.catch_up.is_none().into(),
+        _ => 0,
+    }
+}
+
 fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
     let announce = (generate_announcement(), any::<u32>(), any::<u32>()).prop_map(
         |(announcement, sent_at_us, age_us)| Announce { announcement, sent_at_us, age_us },
     );
     let digest =
         any::<(u64, [u8; 24])>().prop_map(|(index, digest)| BucketDigest { index, digest });
-    let request = (any::<u64>(), generate_block(), vec(digest, 0..4)).prop_map(
-        |(first_height, last_block, digests)| SyncRequest { first_height, last_block, digests },
+    let turn =
+        any::<(u64, u64, [u8; 32], u64)>().prop_map(|(first_height, last_height, key, version)| {
+            VersionedTurn { first_height, last_height, producer: PublicKey(key), version }
+        });
+    let catch_up = (any::<bool>(), vec(turn, 0..3)).prop_map(|(needs_unscheduled, turns)| {
+        Box::new(CatchUpRequest { needs_unscheduled, turns })
+    });
+    let request = (any::<u64>(), generate_block(), vec(digest, 0..4), option::of(catch_up))
+        .prop_map(|(first_height, last_block, digests, catch_up)| SyncRequest {
+            first_height,
+            last_block,
+            digests,
+            catch_up,
+        });
+    let ranges = vec(any::<(u64, u64)>().prop_map(|(first, last)| first..=last), 0..3);
+    let report = (prop::array::uniform4(ranges), any::<(u8, Option<[u8; 32]>)>()).prop_map(
+        |(
+            [ready_heights, majority_heights, unlisted_heights, lost_heights],
+            (hop_limit, digest),
+        )| CatchUpReport {
+            ready_heights,
+            majority_heights,
+            unlisted_heights,
+            lost_heights,
+            is_ready: hop_limit > 100,
+            private_wait_hop_limit: hop_limit,
+            peers_digest: digest.map(Hash),
+        },
     );
     let stage = select(&[SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]);
     let reply = (
@@ -77,8 +112,9 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
         vec(generate_equivocation(), 0..3),
         vec(generate_announcement(), 0..4),
         option::of(generate_block()),
+        option::of(report),
     )
-        .prop_map(|(coverage, equivocations, announcements, next_block)| {
+        .prop_map(|(coverage, equivocations, announcements, next_block, catch_up)| {
             let (stage, last_stage_height, last_scheduled_height, is_lagging) = coverage;
             SyncReply {
                 stage,
@@ -88,6 +124,7 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
                 equivocations,
                 announcements,
                 next_block,
+                catch_up,
             }
         });
     prop_oneof![
@@ -221,8 +258,15 @@ proptest! {
         cut in any::<prop::sample::Index>(),
     ) {
         let mut body = encode_body(&message);
-        body.truncate(cut.index(body.len()));
+        body.truncate(cut.index(body.len() - count_optional_bytes(&message)));
         prop_assert_ne!(decode_message(body.into()), Ok(message));
+    }
+
+    #[test]
+    fn frame_without_its_trailing_field_is_decoded(message in generate_commitment_message()) {
+        let mut body = encode_body(&message);
+        body.truncate(body.len() - count_optional_bytes(&message));
+        prop_assert_eq!(decode_message(body.into()), Ok(message));
     }
 
     #[test]

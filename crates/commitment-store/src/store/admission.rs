@@ -26,17 +26,26 @@ impl CommitmentStore {
         peer: PeerKey,
         announcement: &Announcement,
     ) -> Result<FrameClass, Box<Offense>> {
+        self.hold_if_unscheduled(now, peer, announcement);
+        self.receive_announcement(now, Some(peer), announcement, Channel::Flood)
+    }
+
+    fn hold_if_unscheduled(&mut self, now: Timestamp, peer: PeerKey, announcement: &Announcement) {
         if !self.chain.is_scheduled(&(&announcement.commitment).into())
             && let Some(identity) = self.client.get_identity(peer)
         {
             self.unscheduled.add_announcement(identity, peer, *announcement);
+            self.outputs.extend(self.unscheduled.take_record(now).map(Output::Persist));
         }
-        self.receive_announcement(now, Some(peer), announcement, Channel::Flood)
     }
 
     /// Admits the announcements that have waited for the schedule. An invalid signature ends those
     /// of its sender, which bounds the verifications.
     pub(super) fn admit_unscheduled(&mut self, now: Timestamp) {
+        // Proofs come first, as in a reply.
+        for proof in self.unscheduled.list_equivocations(&self.chain, &self.chain_id) {
+            _ = self.receive_equivocation(now, None, &proof, Channel::Reconciliation);
+        }
         for announcements in self.unscheduled.take_decided(&self.chain) {
             for announcement in &announcements {
                 let result =
@@ -54,7 +63,9 @@ impl CommitmentStore {
         peer: PeerKey,
         proof: &Equivocation,
     ) -> Result<FrameClass, Box<Offense>> {
-        self.receive_equivocation(now, peer, proof, Channel::Flood)
+        self.hold_if_unscheduled(now, peer, &proof.first);
+        self.hold_if_unscheduled(now, peer, &proof.second);
+        self.receive_equivocation(now, Some(peer), proof, Channel::Flood)
     }
 
     /// A requested reply is never useless, because this node paces its own requests.
@@ -74,7 +85,7 @@ impl CommitmentStore {
         let mut add_class = |item| class = if item == FrameClass::Useful { item } else { class };
         // Proofs come first: a node without a choice must not take a side that it knows is contested.
         for proof in &reply.equivocations {
-            add_class(self.receive_equivocation(now, peer, proof, channel)?);
+            add_class(self.receive_equivocation(now, Some(peer), proof, channel)?);
         }
         for announcement in &reply.announcements {
             add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
@@ -128,7 +139,7 @@ impl CommitmentStore {
         }
         let is_catch_up = channel == Channel::CatchUp;
         if !self.chain.is_scheduled(key) || !self.make_room(now) {
-            self.mark_dropped(key, channel);
+            self.mark_dropped(peer, key, channel);
             false
         } else if self.exceeds_sibling_limit(key) {
             if is_catch_up {
@@ -138,6 +149,9 @@ impl CommitmentStore {
         } else if is_catch_up || self.quota.has_budget(now, &self.chain, key) {
             true
         } else {
+            if let (Some(peer), Channel::Reconciliation) = (peer, channel) {
+                self.client.record_refusal(peer, key.height);
+            }
             // Otherwise the header causes a query.
             if let (Some(peer), None) = (peer, self.chain.get_fresh_header_height()) {
                 self.client.queue_retry(now, peer, key.height);
@@ -146,9 +160,10 @@ impl CommitmentStore {
         }
     }
 
-    fn mark_dropped(&mut self, key: &CommitmentKey, channel: Channel) {
+    fn mark_dropped(&mut self, peer: Option<PeerKey>, key: &CommitmentKey, channel: Channel) {
         if channel == Channel::CatchUp {
-            self.catch_up.mark_dropped(Heights::from_height(key.height));
+            let identity = peer.and_then(|peer| self.client.get_identity(peer));
+            self.catch_up.mark_dropped(identity, Heights::from_height(key.height));
         }
     }
 
@@ -178,8 +193,9 @@ impl CommitmentStore {
             return Ok(FrameClass::Surplus);
         }
         // A conflict is proof whatever its length.
-        if (chosen.is_none() || is_pinned) && !self.has_valid_len(commitment) {
-            self.mark_dropped(&key, channel);
+        let is_oversize = (chosen.is_none() || is_pinned) && !self.has_valid_len(commitment);
+        if is_oversize && (channel != Channel::CatchUp || is_pinned || commitment.witness_len == 0)
+        {
             return Ok(FrameClass::Useless);
         }
         if !self.is_admissible(now, peer, &key, channel) {
@@ -194,7 +210,14 @@ impl CommitmentStore {
             Some(chosen) => {
                 self.add_proof(now, None, Equivocation { first: *chosen, second: *verified });
             }
+            None if is_oversize => {
+                self.mark_dropped(peer, &key, channel);
+                self.table.insert_choice(verified, Acceptance::Tentative);
+            }
             None => {
+                if channel == Channel::Flood {
+                    self.client.set_announced_height(key.height);
+                }
                 let should_forward = channel == Channel::Flood
                     || self.quota.try_charge_forward(now, &self.chain, &key);
                 let is_final = self.catch_up.is_confirmed(key.height);
@@ -207,7 +230,7 @@ impl CommitmentStore {
     fn receive_equivocation(
         &mut self,
         now: Timestamp,
-        peer: PeerKey,
+        peer: Option<PeerKey>,
         proof: &Equivocation,
         channel: Channel,
     ) -> Result<FrameClass, Box<Offense>> {
@@ -215,14 +238,14 @@ impl CommitmentStore {
         if self.table.get_entry(&key).is_some_and(|entry| entry.conflict.is_some()) {
             return Ok(FrameClass::Control);
         }
-        if !self.is_admissible(now, Some(peer), &key, channel) {
+        if !self.is_admissible(now, peer, &key, channel) {
             return Ok(FrameClass::Useless);
         }
         verify_equivocation(proof, &self.chain_id).map_err(|error| Offense::MalformedFrame {
             reason: format!("the proof of equivocation is invalid: {error}"),
         })?;
         self.charge_quota(now, &key, channel);
-        self.add_proof(now, Some(peer), *proof);
+        self.add_proof(now, peer, *proof);
         Ok(FrameClass::Useful)
     }
 

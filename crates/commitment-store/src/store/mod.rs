@@ -1,6 +1,7 @@
 //! The rules that join the components. Each submodule holds the calls of one kind of caller.
 
 mod admission;
+mod confirmation;
 mod query;
 mod retention;
 mod validator;
@@ -42,6 +43,8 @@ pub struct CommitmentStore {
     retention: retention::Retention,
     observers: PeerMap<PublicKey>,
     catch_up: CatchUp,
+    /// [`StoreRecord::CaughtUp`] was written.
+    has_caught_up: bool,
     client: SyncClient,
     server: SyncServer,
     queries: Queries,
@@ -74,6 +77,8 @@ impl CommitmentStore {
         for (producer, height) in restored.expired_heights {
             quota.expire_heights(producer, height);
         }
+        let has_history = restored.has_caught_up || table.count_entries() > 0;
+        let catch_up = CatchUp::new(now, &private_peers, &restored.schedule, has_history);
         Self {
             chain: Chain::new(
                 restored.schedule,
@@ -82,11 +87,12 @@ impl CommitmentStore {
             ),
             table,
             quota,
-            unscheduled: Unscheduled::default(),
+            unscheduled: Unscheduled::new(restored.unscheduled_heights),
             is_sentry: !private_peers.is_empty(),
             retention: retention::Retention::new(commitment_count_max),
             observers: PeerMap::new(),
-            catch_up: CatchUp::new(now, private_peers),
+            catch_up,
+            has_caught_up: restored.has_caught_up,
             client: SyncClient::default(),
             server: SyncServer::default(),
             queries,
@@ -115,13 +121,15 @@ impl CommitmentStore {
     /// Replaces the limits. If one is raised, the commitments that it refused are requested again.
     pub fn set_witness_limits(&mut self, now: Timestamp, limits: WitnessLimits) {
         let is_raised = limits.exceeds_at_any_height(&self.witness_limits);
-        self.witness_limits = limits;
+        let previous = std::mem::replace(&mut self.witness_limits, limits);
         if is_raised {
+            self.release_oversize_choices(&previous);
             self.reconcile_heights(now, Heights::ALL);
         }
     }
 
     pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
+        self.catch_up.set_connected(identity, true);
         let last_height = (self.chain.get_fresh_header_height())
             .map_or(u64::MAX, |height| height.saturating_add(CONNECT_HEIGHT_COUNT));
         // Before readiness, the pass of catch-up covers these heights.
@@ -141,6 +149,9 @@ impl CommitmentStore {
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
+        if let Some(identity) = self.client.get_identity(peer) {
+            self.catch_up.set_connected(identity, false);
+        }
         self.observers.remove(peer);
         self.client.remove_peer(peer);
         self.server.remove_peer(peer);
@@ -186,6 +197,7 @@ impl CommitmentStore {
         });
         due.heights.into_iter().for_each(|heights| self.client.queue_pass(heights));
         self.outputs.extend(due.is_overdue.then_some(Output::CommitmentOverdue));
+        self.outputs.extend(self.unscheduled.take_record(now).map(Output::Persist));
         self.client.remove_full_budgets(now);
         self.server.remove_full_budgets(now);
         self.send_requests(now);
@@ -216,40 +228,18 @@ impl CommitmentStore {
 
     fn send_replies(&mut self, now: Timestamp) {
         let state = (&self.chain, &mut self.table, &self.catch_up);
-        self.server.send_replies(now, state, &self.unscheduled, &self.observers, &mut self.outputs);
+        let unscheduled = (&mut self.unscheduled, &self.chain_id);
+        self.server.send_replies(now, state, unscheduled, &self.observers, &mut self.outputs);
     }
 
     /// Asks every peer for `heights`, at which commitments that were refused may be admissible now.
     fn reconcile_heights(&mut self, now: Timestamp, heights: Heights) {
         if let Some(heights) = heights.intersect(self.chain.get_open_heights()) {
             self.catch_up.repeat_dropped(heights);
+            self.client.invalidate_heights(heights);
             self.client.queue_pass(heights);
         }
         self.confirm_heights(now);
         self.send_requests(now);
-    }
-
-    fn confirm_heights(&mut self, now: Timestamp) {
-        self.catch_up.advance_clock(now);
-        if self.get_waiting_for() != Some(WaitingFor::Schedule) {
-            self.finalize_choices(CatchUp::confirm_heights);
-        }
-    }
-
-    /// Reserves the tentative choices at the heights that `confirm` returns.
-    fn finalize_choices(&mut self, confirm: impl FnOnce(&mut CatchUp, &Chain) -> Option<Heights>) {
-        let was_ready = self.catch_up.is_ready();
-        let Some(heights) = confirm(&mut self.catch_up, &self.chain) else { return };
-        for key in self.table.list_keys(heights).into_iter().rev() {
-            let choice = self.table.get_choice_mut(&key);
-            if let Some(choice) = choice.filter(|it| it.acceptance == Acceptance::Tentative) {
-                choice.acceptance = Acceptance::Reserved;
-                let record = StoreRecord::Commitment(*choice.announcement);
-                self.persist_record(record);
-            }
-        }
-        self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
-        let blocks = self.chain.list_headers(heights).map(|key| key.get_block());
-        self.outputs.extend(blocks.map(Output::BlockChanged));
     }
 }

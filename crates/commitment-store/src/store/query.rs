@@ -33,7 +33,7 @@ impl CommitmentStore {
     /// Returns the choice with this ID, accepted or not, if its signer is scheduled.
     pub fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
         let key = self.table.find_key(id).filter(|key| self.chain.is_scheduled(key))?;
-        Some(self.table.get_choice(&key)?.announcement)
+        Some(self.table.get_choice(&key).filter(|it| !self.is_oversize(it))?.announcement)
     }
 
     /// Returns true if `id` is a choice of this node, also of a descheduled signer.
@@ -44,7 +44,7 @@ impl CommitmentStore {
     /// Returns the choice, accepted or not, of the producer that is scheduled for `block`.
     pub fn find_choice(&self, block: BlockId) -> Option<(CommitmentId, VerifiedAnnouncement)> {
         let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;
-        Some((choice.id, choice.announcement))
+        (!self.is_oversize(choice)).then_some((choice.id, choice.announcement))
     }
 
     /// `body` describes the body of [`Self::find_choice`], and is ignored if there is none.
@@ -70,7 +70,7 @@ impl CommitmentStore {
                 WitnessState::Equivocated
             }
             _ if is_header_other => WitnessState::HeaderMismatch,
-            Some(entry) if entry.choice.is_none() => WitnessState::AwaitingCommitment,
+            Some(_) if self.find_choice(block).is_none() => WitnessState::AwaitingCommitment,
             None => WitnessState::AwaitingCommitment,
             Some(_) if !has_header => WitnessState::AwaitingHeader,
             Some(_) if body == BodyState::Stalled => WitnessState::Unavailable,

@@ -31,6 +31,11 @@ impl Retention {
         Self { count_max, first_unpruned_height: 0, next_scan_at: None }
     }
 
+    /// Returns true if the store was full when it last tried to make room.
+    pub fn was_full(&self) -> bool {
+        self.next_scan_at.is_some()
+    }
+
     pub fn get_count_max(&self) -> usize {
         self.count_max
     }

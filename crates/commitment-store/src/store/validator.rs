@@ -23,6 +23,7 @@ impl CommitmentStore {
         let overriding_turns = merged.list_overriding_turns(update);
         if merged != *self.get_schedule() {
             self.persist_record(StoreRecord::Schedule(merged.clone()));
+            self.catch_up.set_schedule(&merged);
             let previous = self.chain.replace_schedule(merged);
             if let Some(heights) = self.get_schedule().find_changed_heights(&previous) {
                 self.apply_schedule_change(now, heights, &previous);
@@ -39,7 +40,7 @@ impl CommitmentStore {
             }
             self.table.clear_digests();
             if self.discard_tentative(key) {
-                self.catch_up.mark_dropped(Heights::from_height(key.height));
+                self.catch_up.mark_dropped(None, Heights::from_height(key.height));
             } else if let Some(id) = self.table.get_choice(&key).map(|choice| choice.id) {
                 let output = if was_scheduled { Output::Descheduled } else { Output::Rescheduled };
                 self.outputs.push_back(output(id));
@@ -76,6 +77,7 @@ impl CommitmentStore {
         self.queries.add_block(now, key.get_block());
         if self.catch_up.has_overflow(key.height) {
             self.catch_up.start_round(Heights::from_height(key.height));
+            self.client.invalidate_heights(Heights::from_height(key.height));
         }
         // The announcement may have been refused for its siblings, and is not sent again.
         if self.table.list_siblings(&key).count() >= BLOCKS_PER_HEIGHT_MAX {
@@ -127,7 +129,9 @@ impl CommitmentStore {
         let key = self.chain.get_scheduled_key(block).ok_or(not_equivocated)?;
         let finalized_height = self.get_finalized_height().filter(|it| block.height <= *it);
         // A tentative choice can still be discarded, and a conflict can still be found.
-        if finalized_height.is_none() && !self.catch_up.is_confirmed(block.height) {
+        let is_oversize = self.table.get_choice(&key).is_some_and(|it| self.is_oversize(it));
+        if finalized_height.is_none() && (is_oversize || !self.catch_up.is_confirmed(block.height))
+        {
             return Err(PinError::NotReady);
         }
         let entry = self.table.get_entry(&key).ok_or(not_equivocated)?;
@@ -179,7 +183,7 @@ impl CommitmentStore {
     /// before signing.
     pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
         let height = block.height;
-        if !self.catch_up.is_confirmed(height) {
+        if !self.catch_up.may_sign(height) {
             return Err(PublishError::NotReady);
         }
         if let Some(finalized_height) = self.get_finalized_height().filter(|it| height <= *it) {
@@ -196,6 +200,8 @@ impl CommitmentStore {
             None if self.table.count_entries() >= limit || self.quota.is_expired(&key) => {
                 return Err(PublishError::StoreFull { limit });
             }
+            // Catch-up has yet to ask again for what the full store refused.
+            None if self.retention.was_full() => return Err(PublishError::NotReady),
             None => None,
         };
         Ok(PublishTarget { producer: key.producer, existing })

@@ -1,158 +1,119 @@
 //! When a node has heard enough peers to know the choices that it may have lost.
 //!
-//! A *round* covers a range of heights: all of them after a start, and later those for which an
-//! earlier round had to drop an item. A height is confirmed when one of these holds:
+//! **Invariant.** A node accepts or signs nothing for a block while a commitment that a reachable
+//! honest peer holds for it could have been withheld or dropped, for any reason. A peer is
+//! *reachable* if it replies within the timeouts of [`super::quorum`].
 //!
-//! 1. Three ready known peers have covered it, or all known peers have and are ready.
-//! 2. One ready peer has covered it, the timeout has passed, and no peer that is still sending
-//!    pages has yet to reach it.
-//! 3. A majority of the known peers have covered it and have each heard a majority of theirs, and
-//!    either all known peers have replied or the timeout has passed. A whole network starts this way.
+//! A node accepts and signs only at *confirmed* heights, and every height starts unconfirmed. Three
+//! rules keep the invariant:
 //!
-//! The *known* peers are those that this node chose. Any other roster node can dial it.
-//!
-//! A peer covers no height above its schedule, because it has not recorded those announcements, and
-//! none above its `last_stage_height`. Rules 1 to 3 confirm no height above this node's own schedule
-//! either. If only such heights are left, the node is ready. Two further rules confirm them, unless
-//! a peer is *lagging*: it has seen an announcement there that its schedule does not cover.
-//!
-//! 4. All known peers have replied, and a majority of them report a stage for all heights.
-//! 5. No scheduled height is left, the timeout has passed, and a ready peer or a majority of the
-//!    known peers report a stage for all heights.
-//!
-//! While a peer is lagging, rules 1 to 3 confirm those heights as the schedules grow.
+//! 1. A height is confirmed only after every reachable peer has covered it.
+//! 2. A peer covers a height by sending all that it holds of the producer in the *requester's*
+//!    schedule, whatever its own schedule says, and by reporting whether it knows of anything else.
+//! 3. What a peer has only reported, or this node could not record, marks the height as *dropped*.
+//!    When the reason ends, the height is unconfirmed again until that peer has covered it anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use witness_commitment::PublicKey;
+use witness_commitment::{Hash, PublicKey};
 use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
-use witness_wire::SyncStage;
 
+use super::HeightSet;
+use super::quorum::{Tally, Timer};
+use super::vote::{Page, Role, Vote};
+use crate::Schedule;
 use crate::chain::Chain;
 use crate::heights::Heights;
 
-const READY_PEER_COUNT: usize = 3;
-/// A peer that sends no page for this long counts as unreachable.
-const TIMEOUT_US: u64 = SECOND_US;
 /// A longer gap between two calls means that this process was paused, and could read no reply.
 const CLOCK_STEP_US_MAX: u64 = 200 * MILLISECOND_US;
-
-/// How far one pass has come.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Page {
-    pub stage: SyncStage,
-    pub last_stage_height: u64,
-    pub last_scheduled_height: u64,
-    pub is_lagging: bool,
-    /// The lowest covered height, or `None` if the pass is complete.
-    pub covered_from: Option<u64>,
-    /// False for a page that any peer could repeat without end.
-    pub is_progress: bool,
-}
-
-#[derive(Debug, Default)]
-struct Vote {
-    /// The heights that a pass of this peer has covered while the peer was ready.
-    ready_heights: Option<Heights>,
-    /// The highest `last_scheduled_height` of a complete pass. `None` until the peer has replied.
-    last_height: Option<u64>,
-    /// The highest height that a complete pass has covered at `HeardMajority` or above.
-    last_majority_height: Option<u64>,
-    /// The highest stage of a complete pass that applied to all heights of the round.
-    round_stage: Option<SyncStage>,
-    /// Only a complete pass without the flag clears it.
-    is_lagging: bool,
-    /// During a pass: the lowest covered height, and when a page last covered a known commitment.
-    progress: Option<(u64, Timestamp)>,
-}
-
-impl Vote {
-    /// Returns the lowest height from which the peer has covered all up to `last_height` while ready.
-    fn get_first_ready_height(&self, last_height: u64) -> Option<u64> {
-        self.ready_heights.filter(|it| it.last >= last_height).map(|it| it.first)
-    }
-}
-
-#[derive(Debug)]
-struct Round {
-    /// The heights that are not confirmed yet. The range shrinks from the top.
-    heights: Heights,
-    votes: BTreeMap<PublicKey, Vote>,
-    first_ready_reply_at: Option<Timestamp>,
-    majority_at: Option<Timestamp>,
-    /// When a ready peer or a majority had first replied. It never restarts.
-    first_quorum_at: Option<Timestamp>,
-}
-
-impl Round {
-    fn new(heights: Heights) -> Self {
-        Self {
-            heights,
-            votes: BTreeMap::new(),
-            first_ready_reply_at: None,
-            majority_at: None,
-            first_quorum_at: None,
-        }
-    }
-
-    /// Returns the highest height of the round at which a commitment can be admitted.
-    fn get_last_height(&self, chain: &Chain) -> u64 {
-        self.heights.last.min(chain.get_last_scheduled_height())
-    }
-
-    /// Removes and returns the heights up to `last_height`. The votes and the open passes also
-    /// cover the remaining heights, so only the timeouts restart.
-    fn remove_heights_through(&mut self, last_height: u64, clock: Timestamp) -> Heights {
-        let removed = Heights::new(self.heights.first, last_height);
-        self.heights = Heights::new(last_height + 1, self.heights.last);
-        let mut ready_heights = self.votes.values().filter_map(|vote| vote.ready_heights);
-        self.first_ready_reply_at = ready_heights.any(|it| it.last > last_height).then_some(clock);
-        self.majority_at = None;
-        removed
-    }
-}
+/// For this long after its start, a node passes the reports of its peers on to public peers, which
+/// may have been restored with it. The limit keeps a false report from outliving every restart.
+const REPORT_FORWARDING_US: u64 = 600 * SECOND_US;
+/// Ranges of unconfirmed heights, beyond which none is split. Also those of scheduled heights,
+/// beyond which the smallest gaps count as scheduled.
+const TRACKED_RANGES_MAX: usize = 256;
+const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
 
 #[derive(Debug)]
 pub(crate) struct CatchUp {
-    round: Option<Round>,
-    round_number: u64,
-    /// Unconfirmed heights outside the round. The next round covers them.
-    deferred_heights: Option<Heights>,
+    unconfirmed_heights: HeightSet,
+    /// The unconfirmed heights at which the operator lets the node accept commitments.
+    forced_heights: HeightSet,
+    scheduled_heights: HeightSet,
+    /// Of each identity that is known or private, or was ever connected. Observers have none.
+    votes: BTreeMap<PublicKey, Vote>,
+    /// `None` until the node has set its known peers.
+    voter_role: Option<Role>,
+    quorum_at: Option<Timestamp>,
     is_ready: bool,
-    private_peers: BTreeSet<PublicKey>,
-    /// Without private peers. `None` until the node has set it.
-    known_peers: Option<BTreeSet<PublicKey>>,
-    /// Covers every item that a round dropped for the schedule, its length or the store's size.
-    dropped_heights: Option<Heights>,
-    /// The heights at which a round dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
+    /// False if the disk has no trace of an earlier catch-up.
+    has_history: bool,
+    /// Covers every item that this node itself has dropped or skipped.
+    dropped_heights: HeightSet,
+    /// The heights at which it dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
     overflow_heights: BTreeSet<u64>,
     /// The time for which this process has been running, and the last `now`.
     clock: (Timestamp, Timestamp),
 }
 
 impl CatchUp {
-    pub fn new(now: Timestamp, private_peers: BTreeSet<PublicKey>) -> Self {
-        Self {
-            round: Some(Round::new(Heights::ALL)),
-            round_number: 0,
-            deferred_heights: None,
+    pub fn new(
+        now: Timestamp,
+        private_peers: &BTreeSet<PublicKey>,
+        schedule: &Schedule,
+        has_history: bool,
+    ) -> Self {
+        let build_vote = |it: &PublicKey| (*it, Vote { role: Role::Private, ..Vote::default() });
+        let mut catch_up = Self {
+            unconfirmed_heights: Heights::ALL.into(),
+            forced_heights: HeightSet::default(),
+            scheduled_heights: HeightSet::default(),
+            votes: private_peers.iter().map(build_vote).collect(),
+            voter_role: None,
+            quorum_at: None,
             is_ready: false,
-            private_peers,
-            known_peers: None,
-            dropped_heights: None,
+            has_history,
+            dropped_heights: HeightSet::default(),
             overflow_heights: BTreeSet::new(),
             clock: (0, now),
+        };
+        catch_up.set_schedule(schedule);
+        catch_up
+    }
+
+    pub fn set_schedule(&mut self, schedule: &Schedule) {
+        self.scheduled_heights =
+            schedule.get_turns().iter().map(|turn| turn.first_height..=turn.last_height).collect();
+        self.scheduled_heights.merge_ranges(TRACKED_RANGES_MAX);
+    }
+
+    /// A node without known peers has confirmed every height without the public network, so its
+    /// first ones restart catch-up.
+    pub fn set_known_peers(&mut self, identities: &BTreeSet<PublicKey>) {
+        identities.iter().for_each(|identity| _ = self.votes.entry(*identity).or_default());
+        let mut voter_role = Role::Private;
+        for (identity, vote) in self.votes.iter_mut().filter(|(_, it)| it.role != Role::Private) {
+            vote.role = Role::Unsolicited;
+            if identities.contains(identity) {
+                (vote.role, voter_role) = (Role::Known, Role::Known);
+            }
+        }
+        if self.voter_role.replace(voter_role) == Some(Role::Private) && voter_role == Role::Known {
+            (self.is_ready, self.quorum_at) = (false, None);
+            self.start_round(Heights::ALL);
         }
     }
 
-    /// A node without peers has confirmed every height by itself, so its first peers restart catch-up.
-    pub fn set_known_peers(&mut self, identities: &BTreeSet<PublicKey>) {
-        let previous = self.known_peers.replace(identities - &self.private_peers);
-        let had_no_peers =
-            previous.is_some_and(|it| it.is_empty()) && self.private_peers.is_empty();
-        if had_no_peers && !identities.is_empty() {
-            self.is_ready = false;
-            self.start_round(Heights::ALL);
+    pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {
+        let is_late = self.get_timer().has_expired();
+        let vote = self.votes.entry(identity).or_default();
+        vote.is_connected = is_connected;
+        if !is_connected {
+            (vote.disconnected_at, vote.private_wait_hop_limit) = (Some(self.clock.0), 0);
+        } else if is_late && vote.disconnected_at.is_none() && vote.role != Role::Unsolicited {
+            // Heights that have had no quorum so far also wait for a peer that connects only now.
+            vote.wait_started_at = self.clock.0;
         }
     }
 
@@ -160,67 +121,150 @@ impl CatchUp {
         self.is_ready
     }
 
+    /// Returns true if the node is ready by the rules, and not only on the operator's command.
+    pub fn has_completed(&self) -> bool {
+        self.is_ready && self.forced_heights.is_empty()
+    }
+
+    /// Returns true if the node may accept a commitment at `height`.
     pub fn is_confirmed(&self, height: u64) -> bool {
-        !self.list_unconfirmed_heights().any(|heights| heights.contains(height))
+        !self.unconfirmed_heights.contains(height) || self.forced_heights.contains(height)
     }
 
-    fn list_unconfirmed_heights(&self) -> impl Iterator<Item = Heights> {
-        self.round.iter().map(|round| round.heights).chain(self.deferred_heights)
-    }
-
-    /// Returns the heights above those of the round.
-    pub fn get_confirmed_heights(&self) -> Option<Heights> {
-        Some(Heights::new(self.round.as_ref()?.heights.last.checked_add(1)?, u64::MAX))
-    }
-
-    /// Returns this node's stage at `first_height`, and the highest height to which it applies.
-    pub fn get_stage(&self, chain: &Chain, first_height: u64) -> (SyncStage, u64) {
-        let unconfirmed = self.list_unconfirmed_heights().filter(|it| it.last >= first_height);
-        let round = match (&self.round, unconfirmed.map(|it| it.first).min()) {
-            (Some(round), _) if !self.is_ready => round,
-            (Some(round), Some(height)) if height <= first_height => round,
-            (_, height) => return (SyncStage::Ready, height.map_or(u64::MAX, |it| it - 1)),
+    /// Returns true if the node may sign at `height`. The operator's command replaces the quorum
+    /// only if every peer that the node chose has sent all that it has seen there.
+    pub fn may_sign(&self, height: u64) -> bool {
+        let is_heard = |vote: &Vote| {
+            vote.role == Role::Unsolicited
+                || (vote.heard_heights.contains(height) && !vote.lost_heights.contains(height))
         };
-        let applies_to_all_heights =
-            self.deferred_heights.is_none() && self.may_confirm_uncovered_heights(round, chain);
-        match self.find_majority_value(round, |vote| vote.last_height) {
-            None => (SyncStage::CatchingUp, u64::MAX),
-            Some(_) if applies_to_all_heights => (SyncStage::HeardMajority, u64::MAX),
-            Some(height) => (SyncStage::HeardMajority, height),
+        !self.unconfirmed_heights.contains(height)
+            || (self.forced_heights.contains(height)
+                && self.voter_role.is_some()
+                && self.votes.values().all(is_heard))
+    }
+
+    pub(super) fn get_scheduled_heights(&self) -> &HeightSet {
+        &self.scheduled_heights
+    }
+
+    /// Returns the lowest height above finality that is scheduled or, if none is, that is not final.
+    pub fn get_first_open_height(&self, chain: &Chain) -> u64 {
+        let open = chain.get_open_heights();
+        self.scheduled_heights.intersect_range(open).get_bounds().unwrap_or(open).first
+    }
+
+    /// Returns the scheduled heights above finality at which the node may accept nothing.
+    pub fn get_blocked_heights(&self, chain: &Chain) -> HeightSet {
+        (self.unconfirmed_heights.difference(&self.forced_heights))
+            .intersection(&self.scheduled_heights)
+            .intersect_range(chain.get_open_heights())
+    }
+
+    /// Returns a range that contains all heights for which no peer is asked by catch-up.
+    pub fn get_confirmed_heights(&self) -> Option<Heights> {
+        HeightSet::from(Heights::ALL).difference(&self.unconfirmed_heights).get_bounds()
+    }
+
+    /// Returns the heights at which this node's stage is `Ready`. The operator's command cannot
+    /// make an empty disk a source for other nodes.
+    pub(super) fn get_ready_heights(&self) -> HeightSet {
+        let confirmed = HeightSet::from(Heights::ALL).difference(&self.unconfirmed_heights);
+        if self.has_history { confirmed.union(&self.forced_heights) } else { confirmed }
+    }
+
+    /// Returns the heights at which this node's stage is `HeardMajority`.
+    pub(super) fn get_majority_heights(&self) -> HeightSet {
+        (self.split_unconfirmed_heights().into_iter())
+            .filter(|heights| self.build_tally(heights.first).has_heard_majority())
+            .map(|heights| heights.first..=heights.last)
+            .collect()
+    }
+
+    pub(super) fn get_private_wait_hop_limit(&self, chain: &Chain) -> u8 {
+        let tally = self.build_tally(self.get_first_open_height(chain));
+        if self.is_ready {
+            return 0;
+        }
+        // The replies that form its quorum may still report such a wait.
+        let is_undecided = tally.has_heard_majority() && !tally.has_quorum();
+        tally
+            .get_private_wait_hop_limit(self.get_timer())
+            .saturating_sub(1)
+            .max(is_undecided.into())
+    }
+
+    /// Hashes the known peers other than `identity`. Two nodes that have chosen each other get the
+    /// same result if they have the same other peers.
+    pub(super) fn compute_peers_digest(&self, identity: &PublicKey) -> Option<Hash> {
+        self.votes.get(identity).filter(|vote| self.has_history && vote.role == Role::Known)?;
+        let mut hasher = blake3::Hasher::new_derive_key(PEERS_DIGEST_CONTEXT);
+        for (other, vote) in &self.votes {
+            if other != identity && vote.role == Role::Known {
+                hasher.update(&other.0);
+            }
+        }
+        Some(Hash(hasher.finalize().into()))
+    }
+
+    /// Returns the unconfirmed heights for which `identity` is to be asked.
+    pub(super) fn get_needed_heights(&self, identity: &PublicKey) -> HeightSet {
+        match self.votes.get(identity).filter(|_| !self.unconfirmed_heights.is_empty()) {
+            Some(vote) => self.unconfirmed_heights.difference(&vote.get_completed_heights()),
+            None => HeightSet::default(),
         }
     }
 
-    /// Returns the number and the heights of the round, if it still needs a pass of `identity`.
-    pub fn get_needed_pass(&self, identity: &PublicKey, chain: &Chain) -> Option<(u64, Heights)> {
-        let round = self.round.as_ref()?;
-        let is_complete = round.votes.get(identity).is_some_and(|vote| {
-            vote.round_stage == Some(SyncStage::Ready)
-                && !vote.is_lagging
-                && vote.last_height >= Some(round.get_last_height(chain))
-        });
-        (!is_complete).then_some((self.round_number, round.heights))
+    /// `identity` must have been connected.
+    pub(super) fn get_vote(&self, identity: &PublicKey) -> &Vote {
+        &self.votes[identity]
     }
 
-    /// Starts a round for `heights`, which absorbs the present one.
+    /// Makes `heights` unconfirmed until all peers have covered them anew.
     pub fn start_round(&mut self, heights: Heights) {
-        let unconfirmed = self.round.as_ref().map(|round| round.heights);
-        self.round = Some(Round::new(heights.join(unconfirmed)));
-        self.round_number += 1;
+        let heights = HeightSet::from(heights);
+        self.votes.values_mut().for_each(|vote| vote.reset_heights(&heights, self.clock.0));
+        self.reopen_heights(&heights);
     }
 
-    pub fn mark_dropped(&mut self, heights: Heights) {
-        self.dropped_heights = Some(heights.join(self.dropped_heights));
+    fn reopen_heights(&mut self, heights: &HeightSet) {
+        self.unconfirmed_heights = self.unconfirmed_heights.union(heights);
+        self.forced_heights = self.forced_heights.difference(heights);
     }
 
-    pub fn get_last_dropped_height(&self) -> Option<u64> {
-        self.dropped_heights.map(|heights| heights.last)
+    /// Records that an item of `identity`, or else of any peer, was not recorded.
+    pub fn mark_dropped(&mut self, identity: Option<PublicKey>, heights: Heights) {
+        let heights = HeightSet::from(heights);
+        self.dropped_heights.insert_bounded(&heights);
+        let votes = match identity {
+            Some(identity) => self.votes.range_mut(identity..=identity),
+            None => self.votes.range_mut(..),
+        };
+        votes.for_each(|(_, vote)| vote.dropped_heights.insert_bounded(&heights));
     }
 
-    /// Starts a round for the dropped items within `heights`, which may be admissible now.
+    pub(super) fn get_dropped_heights(&self) -> &HeightSet {
+        &self.dropped_heights
+    }
+
+    /// Returns the heights at which other peers than `requester` may hold more than this node.
+    pub(super) fn get_reported_heights(&self, requester: &PublicKey) -> HeightSet {
+        let is_private = self.votes.get(requester).is_some_and(|vote| vote.role == Role::Private);
+        let is_forwarded = is_private || self.clock.0 < REPORT_FORWARDING_US;
+        (self.votes.iter().filter(|(identity, _)| is_forwarded && *identity != requester))
+            .flat_map(|(_, vote)| vote.dropped_heights.to_ranges())
+            .collect()
+    }
+
+    /// Asks again for the dropped items within `heights`, which may be admissible now.
     pub fn repeat_dropped(&mut self, heights: Heights) {
-        if let Some(heights) = self.dropped_heights.and_then(|dropped| dropped.intersect(heights)) {
-            self.start_round(heights);
+        let mut reopened = HeightSet::default();
+        for vote in self.votes.values_mut() {
+            let dropped = vote.dropped_heights.intersect_range(heights);
+            vote.reset_heights(&dropped, self.clock.0);
+            reopened = reopened.union(&dropped);
         }
+        self.reopen_heights(&reopened);
     }
 
     pub fn mark_overflow(&mut self, height: u64) {
@@ -233,210 +277,101 @@ impl CatchUp {
 
     pub fn remove_marks_below(&mut self, open_heights: Heights) {
         self.overflow_heights = self.overflow_heights.split_off(&open_heights.first);
-        self.dropped_heights = self.dropped_heights.and_then(|it| it.intersect(open_heights));
-    }
-
-    pub fn record_page(&mut self, round_number: u64, identity: PublicKey, page: Page) {
-        let Some(round) = self.round.as_mut().filter(|_| round_number == self.round_number) else {
-            return;
-        };
-        let Page {
-            stage,
-            last_stage_height,
-            last_scheduled_height,
-            is_lagging,
-            covered_from,
-            is_progress,
-        } = page;
-        let (vote, clock) = (round.votes.entry(identity).or_default(), self.clock.0);
-        let last_height = last_scheduled_height.min(last_stage_height).min(round.heights.last);
-        if stage == SyncStage::Ready && covered_from <= Some(last_height) {
-            let covered = Heights::new(covered_from.unwrap_or(0), last_height);
-            let earlier =
-                vote.ready_heights.filter(|it| it.last.saturating_add(1) >= covered.first);
-            vote.ready_heights = Some(covered.join(earlier));
-        }
-        if stage == SyncStage::Ready && last_height >= round.heights.first {
-            round.first_ready_reply_at.get_or_insert(clock);
-        }
-        vote.is_lagging = is_lagging || (vote.is_lagging && covered_from.is_some());
-        match covered_from {
-            None => {
-                vote.last_height = vote.last_height.max(Some(last_scheduled_height));
-                if stage >= SyncStage::HeardMajority {
-                    vote.last_majority_height = vote.last_majority_height.max(Some(last_height));
-                }
-                if last_stage_height >= round.heights.last {
-                    vote.round_stage = vote.round_stage.max(Some(stage));
-                }
-                vote.progress = None;
-            }
-            // A repeated pass must not extend the timeout again.
-            Some(height) if is_progress && vote.progress.is_none_or(|(from, _)| height < from) => {
-                vote.progress = Some((height, clock)).filter(|_| vote.last_height.is_none());
-            }
-            Some(_) => {}
+        let sets = self.votes.values_mut().map(|vote| &mut vote.dropped_heights);
+        for set in sets.chain([&mut self.dropped_heights]).filter(|set| !set.is_empty()) {
+            *set = set.intersect_range(open_heights);
         }
     }
 
-    /// Returns how many peers may vote, and their votes. Private peers vote only if
-    /// the node has no others.
-    fn list_votes<'a>(&'a self, round: &'a Round) -> (usize, impl Iterator<Item = &'a Vote>) {
-        let voters = self
-            .known_peers
-            .as_ref()
-            .map(|it| if it.is_empty() { &self.private_peers } else { it });
-        let votes = voters.into_iter().flatten().filter_map(|it| round.votes.get(it));
-        (voters.map_or(usize::MAX, BTreeSet::len), votes)
-    }
-
-    fn has_timed_out(&self, since: Timestamp) -> bool {
-        self.clock.0 >= since + TIMEOUT_US
-    }
-
-    fn has_all_replies(&self, round: &Round) -> bool {
-        let (total, votes) = self.list_votes(round);
-        votes.filter(|vote| vote.last_height.is_some()).count() >= total
-    }
-
-    /// Returns the highest result of `get_value` that a majority of the voters have reached.
-    fn find_majority_value<T: Ord>(
-        &self,
-        round: &Round,
-        get_value: impl Fn(&Vote) -> Option<T>,
-    ) -> Option<T> {
-        let (total, votes) = self.list_votes(round);
-        let mut values: Vec<T> = votes.filter_map(get_value).collect();
-        values.sort_unstable();
-        values.into_iter().nth_back(total / 2)
-    }
-
-    /// Returns true if only unscheduled heights are left, and the timeout of rule 5 has passed.
-    fn has_timed_out_above_schedule(&self, round: &Round, chain: &Chain) -> bool {
-        round.heights.first > chain.get_last_scheduled_height()
-            && round.first_quorum_at.is_some_and(|since| self.has_timed_out(since))
-    }
-
-    /// Returns true if rule 4 or 5 lacks nothing but the stages of the peers.
-    fn may_confirm_uncovered_heights(&self, round: &Round, chain: &Chain) -> bool {
-        !round.votes.values().any(|vote| vote.is_lagging)
-            && (self.has_all_replies(round) || self.has_timed_out_above_schedule(round, chain))
-    }
-
-    /// Returns true if rule 4 or 5 holds, or if the node has no peers.
-    fn is_round_complete(&self, round: &Round, chain: &Chain) -> bool {
-        let stage = self.find_majority_value(round, |vote| vote.round_stage);
-        let has_stage = stage >= Some(SyncStage::HeardMajority)
-            || (self.has_timed_out_above_schedule(round, chain)
-                && round.votes.values().any(|vote| vote.round_stage == Some(SyncStage::Ready)));
-        self.list_votes(round).0 == 0
-            || (has_stage && self.may_confirm_uncovered_heights(round, chain))
-    }
-
-    /// Returns the lowest height from which rule 1 confirms every height up to `last_height`.
-    fn find_quorum_height(&self, round: &Round, last_height: u64) -> Option<u64> {
-        let peers = self.known_peers.as_ref()?.iter().chain(&self.private_peers);
-        let quorum_size = peers.clone().take(READY_PEER_COUNT).count();
-        let mut heights: Vec<u64> = peers
-            .filter_map(|it| round.votes.get(it)?.get_first_ready_height(last_height))
-            .collect();
-        heights.sort_unstable();
-        heights.get(quorum_size - 1).copied()
-    }
-
-    /// Returns the lowest height from which rules 1 to 3 confirm every height up to `last_height`.
-    fn find_confirmed_height(&self, round: &Round, last_height: u64) -> Option<u64> {
-        let has_elapsed = |since| self.has_timed_out(since);
-        let has_majority =
-            self.find_majority_value(round, |vote| vote.last_majority_height) >= Some(last_height);
-        if has_majority && self.has_all_replies(round) {
-            return Some(0);
-        }
-        let by_quorum = self.find_quorum_height(round, last_height);
-        let by_timeout = if round.majority_at.is_some_and(has_elapsed) && has_majority {
-            Some(0)
-        } else {
-            (round.votes.values().filter_map(|vote| vote.get_first_ready_height(last_height)).min())
-                .filter(|_| round.first_ready_reply_at.is_some_and(has_elapsed))
-        };
-        let active = round.votes.values().filter_map(|vote| vote.progress);
-        let active_from = active.filter(|(_, at)| !has_elapsed(*at)).map(|(from, _)| from).max();
-        by_quorum.into_iter().chain(by_timeout.map(|from| from.max(active_from.unwrap_or(0)))).min()
+    pub(super) fn record_page(&mut self, identity: PublicKey, page: &Page) {
+        let digest = page.reply.catch_up.as_ref().and_then(|report| report.peers_digest);
+        let has_same_peers = digest.is_some() && digest == self.compute_peers_digest(&identity);
+        let vote = self.votes.entry(identity).or_default();
+        vote.has_same_peers = has_same_peers;
+        vote.record_page(page, self.clock.0);
     }
 
     pub fn advance_clock(&mut self, now: Timestamp) {
         self.clock = (self.clock.0 + (now - self.clock.1).min(CLOCK_STEP_US_MAX), now);
     }
 
+    fn get_timer(&self) -> Timer {
+        Timer { clock: self.clock.0, quorum_at: self.quorum_at.unwrap_or(self.clock.0) }
+    }
+
+    fn build_tally(&self, height: u64) -> Tally<'_> {
+        let is_scheduled = self.scheduled_heights.contains(height);
+        Tally { votes: &self.votes, voter_role: self.voter_role, height, is_scheduled }
+    }
+
+    /// Splits the unconfirmed heights into ascending ranges, each of which has one tally.
+    fn split_unconfirmed_heights(&self) -> Vec<Heights> {
+        if self.unconfirmed_heights.is_empty() {
+            return Vec::new();
+        }
+        let ranges = self.votes.values().flat_map(Vote::list_ranges);
+        let ends: BTreeSet<u64> = (ranges.chain(self.scheduled_heights.list_ranges()))
+            .flat_map(|heights| heights.first.checked_sub(1).into_iter().chain([heights.last]))
+            .collect();
+        let mut parts = Vec::new();
+        for Heights { mut first, last } in self.unconfirmed_heights.list_ranges() {
+            for &end in ends.range(first..last) {
+                parts.push(Heights::new(first, end));
+                first = end + 1;
+            }
+            parts.push(Heights::new(first, last));
+        }
+        parts
+    }
+
     /// Applies the rules, and returns the heights that they newly confirm.
-    pub fn confirm_heights(&mut self, chain: &Chain) -> Option<Heights> {
-        let round = self.round.as_ref()?;
-        if self.is_round_complete(round, chain) {
-            return self.end_round(u64::MAX);
+    pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
+        let mut candidates = self.split_unconfirmed_heights();
+        candidates.retain(|heights| self.build_tally(heights.first).has_quorum());
+        // A quorum for final heights alone starts no timeout.
+        let first_open_height = self.get_first_open_height(chain);
+        if candidates.last().is_some_and(|heights| heights.last >= first_open_height) {
+            self.quorum_at.get_or_insert(self.clock.0);
         }
-        let has_quorum = round.votes.values().any(|vote| vote.ready_heights.is_some())
-            || self.find_majority_value(round, |vote| vote.last_height).is_some();
-        let majority_height = self.find_majority_value(round, |vote| vote.last_majority_height);
-        if majority_height >= Some(round.heights.first) {
-            self.round.as_mut()?.majority_at.get_or_insert(self.clock.0);
+        let mut confirmed = HeightSet::default();
+        for heights in candidates {
+            let is_split = self.unconfirmed_heights.contains(heights.first.wrapping_sub(1));
+            if (!is_split || self.unconfirmed_heights.count_ranges() < TRACKED_RANGES_MAX)
+                && !self.build_tally(heights.first).is_any_peer_awaited(self.get_timer())
+            {
+                self.unconfirmed_heights.remove(heights);
+                self.forced_heights.remove(heights);
+                confirmed.insert(heights);
+            }
         }
-        if has_quorum {
-            self.round.as_mut()?.first_quorum_at.get_or_insert(self.clock.0);
+        self.is_ready = self.is_ready
+            || (self.is_confirmed(first_open_height) && !self.has_pages_pending(chain));
+        if let Some(finalized_height) = chain.get_finalized_height().filter(|_| self.is_ready) {
+            let finalized = Heights::new(0, finalized_height);
+            confirmed = confirmed.union(&self.unconfirmed_heights.intersect_range(finalized));
+            self.unconfirmed_heights.remove(finalized);
+            self.forced_heights.remove(finalized);
         }
-        let round = self.round.as_ref()?;
-        let first_height = round.heights.first.max(chain.get_open_heights().first);
-        let last_height =
-            Some(round.get_last_height(chain)).filter(|it| *it >= round.heights.first)?;
-        let Some(height) = self.find_confirmed_height(round, last_height) else {
-            return self.end_round(self.find_covered_end(round, first_height, last_height)?);
+        confirmed
+    }
+
+    /// Returns false if only the schedules of the peers keep the remaining heights unconfirmed.
+    fn has_pages_pending(&self, chain: &Chain) -> bool {
+        let is_deferred = |heights: Heights| {
+            let height = heights.first;
+            self.votes
+                .values()
+                .filter(|vote| vote.heard_heights.contains(height))
+                .any(|vote| !vote.can_record(height) || vote.deferred_heights.contains(height))
+                && !self.build_tally(height).has_quorum()
         };
-        if height <= first_height {
-            return self.end_round(last_height);
-        }
-        let confirmed = (height <= last_height).then(|| Heights::new(height, last_height))?;
-        self.defer_heights_above(last_height);
-        self.round.as_mut()?.heights.last = height - 1;
-        Some(confirmed)
+        !self.get_blocked_heights(chain).list_ranges().all(is_deferred)
     }
 
-    /// Returns the highest end of a peer's coverage below `last_height` up to which the rules
-    /// confirm all heights from `first_height`.
-    fn find_covered_end(&self, round: &Round, first_height: u64, last_height: u64) -> Option<u64> {
-        let ends: BTreeSet<u64> =
-            round.votes.values().filter_map(|it| it.last_majority_height).collect();
-        ends.range(round.heights.first..last_height).rev().copied().find(|end| {
-            self.find_confirmed_height(round, *end).is_some_and(|height| height <= first_height)
-        })
-    }
-
-    /// Moves the heights of the round above `last_height` to `deferred_heights`.
-    fn defer_heights_above(&mut self, last_height: u64) {
-        if let Some(round) = self.round.as_mut().filter(|it| it.heights.last > last_height) {
-            let heights = Heights::new(last_height + 1, round.heights.last);
-            self.deferred_heights = Some(heights.join(self.deferred_heights));
-            round.heights.last = last_height;
-        }
-    }
-
-    /// Confirms and returns the heights of the round up to `last_height`. Heights that remain
-    /// unconfirmed form the next round.
-    fn end_round(&mut self, last_height: u64) -> Option<Heights> {
+    /// Lets the node accept commitments at all heights. Returns those that are unconfirmed.
+    pub fn force_confirmation(&mut self) -> HeightSet {
         self.is_ready = true;
-        let round = self.round.as_mut()?;
-        if round.heights.last > last_height && self.deferred_heights.is_none() {
-            return Some(round.remove_heights_through(last_height, self.clock.0));
-        }
-        self.defer_heights_above(last_height);
-        let confirmed = self.round.take()?.heights;
-        if let Some(heights) = self.deferred_heights.take() {
-            self.start_round(heights);
-        }
-        Some(confirmed)
-    }
-
-    /// Confirms all heights, and returns a range that contains those that were unconfirmed.
-    pub fn force_confirmation(&mut self) -> Option<Heights> {
-        self.is_ready = true;
-        Some(self.round.take()?.heights.join(self.deferred_heights.take()))
+        self.forced_heights = self.unconfirmed_heights.clone();
+        self.forced_heights.clone()
     }
 }

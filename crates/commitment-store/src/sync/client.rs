@@ -5,13 +5,16 @@ use std::ops::RangeInclusive;
 
 use witness_commitment::PublicKey;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp};
-use witness_wire::{BUCKET_HEIGHT_COUNT, SyncReply, SyncRequest, SyncStage};
+use witness_wire::SyncReply;
 
-use super::catch_up::Page;
-use super::{ANNOUNCEMENT_COST, CatchUp, FRAME_COST, ReadBudget, count_signatures};
+use super::pass::Pass;
+use super::vote::Progress;
+use super::{
+    ANNOUNCEMENT_COST, CatchUp, FRAME_COST, HeightSet, RANGE_COST, ReadBudget, count_signatures,
+};
 use crate::chain::Chain;
 use crate::heights::Heights;
-use crate::limits::SYNC_DIGESTS_MAX;
+use crate::limits::{NEAR_HEIGHT_COUNT, SYNC_PAGE_SIGNATURES_MAX};
 use crate::table::Table;
 use crate::{BlockId, Output, StoreMessage};
 
@@ -21,36 +24,22 @@ const POLL_US_MIN: u64 = 50 * MILLISECOND_US;
 const POLL_US_MAX: u64 = SECOND_US;
 /// Heights that a signer's quota refused are requested again after this time.
 const RETRY_US: u64 = 4 * SECOND_US;
+/// A pass over fewer heights than this does not wait for the end of a longer one.
+const URGENT_HEIGHT_COUNT: u64 = 64;
+/// Unconfirmed heights near the latest block are requested again after this time.
+const URGENT_POLL_US: u64 = 100 * MILLISECOND_US;
+/// Retries and such polls stop at this use of the budget, which leaves the rest to queries.
+const REPEAT_BUDGET_PERCENT: u64 = 50;
+/// A page with this many new commitments shows that its pass is needed.
+const NEW_ENTRIES_MIN: usize = SYNC_PAGE_SIGNATURES_MAX / 4;
 
 #[derive(Clone, Copy, Debug)]
-struct Pass {
-    first_height: u64,
-    /// The highest block that is not covered yet.
-    last_block: BlockId,
-    /// The round of catch-up for which it counts.
-    round_number: Option<u64>,
-    /// The lowest stage among its replies.
-    stage: SyncStage,
-    /// The lowest `last_stage_height` among its replies.
-    last_stage_height: u64,
-    /// The lowest `last_scheduled_height` among its replies.
-    last_scheduled_height: u64,
-    /// True if one of its replies had `is_lagging`.
-    is_lagging: bool,
-}
-
-impl Pass {
-    fn new(heights: Heights, round_number: Option<u64>) -> Self {
-        Self {
-            first_height: heights.first,
-            last_block: BlockId::build_last(heights.last),
-            round_number,
-            stage: SyncStage::Ready,
-            last_stage_height: u64::MAX,
-            last_scheduled_height: u64::MAX,
-            is_lagging: false,
-        }
-    }
+struct OpenRequest {
+    is_urgent: bool,
+    /// The table's size when it was sent.
+    entry_count: usize,
+    /// The lowest height of its reply that a signer's quota refused.
+    refused_height: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -59,11 +48,58 @@ struct Session {
     /// The time of the connection, or of the last change of the schedule.
     backoff_started_at: Timestamp,
     pass: Option<Pass>,
-    /// The open request's `first_height`, and the table's size when it was sent.
-    outstanding: Option<(u64, usize)>,
+    /// Its requests alternate with those of `pass`.
+    urgent_pass: Option<Pass>,
+    was_urgent: bool,
+    outstanding: Option<OpenRequest>,
     queued: Option<Heights>,
     retry: Option<(Heights, Timestamp)>,
     poll_at: Timestamp,
+    urgent_poll_at: Timestamp,
+}
+
+impl Session {
+    fn get_pass_mut(&mut self, is_urgent: bool) -> &mut Option<Pass> {
+        if is_urgent { &mut self.urgent_pass } else { &mut self.pass }
+    }
+
+    fn queue_retry(&mut self, now: Timestamp, heights: Heights) {
+        let (queued, due_at) = self.retry.unwrap_or((heights, now + RETRY_US));
+        self.retry = Some((heights.join(Some(queued)), due_at));
+    }
+
+    /// Starts the passes that are due. Catch-up goes before other passes.
+    fn start_passes(&mut self, now: Timestamp, needed: &HeightSet, live_heights: &[Option<u64>]) {
+        if let Some(heights) = needed.get_bounds().filter(|_| now >= self.poll_at)
+            && self.pass.as_ref().is_none_or(|pass| !pass.is_catch_up)
+        {
+            let replaced = self.pass.replace(Pass::new(heights, true));
+            self.queued = replaced.map(|it| it.get_heights().join(self.queued)).or(self.queued);
+            // Its first page has the highest blocks, which normally are the latest ones.
+            self.was_urgent = true;
+        }
+        self.pass = self.pass.take().or_else(|| Some(Pass::new(self.queued.take()?, false)));
+        if self.urgent_pass.is_some() || (self.was_urgent && self.pass.is_some()) {
+            return;
+        }
+        let find_needed = |height: u64, height_count: u64| {
+            let first = height.saturating_sub(NEAR_HEIGHT_COUNT);
+            needed
+                .intersect_range(Heights::new(first, height.saturating_add(height_count)))
+                .get_bounds()
+        };
+        let live = (live_heights.iter().flatten()).find(|it| {
+            now >= self.urgent_poll_at && find_needed(**it, NEAR_HEIGHT_COUNT).is_some()
+        });
+        if let Some(heights) = live.and_then(|height| find_needed(*height, URGENT_HEIGHT_COUNT)) {
+            self.urgent_poll_at = now + URGENT_POLL_US;
+            self.urgent_pass = Some(Pass::new(heights, true));
+        } else if let Some(heights) =
+            self.queued.take_if(|it| it.last - it.first < URGENT_HEIGHT_COUNT)
+        {
+            self.urgent_pass = Some(Pass::new(heights, needed.overlaps(heights)));
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -71,6 +107,7 @@ pub(crate) struct SyncClient {
     sessions: PeerMap<Session>,
     /// By identity, so that they survive a reconnect. A full one is removed.
     budgets: BTreeMap<PublicKey, ReadBudget>,
+    announced_height: Option<u64>,
 }
 
 impl SyncClient {
@@ -85,10 +122,13 @@ impl SyncClient {
             identity,
             backoff_started_at: now,
             pass: None,
+            urgent_pass: None,
+            was_urgent: false,
             outstanding: None,
             queued: heights,
             retry: None,
             poll_at: now,
+            urgent_poll_at: now,
         };
         self.sessions.insert(peer, session);
     }
@@ -115,11 +155,30 @@ impl SyncClient {
         self.sessions.values_mut().for_each(|it| (it.backoff_started_at, it.poll_at) = (now, now));
     }
 
+    /// Records the height of the latest new announcement, which catch-up then covers first.
+    pub fn set_announced_height(&mut self, height: u64) {
+        self.announced_height = Some(height);
+    }
+
+    /// Keeps the open passes from covering `heights`, at which other items are admissible now.
+    pub fn invalidate_heights(&mut self, heights: Heights) {
+        for session in self.sessions.values_mut() {
+            let passes = session.pass.iter_mut().chain(&mut session.urgent_pass);
+            passes.for_each(|pass| pass.invalidate_heights(heights));
+        }
+    }
+
     pub fn queue_retry(&mut self, now: Timestamp, peer: PeerKey, height: u64) {
         if let Some(session) = self.sessions.get_mut(peer) {
-            let heights = Heights::from_height(height);
-            let (queued, due_at) = session.retry.unwrap_or((heights, now + RETRY_US));
-            session.retry = Some((heights.join(Some(queued)), due_at));
+            session.queue_retry(now, Heights::from_height(height));
+        }
+    }
+
+    /// Records that a signer's quota refused an item in the reply of `peer`. The pass then skips
+    /// the rest of that turn, which the quota would refuse too.
+    pub fn record_refusal(&mut self, peer: PeerKey, height: u64) {
+        if let Some(request) = self.sessions.get_mut(peer).and_then(|it| it.outstanding.as_mut()) {
+            request.refused_height = Some(height.min(request.refused_height.unwrap_or(height)));
         }
     }
 
@@ -127,7 +186,7 @@ impl SyncClient {
         self.budgets.retain(|_, budget| budget.get_used_percent(now) > 0);
     }
 
-    /// Sends the next request to `peer` if one is due. Catch-up goes before other passes.
+    /// Sends the next request to `peer` if one is due.
     pub fn send_request(
         &mut self,
         now: Timestamp,
@@ -139,33 +198,37 @@ impl SyncClient {
         else {
             return;
         };
-        if let Some((heights, _)) = session.retry.take_if(|(_, due_at)| now >= *due_at) {
-            session.queued = Some(heights.join(session.queued));
-        }
-        if let Some((number, heights)) = catch_up.get_needed_pass(&session.identity, chain)
-            && now >= session.poll_at
-            && session.pass.is_none_or(|pass| pass.round_number != Some(number))
-            && let Some(pass) = session.pass.replace(Pass::new(heights, Some(number)))
-        {
-            let heights = Heights::new(pass.first_height, pass.last_block.height);
-            session.queued = Some(heights.join(session.queued));
-        }
-        session.pass = session.pass.or_else(|| Some(Pass::new(session.queued.take()?, None)));
-        let Some(pass) = &mut session.pass else { return };
-        if self.budgets.get(&session.identity).is_some_and(|budget| budget.get_debt_end() > now) {
+        let budget = self.budgets.get(&session.identity).copied().unwrap_or_default();
+        if budget.get_debt_end() > now {
             return;
         }
-        let first_open_height = chain.get_open_heights().first;
-        pass.first_height = pass.first_height.max(first_open_height).min(pass.last_block.height);
-        let request = build_request(chain, table, pass);
-        session.outstanding = Some((request.first_height, table.count_entries()));
+        let may_repeat = budget.get_used_percent(now) < REPEAT_BUDGET_PERCENT;
+        if let Some((heights, _)) =
+            session.retry.take_if(|(_, due_at)| may_repeat && now >= *due_at)
+        {
+            session.queued = Some(heights.join(session.queued));
+        }
+        let live_heights = [chain.get_fresh_header_height(), self.announced_height];
+        let needed = catch_up.get_needed_heights(&session.identity);
+        session.start_passes(now, &needed, if may_repeat { &live_heights } else { &[] });
+
+        let is_urgent =
+            session.urgent_pass.is_some() && (session.pass.is_none() || !session.was_urgent);
+        let identity = session.identity;
+        let Some(pass) = session.get_pass_mut(is_urgent) else { return };
+        let request = pass.build_request(&identity, (chain, table, catch_up));
+        let entry_count = table.count_entries();
+        session.was_urgent = is_urgent;
+        session.outstanding = Some(OpenRequest { is_urgent, entry_count, refused_height: None });
         outputs.push_back(Output::Send(peer, StoreMessage::SyncRequest(request)));
     }
 
     /// Returns whether the open request to `peer` is part of catch-up, or `None` if there is none.
     pub fn is_catch_up_request(&self, peer: PeerKey) -> Option<bool> {
         let session = self.sessions.get(peer)?;
-        session.outstanding.and(session.pass).map(|pass| pass.round_number.is_some())
+        let pass =
+            if session.outstanding?.is_urgent { &session.urgent_pass } else { &session.pass };
+        pass.as_ref().map(|pass| pass.is_catch_up)
     }
 
     /// Closes the open request, after the items of `reply` were applied.
@@ -177,53 +240,71 @@ impl SyncClient {
         (chain, table, catch_up): (&Chain, &Table, &mut CatchUp),
     ) {
         let Some(session) = self.sessions.get_mut(peer) else { return };
-        let (Some((first_height, entry_count)), Some(mut pass)) =
-            (session.outstanding.take(), session.pass.take())
-        else {
-            return;
-        };
+        let Some(request) = session.outstanding.take() else { return };
+        let Some(mut pass) = session.get_pass_mut(request.is_urgent).take() else { return };
+        let identity = session.identity;
         // Items that were new when the request was sent are free, whichever peer was first.
-        let new_count = table.count_entries().saturating_sub(entry_count);
-        let repeat_count = count_signatures(reply).saturating_sub(new_count) as u64;
-        let budget = self.budgets.entry(session.identity).or_default();
-        budget.charge(now, FRAME_COST + repeat_count * ANNOUNCEMENT_COST);
+        let signature_count = count_signatures(reply);
+        let new_count =
+            table.count_entries().saturating_sub(request.entry_count).min(signature_count);
+        let cost = FRAME_COST
+            + (signature_count - new_count) as u64 * ANNOUNCEMENT_COST
+            + count_ranges(reply) as u64 * RANGE_COST;
+        self.budgets.entry(identity).or_default().charge(now, cost);
 
-        let requested = BlockId::build_first(first_height)..pass.last_block;
-        let below_request = first_height.checked_sub(1).map(BlockId::build_last);
-        let mut next_block = reply.next_block.filter(|it| requested.contains(it)).or(below_request);
-        let last_scheduled = BlockId::build_last(chain.get_last_scheduled_height());
-        if let Some(skipped) = next_block.filter(|block| *block > last_scheduled) {
-            next_block = Some(last_scheduled);
-            if pass.round_number.is_some() {
-                catch_up.mark_dropped(Heights::new(last_scheduled.height + 1, skipped.height));
+        let offered_block = pass.find_next_block(reply);
+        let mut next_block = offered_block.and_then(|block| skip_unscheduled(chain, block));
+        if let Some(height) = request.refused_height
+            && let Some(turn) = chain.get_schedule().list_turns_from(height).next()
+            && next_block.is_some_and(|block| {
+                Heights::new(turn.first_height.min(height), height).contains(block.height)
+            })
+        {
+            next_block = turn.first_height.checked_sub(1).map(BlockId::build_last);
+            // Otherwise the header causes a query.
+            if chain.get_fresh_header_height().is_none() {
+                let first_height = turn.first_height.max(pass.get_heights().first).min(height);
+                session.queue_retry(now, Heights::new(first_height, height));
             }
         }
-        let next_block = next_block.filter(|block| block.height >= pass.first_height);
-        pass.stage = pass.stage.min(reply.stage);
-        pass.last_stage_height = pass.last_stage_height.min(reply.last_stage_height);
-        pass.last_scheduled_height = pass.last_scheduled_height.min(reply.last_scheduled_height);
-        pass.is_lagging |= reply.is_lagging;
-        if let Some(number) = pass.round_number {
-            let has_entry = |next: BlockId| {
-                table.list_entries(next..=pass.last_block).any(|(key, _)| key.get_block() > next)
+        let next_block = next_block.filter(|block| block.height >= pass.get_heights().first);
+        if pass.is_catch_up {
+            if let Some(skipped) = offered_block.filter(|block| Some(*block) != next_block) {
+                let first_height = next_block.map_or(pass.get_heights().first, |it| it.height + 1);
+                catch_up.mark_dropped(Some(identity), Heights::new(first_height, skipped.height));
+            }
+            let progress = match next_block.is_some_and(|next| pass.has_entry_above(table, next)) {
+                true if new_count >= NEW_ENTRIES_MIN => Progress::NewEntries,
+                true => Progress::KnownEntries,
+                false if request.is_urgent && session.pass.is_some() => Progress::KnownEntries,
+                false => Progress::None,
             };
-            let page = Page {
-                stage: pass.stage,
-                last_stage_height: pass.last_stage_height,
-                last_scheduled_height: pass.last_scheduled_height,
-                is_lagging: pass.is_lagging,
-                covered_from: next_block.map(|block| block.height.saturating_add(1)),
-                is_progress: next_block.is_some_and(has_entry),
-            };
-            catch_up.record_page(number, session.identity, page);
-            let needed_pass = catch_up.get_needed_pass(&session.identity, chain);
-            if next_block.is_none() && needed_pass.is_some_and(|(needed, _)| needed == number) {
+            catch_up.record_page(identity, &pass.build_page(chain, reply, next_block, progress));
+            let needed = catch_up.get_needed_heights(&identity);
+            if next_block.is_none() && !request.is_urgent && pass.has_requested(&needed) {
                 session.poll_at =
                     now + ((now - session.backoff_started_at) / 4).clamp(POLL_US_MIN, POLL_US_MAX);
             }
         }
-        session.pass = next_block.map(|last_block| Pass { last_block, ..pass });
+        if let Some(last_block) = next_block {
+            pass.last_block = last_block;
+            *session.get_pass_mut(request.is_urgent) = Some(pass);
+        }
     }
+}
+
+fn count_ranges(reply: &SyncReply) -> usize {
+    let lists = (reply.catch_up.iter()).flat_map(|it| {
+        [&it.ready_heights, &it.majority_heights, &it.unlisted_heights, &it.lost_heights]
+    });
+    lists.map(Vec::len).sum()
+}
+
+/// Returns the highest block up to `block` whose height is scheduled.
+fn skip_unscheduled(chain: &Chain, block: BlockId) -> Option<BlockId> {
+    let turns = chain.get_schedule().get_turns();
+    let turn = turns[..turns.partition_point(|turn| turn.first_height <= block.height)].last()?;
+    Some(block.min(BlockId::build_last(turn.last_height)))
 }
 
 /// Returns the part of `blocks` that is below `covered`, unless it is empty.
@@ -233,21 +314,4 @@ pub(super) fn get_blocks_below(
 ) -> Option<RangeInclusive<BlockId>> {
     let last_height = covered.start().height.checked_sub(1)?;
     Some(*blocks.start()..=BlockId::build_last(last_height)).filter(|rest| !rest.is_empty())
-}
-
-fn build_request(chain: &Chain, table: &mut Table, pass: &Pass) -> SyncRequest {
-    let Pass { first_height, last_block, .. } = *pass;
-    let mut request = SyncRequest { first_height, last_block, digests: Vec::new() };
-    let mut rest = Some(BlockId::build_first(first_height)..=last_block);
-    while let Some(blocks) = rest
-        && let Some((digest, covered)) = table.compute_last_digest(chain, blocks.clone())
-    {
-        if request.digests.len() == SYNC_DIGESTS_MAX {
-            request.first_height = (digest.index + 1) * BUCKET_HEIGHT_COUNT;
-            break;
-        }
-        request.digests.push(digest);
-        rest = get_blocks_below(&blocks, &covered);
-    }
-    request
 }

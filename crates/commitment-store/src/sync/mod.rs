@@ -7,11 +7,17 @@
 
 mod catch_up;
 mod client;
+mod height_set;
+mod pass;
 mod queries;
+mod quorum;
+mod report;
 mod server;
+mod vote;
 
 pub(crate) use catch_up::CatchUp;
 pub(crate) use client::SyncClient;
+pub(crate) use height_set::HeightSet;
 pub(crate) use queries::Queries;
 pub(crate) use server::SyncServer;
 
@@ -22,10 +28,17 @@ use crate::limits::{SYNC_READ_BURST_BYTES, SYNC_READ_BYTES_PER_S};
 
 type ReadBudget = TokenBucket<SYNC_READ_BURST_BYTES, SYNC_READ_BYTES_PER_S>;
 
-/// What budgets charge for a frame without its lists, for one announcement, and for one digest.
+/// What budgets charge for a frame without its lists, and for one item of each list.
 const FRAME_COST: u64 = 80;
 const ANNOUNCEMENT_COST: u64 = Announcement::ENCODED_LEN as u64 + 3;
 const DIGEST_COST: u64 = 32;
+const TURN_COST: u64 = 56;
+const RANGE_COST: u64 = 16;
+
+/// Ranges in each list of a `CatchUpReport`, and in each set of heights that a peer can add to.
+const HEIGHT_RANGES_MAX: usize = 16;
+/// Turns in one `CatchUpRequest`. Higher ones are left to the next pass.
+const REQUEST_TURNS_MAX: usize = 32;
 
 fn count_signatures(reply: &witness_wire::SyncReply) -> usize {
     reply.announcements.len() + 2 * reply.equivocations.len()

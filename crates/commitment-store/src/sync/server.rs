@@ -1,19 +1,23 @@
 //! The replies to peers' requests. A peer over its budget waits for its reply.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use witness_commitment::{Announcement, PublicKey};
+use witness_commitment::{ChainId, PublicKey};
 use witness_primitives::{PeerKey, PeerMap, Timestamp, TokenBucket};
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
-use super::{ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, ReadBudget, count_signatures};
+use super::report::add_report;
+use super::{
+    ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, HeightSet, REQUEST_TURNS_MAX, ReadBudget,
+    TURN_COST, count_signatures,
+};
 use crate::chain::Chain;
+use crate::heights::Heights;
 use crate::limits::*;
 use crate::table::Table;
 use crate::unscheduled::Unscheduled;
-use crate::{BlockId, Output, StoreMessage};
+use crate::{BlockId, CommitmentKey, Output, StoreMessage};
 
 #[derive(Debug, Default)]
 struct Account {
@@ -46,10 +50,10 @@ impl SyncServer {
         }
         let budget = &mut self.accounts.entry(identity).or_default().requests;
         // Only a reconnect lets a request arrive during a debt.
-        let cost = FRAME_COST + request.digests.len() as u64 * DIGEST_COST;
+        let turn_count = request.catch_up.as_ref().map_or(0, |it| it.turns.len()) as u64;
+        let cost = FRAME_COST + request.digests.len() as u64 * DIGEST_COST + turn_count * TURN_COST;
         let is_within_budget = budget.try_charge(now, cost);
-        let digests = request.digests.iter().take(SYNC_DIGESTS_MAX).copied().collect();
-        self.requests.push_back((peer, identity, SyncRequest { digests, ..*request }));
+        self.requests.push_back((peer, identity, limit_request(request)));
         is_within_budget
     }
 
@@ -67,7 +71,7 @@ impl SyncServer {
         &mut self,
         now: Timestamp,
         (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
-        unscheduled: &Unscheduled,
+        (unscheduled, chain_id): (&mut Unscheduled, &ChainId),
         observers: &PeerMap<PublicKey>,
         outputs: &mut VecDeque<Output>,
     ) {
@@ -83,71 +87,93 @@ impl SyncServer {
             {
                 return true;
             }
-            let (mut reply, mut step_count) = build_reply(chain, table, request);
-            let received = unscheduled
-                .list_earlier_announcements(identity, *peer)
-                .inspect(|_| step_count += 1);
-            return_announcements(chain, request, received, &mut reply);
+            let (mut reply, step_count, descheduled) = build_reply(chain, table, request);
+            add_unscheduled(&mut reply, (*peer, identity, request), (chain, chain_id), unscheduled);
             let signature_count = count_signatures(&reply) as u64;
             let cost = FRAME_COST + signature_count * ANNOUNCEMENT_COST + step_count * DIGEST_COST;
             match has_budget {
                 true => account.replies.charge(now, cost),
                 false => shared_budget.charge(now, cost),
             }
-            let last_scheduled_height = chain.get_last_scheduled_height();
-            let (stage, last_stage_height) = catch_up.get_stage(chain, request.first_height);
-            let last_seen_height =
-                unscheduled.get_last_height().max(catch_up.get_last_dropped_height());
-            let is_lagging = last_seen_height.is_some_and(|height| {
-                height >= request.first_height
-                    && height.min(request.last_block.height) > last_scheduled_height
-            });
-            let reply = Box::new(SyncReply {
-                stage,
-                last_stage_height,
-                last_scheduled_height,
-                is_lagging,
-                ..reply
-            });
-            outputs.push_back(Output::Send(*peer, StoreMessage::SyncReply(reply)));
+            add_report(
+                &mut reply,
+                (identity, request),
+                (chain, catch_up, unscheduled),
+                &descheduled,
+            );
+            outputs.push_back(Output::Send(*peer, StoreMessage::SyncReply(Box::new(reply))));
             false
         });
     }
 }
 
-/// Adds to `reply` what the requester itself has announced for heights that this node's schedule gives
-/// to another producer. It may have had a newer schedule, and lost its disk since. The signatures
-/// are not verified, so no other peer gets them.
-fn return_announcements<'a>(
-    chain: &Chain,
-    request: &SyncRequest,
-    received: impl Iterator<Item = &'a Announcement>,
-    reply: &mut SyncReply,
-) {
-    let get_block = |announcement: &Announcement| BlockId::from(&announcement.commitment);
-    let heights = request.first_height..=chain.get_last_scheduled_height();
-    let is_on_page = |block: BlockId| {
-        heights.contains(&block.height)
-            && block <= request.last_block
-            && Some(block) > reply.next_block
-    };
-    let mut announcements: Vec<_> = received.filter(|it| is_on_page(get_block(it))).collect();
-    announcements.sort_by_key(|it| Reverse(get_block(it)));
-    let next_block = announcements.get(SYNC_PAGE_SIGNATURES_MAX).map(|it| get_block(it));
-    reply.next_block = next_block.filter(|it| *it < request.last_block).or(reply.next_block);
-    reply.announcements.extend(announcements.into_iter().take(SYNC_PAGE_SIGNATURES_MAX));
+/// Returns `request` without excess items, and without turns that are empty or out of order.
+fn limit_request(request: &SyncRequest) -> SyncRequest {
+    let mut request = request.clone();
+    request.digests.truncate(SYNC_DIGESTS_MAX);
+    if let Some(catch_up) = &mut request.catch_up {
+        catch_up.turns.truncate(REQUEST_TURNS_MAX);
+        catch_up.turns.retain(|turn| turn.first_height <= turn.last_height);
+        catch_up.turns.dedup_by(|turn, previous| turn.first_height <= previous.last_height);
+    }
+    request
 }
 
-/// Returns one page, and the number of buckets and entries that were examined for it.
-fn build_reply(chain: &Chain, table: &mut Table, request: &SyncRequest) -> (SyncReply, u64) {
+/// Returns true if `request` asks for `key` also where this node's schedule excludes it.
+fn is_named(request: &SyncRequest, key: &CommitmentKey) -> bool {
+    let Some(catch_up) = request.catch_up.as_ref().filter(|it| it.needs_unscheduled) else {
+        return false;
+    };
+    let index = catch_up.turns.partition_point(|turn| turn.last_height < key.height);
+    (catch_up.turns.get(index))
+        .is_some_and(|turn| turn.first_height <= key.height && turn.producer == key.producer)
+}
+
+/// Adds to `reply` the announcements that wait for this node's schedule and match the requester's.
+/// A requester that names no turns gets what it has announced itself on an earlier connection: it
+/// may have had a newer schedule, and lost its disk since.
+fn add_unscheduled(
+    reply: &mut SyncReply,
+    (peer, identity, request): (PeerKey, &PublicKey, &SyncRequest),
+    (chain, chain_id): (&Chain, &ChainId),
+    unscheduled: &mut Unscheduled,
+) {
+    let is_requested = |sender: &PublicKey, source: PeerKey, key: &CommitmentKey| {
+        let is_on_page = key.height >= request.first_height
+            && key.get_block() <= request.last_block
+            && Some(key.get_block()) > reply.next_block;
+        let is_returned = request.catch_up.is_none()
+            && (sender == identity && source != peer)
+            && key.height <= chain.get_last_scheduled_height();
+        is_on_page && (is_returned || is_named(request, key))
+    };
+    let mut announcements =
+        unscheduled.list_verified(chain_id, is_requested, SYNC_PAGE_SIGNATURES_MAX + 1);
+    if announcements.len() > SYNC_PAGE_SIGNATURES_MAX {
+        let next_block = announcements.pop().map(|it| BlockId::from(&it.commitment));
+        reply.next_block = next_block.filter(|it| *it < request.last_block).or(reply.next_block);
+    }
+    reply.announcements.extend(announcements);
+}
+
+/// Returns one page, the number of buckets and entries that were examined for it, and the heights
+/// at which it passed an entry of a descheduled signer.
+fn build_reply(
+    chain: &Chain,
+    table: &mut Table,
+    request: &SyncRequest,
+) -> (SyncReply, u64, HeightSet) {
     let (mut reply, mut step_count) = (SyncReply::default(), 0);
+    let mut descheduled_heights = HeightSet::default();
     let mut rest = Some(BlockId::build_first(request.first_height)..=request.last_block);
-    while let Some(blocks) = rest.filter(|blocks| !blocks.is_empty())
+    'buckets: while let Some(blocks) = rest.filter(|blocks| !blocks.is_empty())
         && let Some((digest, covered)) = table.compute_last_digest(chain, blocks.clone())
     {
         rest = get_blocks_below(&blocks, &covered);
         step_count += 1;
-        if request.digests.contains(&digest) {
+        // Digests cover scheduled signers only.
+        let is_equal = request.digests.contains(&digest);
+        if is_equal && !(request.catch_up.is_some() && table.may_have_descheduled(digest.index)) {
             continue;
         }
         for (key, entry) in table.list_entries(covered).rev() {
@@ -156,14 +182,19 @@ fn build_reply(chain: &Chain, table: &mut Table, request: &SyncRequest) -> (Sync
                 && key.get_block() < request.last_block
             {
                 reply.next_block = Some(key.get_block());
-                return (reply, step_count as u64);
+                break 'buckets;
             }
             step_count += 1;
-            if chain.is_scheduled(&key) {
+            let is_scheduled = chain.is_scheduled(&key);
+            if !is_scheduled {
+                descheduled_heights.insert(Heights::from_height(key.height));
+            }
+            let is_listed = if is_scheduled { !is_equal } else { is_named(request, &key) };
+            if is_listed {
                 reply.equivocations.extend(entry.conflict.as_ref().map(|conflict| conflict.proof));
                 reply.announcements.extend(entry.choice.map(|choice| *choice.announcement));
             }
         }
     }
-    (reply, step_count as u64)
+    (reply, step_count as u64, descheduled_heights)
 }

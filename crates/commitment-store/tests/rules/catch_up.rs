@@ -90,7 +90,11 @@ fn operator_ends_catch_up_once_there_is_a_schedule() {
     network.advance_time(60_000);
     assert_eq!(network.get_store(0).get_waiting_for(), Some(WaitingFor::Peers));
     network.call_store(0, |store, _| store.force_readiness()).unwrap();
-    network.get_store(0).check_publish(get_block(&sign_block(1))).unwrap();
+    assert!(network.is_ready(0) && !can_publish(&network, 0, 1));
+    // A peer without a schedule is never ready, but it replies.
+    network.hosts[1].disk = Restored::default();
+    network.start_node(1);
+    assert!(network.wait_until(|network| can_publish(network, 0, 1)) <= 20);
 }
 
 #[test]
@@ -418,7 +422,7 @@ fn requests_of_observers_do_not_delay_catch_up_of_a_peer() {
         let observers = 2..2 + observer_count;
         observers.clone().for_each(|observer| network.add_observer(0, observer));
         let last_block = BlockId::build_last(u64::MAX);
-        let request = SyncRequest { first_height: 0, last_block, digests: Vec::new() };
+        let request = SyncRequest::new(0, last_block);
         let frame = Frame::Store(StoreMessage::SyncRequest(request));
         let send_requests = |network: &mut Network| {
             for observer in observers.clone() {

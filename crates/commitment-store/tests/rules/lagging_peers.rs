@@ -183,3 +183,22 @@ fn network_that_starts_with_a_false_report_confirms_each_new_turn() {
         assert!(elapsed_ms <= 1300, "elapsed_ms is {elapsed_ms}");
     }
 }
+
+#[test]
+fn node_that_had_both_sides_before_its_schedule_accepts_neither() {
+    let (first, second) = (*sign_block(5), *sign_conflict(5));
+    let proof = Frame::Store(StoreMessage::Equivocation(Box::new(Equivocation { first, second })));
+    let forged =
+        Frame::Announce(witness_commitment::Announcement { signature: first.signature, ..second });
+    for (frame, expected) in [
+        (Frame::Announce(second), WitnessState::Equivocated),
+        (proof, WitnessState::Equivocated),
+        (forged, WitnessState::AwaitingHeader),
+    ] {
+        let mut network = start_with_short_schedule(10);
+        network.inject_announcement(1, 0, sign_block(5));
+        network.inject_frame(2, 0, frame).unwrap();
+        network.update_schedule(0, &build_update(1, 1, 10, PRODUCER));
+        assert_eq!(network.get_state(0, &sign_block(5)), expected);
+    }
+}

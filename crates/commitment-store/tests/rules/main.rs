@@ -1,9 +1,11 @@
 //! The store's rules, on stores that exchange messages in virtual time.
 
 mod catch_up;
+mod catch_up_delays;
 mod choices;
 mod harness;
 mod lagging_peers;
+mod lost_choices;
 mod reconciliation;
 mod retention;
 mod validator;

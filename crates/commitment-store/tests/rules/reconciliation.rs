@@ -3,8 +3,7 @@
 use crate::harness::*;
 
 fn build_full_request() -> Frame {
-    let request =
-        SyncRequest { first_height: 0, last_block: BlockId::build_last(u64::MAX), digests: vec![] };
+    let request = SyncRequest::new(0, BlockId::build_last(u64::MAX));
     Frame::Store(StoreMessage::SyncRequest(request))
 }
 

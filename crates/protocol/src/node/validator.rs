@@ -180,7 +180,7 @@ impl<S: ChunkScheme> Node<S> {
 
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {
-            waiting_for: self.store.get_waiting_for(),
+            waiting_for: self.store.get_next_block_waiting_for(),
             finalized_height: self.store.get_finalized_height(),
             header_height: self.store.get_header_height(),
             tip_height: self

@@ -71,6 +71,8 @@ impl RecordQueue {
                     vec![format!("evidence/{id:020}")]
                 }
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
+                StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
+                StoreRecord::CaughtUp => vec!["caught_up".to_owned()],
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },
         };

@@ -73,7 +73,10 @@ async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arriv
     assert_eq!(run_command(&network[0], "force-ready").0, 0);
 
     let block = Block::generate(1, 200_000);
-    network[0].publish_witness(&block).await.unwrap();
+    wait_until("the reply of the sentry", async || {
+        network[0].publish_witness(&block).await.is_ok()
+    })
+    .await;
     wait_for_metric(&network[0], "publishes_unreached_total 1").await;
     network[0].wait_for_log("the published witness has reached no peer").await;
     assert!(has_warning(&network[0], "height 1 has reached no peer").await);

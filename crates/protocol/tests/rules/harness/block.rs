@@ -48,7 +48,7 @@ pub fn build_request(id: CommitmentId, indexes: Vec<u32>) -> RawMessage {
 
 pub fn build_sync_request(first_height: u64, last_height: u64) -> RawMessage {
     let last_block = BlockId::build_last(last_height);
-    Message::SyncRequest(SyncRequest { first_height, last_block, digests: Vec::new() })
+    Message::SyncRequest(SyncRequest::new(first_height, last_block))
 }
 
 /// Returns the reply of a peer that claims to be ready and to have no commitment.

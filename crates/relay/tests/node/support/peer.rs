@@ -38,7 +38,7 @@ pub fn build_chunk_reply(id: CommitmentId, chunk: RawChunk) -> Message<RawChunk>
 
 pub fn build_sync_request(last_height: u64) -> Message<RawChunk> {
     let last_block = BlockId::build_last(last_height);
-    Message::SyncRequest(SyncRequest { first_height: 0, last_block, digests: Vec::new() })
+    Message::SyncRequest(SyncRequest::new(0, last_block))
 }
 
 impl TestPeer {

@@ -1,0 +1,85 @@
+//! What catch-up changes in the store: tentative choices become final, and the node becomes ready.
+
+use witness_primitives::Timestamp;
+
+use crate::chain::Chain;
+use crate::heights::Heights;
+use crate::sync::{CatchUp, HeightSet};
+use crate::table::{Acceptance, Choice};
+use crate::*;
+
+impl CommitmentStore {
+    /// Returns what keeps the node from accepting the next block. Unlike `get_waiting_for`, it can
+    /// return a value again after `None`, when the chain reaches a height that is not confirmed.
+    pub fn get_next_block_waiting_for(&self) -> Option<WaitingFor> {
+        self.get_waiting_for().or_else(|| {
+            let height = self.catch_up.get_blocked_heights(&self.chain).get_bounds()?.first;
+            let previous = Heights::from_height(height.saturating_sub(1));
+            let is_reached = height == self.catch_up.get_first_open_height(&self.chain)
+                || self.chain.get_header_height() >= Some(previous.first)
+                || self.table.list_entries(previous.to_blocks()).next().is_some();
+            is_reached.then_some(WaitingFor::Peers)
+        })
+    }
+
+    pub(super) fn confirm_heights(&mut self, now: Timestamp) {
+        self.catch_up.advance_clock(now);
+        if self.get_waiting_for() != Some(WaitingFor::Schedule) {
+            self.finalize_choices(CatchUp::confirm_heights);
+        }
+    }
+
+    /// Reserves the tentative choices at the heights that `confirm` returns.
+    pub(super) fn finalize_choices(
+        &mut self,
+        confirm: impl FnOnce(&mut CatchUp, &Chain) -> HeightSet,
+    ) {
+        let was_ready = self.catch_up.is_ready();
+        let confirmed = confirm(&mut self.catch_up, &self.chain);
+        let keys: Vec<_> =
+            confirmed.list_ranges().flat_map(|it| self.table.list_keys(it)).collect();
+        for key in keys.into_iter().rev() {
+            if self.table.get_choice(&key).is_some_and(|choice| self.is_oversize(choice)) {
+                continue;
+            }
+            let choice = self.table.get_choice_mut(&key);
+            if let Some(choice) = choice.filter(|it| it.acceptance == Acceptance::Tentative) {
+                choice.acceptance = Acceptance::Reserved;
+                let record = StoreRecord::Commitment(*choice.announcement);
+                self.persist_record(record);
+            }
+        }
+        if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
+            self.persist_record(StoreRecord::CaughtUp);
+        }
+        self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
+        let headers = confirmed.list_ranges().flat_map(|heights| self.chain.list_headers(heights));
+        self.outputs.extend(headers.map(|key| Output::BlockChanged(key.get_block())));
+    }
+
+    /// Returns true for a commitment that catch-up has found above the witness limit. The node may
+    /// have accepted it under a roster that it has lost, so it excludes any other for its key. It
+    /// stays tentative, and its body is not fetched.
+    pub(super) fn is_oversize(&self, choice: &Choice) -> bool {
+        choice.acceptance == Acceptance::Tentative
+            && !self.has_valid_len(&choice.announcement.commitment)
+    }
+
+    /// Reports the choices that only the `previous` limits made oversize.
+    pub(super) fn release_oversize_choices(&mut self, previous: &WitnessLimits) {
+        let entries = self.table.list_entries(self.chain.get_open_heights().to_blocks());
+        for choice @ Choice { id, announcement, .. } in entries.filter_map(|(_, it)| it.choice) {
+            let was_oversize = choice.acceptance == Acceptance::Tentative
+                && announcement.commitment.witness_len > previous.get_limit(id.height);
+            if was_oversize && !self.is_oversize(&choice) {
+                let (source, should_forward) = (None, false);
+                self.outputs.push_back(Output::Reserved {
+                    id,
+                    announcement,
+                    source,
+                    should_forward,
+                });
+            }
+        }
+    }
+}

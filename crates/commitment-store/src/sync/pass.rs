@@ -1,0 +1,147 @@
+//! One pass over a range of heights: its requests, and the heights that each reply covers.
+
+use witness_commitment::PublicKey;
+use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest};
+
+use super::client::get_blocks_below;
+use super::vote::{Page, Progress};
+use super::{CatchUp, HeightSet, REQUEST_TURNS_MAX};
+use crate::chain::Chain;
+use crate::heights::Heights;
+use crate::limits::SYNC_DIGESTS_MAX;
+use crate::table::Table;
+use crate::{BlockId, VersionedTurn};
+
+/// The lowest turns that a request names before the peer has reported where it needs them.
+const DEFAULT_TURN_COUNT: usize = 4;
+
+#[derive(Debug)]
+pub(super) struct Pass {
+    first_height: u64,
+    /// The highest block that is not covered yet.
+    pub last_block: BlockId,
+    pub is_catch_up: bool,
+    /// Where the admissible items have changed since the first request.
+    stale_heights: HeightSet,
+    /// The `first_height` of the latest request.
+    requested_height: u64,
+    /// The scheduled heights of that request for which it did not ask for unscheduled commitments.
+    unnamed_heights: HeightSet,
+}
+
+impl Pass {
+    pub fn new(heights: Heights, is_catch_up: bool) -> Self {
+        Self {
+            first_height: heights.first,
+            last_block: BlockId::build_last(heights.last),
+            is_catch_up,
+            stale_heights: HeightSet::default(),
+            requested_height: heights.first,
+            unnamed_heights: HeightSet::default(),
+        }
+    }
+
+    /// Returns the heights that are not covered yet.
+    pub fn get_heights(&self) -> Heights {
+        Heights::new(self.first_height, self.last_block.height)
+    }
+
+    pub fn invalidate_heights(&mut self, heights: Heights) {
+        self.stale_heights.insert_bounded(&heights.into());
+    }
+
+    /// Returns true if another pass for `needed` would only repeat this one.
+    pub fn has_requested(&self, needed: &HeightSet) -> bool {
+        !needed.is_empty() && needed.intersection(&self.stale_heights).is_empty()
+    }
+
+    pub fn build_request(
+        &mut self,
+        identity: &PublicKey,
+        (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
+    ) -> SyncRequest {
+        let first_open_height = chain.get_open_heights().first;
+        self.first_height = self.first_height.max(first_open_height).min(self.last_block.height);
+        let mut request = SyncRequest::new(self.first_height, self.last_block);
+        let mut rest = Some(BlockId::build_first(self.first_height)..=self.last_block);
+        while let Some(blocks) = rest
+            && let Some((digest, covered)) = table.compute_last_digest(chain, blocks.clone())
+        {
+            if request.digests.len() == SYNC_DIGESTS_MAX {
+                request.first_height = (digest.index + 1) * BUCKET_HEIGHT_COUNT;
+                break;
+            }
+            request.digests.push(digest);
+            rest = get_blocks_below(&blocks, &covered);
+        }
+        self.requested_height = request.first_height;
+        if self.is_catch_up {
+            request.catch_up = Some(Box::new(self.select_turns(identity, chain, catch_up)));
+        }
+        request
+    }
+
+    /// Names the lowest turns in which the peer may hold what its own schedule excludes.
+    fn select_turns(
+        &mut self,
+        identity: &PublicKey,
+        chain: &Chain,
+        catch_up: &CatchUp,
+    ) -> CatchUpRequest {
+        let requested = Heights::new(self.requested_height, self.last_block.height);
+        let scheduled = catch_up.get_scheduled_heights().intersect_range(requested);
+        let needed = catch_up.get_needed_heights(identity).intersection(&scheduled);
+        let vote = catch_up.get_vote(identity);
+        let turns = match needed.intersection(&vote.dropped_heights) {
+            reported if reported.is_empty() => list_turns(chain, &needed, DEFAULT_TURN_COUNT),
+            reported => list_turns(chain, &reported, REQUEST_TURNS_MAX),
+        };
+        let named: HeightSet = turns.iter().map(|it| it.first_height..=it.last_height).collect();
+        self.unnamed_heights = scheduled.difference(&named);
+        let unheard = scheduled.intersection(&named).difference(&vote.heard_heights);
+        CatchUpRequest { needs_unscheduled: !unheard.is_empty(), turns }
+    }
+
+    /// Returns the block with which the pass continues after `reply`.
+    pub fn find_next_block(&self, reply: &SyncReply) -> Option<BlockId> {
+        let requested = BlockId::build_first(self.requested_height)..self.last_block;
+        let below_request = self.requested_height.checked_sub(1).map(BlockId::build_last);
+        let next_block = reply.next_block.filter(|it| requested.contains(it)).or(below_request);
+        next_block.filter(|block| block.height >= self.first_height)
+    }
+
+    /// Returns true if this node has an entry on the page that ends above `next_block`.
+    pub fn has_entry_above(&self, table: &Table, next_block: BlockId) -> bool {
+        (table.list_entries(next_block..=self.last_block)).any(|it| it.0.get_block() > next_block)
+    }
+
+    pub fn build_page<'a>(
+        &self,
+        chain: &Chain,
+        reply: &'a SyncReply,
+        next_block: Option<BlockId>,
+        progress: Progress,
+    ) -> Page<'a> {
+        let first_height = match next_block {
+            Some(block) => block.height.checked_add(1),
+            // Catch-up admits nothing at final heights.
+            None if self.first_height <= chain.get_open_heights().first => Some(0),
+            None => Some(self.first_height),
+        };
+        let heights = HeightSet::from_iter(first_height.map(|it| it..=self.last_block.height));
+        let unnamed_heights = self.unnamed_heights.clone();
+        Page { reply, heights: heights.difference(&self.stale_heights), unnamed_heights, progress }
+    }
+}
+
+/// Returns the lowest `count_max` turns that have one of `heights`.
+fn list_turns(chain: &Chain, heights: &HeightSet, count_max: usize) -> Vec<VersionedTurn> {
+    let list_overlaps = |heights: Heights| {
+        let turns = chain.get_schedule().list_turns_from(heights.first);
+        turns.take_while(move |turn| turn.first_height <= heights.last).take(count_max)
+    };
+    let mut turns: Vec<_> = heights.list_ranges().flat_map(list_overlaps).copied().collect();
+    turns.dedup();
+    turns.truncate(count_max);
+    turns
+}

@@ -1,0 +1,172 @@
+//! What one peer has told this node's catch-up.
+
+use std::ops::RangeInclusive;
+
+use witness_primitives::Timestamp;
+use witness_wire::{SyncReply, SyncStage};
+
+use super::{HEIGHT_RANGES_MAX, HeightSet};
+use crate::heights::Heights;
+
+/// Ranges in each set of heights that a peer has covered. A page that would exceed it does not
+/// count, and is requested again.
+const COVERED_RANGES_MAX: usize = 4 * HEIGHT_RANGES_MAX;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Role {
+    /// This node dials it permanently.
+    Known,
+    Private,
+    /// It has dialed this node, which any roster node can do.
+    #[default]
+    Unsolicited,
+}
+
+/// What a page shows about the rest of its pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Progress {
+    /// Any peer could send such pages without end.
+    None,
+    /// It passed a commitment that this node has.
+    KnownEntries,
+    /// It consists of commitments that this node lacked.
+    NewEntries,
+}
+
+/// One reply to a request of catch-up, whose items were applied.
+#[derive(Debug)]
+pub(super) struct Page<'a> {
+    pub reply: &'a SyncReply,
+    /// The heights for which the pass is complete with this page.
+    pub heights: HeightSet,
+    /// The scheduled heights for which the request did not name the producer.
+    pub unnamed_heights: HeightSet,
+    pub progress: Progress,
+}
+
+/// It outlives the connection. Its times are those of the clock of catch-up.
+#[derive(Debug, Default)]
+pub(super) struct Vote {
+    pub role: Role,
+    /// Where the peer has sent all that it holds of the producer in this node's schedule.
+    pub heard_heights: HeightSet,
+    /// Where it did so at `HeardMajority` or above.
+    pub majority_heights: HeightSet,
+    /// Where it did so at `Ready`.
+    pub ready_heights: HeightSet,
+    /// Where it may hold a commitment that this node could not record.
+    pub dropped_heights: HeightSet,
+    /// Where it has seen an announcement above its schedule.
+    pub lagging_heights: HeightSet,
+    /// Where it has seen an announcement that it cannot supply.
+    pub lost_heights: HeightSet,
+    pub last_scheduled_height: u64,
+    /// Where it was not ready although it had completed the catch-up after its own start.
+    pub deferred_heights: HeightSet,
+    pub private_wait_hop_limit: u8,
+    /// Both nodes have chosen the same other peers, and neither has started with an empty disk.
+    pub has_same_peers: bool,
+    pub is_connected: bool,
+    /// `None` until its first connection has ended.
+    pub disconnected_at: Option<Timestamp>,
+    /// When the peer could first have replied for the heights that it has yet to cover.
+    pub wait_started_at: Timestamp,
+    /// The last page with at least `Progress::KnownEntries`.
+    pub progress_at: Timestamp,
+    /// The last page with `Progress::NewEntries`.
+    pub new_entries_at: Timestamp,
+}
+
+impl Vote {
+    /// Returns true if the peer would have recorded an announcement at `height`.
+    pub fn can_record(&self, height: u64) -> bool {
+        height <= self.last_scheduled_height && !self.lost_heights.contains(height)
+    }
+
+    /// Returns the heights about which a further reply of the peer can add nothing.
+    pub fn get_completed_heights(&self) -> HeightSet {
+        let scheduled = Heights::new(0, self.last_scheduled_height);
+        self.ready_heights.intersect_range(scheduled).difference(&self.lost_heights)
+    }
+
+    /// Lists the ranges between whose ends the vote is the same for all heights.
+    pub fn list_ranges(&self) -> impl Iterator<Item = Heights> {
+        let Self { heard_heights, majority_heights, ready_heights, .. } = self;
+        [heard_heights, majority_heights, ready_heights, &self.lagging_heights, &self.lost_heights]
+            .into_iter()
+            .flat_map(HeightSet::list_ranges)
+            .chain([Heights::new(0, self.last_scheduled_height)])
+    }
+
+    /// Requires a new reply for `heights`.
+    pub fn reset_heights(&mut self, heights: &HeightSet, clock: Timestamp) {
+        for set in [&mut self.heard_heights, &mut self.majority_heights, &mut self.ready_heights] {
+            *set = set.difference(heights);
+        }
+        if !heights.is_empty() {
+            let reachable_at = if self.is_connected { Some(clock) } else { self.disconnected_at };
+            self.wait_started_at = reachable_at.unwrap_or(0);
+        }
+    }
+
+    pub fn record_page(&mut self, page: &Page, clock: Timestamp) {
+        let Page { reply, heights, unnamed_heights, progress } = page;
+        let parse_ranges = |ranges: &[RangeInclusive<u64>]| {
+            heights.intersection(&ranges.iter().take(HEIGHT_RANGES_MAX).cloned().collect())
+        };
+        let [ready, majority, unlisted, mut lost] = match &reply.catch_up {
+            Some(it) => {
+                [&it.ready_heights, &it.majority_heights, &it.unlisted_heights, &it.lost_heights]
+                    .map(|ranges| parse_ranges(ranges))
+            }
+            None => {
+                [Some(SyncStage::Ready), Some(SyncStage::HeardMajority), None, None].map(|it| {
+                    let range = (it == Some(reply.stage)).then_some(0..=reply.last_stage_height);
+                    parse_ranges(range.as_slice())
+                })
+            }
+        };
+        if reply.is_lagging {
+            let scheduled = Heights::new(0, reply.last_scheduled_height).into();
+            let mut lagging = unlisted.difference(&scheduled);
+            // A peer without `CatchUpReport` neither locates nor supplies what it has seen.
+            if reply.catch_up.as_ref().is_none_or(|report| report.unlisted_heights.is_empty()) {
+                lagging = heights.difference(&scheduled);
+                lost = lagging.clone();
+            }
+            self.lagging_heights.insert_bounded(&lagging);
+        } else if reply.next_block.is_none() {
+            self.lagging_heights = self.lagging_heights.difference(heights);
+        }
+        self.lost_heights = self.lost_heights.difference(heights);
+        self.lost_heights.insert_bounded(&lost);
+        self.dropped_heights.insert_bounded(&unlisted);
+
+        if reply.catch_up.as_ref().map_or(reply.stage == SyncStage::Ready, |it| it.is_ready) {
+            self.deferred_heights.insert_bounded(&heights.difference(&ready));
+        }
+        let withheld = unlisted.intersection(unnamed_heights);
+        add_covered_heights(&mut self.heard_heights, &heights.difference(&withheld));
+        let ready = ready.intersection(&self.heard_heights);
+        let majority = majority.intersection(&self.heard_heights).union(&ready);
+        add_covered_heights(&mut self.majority_heights, &majority);
+        add_covered_heights(&mut self.ready_heights, &ready);
+
+        self.last_scheduled_height = self.last_scheduled_height.max(reply.last_scheduled_height);
+        self.private_wait_hop_limit =
+            reply.catch_up.as_ref().map_or(0, |report| report.private_wait_hop_limit);
+        if *progress >= Progress::KnownEntries {
+            self.progress_at = clock;
+        }
+        if *progress == Progress::NewEntries {
+            self.new_entries_at = clock;
+        }
+    }
+}
+
+fn add_covered_heights(set: &mut HeightSet, heights: &HeightSet) {
+    let union = set.union(heights);
+    if union.count_ranges() <= COVERED_RANGES_MAX.max(set.count_ranges()) {
+        *set = union;
+    }
+}

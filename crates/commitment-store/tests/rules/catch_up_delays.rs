@@ -1,0 +1,201 @@
+//! Catch-up delays no more than it must, whatever one peer does, and readiness tells the truth.
+
+use std::cell::Cell;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use witness_wire::CatchUpReport;
+
+use crate::catch_up::{build_schedule, can_publish};
+use crate::harness::*;
+
+/// Starts a line whose nodes all have the blocks up to `last_height`.
+fn start_filled_line(node_count: usize, last_height: u64) -> Network {
+    let mut network = Network::configure_line(node_count);
+    network.fill_disks(1..=last_height);
+    network.start()
+}
+
+fn start_triangle() -> Network {
+    let mut network = Network::configure_full_mesh(3);
+    network.hosts.iter_mut().for_each(|host| host.disk.schedule = build_schedule(100));
+    network.start()
+}
+
+#[test]
+fn node_is_not_ready_if_only_final_heights_are_confirmed() {
+    let (mut network, next_turn) = (start_triangle(), build_update(1, 101, 200, PRODUCER));
+    network.update_schedule(0, &next_turn);
+    network.call_store(0, |store, now| store.set_finalized_height(now, 150));
+    [0, 2].into_iter().for_each(|node| network.crash_node(node));
+    network.start_node(0);
+    network.advance_time(10_000);
+    assert!(!can_publish(&network, 0, 151) && !network.is_ready(0));
+    network.update_schedule(1, &next_turn);
+    network.wait_until_ready(0);
+    assert!(can_publish(&network, 0, 151));
+}
+
+#[test]
+fn readiness_ends_when_the_chain_reaches_an_unconfirmed_height() {
+    let mut network = start_triangle();
+    network.update_schedule(0, &build_update(1, 101, 200, PRODUCER));
+    network.crash_node(2);
+    network.restart_node(0);
+    for (height, expected) in [(99, None), (100, Some(WaitingFor::Peers))] {
+        network.add_header(0, &sign_block(height));
+        assert_eq!(network.get_store(0).get_next_block_waiting_for(), expected);
+        assert_eq!(can_publish(&network, 0, height + 1), expected.is_none());
+    }
+}
+
+#[test]
+fn publish_at_a_far_height_delays_no_other_turn() {
+    let mut network = start_triangle();
+    network.update_schedule(0, &build_update(1, 1_000_000, 1_000_000, PRODUCER));
+    network.publish_block(sign_block(1_000_000));
+    for node in [0, 1, 2, 0, 1, 2] {
+        network.restart_node(node);
+        network.advance_time(1100);
+    }
+    network.crash_node(2);
+    for height in [101, 201] {
+        for node in 0..2 {
+            network.update_schedule(node, &build_update(1, height, height + 99, PRODUCER));
+            assert!(can_publish(&network, node, height), "node {node} at height {height}");
+        }
+    }
+}
+
+#[test]
+fn two_of_three_nodes_start_only_if_both_have_their_disks() {
+    for wiped_count in 0..=2 {
+        let mut network = start_triangle();
+        (0..3).for_each(|node| network.crash_node(node));
+        (0..wiped_count).for_each(|node| network.wipe_node(node));
+        (0..2).for_each(|node| network.start_node(node));
+        network.advance_time(5000);
+        assert_eq!([0, 1].map(|node| can_publish(&network, node, 1)), [wiped_count == 0; 2]);
+    }
+}
+
+#[test]
+fn live_block_is_accepted_before_the_heights_above_and_below_it_at_every_hop() {
+    for height in [10, 2500, 5001] {
+        let mut network = start_filled_line(3, 5000);
+        (1..3).for_each(|node| network.wipe_node(node));
+        (1..3).for_each(|node| network.start_node(node));
+        let block = sign_sibling(height, 0);
+        network.publish_block(block);
+        let elapsed_ms = network.wait_until(|network| network.is_accepted(2, &block));
+        assert!(elapsed_ms <= 150, "height {height} took {elapsed_ms} ms");
+        assert!(!network.is_ready(1) && !network.is_ready(2));
+        network.wait_until_ready(2);
+        assert_eq!(network.hosts[2].disk.commitments.len(), 5001);
+    }
+}
+
+#[test]
+fn commitments_below_the_schedule_do_not_delay_readiness() {
+    let mut network = start_filled_line(2, 8000);
+    network.wipe_node(1);
+    let schedule = Schedule::default().merge_update(&build_update(1, 7950, 9000, PRODUCER), 0);
+    network.hosts[1].disk.schedule = schedule.unwrap();
+    assert!(network.restart_node(1) <= 100);
+    network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+    assert!(!can_publish(&network, 1, 5));
+    assert!(network.wait_until(|network| network.is_accepted(1, &sign_block(5))) <= 100);
+}
+
+#[test]
+fn commitments_that_the_quota_refuses_do_not_delay_a_query() {
+    let mut network = Network::configure_line(2).start();
+    network.disconnect_nodes(0, 1);
+    for height in 1..=8000 {
+        network.call_store(0, |store, now| store.add_own_announcement(now, sign_block(height)));
+    }
+    network.connect_nodes(0, 1);
+    network.advance_time(3000);
+    network.add_header(1, &sign_block(1));
+    let block = sign_block(1);
+    assert!(network.wait_until(|network| network.is_accepted(1, &block)) <= 300);
+}
+
+#[test]
+fn schedule_that_arrives_turn_by_turn_does_not_delay_catch_up() {
+    let mut network = Network::configure_full_mesh(4);
+    network.fill_disks(1..=1200);
+    let mut network = network.start();
+    network.crash_node(3);
+    network.wipe_node(0);
+    network.hosts[0].disk.schedule = Schedule::default();
+    network.start_node(0);
+    for index in 0..121 {
+        network.update_schedule(0, &build_update(index, 10 * index + 1, 10 * index + 10, PRODUCER));
+        network.advance_time(10);
+    }
+    let elapsed_ms = network.wait_until(|network| can_publish(network, 0, 1201));
+    assert!(elapsed_ms <= 100, "elapsed_ms is {elapsed_ms}");
+    network.advance_time(100);
+    assert_eq!(network.hosts[0].disk.commitments.len(), 1200);
+}
+
+fn generate_reply(random: &mut ChaCha8Rng) -> SyncReply {
+    let mut generate_height = || [random.random_range(0..400), u64::MAX][random.random_range(0..2)];
+    let [ready_heights, majority_heights, unlisted_heights, lost_heights] =
+        [(); 4].map(|_| (0..20).map(|_| generate_height()..=generate_height()).collect());
+    let (last_stage_height, last_scheduled_height) = (generate_height(), generate_height());
+    let report = CatchUpReport {
+        ready_heights,
+        majority_heights,
+        unlisted_heights,
+        lost_heights,
+        is_ready: random.random(),
+        private_wait_hop_limit: random.random(),
+        peers_digest: None,
+    };
+    SyncReply {
+        last_stage_height,
+        last_scheduled_height,
+        is_lagging: random.random(),
+        next_block: Some(BlockId::build_last(random.random_range(0..400)))
+            .filter(|_| random.random()),
+        catch_up: Some(report).filter(|_| random.random()),
+        ..SyncReply::default()
+    }
+}
+
+#[test]
+fn false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout() {
+    for seed in 0..40 {
+        let mut network = start_triangle();
+        let reply_count = Cell::new(0);
+        network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+            // Even seeds repeat one reply.
+            let index = reply_count.replace(reply_count.get() + seed % 2);
+            *reply = generate_reply(&mut ChaCha8Rng::seed_from_u64(seed << 32 | index));
+        }));
+        assert!(network.restart_node(0) <= 1100, "seed {seed}");
+        for height in [101, 201] {
+            let update = build_update(1, height, height + 99, PRODUCER);
+            (0..2).for_each(|node| _ = network.update_schedule(node, &update));
+            let elapsed_ms = network.wait_until(|network| can_publish(network, 0, height));
+            assert!(elapsed_ms <= 1100, "seed {seed}: height {height} took {elapsed_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn peer_that_sends_one_height_per_page_delays_no_live_block() {
+    let mut network = start_filled_line(3, 2000);
+    let next_height = Cell::new(1999);
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+    }));
+    network.crash_node(1);
+    network.start_node(1);
+    let block = sign_sibling(10, 0);
+    network.publish_block(block);
+    assert!(network.wait_until(|network| network.is_accepted(1, &block)) <= 1100);
+    assert!(network.wait_until_ready(1) <= 10_100);
+}
