@@ -6,11 +6,18 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::validator_state::{Update, UpdateId, UpdateKind, ValidatorState};
 use crate::{Client, Error, Result};
+
+/// One block.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The part of a delivery that its caller waits for.
 #[derive(Clone, Copy, PartialEq)]
@@ -69,7 +76,7 @@ impl Delivery {
     /// Returns the instance that has received the inputs.
     async fn send_inputs(&self) -> Result<Option<String>> {
         // A restart must be known first: a new header must not arrive before the older ones.
-        self.client.check_health().await?;
+        self.probe_relay().await?;
         let instance = self.client.get_instance();
         self.lock_state().set_instance(instance.clone());
         self.send_updates(&instance, &[UpdateKind::Roster, UpdateKind::Schedule]).await?;
@@ -78,6 +85,18 @@ impl Delivery {
             let Some((headers, sequence)) = batch else { return Ok(instance) };
             self.client.post_headers(&headers).await?;
             self.lock_instance_state(&instance)?.mark_headers_sent(sequence);
+        }
+    }
+
+    /// Starts another request at each `PROBE_INTERVAL`, and returns the first result. TCP's backoff
+    /// would otherwise delay every call for as long again as the relay's host was absent.
+    async fn probe_relay(&self) -> Result<()> {
+        let mut probes = FuturesUnordered::new();
+        loop {
+            probes.push(self.client.check_health());
+            if let Ok(Some(result)) = timeout(PROBE_INTERVAL, probes.next()).await {
+                return result;
+            }
         }
     }
 

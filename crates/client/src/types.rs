@@ -123,7 +123,7 @@ pub struct Status {
     pub finalized_height: Option<u64>,
     /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
-    /// The chain's height, from headers or, where none are posted, from completed witnesses.
+    /// The chain's height, from headers or, after 10 s without one, from the latest live witness.
     pub tip_height: Option<u64>,
     pub schedule_last_height: Option<u64>,
     pub roster_version: Option<u64>,

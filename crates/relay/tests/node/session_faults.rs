@@ -22,12 +22,14 @@ async fn connect_through_gateway(node: &TestNode) -> Session {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&listener.local_addr().unwrap().to_string(), TOKEN).unwrap();
     let relay_address = node.config.api.listen_address.to_string();
-    tokio::spawn(async move {
-        while let Ok((downstream, _)) = listener.accept().await {
-            tokio::spawn(forward_connection(downstream, relay_address.clone()));
-        }
-    });
+    tokio::spawn(forward_connections(listener, relay_address));
     Session::new(client)
+}
+
+async fn forward_connections(listener: TcpListener, relay_address: String) {
+    while let Ok((downstream, _)) = listener.accept().await {
+        tokio::spawn(forward_connection(downstream, relay_address.clone()));
+    }
 }
 
 async fn forward_connection(mut client: TcpStream, relay_address: String) -> std::io::Result<()> {
@@ -273,4 +275,17 @@ async fn verdict_names_the_witness_that_the_session_has_read() {
     node.read_witness(&block, TIMEOUT).await.unwrap();
     session.post_verdict(1, block.hash, Verdict::Invalid).await.unwrap();
     assert_eq!(node.list_offenses().await, [("invalid_witness", block.get_header().producer)]);
+}
+
+#[tokio::test]
+async fn request_that_an_absent_host_never_answers_does_not_block_the_session() {
+    let network = Network::start_line(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string(), TOKEN).unwrap();
+    let relay_address = network[0].config.api.listen_address.to_string();
+    tokio::spawn(async move {
+        let _silent_connection = listener.accept().await;
+        forward_connections(listener, relay_address).await;
+    });
+    Session::new(client).put_finalized(1).await.unwrap();
 }
