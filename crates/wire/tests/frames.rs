@@ -207,6 +207,14 @@ fn generate_roster_message() -> impl Strategy<Value = RosterMessage> {
         (generate_request(), generate_bytes())
             .prop_map(|(request, bytes)| RosterMessage::Page(RosterPage { request, bytes })),
         vec(address, 0..3).prop_map(RosterMessage::Addresses),
+        vec(
+            any::<(u64, u64)>().prop_map(|(first_height, witness_len_max)| WitnessLimit {
+                first_height,
+                witness_len_max
+            }),
+            0..3
+        )
+        .prop_map(RosterMessage::Limits),
     ]
 }
 
