@@ -72,7 +72,8 @@ impl FloodSource {
             Adversary::CorruptChunks
             | Adversary::Withhold
             | Adversary::Trickle { .. }
-            | Adversary::FillSlots => None,
+            | Adversary::FillSlots
+            | Adversary::FalsifyForecasts => None,
             Adversary::ForgeAnnouncements => {
                 // The next height: this forgery precedes the real announcement.
                 let mut template = self.get_latest()?.1;

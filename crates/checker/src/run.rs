@@ -109,7 +109,7 @@ impl NodeTimeline {
             }
             Effect::Fault(Fault::Throttle { mbit }) => self.throttles.push((period, mbit)),
             Effect::Fault(Fault::DelaySchedule { .. }) => self.has_schedule_delay = true,
-            Effect::Fault(Fault::DelayHeaders { .. }) => {}
+            Effect::Fault(Fault::DelayHeaders { .. } | Fault::DelayPaths { .. }) => {}
             Effect::Fault(Fault::CrashWipe | Fault::CrashCorrupt | Fault::CrashRollback { .. }) => {
                 self.disk_losses_us.push(period.end);
                 self.outages.push(period);
@@ -117,6 +117,7 @@ impl NodeTimeline {
             Effect::Fault(
                 Fault::Crash
                 | Fault::Pause
+                | Fault::PauseClock
                 | Fault::Partition
                 | Fault::PartitionOutbound
                 | Fault::DiskFull,

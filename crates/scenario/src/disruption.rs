@@ -43,12 +43,18 @@ pub enum Fault {
         rollback_ms: i64,
     },
     Pause,
+    /// A pause during which the node's clock stops too, as in a paused virtual machine.
+    PauseClock,
     /// Between the selected nodes and the rest; the selected nodes still reach each other.
     Partition,
     PartitionOutbound,
     DiskFull,
     Throttle {
         mbit: f64,
+    },
+    /// Adds `delay_ms` to each direction between the selected nodes and the rest.
+    DelayPaths {
+        delay_ms: i64,
     },
     DelayHeaders {
         delay_ms: i64,
@@ -69,6 +75,7 @@ pub enum Adversary {
     FloodInvalid,
     FloodRequests,
     FillSlots,
+    FalsifyForecasts,
 }
 
 impl Fault {
@@ -90,10 +97,12 @@ impl Effect {
             Self::Fault(Fault::CrashCorrupt) => "crash_corrupt",
             Self::Fault(Fault::CrashRollback { .. }) => "crash_rollback",
             Self::Fault(Fault::Pause) => "pause",
+            Self::Fault(Fault::PauseClock) => "pause_clock",
             Self::Fault(Fault::Partition) => "partition",
             Self::Fault(Fault::PartitionOutbound) => "partition_outbound",
             Self::Fault(Fault::DiskFull) => "disk_full",
             Self::Fault(Fault::Throttle { .. }) => "throttle",
+            Self::Fault(Fault::DelayPaths { .. }) => "delay_paths",
             Self::Fault(Fault::DelayHeaders { .. }) => "delay_headers",
             Self::Fault(Fault::DelaySchedule { .. }) => "delay_schedule",
             Self::Adversary(Adversary::CorruptChunks) => "corrupt_chunks",
@@ -104,6 +113,7 @@ impl Effect {
             Self::Adversary(Adversary::FloodInvalid) => "flood_invalid",
             Self::Adversary(Adversary::FloodRequests) => "flood_requests",
             Self::Adversary(Adversary::FillSlots) => "fill_slots",
+            Self::Adversary(Adversary::FalsifyForecasts) => "falsify_forecasts",
         }
     }
 }
@@ -140,12 +150,16 @@ fn resolve_fault((index, section): (usize, &FaultSection)) -> Result<Disruption,
             rollback_ms: parameters.take_value("rollback_ms", rollback_ms, check_duration)?,
         },
         FaultKind::Pause => Fault::Pause,
+        FaultKind::PauseClock => Fault::PauseClock,
         FaultKind::Partition => Fault::Partition,
         FaultKind::PartitionOutbound => Fault::PartitionOutbound,
         FaultKind::DiskFull => Fault::DiskFull,
         FaultKind::Throttle => {
             Fault::Throttle { mbit: parameters.take_value("mbit", mbit, check_rate)? }
         }
+        FaultKind::DelayPaths => Fault::DelayPaths {
+            delay_ms: parameters.take_value("delay_ms", delay_ms, check_duration)?,
+        },
         FaultKind::DelayHeaders => Fault::DelayHeaders {
             delay_ms: parameters.take_value("delay_ms", delay_ms, check_duration)?,
         },
@@ -183,6 +197,7 @@ fn resolve_adversary(
         AdversaryKind::FloodInvalid => Adversary::FloodInvalid,
         AdversaryKind::FloodRequests => Adversary::FloodRequests,
         AdversaryKind::FillSlots => Adversary::FillSlots,
+        AdversaryKind::FalsifyForecasts => Adversary::FalsifyForecasts,
     };
     parameters.reject_unused()?;
     Ok(Disruption {

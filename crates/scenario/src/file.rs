@@ -243,10 +243,12 @@ pub enum FaultKind {
     CrashCorrupt,
     CrashRollback,
     Pause,
+    PauseClock,
     Partition,
     PartitionOutbound,
     DiskFull,
     Throttle,
+    DelayPaths,
     DelayHeaders,
     DelaySchedule,
 }
@@ -273,6 +275,7 @@ pub enum AdversaryKind {
     FloodInvalid,
     FloodRequests,
     FillSlots,
+    FalsifyForecasts,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

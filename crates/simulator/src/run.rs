@@ -13,6 +13,7 @@ use crate::executor::Executor;
 use crate::host::Host;
 use crate::network::Partition;
 use crate::setup::Setup;
+use crate::time::MILLISECOND;
 
 /// With fewer nodes per thread, synchronization costs more than the thread gains.
 const NODES_PER_THREAD_MIN: usize = 48;
@@ -196,7 +197,11 @@ impl Run {
             self.executor.update_process(node, |host, context| {
                 let is_healthy = matches!(
                     host.find_effect(context),
-                    None | Some(Effect::Fault(Fault::DelayHeaders { .. } | Fault::Throttle { .. }))
+                    None | Some(Effect::Fault(
+                        Fault::DelayHeaders { .. }
+                            | Fault::DelayPaths { .. }
+                            | Fault::Throttle { .. }
+                    ))
                 );
                 is_healthy
                     && host.is_awaiting_witness()
@@ -216,6 +221,9 @@ impl Run {
                         let is_outbound_only = fault == Fault::PartitionOutbound;
                         attachment.partition =
                             Some(Partition { id: index as u32, is_outbound_only });
+                    }
+                    Fault::DelayPaths { delay_ms } => {
+                        attachment.extra_delay = delay_ms.unsigned_abs() * MILLISECOND;
                     }
                     Fault::Throttle { mbit } => {
                         *attachment = self.setup.build_attachment(node, Some(mbit))

@@ -40,6 +40,14 @@ impl Host {
                     .schedule_event(context.now + PROCESS_START_LATENCY, HostEvent::StartProcess);
             }
             Effect::Fault(Fault::Pause) => self.resume_process(context),
+            Effect::Fault(Fault::PauseClock) => {
+                let start_ms = self.setup.plan.disruptions[disruption_index].start_ms;
+                let paused_at = self.setup.to_virtual_time(start_ms);
+                if let Some(relay) = &mut self.relay {
+                    relay.started_at += context.now - paused_at.max(relay.started_at);
+                }
+                self.resume_process(context);
+            }
             Effect::Fault(Fault::DiskFull) => self.disk.is_full = false,
             _ => {}
         }
@@ -58,7 +66,7 @@ impl Host {
         if self.relay.is_none() && !matches!(effect, Some(Effect::Fault(fault)) if fault.is_crash())
         {
             self.start_process(context);
-            if effect == Some(Effect::Fault(Fault::Pause)) {
+            if matches!(effect, Some(Effect::Fault(Fault::Pause | Fault::PauseClock))) {
                 self.pause_process(context);
             }
         }
@@ -85,12 +93,13 @@ impl Host {
                 self.disk
                     .roll_back(now, now.saturating_sub(rollback_ms.unsigned_abs() * MILLISECOND));
             }
-            Fault::Pause => self.pause_process(context),
+            Fault::Pause | Fault::PauseClock => self.pause_process(context),
             Fault::DiskFull => self.disk.is_full = true,
             Fault::Crash
             | Fault::Partition
             | Fault::PartitionOutbound
             | Fault::Throttle { .. }
+            | Fault::DelayPaths { .. }
             | Fault::DelayHeaders { .. }
             | Fault::DelaySchedule { .. } => {}
         }

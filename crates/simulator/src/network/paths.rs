@@ -21,6 +21,8 @@ pub struct Attachment {
     downlink_nanos_per_byte: f64,
     /// The fault that has partitioned the node, if any. Nodes of one fault still reach each other.
     pub partition: Option<Partition>,
+    /// Added to both directions of each path to a node without it.
+    pub extra_delay: Nanos,
     /// The node is behind sentries.
     pub is_private: bool,
 }
@@ -40,6 +42,7 @@ impl Attachment {
             uplink_nanos_per_byte: to_nanos_per_byte(uplink_mbit),
             downlink_nanos_per_byte: to_nanos_per_byte(downlink_mbit),
             partition: None,
+            extra_delay: 0,
             is_private: false,
         }
     }
@@ -77,9 +80,10 @@ impl Paths {
         self.minimum_delay
     }
 
-    pub fn get_path(&self, source: usize, destination: usize) -> &Path {
+    pub fn get_path(&self, source: usize, destination: usize) -> Path {
         let (source, destination) = (&self.attachments[source], &self.attachments[destination]);
-        self.get_region_path(source.region, destination.region)
+        let path = *self.get_region_path(source.region, destination.region);
+        Path { delay: path.delay + source.extra_delay.abs_diff(destination.extra_delay), ..path }
     }
 
     pub fn get_region_path(&self, source_region: usize, destination_region: usize) -> &Path {

@@ -56,7 +56,11 @@ fn list_unsupported_keys(plan: &Plan, backend: Backend, has_external_links: bool
             Effect::Fault(Fault::Partition | Fault::PartitionOutbound | Fault::Throttle { .. })
         );
         let key = format!("{} ({})", disruption.key, disruption.effect.get_name());
-        reject_if(is_link_fault && !applies_caps_and_loss, &key);
+        let needs_simulator = matches!(
+            disruption.effect,
+            Effect::Fault(Fault::PauseClock | Fault::DelayPaths { .. })
+        );
+        reject_if(needs_simulator || (is_link_fault && !applies_caps_and_loss), &key);
     }
     if backend == Backend::Hosts {
         // No host sees the whole network, so the hosts could not agree on the nodes.
