@@ -3,7 +3,8 @@
 Found by a language model testing storage.
 
 **Symptom.** Four witnesses of 50 MiB arrived while the file system was frozen for 7 s. Two or three never reached the disk, although
-they were still in memory. Only the debug log said so.
+they were still in memory. Only the debug log said so. Another tester lost a write on an idle disk, when three witnesses of 60 MiB
+completed within the write delay of 400 ms.
 
 **Cause.** The write queue dropped its oldest body beyond 128 MiB. The limit exists to bound memory, but it also counted bodies whose
 chunks the memory cache holds anyway. A failed write was not repeated either.

@@ -2,14 +2,11 @@
 
 Found by a language model testing the clients and the API.
 
-**Symptom.** One address of the name accepted connections and closed them, and every publish got 503. With the first of two name
-servers down, a relay never reconnected to a restarted signer.
+**Symptom.** One address of the name accepted connections and closed them, and every publish got 503.
 
-**Cause.** The relay raced only the TCP connections, and tried the handshake on the first. A lookup that took 5 s was abandoned with its
-dial after 3 s.
+**Cause.** The relay raced only the TCP connections, and tried the handshake on the first.
 
-**Fix.** Whole handshakes are raced, including the check of the identity. A lookup outlives its dial and stores its result, and each
-dial tries the stored addresses while the name is resolved again.
+**Fix.** Whole handshakes are raced, including the check of the identity.
 
 **Cost.** A signer with several addresses sees abandoned handshakes.
 

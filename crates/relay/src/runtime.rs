@@ -10,7 +10,7 @@
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
 //! | `buffer-pool`, after the start | touches the pages of the memory cache |
-//! | `blocking`, on demand | hashing uploads, signing, API reads from disk |
+//! | `blocking`, on demand | loading the stores, hashing uploads, signing, API reads from disk |
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -131,7 +131,15 @@ async fn run_node(
         drop(signal(SignalKind::from_raw(ignored))?);
     }
 
-    let (relay, driver, record_store) = open_relay(&config, wrapper, connector_runtime)?;
+    // Loading can take many seconds, and an exit at any point of it loses nothing.
+    let opened_config = config.clone();
+    let opening =
+        tokio::task::spawn_blocking(move || open_relay(&opened_config, wrapper, connector_runtime));
+    let (relay, driver, record_store) = tokio::select! {
+        opened = opening => opened??,
+        _ = terminate.recv() => return Ok(()),
+        _ = interrupt.recv() => return Ok(()),
+    };
     relay.connector.start_tasks(config.network.listen_address.as_ref())?;
     let api = api::start_servers(&config, relay.clone())?;
     tokio::spawn(reload_on_signal(hangup, config.clone(), load_config, api));

@@ -55,11 +55,19 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
     }
     let identity_key = read_identity_key_file(&config.identity_key_file)?;
     let keys = read_producer_key_files(&config.producer_key_files)?;
-    let records = open_signing_records(
-        config.producer_key_files.iter().zip(&keys),
-        config.signing_record_directory.as_deref(),
-        &config.chain_id,
-    )?;
+    let opened_config = config.clone();
+    let opening = tokio::task::spawn_blocking(move || {
+        open_signing_records(
+            opened_config.producer_key_files.iter().zip(&keys),
+            opened_config.signing_record_directory.as_deref(),
+            &opened_config.chain_id,
+        )
+    });
+    let records = tokio::select! {
+        records = opening => records??,
+        _ = terminate.recv() => return Ok(()),
+        _ = interrupt.recv() => return Ok(()),
+    };
     crate::panics::exit_on_panic();
     start_record_refresh(&records);
     let identity = identity_key.get_public_key();

@@ -144,3 +144,15 @@ async fn rebuilds_a_commitment_store_that_has_an_unreadable_block() {
     wait_until("the API answers", put_schedule).await;
     node.assert_delivers(&block).await;
 }
+
+#[tokio::test]
+async fn stops_at_a_signal_while_its_start_waits_for_the_disk() {
+    let mut network = Network::create(1);
+    let directory = network[0].get_data_directory();
+    fs::create_dir(&directory).unwrap();
+    // Opening a FIFO without a writer blocks.
+    mkfifoat(CWD, directory.join("state.redb"), Mode::RWXU).unwrap();
+    network[0].spawn_process();
+    wait_until("the store is locked", async || directory.join("state.redb.lock").exists()).await;
+    network[0].stop().await;
+}

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use witness_commitment::{Announcement, CHUNK_LEN, Hash};
 use witness_relay::keys::write_key_file;
 
-use crate::durability::run_command;
+use crate::durability::{run_command, unpack_store_format_1};
 use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
@@ -170,4 +170,21 @@ async fn accepts_no_publish_whose_height_became_final_during_its_signature() {
     });
     assert_ne!(status, 200);
     assert_eq!(node.client.get_commitment(1, block.hash).await.unwrap_err().status(), Some(404));
+}
+
+#[tokio::test]
+async fn serves_a_file_without_an_announcement_again_after_a_read_error() {
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    let [.., block] = unpack_store_format_1(node);
+    // The stored roster lists only this identity.
+    fs::write(node.directory.join("identity.key"), "bb".repeat(32)).unwrap();
+    node.start_ready().await;
+    let (path, hidden_path) =
+        (node.wait_for_body_file(&block).await, node.directory.join("hidden"));
+    fs::rename(&path, &hidden_path).unwrap();
+    node.post_header(&block).await;
+    assert_eq!(node.read_witness(&block, Duration::ZERO).await.unwrap_err().status(), Some(404));
+    fs::rename(hidden_path, path).unwrap();
+    node.assert_delivers(&block).await;
 }
