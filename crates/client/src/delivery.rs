@@ -79,6 +79,11 @@ impl Delivery {
         self.probe_relay().await?;
         let instance = self.client.get_instance();
         self.lock_state().set_instance(instance.clone());
+        // One request can save many, each of which waits for the relay's disk.
+        if self.lock_state().list_unsent_ids(&[UpdateKind::Schedule]).len() > 1 {
+            let stored = self.client.get_schedule().await?;
+            self.lock_instance_state(&instance)?.mark_schedules_stored(&stored.turns);
+        }
         self.send_updates(&instance, &[UpdateKind::Roster, UpdateKind::Schedule]).await?;
         loop {
             let batch = self.lock_state().get_header_batch();

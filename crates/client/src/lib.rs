@@ -27,6 +27,7 @@ mod delivery;
 mod error;
 mod event_follower;
 mod session;
+mod turns;
 pub mod types;
 mod upload;
 mod validator_state;

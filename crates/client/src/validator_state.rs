@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::oneshot;
 
+use crate::turns::{list_uncovered_turns, sort_turns, subtract_turns};
 use crate::types::*;
 use crate::{Error, Result};
 
@@ -81,7 +82,9 @@ impl Entry {
             }
             (Update::Schedule(old), Update::Schedule(new)) if old.version == new.version => {
                 if !self.is_confirmed {
-                    new.turns.iter().for_each(|turn| remove_conflicts(&mut old.turns, turn));
+                    let is_conflict =
+                        |old: &Turn, new: &VersionedTurn| old.producer != new.producer;
+                    old.turns = subtract_turns(&old.turns, &sort_turns(new), is_conflict);
                 }
                 old == new || old.turns.is_empty()
             }
@@ -96,24 +99,6 @@ impl Entry {
 
     fn get_refusal(&self) -> Option<Error> {
         self.refusal.clone().map(|(status, body)| Error::Api { status, body })
-    }
-}
-
-/// Removes the heights from `turns` for which `correction` names another producer.
-fn remove_conflicts(turns: &mut Vec<Turn>, correction: &Turn) {
-    for turn in std::mem::take(turns) {
-        let first_height = turn.first_height.max(correction.first_height);
-        let last_height = turn.last_height.min(correction.last_height);
-        if turn.producer == correction.producer || first_height > last_height {
-            turns.push(turn);
-            continue;
-        }
-        if turn.first_height < first_height {
-            turns.push(Turn { last_height: first_height - 1, ..turn });
-        }
-        if last_height < turn.last_height {
-            turns.push(Turn { first_height: last_height + 1, ..turn });
-        }
     }
 }
 
@@ -218,10 +203,14 @@ impl ValidatorState {
         match &answer {
             Ok(()) => {
                 (entry.is_sent, entry.is_confirmed) = (true, true);
-                match entry.update {
+                match &entry.update {
                     Update::Verdict { .. } => self.remove_update(id),
-                    Update::Finalized(height) => self.prune_finalized(height, id.1),
-                    Update::Roster(_) | Update::Schedule(_) => {}
+                    &Update::Finalized(height) => self.prune_finalized(height, id.1),
+                    Update::Schedule(schedule) => {
+                        let turns = sort_turns(schedule);
+                        self.prune_schedules(&turns, id);
+                    }
+                    Update::Roster(_) => {}
                 }
             }
             // The relay has applied it, and retries the write for as long as it runs.
@@ -237,6 +226,26 @@ impl ValidatorState {
         }
     }
 
+    /// Discards what `confirmed_turns` repeat or override in the schedules before `confirmed_id`.
+    fn prune_schedules(&mut self, confirmed_turns: &[VersionedTurn], confirmed_id: UpdateId) {
+        self.entries.retain(|id, entry| match &mut entry.update {
+            Update::Schedule(schedule) if *id < confirmed_id => {
+                schedule.turns = list_uncovered_turns(schedule, confirmed_turns);
+                !schedule.turns.is_empty()
+            }
+            _ => true,
+        });
+    }
+
+    /// Marks the schedules that `stored_turns` make unnecessary to resend.
+    pub fn mark_schedules_stored(&mut self, stored_turns: &[VersionedTurn]) {
+        for entry in self.entries.values_mut().filter(|entry| entry.is_confirmed) {
+            if let Update::Schedule(schedule) = &entry.update {
+                entry.is_sent |= list_uncovered_turns(schedule, stored_turns).is_empty();
+            }
+        }
+    }
+
     /// Discards what ends at or below `finalized_height`, and was said before `last_sequence`.
     fn prune_finalized(&mut self, finalized_height: u64, last_sequence: u64) {
         let is_needed = |sequence, height| sequence > last_sequence || height > finalized_height;
@@ -248,5 +257,30 @@ impl ValidatorState {
             Update::Verdict { height, .. } => is_needed(sequence, *height),
             Update::Roster(_) | Update::Finalized(_) => true,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_each_height_of_overlapping_confirmed_schedules_once() {
+        let mut state = ValidatorState::default();
+        for (version, first_height, last_height) in
+            [(1, 0, 99), (1, 10, 109), (3, 50, 59), (2, 40, 69)]
+        {
+            let turns = vec![Turn { first_height, last_height, producer: PublicKey([1; 32]) }];
+            state.add_update(Update::Schedule(ScheduleUpdate { version, turns }));
+            state.record_answer((UpdateKind::Schedule, state.last_sequence), Ok(()));
+        }
+        let mut ranges = Vec::new();
+        for entry in state.entries.values() {
+            let Update::Schedule(ScheduleUpdate { version, turns }) = &entry.update else {
+                continue;
+            };
+            ranges.extend(turns.iter().map(|turn| (*version, turn.first_height, turn.last_height)));
+        }
+        assert_eq!(ranges, [(1, 0, 9), (1, 10, 39), (1, 70, 109), (3, 50, 59), (2, 40, 69)]);
     }
 }

@@ -289,3 +289,19 @@ async fn request_that_an_absent_host_never_answers_does_not_block_the_session() 
     });
     Session::new(client).put_finalized(1).await.unwrap();
 }
+
+#[tokio::test]
+async fn resends_no_schedule_that_a_restarted_relay_has_stored() {
+    let (mut network, session, _) = start_with_block().await;
+    for version in 10..20 {
+        let turn =
+            Turn { first_height: version, last_height: version, producer: PublicKey([1; 32]) };
+        session.put_schedule(&ScheduleUpdate { version, turns: vec![turn] }).await.unwrap();
+    }
+    network[0].kill().await;
+    network[0].start().await;
+    session.synchronize_state().await.unwrap();
+    let metrics = session.client().get_metrics().await.unwrap();
+    let line = metrics.lines().find(|line| line.contains("\"/v1/schedule\"")).unwrap();
+    assert!(line.ends_with(" 1"), "expected one GET: {line}");
+}
