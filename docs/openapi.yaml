@@ -108,8 +108,8 @@ paths:
       operationId: forceReadiness
       summary: End catch-up without waiting for more peers
       description: >-
-        For operators. After a lost or restored disk, the relay may then accept or sign another
-        witness for a block than it did before.
+        For operators. After a lost or restored disk, the relay may then accept another witness for
+        a block than it did before. It signs nothing until a ready peer, or every peer, has replied.
       responses:
         "200":
           description: The relay is ready.
@@ -312,7 +312,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Succeed once the relay has caught up
+      summary: Succeed while the relay has caught up at the next height
       security: []
       responses:
         "200":

@@ -18,3 +18,18 @@ the command says so.
 **Tests.** `refuses_other_bytes_for_a_formerly_final_block_after_a_reset` and
 `a_reset_does_not_reopen_the_heights_that_format_1_has_pruned` in `crates/relay/tests/node/signing_records.rs`, and
 `bounds_final_entries_and_refuses_their_heights_also_after_a_reset` in `crates/relay/src/storage/signing_record.rs`.
+
+## `force-ready`
+
+**Symptom.** After a disk loss and `force-ready`, a producer signed other bytes for a block that its stopped peer had accepted.
+
+**Cause.** The command confirmed every height, for accepting and for signing alike.
+
+**Fix.** It now waives only the wait before accepting. Catch-up continues, and a signature needs its quorum, or the reply of every chosen
+peer. A forced node with an empty disk does not report itself as ready, or a second restored node would return that claim to it. No rule
+can do more: an empty disk with unreachable peers looks like a first start, so the default refuses.
+
+**Cost.** A producer cannot sign while all of its peers are down, and a new network with half of a producer's peers missing needs a
+smaller roster or peer list, not `force-ready`.
+
+**Test.** `forced_readiness_permits_no_signature_while_a_peer_is_unheard` in `crates/commitment-store/tests/rules/lost_choices.rs`.

@@ -59,7 +59,8 @@ impl Client {
     }
 
     /// Ends catch-up without waiting for more peers. After a lost or restored disk, the relay may
-    /// then accept or sign another witness for a block than it did before.
+    /// then accept another witness for a block than it did before. Signing still needs the reply of
+    /// a ready peer, or of every peer.
     pub async fn force_readiness(&self) -> Result<()> {
         self.send_json(Method::POST, "/v1/ready", &()).await
     }

@@ -22,6 +22,12 @@ impl CommitmentStore {
         })
     }
 
+    /// Sets the height from which the rosters list another node than this one. Call it before
+    /// `set_known_peers`. The default is 0.
+    pub fn set_first_shared_height(&mut self, height: u64) {
+        self.catch_up.set_first_shared_height(height);
+    }
+
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {
         self.catch_up.advance_clock(now);
         if self.get_waiting_for() != Some(WaitingFor::Schedule) {
@@ -65,13 +71,14 @@ impl CommitmentStore {
             && !self.has_valid_len(&choice.announcement.commitment)
     }
 
-    /// Reports the choices that only the `previous` limits made oversize.
+    /// Reports the choices that only the `previous` limits made oversize. Catch-up has to confirm them.
     pub(super) fn release_oversize_choices(&mut self, previous: &WitnessLimits) {
         let entries = self.table.list_entries(self.chain.get_open_heights().to_blocks());
         for choice @ Choice { id, announcement, .. } in entries.filter_map(|(_, it)| it.choice) {
             let was_oversize = choice.acceptance == Acceptance::Tentative
                 && announcement.commitment.witness_len > previous.get_limit(id.height);
             if was_oversize && !self.is_oversize(&choice) {
+                self.catch_up.mark_dropped(None, Heights::from_height(id.height));
                 let (source, should_forward) = (None, false);
                 self.outputs.push_back(Output::Reserved {
                     id,

@@ -45,6 +45,8 @@ pub(crate) struct CatchUp {
     votes: BTreeMap<PublicKey, Vote>,
     /// `None` until the node has set its known peers.
     voter_role: Option<Role>,
+    /// Below it, the network has no other public node, so the known peers are no voters.
+    first_shared_height: u64,
     quorum_at: Option<Timestamp>,
     is_ready: bool,
     /// False if the disk has no trace of an earlier catch-up.
@@ -71,6 +73,7 @@ impl CatchUp {
             scheduled_heights: HeightSet::default(),
             votes: private_peers.iter().map(build_vote).collect(),
             voter_role: None,
+            first_shared_height: 0,
             quorum_at: None,
             is_ready: false,
             has_history,
@@ -88,6 +91,14 @@ impl CatchUp {
         self.scheduled_heights.merge_ranges(TRACKED_RANGES_MAX);
     }
 
+    /// A lower height than before restarts catch-up for the heights in between.
+    pub fn set_first_shared_height(&mut self, height: u64) {
+        let previous = std::mem::replace(&mut self.first_shared_height, height);
+        if height < previous {
+            self.start_round(Heights::new(height, previous - 1));
+        }
+    }
+
     /// A node without known peers has confirmed every height without the public network, so its
     /// first ones restart catch-up.
     pub fn set_known_peers(&mut self, identities: &BTreeSet<PublicKey>) {
@@ -100,8 +111,10 @@ impl CatchUp {
             }
         }
         if self.voter_role.replace(voter_role) == Some(Role::Private) && voter_role == Role::Known {
-            (self.is_ready, self.quorum_at) = (false, None);
-            self.start_round(Heights::ALL);
+            if self.first_shared_height == 0 {
+                (self.is_ready, self.quorum_at) = (false, None);
+            }
+            self.start_round(Heights::new(self.first_shared_height, u64::MAX));
         }
     }
 
@@ -301,7 +314,9 @@ impl CatchUp {
 
     fn build_tally(&self, height: u64) -> Tally<'_> {
         let is_scheduled = self.scheduled_heights.contains(height);
-        Tally { votes: &self.votes, voter_role: self.voter_role, height, is_scheduled }
+        let voter_role =
+            if height < self.first_shared_height { Some(Role::Private) } else { self.voter_role };
+        Tally { votes: &self.votes, voter_role, height, is_scheduled }
     }
 
     /// Splits the unconfirmed heights into ascending ranges, each of which has one tally.
@@ -312,6 +327,7 @@ impl CatchUp {
         let ranges = self.votes.values().flat_map(Vote::list_ranges);
         let ends: BTreeSet<u64> = (ranges.chain(self.scheduled_heights.list_ranges()))
             .flat_map(|heights| heights.first.checked_sub(1).into_iter().chain([heights.last]))
+            .chain(self.first_shared_height.checked_sub(1))
             .collect();
         let mut parts = Vec::new();
         for Heights { mut first, last } in self.unconfirmed_heights.list_ranges() {
@@ -355,7 +371,7 @@ impl CatchUp {
         confirmed
     }
 
-    /// Returns false if only the schedules of the peers keep the remaining heights unconfirmed.
+    /// Returns false if only the peers' schedules or a pending roster keep heights unconfirmed.
     fn has_pages_pending(&self, chain: &Chain) -> bool {
         let is_deferred = |heights: Heights| {
             let height = heights.first;
@@ -365,7 +381,11 @@ impl CatchUp {
                 .any(|vote| !vote.can_record(height) || vote.deferred_heights.contains(height))
                 && !self.build_tally(height).has_quorum()
         };
-        !self.get_blocked_heights(chain).list_ranges().all(is_deferred)
+        let mut blocked = self.get_blocked_heights(chain);
+        if self.first_shared_height > self.get_first_open_height(chain) {
+            blocked.remove(Heights::new(self.first_shared_height, u64::MAX));
+        }
+        !blocked.list_ranges().all(is_deferred)
     }
 
     /// Lets the node accept commitments at all heights. Returns those that are unconfirmed.

@@ -25,6 +25,9 @@ use super::vote::{Role, Vote};
 const READY_PEER_COUNT: usize = 3;
 /// A peer that sends no page for this long counts as unreachable.
 const TIMEOUT_US: u64 = SECOND_US;
+/// The same when a node with `READY_PEER_COUNT` ready peers asks a peer again for a dropped item:
+/// the longest round trip, with a margin. A false report can delay a new turn by this much.
+const REPEAT_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
 /// The same for a private peer while no voter is ready. It may be the only node that kept its disk,
 /// and it cannot be dialed: it notices a silent connection after 2 s, and then dials again.
 const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
@@ -135,6 +138,8 @@ impl Tally<'_> {
     pub fn is_any_peer_awaited(&self, timer: Timer) -> bool {
         let has_ready_peers = self.count_ready_peers(self.list_chosen_peers()) >= READY_PEER_COUNT;
         let needs_readiness = !has_ready_peers && !self.has_majority(|vote| &vote.majority_heights);
+        let timeout_us =
+            if has_ready_peers && timer.has_expired() { REPEAT_TIMEOUT_US } else { TIMEOUT_US };
         let is_awaited = |vote: &Vote| {
             let is_missing = match vote.role {
                 Role::Unsolicited => vote.is_connected && !vote.heard_heights.contains(self.height),
@@ -142,11 +147,12 @@ impl Tally<'_> {
                 _ if needs_readiness => !vote.ready_heights.contains(self.height),
                 _ => !vote.heard_heights.contains(self.height),
             };
-            let is_paging = timer.is_running(vote.progress_at, TIMEOUT_US)
-                && timer.is_running(vote.wait_started_at, PAGING_TIMEOUT_US);
-            let has_news = !has_ready_peers && timer.is_running(vote.new_entries_at, TIMEOUT_US);
+            let is_paging = (timer.is_running(vote.progress_at, TIMEOUT_US)
+                && timer.is_running(vote.wait_started_at, PAGING_TIMEOUT_US))
+                || (!has_ready_peers && timer.is_running(vote.new_entries_at, TIMEOUT_US));
             is_missing
-                && (timer.is_running(vote.wait_started_at, TIMEOUT_US) || is_paging || has_news)
+                && (timer.is_running(vote.wait_started_at, timeout_us)
+                    || (is_paging && !vote.heard_heights.contains(self.height)))
         };
         self.votes.values().any(is_awaited) || self.get_private_wait_hop_limit(timer) > 0
     }

@@ -164,7 +164,13 @@ fn build_reply(
     request: &SyncRequest,
 ) -> (SyncReply, u64, HeightSet) {
     let (mut reply, mut step_count) = (SyncReply::default(), 0);
-    let mut descheduled_heights = HeightSet::default();
+    // A height that is split between pages is reported with the last of them.
+    let top_entries =
+        table.list_entries(Heights::from_height(request.last_block.height).to_blocks());
+    let mut descheduled_heights: HeightSet = (top_entries
+        .filter(|(key, _)| !chain.is_scheduled(key)))
+    .map(|(key, _)| key.height..=key.height)
+    .collect();
     let mut rest = Some(BlockId::build_first(request.first_height)..=request.last_block);
     'buckets: while let Some(blocks) = rest.filter(|blocks| !blocks.is_empty())
         && let Some((digest, covered)) = table.compute_last_digest(chain, blocks.clone())

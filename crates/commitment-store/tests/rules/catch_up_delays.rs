@@ -199,3 +199,30 @@ fn peer_that_sends_one_height_per_page_delays_no_live_block() {
     assert!(network.wait_until(|network| network.is_accepted(1, &block)) <= 1100);
     assert!(network.wait_until_ready(1) <= 10_100);
 }
+
+/// The last node reports commitments at all heights to node 0 when that starts, and is silent when
+/// it is asked for them. Returns for how long node 0 cannot sign in a new turn, in milliseconds.
+fn measure_delay_of_false_report(node_count: usize) -> u64 {
+    let (mut network, hostile) = (Network::configure_full_mesh(node_count).start(), node_count - 1);
+    network.hosts[hostile].reply_filter = Some(Box::new(|reply| {
+        reply.catch_up.iter_mut().for_each(|report| report.unlisted_heights = vec![0..=u64::MAX]);
+    }));
+    network.restart_node(0);
+    network.advance_time(2000);
+    network.hosts[hostile].is_paused = true;
+    let failover = build_update(2, 5, 100, OTHER_PRODUCER);
+    (0..hostile).for_each(|node| _ = network.update_schedule(node, &failover));
+    network.wait_until(|network| can_publish(network, 0, 5))
+}
+
+#[test]
+fn false_report_delays_a_failover_by_the_longest_round_trip() {
+    assert!(measure_delay_of_false_report(5) <= 450);
+}
+
+#[test]
+#[should_panic(expected = "the delay is 1000 ms")]
+fn false_report_delays_a_failover_no_longer_with_two_honest_peers() {
+    let delay_ms = measure_delay_of_false_report(4);
+    assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
+}

@@ -73,6 +73,14 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Returns the height at which a network of this node alone gets another, or else 0.
+    fn find_first_shared_height(&self) -> u64 {
+        let (own, shared): (Vec<_>, Vec<_>) = (self.peers.get_rosters().iter_rosters())
+            .partition(|it| it.nodes.iter().all(|node| node.identity == self.config.identity));
+        let heights = shared.iter().map(|roster| roster.effective_height);
+        heights.min().filter(|_| !own.is_empty() && self.config.peers.is_empty()).unwrap_or(0)
+    }
+
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {
         let rosters = self.peers.get_rosters();
         let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
@@ -81,6 +89,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
+        self.store.set_first_shared_height(self.find_first_shared_height());
         let mut known_peers = self.topology.list_neighbors(&self.config);
         // A node that its roster omits has no neighbors, but must not count as a network of its own.
         if let Some(roster) = self.get_roster().filter(|_| known_peers.is_empty()) {

@@ -120,6 +120,29 @@ fn wiped_producer_signs_nothing_before_its_first_roster() {
 }
 
 #[test]
+fn pending_roster_does_not_stop_the_only_node_below_its_height() {
+    let mut network = Network::configure_managed(2);
+    let mut roster = Roster::clone(&Network::build_roster(2, 0..2));
+    roster.effective_height = 10;
+    network.hosts[PRODUCER].config.roster = Some(Network::build_roster(1, 0..1));
+    network.restart_node(PRODUCER);
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, roster.into())).unwrap();
+    network.advance_time(1000);
+    let can_publish = |network: &Network| {
+        let blocks = [9, 10].map(|height| Block::new(PRODUCER, height, 10).get_block_id());
+        blocks.map(|block| network.get_node(PRODUCER).check_publish(block).is_ok())
+    };
+    assert_eq!(can_publish(&network), [true, false]);
+    network.restart_node(PRODUCER);
+    network.advance_time(1000);
+    assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, None);
+    assert_eq!(can_publish(&network), [true, false]);
+    network.restart_node(1);
+    network.advance_time(2000);
+    assert_eq!(can_publish(&network), [true, true]);
+}
+
+#[test]
 fn node_delivers_nothing_before_it_has_caught_up() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);

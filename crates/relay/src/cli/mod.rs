@@ -58,7 +58,8 @@ enum Command {
     /// Show the relay's state and its warnings
     Status(ConnectionArguments),
     /// End catch-up without waiting for more peers. After a lost or restored disk, the relay may
-    /// then accept or sign another witness for a block than it did before
+    /// then accept another witness for a block than it did before. Signing still needs the reply of
+    /// a ready peer, or of every peer
     ForceReady(ConnectionArguments),
     /// List the relay's peers
     Peers(ConnectionArguments),

@@ -198,8 +198,13 @@ async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
+    let wait_for_damage = async {
+        node.wait_for_log("a published witness is damaged on disk").await;
+        // The peer answers the node's catch-up only while it receives.
+        node.wait_until_ready().await;
+    };
     tokio::select! {
-        () = node.wait_for_log("a published witness is damaged on disk") => {}
+        () = wait_for_damage => {}
         () = request_chunks => {}
     }
     for chunk in received {

@@ -1,0 +1,23 @@
+# Bug 43: a far publish or a forged flag blocked later turns, and two of three nodes never started
+
+**Found by** a language model testing earlier leads on real processes. The forged flag and the three nodes were known limits.
+
+**Symptom.** After one publish at height 1,000,000 and a rolling restart, two running nodes of three refused every later turn. Two of three
+nodes with intact disks also never became ready.
+
+**Cause.** A lagging peer kept only the highest height that it had seen, so its flag covered all heights below. A node did not count
+toward its own majority.
+
+**Fix.** Peers report ranges, so only the far height waits. A node counts toward its majority together with peers that have chosen the same
+other peers, if all of their stores have caught up before. Two restored neighbors in a ring differ in their peers, and still wait. So do
+two of three nodes if one has an empty disk.
+
+**Still open.** A report about an unscheduled height has no proof, and a node has bounded memory for such announcements, so it must ask the
+reporter again when the turn arrives. A hostile reporter can then stay silent. A node with three ready peers waits 0.4 s for it. One with
+fewer waits 1 s, which can make the first block of a failover late. A shorter wait there would let one hostile reply outrun the only honest peer.
+
+**Cost.** One new kind of record, in store format 2. Two of three nodes that were both rolled back now start without the third.
+
+**Tests.** `publish_at_a_far_height_delays_no_other_turn`, `two_of_three_nodes_start_only_if_both_have_their_disks`,
+`false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout` and the expected failure
+`false_report_delays_a_failover_no_longer_with_two_honest_peers` in `crates/commitment-store/tests/rules/catch_up_delays.rs`.
