@@ -159,6 +159,10 @@ impl Lifecycle {
         self.completed_at = Some(now);
     }
 
+    pub fn get_completion_time(&self) -> Option<Timestamp> {
+        self.completed_at
+    }
+
     /// Restarts the timer of a download that is waiting for its turn, which is no failure.
     pub fn record_wait(&mut self, now: Timestamp) {
         if !self.is_stalled() {

@@ -115,6 +115,12 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
             .forecasts
             .list_origins()
             .for_each(|peer| transfer.availability.schedule_offer(peer));
+        // So does a peer that fetches old witnesses for this node.
+        if !transfer.lifecycle.has_been_live() {
+            let peers: Vec<_> =
+                transfer.availability.list_exchanges().map(|(peer, _)| peer).collect();
+            peers.into_iter().for_each(|peer| transfer.availability.schedule_offer(peer));
+        }
         outbox.push_output(Output::BodyCompleted(commitment));
     }
     Ok(FrameClass::Useful)

@@ -60,6 +60,8 @@ struct OpenRequest {
     /// A repeated request at an unproven peer. A proven peer is asked too, so that the chunk does
     /// not wait for one faulty peer after another.
     is_tentative: bool,
+    /// Sent before the peer had the chunk, so the time until its reply says nothing about the peer.
+    is_parked: bool,
 }
 
 /// How a request ended.
@@ -170,6 +172,7 @@ impl Scheduler {
             is_live: true,
             is_expired: false,
             is_tentative: false,
+            is_parked: true,
         };
         requests.push_back(request);
     }
@@ -230,7 +233,8 @@ impl Scheduler {
         if delay_us.is_some() {
             server.is_proven = matches!(ending, Ending::Served);
         }
-        if let Some(delay_us) = delay_us.filter(|_| request.is_live || !self.has_live_download) {
+        let is_sample = !request.is_parked && (request.is_live || !self.has_live_download);
+        if let Some(delay_us) = delay_us.filter(|_| is_sample) {
             let delay_us = delay_us.min(timing.deadline_us / 2) as f64;
             // A refusal does not wait behind other requests.
             let depth = if matches!(ending, Ending::Refused) { 1 } else { request.depth };
@@ -352,7 +356,13 @@ impl Scheduler {
             }
             self.loads = [0, 1].map(|index| self.loads[index] + peer_loads[index]);
             let server = &mut self.servers[peer];
-            let oldest = server.requests[0];
+            while server.abandoned.len() < ABANDONED_REQUESTS_MAX
+                && let Some(request) =
+                    server.requests.pop_front_if(|it| it.is_parked && it.is_expired)
+            {
+                server.abandoned.push(request);
+            }
+            let Some(&oldest) = server.requests.front() else { continue };
             let is_failing = oldest.is_expired
                 && !links.is_downlink_congested()
                 && links.get_reply_clock()
@@ -544,6 +554,7 @@ impl Scheduler {
                 is_live,
                 is_expired: false,
                 is_tentative: is_tentative(index),
+                is_parked: false,
             };
             self.servers[holder.peer].requests.push_back(request);
             let load = self.get_load(holder.link, links, timing);

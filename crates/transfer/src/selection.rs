@@ -127,7 +127,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
             has_room
         } else if !(is_missed || (is_asked && self.has_room_for_proxy(now, peer))) {
             false
-        } else if is_asked && !offer.is_stalled {
+        } else if offer.is_query && class == ServiceClass::Preferred {
             self.admission.admit_private_search(now, identity)
         } else {
             let Outbox { links, timing, .. } = &*self.outbox;
@@ -150,8 +150,10 @@ impl<S: ChunkScheme> Selection<'_, S> {
     /// Returns true if one more download for `client` would replace none that may still succeed.
     /// The replies to a replaced download would be charged to the peers that sent them.
     fn has_room_for_proxy(&self, now: Timestamp, client: PeerKey) -> bool {
-        let is_proxy =
-            |it: &&Transfer| !it.is_complete() && it.lifecycle.get_client() == Some(client);
+        let is_proxy = |it: &&Transfer| {
+            it.lifecycle.get_client() == Some(client)
+                && (!it.is_complete() || it.is_unserved(client))
+        };
         let proxies = || self.table.list_transfers().iter().filter(is_proxy);
         let stalled_us_min = self.get_replacement_us(proxies().count());
         let active = proxies().filter(|it| it.lifecycle.get_stalled_us(now) <= stalled_us_min);
@@ -274,6 +276,20 @@ impl<S: ChunkScheme> Selection<'_, S> {
         }
         for block in demands {
             self.open_demanded(now, block);
+        }
+    }
+
+    /// Repeats the queries of the lowest stalled searches. Call it when a download has ended, because
+    /// a sentry that had no room for them now has.
+    pub fn repeat_lowest_searches(&mut self, now: Timestamp) {
+        let is_waiting =
+            |it: &&Transfer| it.lifecycle.is_stalled() && !it.availability.has_obtainable_chunk();
+        let mut ids: Vec<_> = self.list_searches().filter(is_waiting).map(|it| it.id).collect();
+        ids.sort_unstable();
+        for id in ids.into_iter().take(TRANSFERS_PER_CLIENT_MAX as usize) {
+            if self.admission.missed.try_charge_query(now) {
+                self.query_neighbors(now, id);
+            }
         }
     }
 

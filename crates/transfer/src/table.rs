@@ -25,6 +25,9 @@ const TRANSFERS_MAX: usize = 3 * LIVE_TRANSFERS_MAX;
 pub(crate) const TRANSFERS_PER_CLIENT_MAX: u32 = 8;
 /// Two large witnesses keep the link busy while one of them waits for its last chunks.
 const BACKGROUND_DOWNLOADS_MAX: u32 = 2;
+/// Large bodies that were fetched for one peer, and that it has yet to take. Its further downloads
+/// wait, because they would evict those.
+const UNSERVED_BODIES_MAX: u32 = 2;
 /// Beyond it, the lowest abandoned download is forgotten.
 const ABANDONED_DOWNLOADS_MAX: usize = 1024;
 
@@ -164,8 +167,10 @@ impl<S: ChunkScheme> Table<S> {
             let counts =
                 count_keys(self.transfers.iter().filter_map(|it| it.lifecycle.get_client()));
             let get_rank = |it: &&Transfer| {
-                let is_awaited =
-                    !is_spare(it) || it.is_downloading() || it.queue.has_open_requests();
+                let is_awaited = !is_spare(it)
+                    || it.is_downloading()
+                    || it.queue.has_open_requests()
+                    || client.is_some_and(|peer| it.is_unserved(peer));
                 let client_count = it.lifecycle.get_client().map_or(0, |client| counts[&client]);
                 (is_awaited, !it.is_complete(), Reverse(client_count), it.lifecycle.get_use_time())
             };
@@ -270,7 +275,9 @@ impl<S: ChunkScheme> Table<S> {
         let Some(transfer) = self.find_transfer(id) else { return false };
         let (commitment, priority) =
             (*transfer.get_commitment(), transfer.lifecycle.get_priority());
-        let is_for_peer = transfer.lifecycle.get_client().is_some();
+        let client = transfer.lifecycle.get_client();
+        let is_unserved = |it: &&Transfer| client.is_some_and(|peer| it.is_unserved(peer));
+        let unserved = self.transfers.iter().filter(is_unserved).map(Transfer::get_chunk_count);
         let is_ahead = |it: &&Transfer| {
             it.downloads_before(now, &commitment.producer, &outbox.timing)
                 && !it.lifecycle.is_live()
@@ -279,9 +286,10 @@ impl<S: ChunkScheme> Table<S> {
         };
         let chunk_counts = self.transfers.iter().filter(is_ahead).map(Transfer::get_chunk_count);
         let is_admitted = is_below_limit(chunk_counts, BACKGROUND_DOWNLOADS_MAX)
+            && is_below_limit(unserved, UNSERVED_BODIES_MAX)
             && self.evict_bodies(now, &commitment, priority, store, outbox);
         if is_admitted {
-            self.bodies.reserve_body(now, *id, commitment, is_for_peer);
+            self.bodies.reserve_body(now, *id, commitment, client.is_some());
         }
         is_admitted
     }

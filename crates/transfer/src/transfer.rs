@@ -87,6 +87,13 @@ impl Transfer {
         self.is_downloading() || self.has_unsent_chunks()
     }
 
+    /// Returns true if the witness has been downloaded for `client`, which does not have it yet.
+    pub fn is_unserved(&self, client: PeerKey) -> bool {
+        self.lifecycle.get_client() == Some(client)
+            && self.lifecycle.get_completion_time().is_some()
+            && self.availability.find_exchange(client).is_some_and(|it| !it.is_complete())
+    }
+
     pub fn has_signer(&self, signer: &PublicKey) -> bool {
         self.get_commitment().producer == *signer
     }

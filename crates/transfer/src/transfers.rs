@@ -540,6 +540,12 @@ impl<S: ChunkScheme> Transfers<S> {
             self.admission.record_completion(&transfer.id);
         }
         self.table.bodies.expire_disk_reads(now);
+        let is_found = |it: &Transfer| {
+            !it.lifecycle.is_live() && it.lifecycle.get_completion_time() >= Some(now - elapsed_us)
+        };
+        if self.table.list_transfers().iter().any(is_found) {
+            self.build_selection(store).repeat_lowest_searches(now);
+        }
         self.build_selection(store).open_all_demanded(now);
         self.build_selection(store).query_missed(now);
         self.update_priorities(now, store);

@@ -1,5 +1,9 @@
 //! A node fetches what it has missed, without a header and at the rate of its link.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
 use crate::harness::*;
 
 #[test]
@@ -87,5 +91,58 @@ fn backlog_of_small_witnesses_drains_within_3_s() {
         }
         network.advance_time(3000);
         blocks.iter().for_each(|block| network.assert_delivered(block));
+    }
+}
+
+/// Node 3 parks a request for each new witness at node 2, which gets the chunk 300 ms later.
+#[test]
+fn parked_requests_for_live_witnesses_do_not_stop_the_reads_of_old_ones() {
+    let mut network = Network::start_line(4);
+    network.crash_node(3);
+    let old: Vec<_> = (1..=20).map(|height| Block::new(PRODUCER, height, KIB)).collect();
+    old.iter().for_each(|block| network.publish_block(block));
+    network.advance_time(10_000);
+    network.restart_node(3);
+    let delayed_messages = Rc::new(RefCell::new(VecDeque::new()));
+    let queue = delayed_messages.clone();
+    network.set_filter(1, move |_, message| {
+        let is_delayed = matches!(message, Message::Chunk { .. });
+        queue.borrow_mut().extend(is_delayed.then(|| message.clone()));
+        !is_delayed
+    });
+    for height in 21..=60 {
+        network.publish_block(&Block::new(PRODUCER, height, KIB));
+        network.advance_time(50);
+        let message = (height > 26).then(|| delayed_messages.borrow_mut().pop_front()).flatten();
+        message.iter().for_each(|message| network.inject_message(1, 2, message));
+        for block in old.iter().filter(|_| height == 50) {
+            network.submit_header(3, block);
+            network.demand_witness(3, block);
+        }
+    }
+    old.iter().for_each(|block| network.assert_delivered(block));
+}
+
+#[test]
+fn private_validator_with_many_searches_reads_in_order_through_a_sentry_without_a_disk_cache() {
+    let mut network = Network::configure_mesh(3, &[(0, 1)]);
+    network.hosts[2].add_peer(1);
+    let sentry = &mut network.hosts[1];
+    sentry.config.private_peers.push(get_identity(2));
+    (sentry.config.memory_cache_bytes, sentry.has_disk_cache) = (16 * MIB as u64, false);
+    let mut network = network.start();
+    network.crash_node(2);
+    let blocks: Vec<_> = (1..=40).map(|height| Block::new(PRODUCER, height, 2 * MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    network.restart_node(2);
+
+    blocks.iter().for_each(|block| network.submit_header(2, block));
+    for block in &blocks {
+        network.demand_witness(2, block);
+        let is_delivered = (0..60).any(|_| {
+            network.advance_time(50);
+            network.is_delivered(2, block)
+        });
+        assert!(is_delivered, "{:?} is not delivered after 3 s", block.get_block_id());
     }
 }
