@@ -8,6 +8,21 @@ use witness_commitment::{ChainId, PublicKey};
 use crate::limits::EVIDENCE_ITEMS_MAX;
 use crate::{Evidence, Offense, Output, StoreRecord};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Proof,
+    Verdict,
+    PeerOffense,
+}
+
+fn classify_item(item: &Evidence) -> Class {
+    match item.offense {
+        Offense::Equivocation(_) => Class::Proof,
+        Offense::InvalidWitness { .. } => Class::Verdict,
+        _ => Class::PeerOffense,
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct EvidenceLog {
     chain_id: ChainId,
@@ -45,12 +60,19 @@ impl EvidenceLog {
     }
 
     /// Removes the oldest item of the most frequent offender, so a flood erases only its own items.
-    /// Identities may cost nothing, so proofs have half of the log for themselves.
+    /// Identities may cost nothing, so proofs have half of the log for themselves, and verdicts a quarter.
     fn remove_excess_item(&mut self, outputs: &mut VecDeque<Output>) {
         let mut offenders: BTreeMap<PublicKey, (usize, u64)> = BTreeMap::new();
-        let proof_count = self.items.values().filter(|item| item.is_proof).count();
-        let removes_proof = proof_count > EVIDENCE_ITEMS_MAX / 2;
-        for item in self.items.values().filter(|item| item.is_proof == removes_proof) {
+        let list_class =
+            |class| self.items.values().filter(move |item| classify_item(item) == class);
+        let class = if list_class(Class::Proof).count() > EVIDENCE_ITEMS_MAX / 2 {
+            Class::Proof
+        } else if list_class(Class::Verdict).count() > EVIDENCE_ITEMS_MAX / 4 {
+            Class::Verdict
+        } else {
+            Class::PeerOffense
+        };
+        for item in list_class(class) {
             offenders.entry(item.offender).or_insert((0, item.id)).0 += 1;
         }
         let excess = offenders.into_values().max_by_key(|&(count, id)| (count, u64::MAX - id));

@@ -7,9 +7,9 @@ use witness_commitment::{
     ChainId, Commitment, CommitmentId, Hash, PublicKey, VerifiedAnnouncement,
 };
 use witness_primitives::PeerKey;
-use witness_wire::{Message, SyncReply, SyncRequest};
+use witness_wire::{LookupReply, LookupRequest, Message, SyncReply, SyncRequest};
 
-use crate::{BlockId, Equivocation, Evidence, StoreRecord};
+use crate::{BlockId, CommitmentKey, Equivocation, Evidence, StoreRecord};
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -19,8 +19,8 @@ pub struct StoreConfig {
     /// form a majority for catch-up only if the node has no other peers.
     pub private_peers: BTreeSet<PublicKey>,
     /// Normally [`crate::limits::COMMITMENTS_MAX`]. At the limit, finalized commitments are removed
-    /// first. Then those with neither a header nor a body expire, and their heights are closed to
-    /// their signer. If none is left, new commitments are refused.
+    /// first. Then those with neither a header nor a body expire. If none is left, new commitments
+    /// are refused. As many removed choices keep a tombstone.
     pub commitment_count_max: usize,
 }
 
@@ -79,6 +79,19 @@ pub enum Output {
     EvidenceRecorded(Evidence),
     /// The latest header has no commitment although every peer was asked. Other peers may have it.
     CommitmentOverdue,
+    /// No peer has this commitment, and its height is final at some. The holders of its body keep it.
+    CommitmentPruned(CommitmentKey),
+}
+
+/// What this node does for the lookups of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LookupService {
+    /// It replies with what it has.
+    Reply,
+    /// It also asks its own peers unless it has the body.
+    Forward,
+    /// It also applies the peer's pin.
+    Follow,
 }
 
 /// The frames that the store sends.
@@ -87,6 +100,8 @@ pub enum StoreMessage {
     Equivocation(Box<Equivocation>),
     SyncRequest(SyncRequest),
     SyncReply(Box<SyncReply>),
+    LookupRequest(Box<LookupRequest>),
+    LookupReply(Box<LookupReply>),
 }
 
 impl<R> From<StoreMessage> for Message<R> {
@@ -95,6 +110,8 @@ impl<R> From<StoreMessage> for Message<R> {
             StoreMessage::Equivocation(proof) => Self::Equivocation(proof),
             StoreMessage::SyncRequest(request) => Self::SyncRequest(request),
             StoreMessage::SyncReply(reply) => Self::SyncReply(reply),
+            StoreMessage::LookupRequest(request) => Self::LookupRequest(request),
+            StoreMessage::LookupReply(reply) => Self::LookupReply(reply),
         }
     }
 }

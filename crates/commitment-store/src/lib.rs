@@ -1,6 +1,6 @@
 //! Which commitments a node accepts, serves and delivers: promises P1 and P4.
 //!
-//! [`CommitmentStore`] joins six components, each with its own state:
+//! [`CommitmentStore`] joins these components, each with its own state:
 //!
 //! | Component | Owns |
 //! |---|---|
@@ -9,6 +9,8 @@
 //! | `quota` | how many commitments each signer may add |
 //! | `unscheduled` | announcements that wait for the schedule |
 //! | `sync` | reconciliation with peers, and when catch-up is complete |
+//! | `lookups` | searches for single commitments beyond the neighbors |
+//! | `tombstones` | digests of the choices that were removed |
 //! | `evidence_log` | who sent or signed something wrong |
 //!
 //! The first commitment for a key is *tentative* until catch-up has covered its height, because the
@@ -24,12 +26,14 @@ mod evidence_log;
 mod heights;
 mod interface;
 pub mod limits;
+mod lookups;
 mod quota;
 mod record;
 mod schedule;
 mod store;
 mod sync;
 mod table;
+mod tombstones;
 mod unscheduled;
 
 pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
@@ -37,4 +41,5 @@ pub use interface::*;
 pub use record::{CommitmentKey, Restored, StoreRecord};
 pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn};
 pub use store::CommitmentStore;
+pub use tombstones::TombstoneBatch;
 pub use witness_wire::{BlockId, Equivocation, Header, VersionedTurn};

@@ -4,7 +4,8 @@ use witness_commitment::Announcement;
 use witness_primitives::{KIB, MIB};
 use witness_wire::FRAME_LEN_MAX;
 
-/// Four months of three-minute turns. A larger update is refused.
+/// Four months of three-minute turns. Beyond it, the oldest past turns without a commitment are
+/// removed. If those are too few, the update is refused.
 pub const SCHEDULE_TURNS_MAX: usize = 65_536;
 /// Announcements that wait for the schedule. Beyond it, the oldest one of the sender with the most
 /// is removed, and left to reconciliation.
@@ -18,7 +19,7 @@ pub const COMMITMENTS_MAX: usize = 131_072;
 /// Finalized commitments are kept for `FINALIZED_HEIGHTS_RETAINED` heights, and for as long as their bodies.
 pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
 /// Beyond it, the oldest item of the offender with the most items is removed. A proof is removed
-/// only while proofs fill more than half.
+/// only while proofs fill more than half, and a verdict while verdicts fill more than a quarter.
 pub const EVIDENCE_ITEMS_MAX: usize = 1024;
 
 /// Heights on each side of the latest header to which no signer's quota applies.
@@ -52,6 +53,20 @@ pub const SYNC_PEER_BYTES_PER_S: u64 = 16 * KIB;
 pub const SYNC_SHARED_BURST_BYTES: u64 = 8 * MIB;
 pub const SYNC_SHARED_BYTES_PER_S: u64 = 4 * MIB;
 
+/// Open lookups, beyond which a further read of this node waits for one of them to end.
+pub const LOOKUPS_MAX: usize = 1024;
+/// How often a lookup may be forwarded: over five times the diameter of a mesh of six hops.
+pub const LOOKUP_HOP_LIMIT: u8 = 32;
+/// Rounds of lookups for this node's own reads and downloads. Further ones wait. Each rate of
+/// lookups has a burst of 4 s.
+pub const OWN_LOOKUPS_PER_S: u64 = 16;
+/// Lookups that are forwarded for one peer, and for all. Further ones are only answered.
+pub const PEER_LOOKUPS_PER_S: u64 = 16;
+pub const FORWARDED_LOOKUPS_PER_S: u64 = 40;
+/// Lookups that are answered on one connection. Further ones are useless frames.
+pub const LOOKUP_REPLIES_PER_S: u64 = 64;
+
+const _: () = assert!(OWN_LOOKUPS_PER_S + FORWARDED_LOOKUPS_PER_S < LOOKUP_REPLIES_PER_S);
 const _: () = assert!(
     (2 * SYNC_PAGE_SIGNATURES_MAX + 3) * (Announcement::ENCODED_LEN + 3) + 64 < FRAME_LEN_MAX
 );

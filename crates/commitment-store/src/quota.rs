@@ -75,7 +75,12 @@ impl Quota {
     ) -> bool {
         let is_recent = |latest: u64| latest.abs_diff(key.height) <= NEAR_HEIGHT_COUNT;
         chain.get_header_height().is_some_and(is_recent)
-            || self.0.entry(key.producer).or_default().forward_budget.try_charge(now, 1)
+            || self.try_charge_forward_budget(now, key.producer)
+    }
+
+    /// Like `try_charge_forward`, without the exemption of heights near the latest header.
+    pub fn try_charge_forward_budget(&mut self, now: Timestamp, producer: PublicKey) -> bool {
+        self.0.entry(producer).or_default().forward_budget.try_charge(now, 1)
     }
 
     /// Returns true if an earlier choice for `key` may have expired, so that no other may be made.

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
 
-use crate::{BlockId, Equivocation, Evidence, Header, Pin, Schedule};
+use crate::{BlockId, Equivocation, Evidence, Header, Pin, Schedule, TombstoneBatch};
 
 /// Two commitments conflict if they have the same key and differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +44,12 @@ impl From<Header> for CommitmentKey {
     }
 }
 
+impl From<CommitmentKey> for Header {
+    fn from(CommitmentKey { height, block_hash, producer }: CommitmentKey) -> Self {
+        Self { height, block_hash, producer }
+    }
+}
+
 /// One durable write. [`Restored::apply_record`] defines its effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,11 +66,19 @@ pub enum StoreRecord {
     Prune(CommitmentKey),
     Schedule(Schedule),
     Finalized(u64),
+    /// The latest finality that a trusted peer has reported. One record per `identity`.
+    PeerFinalized {
+        identity: PublicKey,
+        height: u64,
+    },
     Evidence(Evidence),
     /// Removes the evidence with this ID.
     RemoveEvidence(u64),
     /// The highest evidence ID that was used. It precedes the removal of that item.
     LastEvidenceId(u64),
+    Tombstones(TombstoneBatch),
+    /// Removes the batch of tombstones with this `sequence`.
+    RemoveTombstones(u64),
     /// No new commitment of `producer` at or below `height` is admitted. One record per `producer`.
     Expired {
         producer: PublicKey,
@@ -84,8 +98,10 @@ pub struct Restored {
     pub pins: BTreeMap<CommitmentKey, Pin>,
     pub schedule: Schedule,
     pub finalized_height: Option<u64>,
+    pub peer_finalized_heights: BTreeMap<PublicKey, u64>,
     pub evidence: BTreeMap<u64, Evidence>,
     pub last_evidence_id: u64,
+    pub tombstones: BTreeMap<u64, TombstoneBatch>,
     pub expired_heights: BTreeMap<PublicKey, u64>,
     pub unscheduled_heights: Vec<RangeInclusive<u64>>,
     pub has_caught_up: bool,
@@ -112,6 +128,9 @@ impl Restored {
             StoreRecord::CaughtUp => self.has_caught_up = true,
             StoreRecord::Schedule(schedule) => self.schedule = schedule,
             StoreRecord::Finalized(height) => self.finalized_height = Some(height),
+            StoreRecord::PeerFinalized { identity, height } => {
+                self.peer_finalized_heights.insert(identity, height);
+            }
             StoreRecord::Evidence(evidence) => {
                 self.evidence.insert(evidence.id, evidence);
             }
@@ -119,6 +138,12 @@ impl Restored {
                 self.evidence.remove(&id);
             }
             StoreRecord::LastEvidenceId(id) => self.last_evidence_id = id,
+            StoreRecord::Tombstones(batch) => {
+                self.tombstones.insert(batch.sequence, batch);
+            }
+            StoreRecord::RemoveTombstones(sequence) => {
+                self.tombstones.remove(&sequence);
+            }
             StoreRecord::Expired { producer, height } => {
                 self.expired_heights.insert(producer, height);
             }

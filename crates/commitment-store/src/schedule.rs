@@ -46,6 +46,10 @@ pub enum ScheduleError {
     EmptyTurn { first_height: u64, last_height: u64 },
     #[error("version {version} names two producers for height {height}")]
     Conflict { version: u64, height: u64 },
+    #[error(
+        "version {version} names another producer for height {height} than version {prevailing_version}, which prevails"
+    )]
+    Overridden { version: u64, height: u64, prevailing_version: u64 },
     #[error("the schedule would have {turn_count} turns; the limit is {SCHEDULE_TURNS_MAX}")]
     TooManyTurns { turn_count: usize },
 }
@@ -108,8 +112,18 @@ impl Schedule {
             }
         }
         merged.turns.retain(|turn| turn.last_height >= retained_height);
-        match merged.turns.len() {
-            ..=SCHEDULE_TURNS_MAX => Ok(merged),
+        Ok(merged)
+    }
+
+    /// Removes the oldest turns for which `is_unused` holds, until `SCHEDULE_TURNS_MAX` are left.
+    pub(crate) fn remove_excess_turns(
+        &mut self,
+        is_unused: impl Fn(&VersionedTurn) -> bool,
+    ) -> Result<(), ScheduleError> {
+        let excess_count = self.turns.len().saturating_sub(SCHEDULE_TURNS_MAX);
+        self.turns.extract_if(.., |turn| is_unused(turn)).take(excess_count).for_each(drop);
+        match self.turns.len() {
+            ..=SCHEDULE_TURNS_MAX => Ok(()),
             turn_count => Err(ScheduleError::TooManyTurns { turn_count }),
         }
     }

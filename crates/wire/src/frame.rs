@@ -60,6 +60,8 @@ define_frames! {
     72 => Roster,
     80 => ChainRequest,
     81 => ChainUpdate,
+    88 => LookupRequest,
+    89 => LookupReply,
 }
 
 /// Returns the length of the encoded frame, prefix included.

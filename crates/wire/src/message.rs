@@ -38,6 +38,9 @@ pub enum Message<R> {
     /// Of [`Extensions::CHAIN`].
     ChainRequest(crate::ChainRequest),
     ChainUpdate(Box<crate::ChainUpdate>),
+    /// Of [`Extensions::LOOKUP`].
+    LookupRequest(Box<crate::LookupRequest>),
+    LookupReply(Box<crate::LookupReply>),
     /// A frame of a later release. `len` counts the bytes after `frame_type`.
     Unknown {
         frame_type: u8,
@@ -67,11 +70,14 @@ impl Extensions {
     pub const CHAIN: Self = Self(1 << 3);
     /// Expected arrivals of chunks, and requests that wait for them.
     pub const FORECAST: Self = Self(1 << 2);
+    /// Requests for the commitment of one block, which the receiver may forward.
+    pub const LOOKUP: Self = Self(1 << 4);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
         (Self::ROSTER, "roster"),
         (Self::FORECAST, "forecast"),
         (Self::CHAIN, "chain"),
+        (Self::LOOKUP, "lookup"),
     ];
     /// Every extension of this release.
     pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);

@@ -11,7 +11,7 @@ use crate::*;
 
 /// How an item reached this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Channel {
+pub(super) enum Channel {
     Flood,
     Reconciliation,
     /// No signer's quota applies, because the item may be this node's lost choice.
@@ -134,7 +134,7 @@ impl CommitmentStore {
         if self.table.get_entry(key).is_some() {
             return true;
         }
-        if self.chain.is_finalized(key.height) || self.quota.is_expired(key) {
+        if self.chain.is_finalized(key.height) || self.is_closed(key) {
             return false;
         }
         let is_catch_up = channel == Channel::CatchUp;
@@ -173,7 +173,7 @@ impl CommitmentStore {
         }
     }
 
-    fn receive_announcement(
+    pub(super) fn receive_announcement(
         &mut self,
         now: Timestamp,
         peer: Option<PeerKey>,
@@ -186,6 +186,9 @@ impl CommitmentStore {
         let chosen = entry.and_then(|entry| entry.choice).map(|choice| choice.announcement);
         if chosen.is_some_and(|chosen| chosen.commitment == *commitment) {
             return Ok(FrameClass::Control);
+        }
+        if entry.is_none() && self.tombstones.excludes_commitment(commitment) {
+            return Ok(FrameClass::Surplus);
         }
         let pin = entry.and_then(|entry| entry.get_pin());
         let is_pinned = pin.is_some_and(|pin| pin.matches_commitment(commitment));
@@ -227,7 +230,7 @@ impl CommitmentStore {
         Ok(FrameClass::Useful)
     }
 
-    fn receive_equivocation(
+    pub(super) fn receive_equivocation(
         &mut self,
         now: Timestamp,
         peer: Option<PeerKey>,
@@ -237,6 +240,10 @@ impl CommitmentStore {
         let key = CommitmentKey::from(proof);
         if self.table.get_entry(&key).is_some_and(|entry| entry.conflict.is_some()) {
             return Ok(FrameClass::Control);
+        }
+        // An entry without the earlier choice would permit a pin of the other side.
+        if self.table.get_entry(&key).is_none() && self.tombstones.contains_key(&key) {
+            return Ok(FrameClass::Surplus);
         }
         if !self.is_admissible(now, peer, &key, channel) {
             return Ok(FrameClass::Useless);
@@ -275,8 +282,13 @@ impl CommitmentStore {
         self.add_choice(announcement, None, true, true);
     }
 
-    /// Records a verified proof. The first one per (signer, height) is spread and becomes evidence.
-    fn add_proof(&mut self, now: Timestamp, source: Option<PeerKey>, proof: Equivocation) {
+    /// Records a verified proof, and spreads it within the signer's quota.
+    pub(super) fn add_proof(
+        &mut self,
+        now: Timestamp,
+        source: Option<PeerKey>,
+        proof: Equivocation,
+    ) {
         let key = CommitmentKey::from(&proof);
         let is_first = self.table.list_siblings(&key).all(|(_, entry)| entry.conflict.is_none());
         self.table.insert_proof(proof);
@@ -284,14 +296,17 @@ impl CommitmentStore {
             self.outputs.extend(self.table.remove_choice(key).map(Output::Discarded));
         }
         self.persist_record(StoreRecord::Equivocation(proof));
-        if is_first && self.quota.try_charge_forward(now, &self.chain, &key) {
-            let peers = self.client.list_peers().filter(|peer| Some(*peer) != source);
+        let should_forward = match is_first {
+            true => self.quota.try_charge_forward(now, &self.chain, &key),
+            false => self.quota.try_charge_forward_budget(now, key.producer),
+        };
+        if should_forward {
+            let peers = self.client.list_peers().chain(self.observers.keys());
+            let peers = peers.filter(|peer| Some(*peer) != source);
             let message = StoreMessage::Equivocation(Box::new(proof));
             self.outputs.extend(peers.map(|peer| Output::Send(peer, message.clone())));
         }
-        if is_first {
-            self.record_evidence(key.producer, Offense::Equivocation(proof));
-        }
+        self.record_evidence(key.producer, Offense::Equivocation(proof));
         self.outputs.push_back(Output::BlockChanged(key.get_block()));
     }
 }

@@ -2,12 +2,13 @@
 
 mod admission;
 mod confirmation;
+mod lookup;
 mod query;
 mod retention;
 mod validator;
 mod verdicts;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
 use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
@@ -16,9 +17,11 @@ use witness_wire::SyncRequest;
 use crate::chain::Chain;
 use crate::evidence_log::EvidenceLog;
 use crate::heights::Heights;
+use crate::lookups::Lookups;
 use crate::quota::Quota;
 use crate::sync::{CatchUp, Queries, SyncClient, SyncServer};
 use crate::table::{Acceptance, Table};
+use crate::tombstones::Tombstones;
 use crate::unscheduled::Unscheduled;
 use crate::*;
 
@@ -37,6 +40,7 @@ pub struct CommitmentStore {
     witness_limits: WitnessLimits,
     is_sentry: bool,
     chain: Chain,
+    peer_finalized_heights: BTreeMap<PublicKey, u64>,
     table: Table,
     quota: Quota,
     unscheduled: Unscheduled,
@@ -48,6 +52,8 @@ pub struct CommitmentStore {
     client: SyncClient,
     server: SyncServer,
     queries: Queries,
+    lookups: Lookups,
+    tombstones: Tombstones,
     evidence: EvidenceLog,
     outputs: VecDeque<Output>,
 }
@@ -85,6 +91,7 @@ impl CommitmentStore {
                 restored.finalized_height,
                 2 * commitment_count_max,
             ),
+            peer_finalized_heights: restored.peer_finalized_heights,
             table,
             quota,
             unscheduled: Unscheduled::new(restored.unscheduled_heights),
@@ -96,6 +103,8 @@ impl CommitmentStore {
             client: SyncClient::default(),
             server: SyncServer::default(),
             queries,
+            lookups: Lookups::default(),
+            tombstones: Tombstones::new(restored.tombstones, commitment_count_max),
             evidence: EvidenceLog::new(
                 chain_id.clone(),
                 restored.evidence,
@@ -140,6 +149,13 @@ impl CommitmentStore {
             identity,
             heights.or(self.catch_up.get_confirmed_heights()),
         );
+        // Both ends may have finalized a block, with different sides, while they were apart.
+        let retained = Heights::new(self.get_first_retained_height(), u64::MAX);
+        if let Some((key, _)) = self.table.list_entries(retained.to_blocks()).next()
+            && let Some(height) = self.get_finalized_height().filter(|it| key.height <= *it)
+        {
+            self.client.queue_comparison(peer, Heights::new(key.height, height));
+        }
         self.send_request(now, peer);
     }
 
@@ -155,6 +171,7 @@ impl CommitmentStore {
         self.observers.remove(peer);
         self.client.remove_peer(peer);
         self.server.remove_peer(peer);
+        self.lookups.remove_peer(peer);
     }
 
     /// The reply may be delayed, which limits the peer's rate. It is never an offense.
@@ -198,6 +215,8 @@ impl CommitmentStore {
         due.heights.into_iter().for_each(|heights| self.client.queue_pass(heights));
         self.outputs.extend(due.is_overdue.then_some(Output::CommitmentOverdue));
         self.outputs.extend(self.unscheduled.take_record(now).map(Output::Persist));
+        self.advance_lookups(now);
+        self.prune_recalled(now);
         self.client.remove_full_budgets(now);
         self.server.remove_full_budgets(now);
         self.send_requests(now);

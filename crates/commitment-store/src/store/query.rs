@@ -15,7 +15,9 @@ impl CommitmentStore {
 
     /// Returns the accepted commitment of the producer that is scheduled for `block`.
     pub fn get_accepted(&self, block: BlockId) -> Option<Servable> {
-        self.build_servable(&self.chain.get_scheduled_key(block)?)
+        self.build_servable(
+            &self.chain.get_scheduled_key(block).filter(|key| !self.is_pruned(key))?,
+        )
     }
 
     /// Returns the token that lets the witness of `block` be given to the validator.
@@ -52,17 +54,16 @@ impl CommitmentStore {
         if body == BodyState::Held && self.get_deliverable(block).is_some() {
             return WitnessState::Available;
         }
-        // The body of a final commitment that is still on record can be fetched.
-        if self.chain.is_finalized(block.height) && self.find_choice(block).is_none() {
+        let key = self.chain.get_scheduled_key(block);
+        if key.map_or(self.chain.is_finalized(block.height), |key| self.is_pruned(&key)) {
             return WitnessState::Pruned;
         }
-        let Some(key) = self.chain.get_scheduled_key(block) else {
+        let Some(key) = key else {
             return WitnessState::AwaitingSchedule;
         };
         let has_header = self.chain.has_header(&key);
         let is_header_other = !has_header && self.chain.get_header_producer(block).is_some();
         match self.table.get_entry(&key) {
-            None if self.quota.is_expired(&key) => WitnessState::Pruned,
             None if !has_header && self.table.list_entries(block..=block).next().is_some() => {
                 WitnessState::Descheduled
             }
@@ -112,12 +113,7 @@ impl CommitmentStore {
 
     /// Iterates over the headers from `first_height`, by ascending height.
     pub fn list_headers(&self, first_height: u64) -> impl DoubleEndedIterator<Item = Header> {
-        let keys = self.chain.list_headers(Heights::new(first_height, u64::MAX));
-        keys.map(|CommitmentKey { height, block_hash, producer }| Header {
-            height,
-            block_hash,
-            producer,
-        })
+        self.chain.list_headers(Heights::new(first_height, u64::MAX)).map(Header::from)
     }
 
     /// Returns the height of the new header that arrived last. It decreases after a reorg.

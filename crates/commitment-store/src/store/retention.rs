@@ -16,19 +16,27 @@ use crate::*;
 const BATCH_DIVISOR: usize = 64;
 /// The time between two scans that free nothing.
 const SCAN_INTERVAL_US: u64 = 5 * SECOND_US;
+/// A recalled commitment stays this long without a body.
+const RECALL_US: u64 = 60 * SECOND_US;
 
 #[derive(Debug)]
 pub(super) struct Retention {
     count_max: usize,
-    /// Below it, only commitments with bodies are left.
+    /// Below it, only commitments with bodies and those in `recalled_until` are left.
     first_unpruned_height: u64,
+    recalled_until: BTreeMap<CommitmentKey, Timestamp>,
     /// Set while the store is full and refuses commitments.
     next_scan_at: Option<Timestamp>,
 }
 
 impl Retention {
     pub fn new(count_max: usize) -> Self {
-        Self { count_max, first_unpruned_height: 0, next_scan_at: None }
+        Self {
+            count_max,
+            first_unpruned_height: 0,
+            recalled_until: BTreeMap::new(),
+            next_scan_at: None,
+        }
     }
 
     /// Returns true if the store was full when it last tried to make room.
@@ -49,8 +57,72 @@ impl CommitmentStore {
         let Some(choice) = self.table.get_choice_mut(&key) else { return };
         choice.was_complete |= is_held;
         choice.is_body_held = is_held;
-        if !is_held && key.height < self.retention.first_unpruned_height {
-            self.prune_entry(key);
+        self.prune_unused([key]);
+    }
+
+    /// Returns true if the validator can no longer get the witness of `key`. While a final commitment
+    /// is on record its body can be fetched, but a recalled one serves only peers.
+    pub(super) fn is_pruned(&self, key: &CommitmentKey) -> bool {
+        match self.chain.is_finalized(key.height) {
+            true => self.table.get_choice(key).is_none() || self.tombstones.contains_key(key),
+            false => self.table.get_entry(key).is_none() && self.has_lost_tombstone(key),
+        }
+    }
+
+    fn has_lost_tombstone(&self, key: &CommitmentKey) -> bool {
+        self.quota.is_expired(key) && !self.tombstones.contains_key(key)
+    }
+
+    /// Returns true if the unfinalized `key` can get no new entry. An expired choice returns only on
+    /// demand, because reconciliation would otherwise fill the store again.
+    pub(super) fn is_closed(&self, key: &CommitmentKey) -> bool {
+        let is_demanded = self.chain.has_header(key) || self.lookups.is_open(key);
+        self.has_lost_tombstone(key) || (self.tombstones.contains_key(key) && !is_demanded)
+    }
+
+    /// Marks the entry of `key` as recalled, if its height is final.
+    pub(super) fn retain_recalled(&mut self, now: Timestamp, key: CommitmentKey) {
+        if self.chain.is_finalized(key.height) {
+            self.retention.recalled_until.insert(key, now + RECALL_US);
+            self.add_tombstones(&[key]);
+        }
+    }
+
+    pub(super) fn prune_recalled(&mut self, now: Timestamp) {
+        let ended = self.retention.recalled_until.extract_if(.., |_, until| now >= *until);
+        let keys: Vec<_> = ended.map(|(key, _)| key).collect();
+        self.prune_unused(keys);
+    }
+
+    /// Removes those of `keys` that are well below finality, have no body, and are not recalled.
+    fn prune_unused(&mut self, keys: impl IntoIterator<Item = CommitmentKey>) {
+        let is_unused = |key: &CommitmentKey| {
+            key.height < self.retention.first_unpruned_height
+                && !self.retention.recalled_until.contains_key(key)
+                && self.table.get_entry(key).is_some_and(|entry| !entry.is_body_held())
+        };
+        self.prune_entries(keys.into_iter().filter(is_unused).collect());
+    }
+
+    /// A final entry without a choice needs no tombstone, because a recall asks every peer.
+    fn add_tombstones(&mut self, keys: &[CommitmentKey]) {
+        for key in keys {
+            let choice =
+                self.table.get_choice(key).filter(|it| it.acceptance != Acceptance::Tentative);
+            let is_final = self.chain.is_finalized(key.height);
+            if choice.is_some() || !is_final {
+                self.tombstones.add_tombstone(
+                    key,
+                    choice.map(|it| &it.announcement.commitment),
+                    is_final,
+                );
+            }
+        }
+        for mut record in self.tombstones.take_records() {
+            if let StoreRecord::Expired { producer, height } = &mut record {
+                *height = self.quota.expire_heights(*producer, *height);
+            }
+            self.persist_record(record);
         }
     }
 
@@ -58,12 +130,15 @@ impl CommitmentStore {
         self.chain.get_open_heights().first.saturating_sub(FINALIZED_HEIGHTS_RETAINED)
     }
 
-    fn prune_entry(&mut self, key: CommitmentKey) {
-        self.outputs.extend(self.table.remove_entry(key).map(Output::Discarded));
-        if self.chain.has_header(&key) {
-            self.chain.remove_header(key.get_block());
+    fn prune_entries(&mut self, keys: Vec<CommitmentKey>) {
+        self.add_tombstones(&keys);
+        for key in keys {
+            self.outputs.extend(self.table.remove_entry(key).map(Output::Discarded));
+            if self.chain.has_header(&key) {
+                self.chain.remove_header(key.get_block());
+            }
+            self.persist_record(StoreRecord::Prune(key));
         }
-        self.persist_record(StoreRecord::Prune(key));
     }
 
     /// Removes a tentative choice that catch-up will no longer confirm. Returns true if `key` had one.
@@ -82,11 +157,7 @@ impl CommitmentStore {
         let first = std::mem::replace(&mut self.retention.first_unpruned_height, end);
         if first < end {
             let heights = Heights::new(first, end - 1);
-            for key in self.table.list_keys(heights) {
-                if self.table.get_entry(&key).is_some_and(|entry| !entry.is_body_held()) {
-                    self.prune_entry(key);
-                }
-            }
+            self.prune_unused(self.table.list_keys(heights));
             for key in self.chain.list_headers(heights).collect::<Vec<_>>() {
                 if self.table.get_entry(&key).is_none() {
                     self.chain.remove_header(key.get_block());
@@ -107,11 +178,7 @@ impl CommitmentStore {
             let batch_len = self.table.count_entries() + 1 - count_max + count_max / BATCH_DIVISOR;
             let keys = self.table.list_entries(Heights::ALL.to_blocks()).map(|(key, _)| key);
             let finalized = keys.take_while(|key| self.chain.is_finalized(key.height));
-            finalized
-                .take(batch_len)
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|key| self.prune_entry(key));
+            self.prune_entries(finalized.take(batch_len).collect());
             // Before readiness the validator may not have sent its headers again.
             if self.table.count_entries() >= count_max && self.catch_up.is_ready() {
                 self.expire_entries(batch_len);
@@ -119,7 +186,8 @@ impl CommitmentStore {
         }
         let has_room = self.table.count_entries() < count_max;
         if !has_room {
-            self.retention.next_scan_at = Some(now + SCAN_INTERVAL_US);
+            let interval_us = if self.catch_up.is_ready() { SCAN_INTERVAL_US } else { 0 };
+            self.retention.next_scan_at = Some(now + interval_us);
         } else if self.retention.next_scan_at.take().is_some() {
             self.reconcile_heights(now, Heights::ALL);
         }
@@ -127,8 +195,9 @@ impl CommitmentStore {
     }
 
     /// Keeps a node forwarding that has no validator, and so no finality. It removes the lowest
-    /// entries of the signers with the most, and closes those heights to them, so that it can never
-    /// choose differently. A signer that fills the store affects only its own blocks.
+    /// entries of the signers with the most. Their tombstones, and after those the closing of the
+    /// heights to the signer, keep it from choosing differently. A signer that fills the store affects
+    /// only its own blocks.
     fn expire_entries(&mut self, count: usize) {
         let mut candidates: BTreeMap<PublicKey, VecDeque<CommitmentKey>> = BTreeMap::new();
         let mut is_used = false;
@@ -140,21 +209,17 @@ impl CommitmentStore {
         }
         // Where headers fill the store, a few commitments that precede theirs are not the cause.
         let kept_count = if is_used { count } else { 0 };
+        let candidate_count: usize = candidates.values().map(VecDeque::len).sum();
+        let count = count.min(candidate_count.saturating_sub(kept_count));
         let mut signers: BinaryHeap<_> =
             candidates.into_values().map(|keys| (keys.len(), keys)).collect();
         let mut expired = Vec::new();
         while expired.len() < count
-            && let Some((_, mut keys)) = signers.pop().filter(|(len, _)| *len > kept_count)
+            && let Some((_, mut keys)) = signers.pop()
         {
             expired.extend(keys.pop_front());
             signers.push((keys.len(), keys));
         }
-        let heights: BTreeMap<_, _> =
-            expired.iter().map(|key| (key.producer, key.height)).collect();
-        for (producer, height) in heights {
-            let height = self.quota.expire_heights(producer, height);
-            self.persist_record(StoreRecord::Expired { producer, height });
-        }
-        expired.into_iter().for_each(|key| self.prune_entry(key));
+        self.prune_entries(expired);
     }
 }

@@ -1,6 +1,6 @@
 //! The calls by which a validator or an operator changes the store.
 
-use witness_commitment::{CommitmentId, VerifiedAnnouncement};
+use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_primitives::Timestamp;
 
 use crate::heights::Heights;
@@ -16,10 +16,12 @@ impl CommitmentStore {
         update: &ScheduleUpdate,
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
         let lowest_entry = self.table.list_entries(Heights::ALL.to_blocks()).next();
-        let retained_height = self
-            .get_first_retained_height()
+        // A recall needs the turn, for as long as the tombstones reach back.
+        let retained_height = (self.get_first_retained_height())
+            .saturating_sub(self.retention.get_count_max() as u64)
             .min(lowest_entry.map_or(u64::MAX, |(key, _)| key.height));
-        let merged = self.get_schedule().merge_update(update, retained_height)?;
+        let mut merged = self.get_schedule().merge_update(update, retained_height)?;
+        merged.remove_excess_turns(|turn| self.is_unused_turn(turn))?;
         let overriding_turns = merged.list_overriding_turns(update);
         if merged != *self.get_schedule() {
             self.persist_record(StoreRecord::Schedule(merged.clone()));
@@ -30,6 +32,15 @@ impl CommitmentStore {
             }
         }
         Ok(overriding_turns)
+    }
+
+    /// Returns true if the chain has passed `turn`, and no commitment is left in it.
+    fn is_unused_turn(&self, turn: &VersionedTurn) -> bool {
+        let blocks = Heights::new(turn.first_height, u64::MAX).to_blocks();
+        match self.table.list_entries(blocks).next() {
+            Some((key, _)) => key.height > turn.last_height,
+            None => self.chain.is_finalized(turn.last_height),
+        }
     }
 
     fn apply_schedule_change(&mut self, now: Timestamp, heights: Heights, previous: &Schedule) {
@@ -86,6 +97,25 @@ impl CommitmentStore {
         }
     }
 
+    /// Records the finality of a trusted peer. It falls only if that peer was reset after a rollback
+    /// of the chain, and this node's finality then falls with it. Returns true in that case.
+    pub fn follow_rollback(&mut self, now: Timestamp, identity: PublicKey, height: u64) -> bool {
+        let previous = self.peer_finalized_heights.insert(identity, height);
+        let reopened_end =
+            self.get_finalized_height().filter(|it| Some(height) < previous && height < *it);
+        if let Some(heights) = reopened_end.map(|last| Heights::new(height + 1, last)) {
+            self.chain.set_finalized_height(height);
+            self.persist_record(StoreRecord::Finalized(height));
+            self.prune_finalized(now);
+            // Catch-up has skipped these heights.
+            self.catch_up.start_round(heights);
+            self.client.invalidate_heights(heights);
+            self.reconcile_heights(now, heights);
+        }
+        self.persist_record(StoreRecord::PeerFinalized { identity, height });
+        reopened_end.is_some()
+    }
+
     /// A lower height is ignored.
     pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
         if self.chain.is_finalized(height) {
@@ -125,12 +155,37 @@ impl CommitmentStore {
         block: BlockId,
         pin: Pin,
     ) -> Result<(), PinError> {
+        let finalized_height = self.get_finalized_height().filter(|it| block.height <= *it);
+        self.apply_pin(now, block, pin, finalized_height)
+    }
+
+    /// Applies the pin of a trusted peer, whose finality may be lower than this node's. A node that
+    /// has accepted a side keeps it.
+    pub(super) fn follow_pin(&mut self, now: Timestamp, key: CommitmentKey, pin: Pin) {
+        let Some(entry) = self.table.get_entry(&key) else { return };
+        let has_choice = entry.choice.is_some();
+        if entry.conflict.as_ref().is_some_and(|conflict| conflict.pin != Some(pin))
+            && self.apply_pin(now, key.get_block(), pin, None).is_ok()
+            && !has_choice
+        {
+            self.retain_recalled(now, key);
+        }
+    }
+
+    /// With `finalized_height`, a pin that needs a new choice is refused.
+    fn apply_pin(
+        &mut self,
+        now: Timestamp,
+        block: BlockId,
+        pin: Pin,
+        finalized_height: Option<u64>,
+    ) -> Result<(), PinError> {
         let not_equivocated = PinError::NotEquivocated { state: self.get_known_state(block) };
         let key = self.chain.get_scheduled_key(block).ok_or(not_equivocated)?;
-        let finalized_height = self.get_finalized_height().filter(|it| block.height <= *it);
         // A tentative choice can still be discarded, and a conflict can still be found.
         let is_oversize = self.table.get_choice(&key).is_some_and(|it| self.is_oversize(it));
-        if finalized_height.is_none() && (is_oversize || !self.catch_up.is_confirmed(block.height))
+        if !self.chain.is_finalized(block.height)
+            && (is_oversize || !self.catch_up.is_confirmed(block.height))
         {
             return Err(PinError::NotReady);
         }
@@ -197,7 +252,7 @@ impl CommitmentStore {
             None if self.may_be_dropped_sibling(&key) => {
                 return Err(PublishError::TooManyBlocks { height, limit: BLOCKS_PER_HEIGHT_MAX });
             }
-            None if self.table.count_entries() >= limit || self.quota.is_expired(&key) => {
+            None if self.table.count_entries() >= limit || self.is_pruned(&key) => {
                 return Err(PublishError::StoreFull { limit });
             }
             // Catch-up has yet to ask again for what the full store refused.
@@ -215,7 +270,9 @@ impl CommitmentStore {
         announcement: VerifiedAnnouncement,
     ) -> Option<CommitmentId> {
         let key = CommitmentKey::from(&announcement.commitment);
-        if self.table.get_entry(&key).is_none() {
+        if self.table.get_entry(&key).is_none()
+            && !self.tombstones.excludes_commitment(&announcement.commitment)
+        {
             self.make_room(now);
             self.add_choice(announcement, None, true, true);
         }

@@ -53,6 +53,8 @@ struct Session {
     was_urgent: bool,
     outstanding: Option<OpenRequest>,
     queued: Option<Heights>,
+    /// Final heights, which are compared when no other pass is due.
+    queued_final: Option<Heights>,
     retry: Option<(Heights, Timestamp)>,
     poll_at: Timestamp,
     urgent_poll_at: Timestamp,
@@ -73,7 +75,9 @@ impl Session {
         if let Some(heights) = needed.get_bounds().filter(|_| now >= self.poll_at)
             && self.pass.as_ref().is_none_or(|pass| !pass.is_catch_up)
         {
-            let replaced = self.pass.replace(Pass::new(heights, true));
+            let mut replaced = self.pass.replace(Pass::new(heights, true));
+            let comparison = replaced.take_if(|pass| pass.covers_final_heights);
+            self.queued_final = comparison.map(|pass| pass.get_heights()).or(self.queued_final);
             self.queued = replaced.map(|it| it.get_heights().join(self.queued)).or(self.queued);
             // Its first page has the highest blocks, which normally are the latest ones.
             self.was_urgent = true;
@@ -126,6 +130,7 @@ impl SyncClient {
             was_urgent: false,
             outstanding: None,
             queued: heights,
+            queued_final: None,
             retry: None,
             poll_at: now,
             urgent_poll_at: now,
@@ -148,6 +153,11 @@ impl SyncClient {
     /// Queues a pass over `heights` with every peer.
     pub fn queue_pass(&mut self, heights: Heights) {
         self.sessions.values_mut().for_each(|it| it.queued = Some(heights.join(it.queued)));
+    }
+
+    /// Queues a pass over the final `heights` with `peer`. It can find only equivocations.
+    pub fn queue_comparison(&mut self, peer: PeerKey, heights: Heights) {
+        self.sessions[peer].queued_final = Some(heights);
     }
 
     /// Polls every peer at once, because the peers' schedules change at about the same time.
@@ -211,6 +221,9 @@ impl SyncClient {
         let live_heights = [chain.get_fresh_header_height(), self.announced_height];
         let needed = catch_up.get_needed_heights(&session.identity);
         session.start_passes(now, &needed, if may_repeat { &live_heights } else { &[] });
+        if session.pass.is_none() && budget.get_used_percent(now) < REPEAT_BUDGET_PERCENT / 2 {
+            session.pass = session.queued_final.take().map(Pass::build_comparison);
+        }
 
         let is_urgent =
             session.urgent_pass.is_some() && (session.pass.is_none() || !session.was_urgent);

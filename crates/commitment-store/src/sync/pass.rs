@@ -21,6 +21,8 @@ pub(super) struct Pass {
     /// The highest block that is not covered yet.
     pub last_block: BlockId,
     pub is_catch_up: bool,
+    /// Otherwise the pass ends at finality.
+    pub covers_final_heights: bool,
     /// Where the admissible items have changed since the first request.
     stale_heights: HeightSet,
     /// The `first_height` of the latest request.
@@ -35,6 +37,7 @@ impl Pass {
             first_height: heights.first,
             last_block: BlockId::build_last(heights.last),
             is_catch_up,
+            covers_final_heights: false,
             stale_heights: HeightSet::default(),
             requested_height: heights.first,
             unnamed_heights: HeightSet::default(),
@@ -55,13 +58,17 @@ impl Pass {
         !needed.is_empty() && needed.intersection(&self.stale_heights).is_empty()
     }
 
+    pub fn build_comparison(heights: Heights) -> Self {
+        Self { covers_final_heights: true, ..Self::new(heights, false) }
+    }
+
     pub fn build_request(
         &mut self,
         identity: &PublicKey,
         (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
     ) -> SyncRequest {
-        let first_open_height = chain.get_open_heights().first;
-        self.first_height = self.first_height.max(first_open_height).min(self.last_block.height);
+        let height_min = if self.covers_final_heights { 0 } else { chain.get_open_heights().first };
+        self.first_height = self.first_height.max(height_min).min(self.last_block.height);
         let mut request = SyncRequest::new(self.first_height, self.last_block);
         let mut rest = Some(BlockId::build_first(self.first_height)..=self.last_block);
         while let Some(blocks) = rest

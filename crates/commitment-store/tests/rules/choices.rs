@@ -195,10 +195,14 @@ fn new_branch_of_a_deep_reorg_is_current_and_passes_a_node_without_headers() {
 }
 
 #[test]
-fn offenses_of_many_identities_do_not_erase_a_proof() {
+fn offenses_of_many_identities_do_not_erase_a_proof_or_a_verdict() {
     let mut network = Network::configure_line(2).start();
     network.publish_block(sign_block(1));
     network.inject_announcement(0, 1, sign_conflict(1));
+    let (block, root) = (get_block(&sign_block(1)), sign_block(1).commitment.witness_root);
+    network
+        .call_store(1, |store, _| store.submit_verdict(block, Some(root), Verdict::Invalid))
+        .unwrap();
     for index in 0..2 * limits::EVIDENCE_ITEMS_MAX as u64 {
         let mut identity = PublicKey([0; 32]);
         identity.0[..8].copy_from_slice(&index.to_be_bytes());
@@ -208,4 +212,49 @@ fn offenses_of_many_identities_do_not_erase_a_proof() {
     let items = network.get_store(1).list_evidence(0, usize::MAX);
     assert_eq!(items.len(), limits::EVIDENCE_ITEMS_MAX);
     assert!(items[0].is_proof);
+    assert_eq!(items[1].offense.get_kind(), "invalid_witness");
+}
+
+fn count_evidence(network: &Network) -> Vec<usize> {
+    (0..network.hosts.len()).map(|node| network.get_store(node).list_evidence(0, 9).len()).collect()
+}
+
+#[test]
+fn each_equivocated_block_of_a_height_gets_its_proof() {
+    let mut network = Network::configure_line(3).start();
+    for index in 0..2 {
+        let sibling = sign_sibling(1, index);
+        network.publish_block(sibling);
+        let conflict = sign_edited(PRODUCER, 1, |it| {
+            *it = Commitment { witness_len: 11, ..sibling.commitment }
+        });
+        network.inject_announcement(0, 1, conflict);
+    }
+    network.advance_time(100);
+    assert_eq!(count_evidence(&network), [2; 3]);
+}
+
+#[test]
+fn observer_is_sent_the_proof() {
+    let mut network = Network::configure(3, &[(0, 1)]).start();
+    network.add_observer(1, 2);
+    network.publish_block(sign_block(1));
+    network.inject_announcement(0, 1, sign_conflict(1));
+    network.advance_time(100);
+    assert_eq!(count_evidence(&network), [1; 3]);
+}
+
+#[test]
+fn sides_that_meet_after_finality_get_the_proof() {
+    let mut network = Network::configure_line(4).start();
+    network.disconnect_nodes(1, 2);
+    network.publish_block(sign_block(10));
+    network.call_store(3, |store, now| store.add_own_announcement(now, sign_conflict(10)));
+    network.advance_time(100);
+    (0..4).for_each(|node| {
+        network.call_store(node, |store, now| store.set_finalized_height(now, 500))
+    });
+    network.connect_nodes(1, 2);
+    network.advance_time(500);
+    assert_eq!(count_evidence(&network), [1; 4]);
 }

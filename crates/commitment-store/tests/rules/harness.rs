@@ -299,6 +299,12 @@ impl Network {
             Frame::Store(StoreMessage::SyncRequest(request)) => {
                 store.handle_sync_request(now, key, request)
             }
+            Frame::Store(StoreMessage::LookupRequest(request)) => {
+                Ok(store.handle_lookup_request(now, key, LookupService::Forward, request))
+            }
+            Frame::Store(StoreMessage::LookupReply(reply)) => {
+                store.handle_lookup_reply(now, key, reply)
+            }
             Frame::Store(StoreMessage::SyncReply(reply)) => {
                 store.handle_sync_reply(now, key, reply)
             }

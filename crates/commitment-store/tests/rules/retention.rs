@@ -81,3 +81,59 @@ fn finalized_commitment_is_kept_while_its_body_is_held() {
     assert_eq!(list_heights(&network), [1999]);
     assert_eq!(network.count_outputs(0, |it| matches!(it, Output::Discarded(_))), 2);
 }
+
+#[test]
+fn header_recovers_an_expired_commitment_and_no_other() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].config.commitment_count_max = COUNT_MAX;
+    let mut network = network.start();
+    (1..=COUNT_MAX as u64 + 50).for_each(|height| network.publish_block(sign_block(height)));
+    network.restart_node(1);
+    assert!(!network.is_accepted(1, &sign_block(1)));
+    network.add_header(1, &sign_block(1));
+    network.inject_announcement(0, 1, sign_conflict(1));
+    network.advance_time(1000);
+    assert!(network.is_accepted(1, &sign_block(1)));
+}
+
+#[test]
+fn one_header_does_not_stop_expiry_among_many_signers() {
+    let mut network = start_small_line(2);
+    network.add_header(1, &sign_block(1));
+    network.publish_block(sign_block(1));
+    for height in 2..=COUNT_MAX as u64 + 50 {
+        let signer = (height / 2) as u8;
+        network.update_schedule(1, &build_update(2, height, height, signer));
+        let block = sign_edited(signer, height, |_| {});
+        network.inject_announcement(0, 1, block);
+        assert!(network.is_accepted(1, &block), "height {height} is refused");
+    }
+}
+
+#[test]
+fn full_schedule_drops_its_oldest_turns_without_commitments() {
+    let mut network = Network::configure_line(2).start();
+    let last_height = limits::SCHEDULE_TURNS_MAX as u64;
+    let producers =
+        [OTHER_PRODUCER, PRODUCER].map(|it| build_update(2, 1, 1, it).turns[0].producer);
+    let build_turns = |heights: std::ops::Range<u64>| {
+        let turns = heights.map(|height| Turn {
+            first_height: height,
+            last_height: height,
+            producer: producers[height as usize % 2],
+        });
+        ScheduleUpdate { version: 2, turns: turns.collect() }
+    };
+    network.update_schedule(0, &build_turns(1..last_height));
+    let next_turns = build_turns(last_height..last_height + 10);
+    let result = network.call_store(0, |store, now| store.update_schedule(now, &next_turns));
+    assert!(
+        matches!(result, Err(ScheduleError::TooManyTurns { .. })),
+        "all turns are in the future"
+    );
+
+    [1, 1001].into_iter().for_each(|height| network.publish_block(sign_block(height)));
+    network.update_schedule(0, &next_turns);
+    assert_eq!(network.get_store(0).get_schedule().get_turns().len(), limits::SCHEDULE_TURNS_MAX);
+    assert!(network.is_accepted(0, &sign_block(1)));
+}

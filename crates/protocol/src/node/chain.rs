@@ -1,6 +1,7 @@
 //! A sentry that follows a trusted private peer, and that peer's side of it.
 
 use witness_commitment::PublicKey;
+use witness_commitment_store::LookupService;
 use witness_primitives::{FrameClass, PeerKey};
 use witness_wire::{ChainRequest, ChainUpdate, Extensions};
 
@@ -20,6 +21,15 @@ impl<S: ChunkScheme> Node<S> {
     fn is_followed(&self, peer: PeerKey) -> bool {
         self.has_chain_extension(peer)
             && self.config.trusted_peers.contains(&self.peers.get_identity(peer))
+    }
+
+    /// A roster node can dial the holders itself, and an observer gets only what this node has.
+    pub(super) fn get_lookup_service(&self, peer: PeerKey) -> LookupService {
+        match self.peers.get_role(peer) {
+            _ if self.is_followed(peer) => LookupService::Follow,
+            PeerRole::Private | PeerRole::Configured => LookupService::Forward,
+            _ => LookupService::Reply,
+        }
     }
 
     pub(super) fn request_chain_update(&mut self, peer: PeerKey) {
@@ -68,14 +78,22 @@ impl<S: ChunkScheme> Node<S> {
             self.trusted_schedule_error.take_if(|(sender, _)| *sender == identity);
         }
         for schedule in list_schedule_updates(self.get_schedule(), &update.turns) {
-            if let Err(error) = self.update_schedule(now, &schedule) {
-                self.trusted_schedule_error = Some((identity, error));
-            }
+            let error = self.update_schedule(now, &schedule).map_or_else(Some, |overriding| {
+                overriding.first().map(|turn| ScheduleError::Overridden {
+                    version: schedule.version,
+                    height: turn.first_height,
+                    prevailing_version: turn.version,
+                })
+            });
+            self.trusted_schedule_error =
+                error.map(|it| (identity, it)).or(self.trusted_schedule_error);
         }
-        update
-            .finalized_height
-            .into_iter()
-            .for_each(|height| self.set_finalized_height(now, height));
+        if let Some(height) = update.finalized_height {
+            if self.store.follow_rollback(now, identity, height) {
+                self.peers.lower_height(height);
+            }
+            self.set_finalized_height(now, height);
+        }
         update.headers.iter().for_each(|header| self.add_header(now, *header));
         FrameClass::Useful
     }

@@ -153,6 +153,9 @@ impl<S: ChunkScheme> Node<S> {
     fn receive_hello(&mut self, peer: PeerKey, hello: &Hello) {
         let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
         self.transfers.set_extensions(peer, extensions);
+        if extensions.contains(Extensions::LOOKUP) {
+            self.store.enable_lookups(peer);
+        }
         if extensions.contains(Extensions::ROSTER) {
             self.roster_exchange.add_peer(&self.peers, peer);
         }
@@ -190,6 +193,13 @@ impl<S: ChunkScheme> Node<S> {
             Message::Equivocation(proof) => self.store.handle_equivocation(now, peer, &proof),
             Message::SyncRequest(request) => self.store.handle_sync_request(now, peer, &request),
             Message::SyncReply(reply) => self.store.handle_sync_reply(now, peer, &reply),
+            Message::LookupRequest(request) => Ok(self.store.handle_lookup_request(
+                now,
+                peer,
+                self.get_lookup_service(peer),
+                &request,
+            )),
+            Message::LookupReply(reply) => self.store.handle_lookup_reply(now, peer, &reply),
             Message::Chunk { ref progress, ref chunk, .. } => {
                 let (id, index) = (progress.id, S::get_index(chunk));
                 let outcome = self.transfers.handle_message(now, peer, message, &self.store);

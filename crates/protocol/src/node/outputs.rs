@@ -126,6 +126,9 @@ impl<S: ChunkScheme> Node<S> {
                 StoreOutput::EvidenceRecorded(evidence) => {
                     self.actions.push_back(Action::EvidenceRecorded(evidence))
                 }
+                StoreOutput::CommitmentPruned(CommitmentKey { height, .. }) => {
+                    self.topology.report_shortfall(now, Shortfall::Holder { height })
+                }
                 StoreOutput::CommitmentOverdue => {
                     self.topology.report_shortfall(now, Shortfall::Commitment)
                 }

@@ -103,6 +103,7 @@ impl<S: ChunkScheme> Node<S> {
     /// at the start of each read, and every few seconds while waiting.
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId) {
         self.transfers.demand_witness(now, block, &self.store);
+        self.store.demand_commitment(now, block, self.get_body_state(block));
         self.route_outputs(now);
     }
 
@@ -125,8 +126,12 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub fn get_state(&self, block: BlockId) -> WitnessState {
+        self.store.get_state(block, self.get_body_state(block))
+    }
+
+    fn get_body_state(&self, block: BlockId) -> BodyState {
         let body = self.store.find_choice(block).map(|(id, _)| self.transfers.get_body_state(&id));
-        self.store.get_state(block, body.unwrap_or(BodyState::Downloading))
+        body.unwrap_or(BodyState::Downloading)
     }
 
     /// Returns the commitment of the scheduled producer, once it is accepted.

@@ -12,6 +12,7 @@ mod false_claims;
 mod floods;
 mod harness;
 mod missed_witnesses;
+mod old_blocks;
 mod peer_isolation;
 mod private_nodes;
 mod repeated_publishes;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord};
+use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
 
 /// Receives the result of the next commit.
 pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
@@ -70,14 +70,27 @@ impl RecordQueue {
                 StoreRecord::Evidence(Evidence { id, .. }) | StoreRecord::RemoveEvidence(id) => {
                     vec![format!("evidence/{id:020}")]
                 }
+                StoreRecord::Tombstones(TombstoneBatch { sequence, .. })
+                | StoreRecord::RemoveTombstones(sequence) => {
+                    vec![format!("tombstones/{sequence:020}")]
+                }
+                StoreRecord::PeerFinalized { identity, .. } => {
+                    vec![format!("peer_finalized/{identity}")]
+                }
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
                 StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
                 StoreRecord::CaughtUp => vec!["caught_up".to_owned()],
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },
         };
-        let is_removal =
-            matches!(record, Record::Store(StoreRecord::Prune(_) | StoreRecord::RemoveEvidence(_)));
+        let is_removal = matches!(
+            record,
+            Record::Store(
+                StoreRecord::Prune(_)
+                    | StoreRecord::RemoveEvidence(_)
+                    | StoreRecord::RemoveTombstones(_)
+            )
+        );
         let value = (!is_removal).then_some(record);
         self.update_state(|state| {
             merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));

@@ -1,0 +1,156 @@
+//! The open lookups of single commitments, and the limits on their frames.
+//!
+//! Only the node that needs a witness repeats its request. Every other node forwards a request once,
+//! with a lower hop limit, so lookups cannot sustain each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use witness_commitment::VerifiedAnnouncement;
+use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
+
+use crate::CommitmentKey;
+use crate::limits::*;
+
+/// An announcement normally follows its header within this time.
+const FIRST_DELAY_US: u64 = 200 * MILLISECOND_US;
+/// A round of requests ends after this time, also if replies are missing.
+const ROUND_US: u64 = SECOND_US;
+/// A lookup ends after this time without a new demand or request.
+const LIFETIME_US: u64 = 3 * SECOND_US;
+
+#[derive(Debug, Default)]
+pub(crate) struct Lookup {
+    /// The peers that get a second reply once this node has the commitment.
+    pub requesters: BTreeSet<PeerKey>,
+    /// The different commitments that this round has found for a final height.
+    pub sides: Vec<VerifiedAnnouncement>,
+    /// The height is final at a peer.
+    pub is_final_at_peer: bool,
+    /// When the open round times out, and the peers that have not replied in it.
+    round: Option<(Timestamp, BTreeSet<PeerKey>)>,
+    /// When the next round is due, and its hop limit.
+    next_round: Option<(Timestamp, u8)>,
+    /// No request is forwarded before this time.
+    next_forward_at: Timestamp,
+    /// Until then, this node itself needs the witness.
+    repeat_until: Timestamp,
+    expires_at: Timestamp,
+}
+
+#[derive(Debug)]
+struct Peer {
+    is_observer: bool,
+    reply_budget: TokenBucket<{ 4 * LOOKUP_REPLIES_PER_S }, LOOKUP_REPLIES_PER_S>,
+    forward_budget: TokenBucket<{ 4 * PEER_LOOKUPS_PER_S }, PEER_LOOKUPS_PER_S>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Lookups {
+    open: BTreeMap<CommitmentKey, Lookup>,
+    /// The connections that have the extension.
+    peers: PeerMap<Peer>,
+    own_budget: TokenBucket<{ 4 * OWN_LOOKUPS_PER_S }, OWN_LOOKUPS_PER_S>,
+    forward_budget: TokenBucket<{ 4 * FORWARDED_LOOKUPS_PER_S }, FORWARDED_LOOKUPS_PER_S>,
+}
+
+impl Lookups {
+    pub fn add_peer(&mut self, peer: PeerKey, is_observer: bool) {
+        if !self.peers.contains_key(peer) {
+            let (reply_budget, forward_budget) = Default::default();
+            self.peers.insert(peer, Peer { is_observer, reply_budget, forward_budget });
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.peers.remove(peer);
+        for lookup in self.open.values_mut() {
+            lookup.requesters.remove(&peer);
+            lookup.round.iter_mut().for_each(|(_, awaited)| _ = awaited.remove(&peer));
+        }
+    }
+
+    pub fn get_lookup_mut(&mut self, key: &CommitmentKey) -> Option<&mut Lookup> {
+        self.open.get_mut(key)
+    }
+
+    pub fn is_open(&self, key: &CommitmentKey) -> bool {
+        self.open.contains_key(key)
+    }
+
+    /// Lists the keys, with the round that has been due for longest first.
+    pub fn list_keys(&self) -> Vec<CommitmentKey> {
+        let mut keys: Vec<_> = self.open.keys().copied().collect();
+        keys.sort_by_cached_key(|key| self.open[key].next_round);
+        keys
+    }
+
+    /// Opens or renews a lookup for a witness that this node needs.
+    pub fn add_demand(&mut self, now: Timestamp, key: CommitmentKey) {
+        if self.open.len() < LOOKUPS_MAX || self.is_open(&key) {
+            let lookup = self.open.entry(key).or_default();
+            (lookup.repeat_until, lookup.expires_at) = (now + LIFETIME_US, now + LIFETIME_US);
+            lookup.next_round.get_or_insert((now + FIRST_DELAY_US, LOOKUP_HOP_LIMIT));
+        }
+    }
+
+    /// Returns true if a request of `peer` is to be answered.
+    pub fn try_charge_reply(&mut self, now: Timestamp, peer: PeerKey) -> bool {
+        self.peers.get_mut(peer).is_some_and(|it| it.reply_budget.try_charge(now, 1))
+    }
+
+    /// Schedules one round for a request of `peer`, unless one has just begun.
+    pub fn add_request(
+        &mut self,
+        now: Timestamp,
+        key: CommitmentKey,
+        peer: PeerKey,
+        hop_limit: u8,
+    ) {
+        let is_due = (self.open.get(&key))
+            .is_none_or(|lookup| lookup.next_round.is_none() && now >= lookup.next_forward_at);
+        if is_due
+            && let Some(hop_limit) = hop_limit.min(LOOKUP_HOP_LIMIT).checked_sub(1)
+            && self.peers[peer].forward_budget.try_charge(now, 1)
+            && self.forward_budget.try_charge(now, 1)
+        {
+            let lookup = self.open.entry(key).or_default();
+            (lookup.next_round, lookup.expires_at) = (Some((now, hop_limit)), now + LIFETIME_US);
+        }
+    }
+
+    /// Starts the round of `key` if it is due. Returns its hop limit and the peers to ask.
+    pub fn start_round(
+        &mut self,
+        now: Timestamp,
+        key: &CommitmentKey,
+    ) -> Option<(u8, BTreeSet<PeerKey>)> {
+        let lookup = self.open.get_mut(key).filter(|lookup| lookup.round.is_none())?;
+        let (_, hop_limit) = lookup.next_round.take_if(|(due_at, hop_limit)| {
+            now >= *due_at && (*hop_limit < LOOKUP_HOP_LIMIT || self.own_budget.try_charge(now, 1))
+        })?;
+        let peers = self.peers.iter().filter(|(_, it)| !it.is_observer).map(|(peer, _)| peer);
+        let (peers, end_at): (BTreeSet<_>, _) = (peers.collect(), now + ROUND_US);
+        lookup.round = Some((end_at, peers.clone()));
+        lookup.next_round = (end_at < lookup.repeat_until).then_some((end_at, LOOKUP_HOP_LIMIT));
+        lookup.next_forward_at = now + ROUND_US / 2;
+        Some((hop_limit, peers))
+    }
+
+    /// Returns true if the open round of `key` was waiting for `peer`.
+    pub fn record_reply(&mut self, key: &CommitmentKey, peer: PeerKey) -> bool {
+        let round = self.open.get_mut(key).and_then(|lookup| lookup.round.as_mut());
+        round.is_some_and(|(_, awaited)| awaited.remove(&peer))
+    }
+
+    /// Ends the round of `key` once all peers have replied or it has timed out. Returns `None` while
+    /// it goes on, and otherwise whether this call has ended it.
+    pub fn end_round(&mut self, now: Timestamp, key: &CommitmentKey) -> Option<bool> {
+        let round = &mut self.open.get_mut(key)?.round;
+        let ended = round.take_if(|(end_at, awaited)| awaited.is_empty() || now >= *end_at);
+        round.is_none().then_some(ended.is_some())
+    }
+
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        self.open.retain(|_, lookup| now < lookup.expires_at || lookup.round.is_some());
+    }
+}

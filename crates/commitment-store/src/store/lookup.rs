@@ -1,0 +1,189 @@
+//! Finding the commitment of a witness that this node or a peer needs, where reconciliation does not.
+//!
+//! A node relays a witness only under its own commitment. For a peer that is behind, it therefore
+//! *recalls* the commitment of a height that is final here: it admits the one that it had before, or
+//! without a tombstone the only one that its peers have. Its own validator does not see that commitment.
+
+use witness_commitment::{Announcement, VerifiedAnnouncement};
+use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_wire::{LookupReply, LookupRequest};
+
+use super::admission::Channel;
+use crate::*;
+
+impl CommitmentStore {
+    /// Call it for a peer or an observer that has the extension for lookups.
+    pub fn enable_lookups(&mut self, peer: PeerKey) {
+        self.lookups.add_peer(peer, self.observers.contains_key(peer));
+    }
+
+    /// A client waits for the witness of `block`, whose body is in the state `body`. Repeat the call
+    /// at least every 2 s.
+    pub fn demand_commitment(&mut self, now: Timestamp, block: BlockId, body: BodyState) {
+        let Some(key) = self.chain.get_scheduled_key(block) else { return };
+        let is_needed = match self.table.get_choice(&key) {
+            // The peers may have removed the commitment, and then cannot fetch the body.
+            Some(_) => body == BodyState::Stalled,
+            None => {
+                self.chain.has_header(&key)
+                    && self.get_state(block, body) == WitnessState::AwaitingCommitment
+            }
+        };
+        if is_needed {
+            self.lookups.add_demand(now, key);
+        }
+    }
+
+    pub fn handle_lookup_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        service: LookupService,
+        request: &LookupRequest,
+    ) -> FrameClass {
+        if !self.lookups.try_charge_reply(now, peer) {
+            return FrameClass::Useless;
+        }
+        let key = CommitmentKey::from(request.header);
+        if self.chain.is_scheduled(&key) {
+            if let (LookupService::Follow, Some(witness_root)) = (service, request.pinned_root) {
+                self.follow_pin(now, key, Pin { witness_root, witness_len: request.pinned_len });
+            }
+            // The way to a holder may pass further nodes that lack the commitment.
+            let is_missing = self.is_missing(&key);
+            let lacks_body = self.table.get_choice(&key).is_some_and(|it| !it.is_body_held);
+            if service != LookupService::Reply && (is_missing || lacks_body) {
+                self.lookups.add_request(now, key, peer, request.hop_limit);
+                let lookup = self.lookups.get_lookup_mut(&key).filter(|_| is_missing);
+                lookup.into_iter().for_each(|it| _ = it.requesters.insert(peer));
+            }
+        }
+        self.send_lookup_reply(peer, key);
+        self.advance_lookup(now, key);
+        FrameClass::Control
+    }
+
+    /// Only an invalid signature is an offense.
+    pub fn handle_lookup_reply(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        reply: &LookupReply,
+    ) -> Result<FrameClass, Box<Offense>> {
+        let key = CommitmentKey::from(reply.header);
+        let is_awaited = self.lookups.record_reply(&key, peer);
+        let is_peer = !self.observers.contains_key(peer);
+        let Some(lookup) = self.lookups.get_lookup_mut(&key).filter(|_| is_peer) else {
+            return Ok(FrameClass::Control);
+        };
+        lookup.is_final_at_peer |= reply.is_final;
+        if self.chain.is_finalized(key.height) && self.table.get_entry(&key).is_none() {
+            let sides = reply.equivocation.iter().flat_map(|proof| [&proof.first, &proof.second]);
+            sides.chain(&reply.announcement).try_for_each(|it| self.add_side(key, it))?;
+        } else {
+            if let Some(proof) = &reply.equivocation {
+                self.receive_equivocation(now, Some(peer), proof, Channel::Reconciliation)?;
+            }
+            if let Some(announcement) = &reply.announcement {
+                self.receive_announcement(now, Some(peer), announcement, Channel::Reconciliation)?;
+            }
+        }
+        self.advance_lookup(now, key);
+        Ok(if is_awaited { FrameClass::Useful } else { FrameClass::Control })
+    }
+
+    pub(super) fn advance_lookups(&mut self, now: Timestamp) {
+        self.lookups.list_keys().into_iter().for_each(|key| self.advance_lookup(now, key));
+        self.lookups.remove_expired(now);
+    }
+
+    /// Returns true if this node lacks a commitment for `key`, and could admit one.
+    fn is_missing(&self, key: &CommitmentKey) -> bool {
+        match self.table.get_entry(key) {
+            Some(entry) => entry.get_pin().is_some(),
+            None if self.tombstones.contains_key(key) => true,
+            None => !self.tombstones.is_forgotten(key.height) && !self.quota.is_expired(key),
+        }
+    }
+
+    /// Collects a candidate for the recall of `key`. Two of them prove an equivocation.
+    fn add_side(&mut self, key: CommitmentKey, side: &Announcement) -> Result<(), Box<Offense>> {
+        let is_candidate = CommitmentKey::from(&side.commitment) == key
+            && self.has_valid_len(&side.commitment)
+            && !self.tombstones.excludes_commitment(&side.commitment);
+        if let Some(lookup) = self.lookups.get_lookup_mut(&key).filter(|_| is_candidate)
+            && lookup.sides.len() < 2
+            && lookup.sides.iter().all(|it| it.commitment != side.commitment)
+        {
+            let verified = side.verify(&self.chain_id);
+            lookup
+                .sides
+                .push(verified.map_err(|_| Offense::InvalidSignature { commitment: *side })?);
+        }
+        Ok(())
+    }
+
+    fn advance_lookup(&mut self, now: Timestamp, key: CommitmentKey) {
+        let Some(has_ended) = self.lookups.end_round(now, &key) else {
+            return self.notify_requesters(key);
+        };
+        let Some(lookup) = self.lookups.get_lookup_mut(&key) else { return };
+        let (sides, is_final_at_peer) =
+            (std::mem::take(&mut lookup.sides), lookup.is_final_at_peer);
+        self.recall_commitment(now, key, &sides);
+        self.notify_requesters(key);
+        if has_ended && is_final_at_peer && self.is_missing(&key) {
+            self.outputs.push_back(Output::CommitmentPruned(key));
+        }
+        if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
+            let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
+            let message = StoreMessage::LookupRequest(Box::new(LookupRequest {
+                header: key.into(),
+                hop_limit,
+                pinned_root: pin.map(|pin| pin.witness_root),
+                pinned_len: pin.and_then(|pin| pin.witness_len),
+            }));
+            self.outputs.extend(peers.into_iter().map(|peer| Output::Send(peer, message.clone())));
+        }
+    }
+
+    fn recall_commitment(
+        &mut self,
+        now: Timestamp,
+        key: CommitmentKey,
+        sides: &[VerifiedAnnouncement],
+    ) {
+        let is_needed = self.table.get_entry(&key).is_none() && self.is_missing(&key);
+        if sides.is_empty() || !is_needed || !self.chain.is_scheduled(&key) || !self.make_room(now)
+        {
+            return;
+        }
+        match *sides {
+            [first, second] => {
+                self.add_proof(now, None, Equivocation { first: *first, second: *second })
+            }
+            _ => self.add_choice(sides[0], None, false, true),
+        }
+        self.retain_recalled(now, key);
+    }
+
+    fn notify_requesters(&mut self, key: CommitmentKey) {
+        if !self.is_missing(&key)
+            && let Some(lookup) = self.lookups.get_lookup_mut(&key)
+        {
+            let requesters = std::mem::take(&mut lookup.requesters);
+            requesters.into_iter().for_each(|peer| self.send_lookup_reply(peer, key));
+        }
+    }
+
+    fn send_lookup_reply(&mut self, peer: PeerKey, key: CommitmentKey) {
+        let entry = self.table.get_entry(&key);
+        let reply = LookupReply {
+            header: key.into(),
+            is_final: self.chain.is_finalized(key.height),
+            equivocation: entry.and_then(|it| Some(it.conflict.as_ref()?.proof)),
+            announcement: entry.and_then(|it| Some(*it.choice?.announcement)),
+        };
+        self.outputs.push_back(Output::Send(peer, StoreMessage::LookupReply(Box::new(reply))));
+    }
+}

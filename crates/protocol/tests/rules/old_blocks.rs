@@ -1,0 +1,194 @@
+//! A validator that is behind reads a witness for as long as any holder has it.
+
+use crate::harness::*;
+
+/// Beyond the heights that a node retains below finality.
+const FINALIZED_HEIGHT: u64 = 2 * limits::FINALIZED_HEIGHTS_RETAINED;
+
+fn attach_private_node(network: &mut Network, sentry: usize, node: usize) {
+    network.hosts[node].config.roster = None;
+    network.hosts[node].add_peer(sentry);
+    network.hosts[sentry].config.private_peers.push(get_identity(node));
+    network.hosts[sentry].config.trusted_peers.push(get_identity(node));
+}
+
+fn finalize_height(network: &mut Network, nodes: impl IntoIterator<Item = usize>, height: u64) {
+    for node in nodes {
+        network.call_node(node, |core, now| core.set_finalized_height(now, height));
+    }
+    network.advance_time(100);
+}
+
+/// Reads for up to 10 s, and returns true if the witness was delivered.
+fn read_witness(network: &mut Network, node: usize, block: &Block) -> bool {
+    network.submit_header(node, block);
+    (0..10).any(|_| {
+        network.demand_witness(node, block);
+        network.advance_time(1000);
+        network.is_delivered(node, block)
+    })
+}
+
+/// Publishes `block` while `reader` is down, and waits until it is no longer live.
+fn publish_missed_block(network: &mut Network, reader: usize, block: &Block) {
+    network.crash_node(reader);
+    network.assert_on_time(block);
+    network.advance_time(10_000);
+}
+
+#[test]
+fn old_witness_passes_nodes_that_have_removed_its_commitment_and_turn() {
+    let mut network = Network::configure_line(4);
+    (1..3).for_each(|node| network.hosts[node].has_disk_cache = false);
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
+    publish_missed_block(&mut network, 3, &block);
+    (1..3).for_each(|node| network.restart_node(node));
+    finalize_height(&mut network, 0..3, FINALIZED_HEIGHT);
+    network.schedule_producer(0..3, 2, 2..=LAST_SCHEDULED_HEIGHT, 1);
+    network.restart_node(3);
+    assert!(read_witness(&mut network, 3, &block));
+
+    network.submit_header(2, &block);
+    assert_eq!(network.get_state(2, &block), WitnessState::Pruned);
+    assert_eq!(network.get_accepted(2, &block), None);
+}
+
+#[test]
+fn node_recalls_a_commitment_that_the_nodes_behind_it_have_kept() {
+    let mut network = Network::configure_line(4);
+    (1..4).for_each(|node| network.hosts[node].has_disk_cache = false);
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
+    network.assert_on_time(&block);
+    network.advance_time(10_000);
+    (1..4).for_each(|node| network.restart_node(node));
+    finalize_height(&mut network, 0..2, FINALIZED_HEIGHT);
+    assert!(read_witness(&mut network, 3, &block));
+}
+
+#[test]
+fn shared_sentry_serves_the_slower_validator_below_the_finality_of_the_faster() {
+    let (mut network, block) = (start_shared_sentry(), Block::new(PRODUCER, 1, MIB));
+    publish_missed_block(&mut network, 3, &block);
+    finalize_height(&mut network, [2], 10);
+    network.crash_node(1);
+    network.hosts[1].stored.store.commitments.clear();
+    network.hosts[1].stored_bodies.clear();
+    [1, 3].into_iter().for_each(|node| network.restart_node(node));
+    assert!(read_witness(&mut network, 3, &block));
+}
+
+#[test]
+fn roster_node_dials_the_only_holder_of_an_old_commitment() {
+    let (mut network, block) = (Network::start_managed(40), Block::new(PRODUCER, 1, KIB));
+    network.assert_on_time(&block);
+    network.advance_time(10_000);
+    let reader = 1;
+    let is_distant_holder = |node: &usize| {
+        network.list_connections(reader, *node).is_empty()
+            && !network.hosts[*node].stored_bodies.is_empty()
+    };
+    let holder = (2..40).find(is_distant_holder).unwrap();
+    (0..40).for_each(|node| network.crash_node(node));
+    for node in (0..40).filter(|node| *node != holder) {
+        network.hosts[node].wipe_disk();
+    }
+    for node in (0..40).filter(|node| *node != reader) {
+        network.hosts[node].stored.store.finalized_height = Some(FINALIZED_HEIGHT);
+    }
+    let mut network = network.start();
+    network.submit_header(reader, &block);
+    network.assert_on_time(&Block::new(PRODUCER, FINALIZED_HEIGHT + 1, KIB));
+    assert_eq!(network.get_state(reader, &block), WitnessState::AwaitingCommitment);
+    assert!((0..3).any(|_| read_witness(&mut network, reader, &block)));
+}
+
+#[test]
+fn node_recalls_no_other_commitment_than_it_had_accepted() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].has_disk_cache = false;
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, KIB));
+    publish_missed_block(&mut network, 2, &block);
+    network.restart_node(1);
+    finalize_height(&mut network, [1], FINALIZED_HEIGHT);
+    network.crash_node(0);
+    network.hosts[0].wipe_disk();
+    (0..3).for_each(|node| network.restart_node(node));
+    let conflict = block.build_conflict();
+    network.publish_witness(&conflict);
+    assert!(!read_witness(&mut network, 2, &conflict));
+    assert!(network.hosts[1].stored.store.commitments.is_empty());
+}
+
+#[test]
+fn sentry_follows_the_pin_of_a_trusted_peer_only() {
+    for (is_trusted, finalized_height) in
+        [(true, None), (true, Some(FINALIZED_HEIGHT)), (false, None)]
+    {
+        let mut network = Network::configure_mesh(3, &[(0, 1)]);
+        attach_private_node(&mut network, 1, 2);
+        network.hosts[1].config.trusted_peers.retain(|_| is_trusted);
+        let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
+        publish_missed_block(&mut network, 2, &block);
+        network.inject_message(1, 0, &block.build_conflict().build_announce());
+        network.advance_time(100);
+        network.crash_node(1);
+        network.hosts[1].wipe_disk();
+        network.hosts[1].stored.store.finalized_height = finalized_height;
+        (1..3).for_each(|node| network.restart_node(node));
+        assert!(!read_witness(&mut network, 2, &block));
+        assert_eq!(network.get_state(2, &block), WitnessState::Equivocated);
+
+        let pin = Pin { witness_root: block.get_commitment().witness_root, witness_len: None };
+        network
+            .call_node(2, |core, now| core.pin_commitment(now, block.get_block_id(), pin))
+            .unwrap();
+        assert_eq!(read_witness(&mut network, 2, &block), is_trusted);
+    }
+}
+
+#[test]
+fn lookup_of_an_unknown_block_ends_in_a_ring() {
+    let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (2, 3), (3, 0)]).start();
+    (0..4).for_each(|node| network.record_messages(node));
+    let count_requests = |network: &Network| -> usize {
+        let is_request = |message: &RawMessage| matches!(message, Message::LookupRequest(_));
+        network.hosts.iter().map(|host| host.count_sent(is_request)).sum()
+    };
+    assert!(!read_witness(&mut network, 2, &Block::new(PRODUCER, 1, KIB)));
+    network.advance_time(4000);
+    let request_count = count_requests(&network);
+    assert!((8..=8 * 13).contains(&request_count), "request_count is {request_count}");
+    network.advance_time(10_000);
+    assert_eq!(count_requests(&network), request_count);
+}
+
+/// Node 1 is the sentry of the nodes 2 and 3.
+fn start_shared_sentry() -> Network {
+    let mut network = Network::configure_mesh(4, &[(0, 1)]);
+    (2..4).for_each(|node| attach_private_node(&mut network, 1, node));
+    network.start()
+}
+
+#[test]
+fn sentry_lowers_its_finality_after_a_rollback_but_not_for_a_slower_validator() {
+    let mut network = start_shared_sentry();
+    finalize_height(&mut network, [2], 20);
+    finalize_height(&mut network, [3], 5);
+    network.crash_node(2);
+    network.restart_node(1);
+    assert_eq!(network.get_node(1).get_status().finalized_height, Some(20));
+    network.hosts[2].stored.store.finalized_height = Some(10);
+    network.restart_node(2);
+    assert_eq!(network.get_node(1).get_status().finalized_height, Some(10));
+    network.assert_on_time(&Block::new(PRODUCER, 11, MIB));
+}
+
+#[test]
+fn sentry_reports_a_trusted_schedule_that_a_higher_version_overrides() {
+    let mut network = start_shared_sentry();
+    network.schedule_producer([2], 100, 1..=10, PRODUCER);
+    network.schedule_producer([3], 2, 5..=10, 3);
+    network.advance_time(100);
+    let error = ScheduleError::Overridden { version: 2, height: 5, prevailing_version: 100 };
+    assert_eq!(network.get_node(1).get_trusted_schedule_error(), Some((get_identity(3), error)));
+}
