@@ -36,7 +36,7 @@ pub struct NodeStatus {
     pub finalized_height: Option<u64>,
     /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
-    /// For display only: the latest header's height or, without headers, the latest live witness's.
+    /// For display only: the latest header's height or, without a recent one, the latest live witness's.
     pub tip_height: Option<u64>,
     pub schedule_last_height: Option<u64>,
     pub roster_version: Option<u64>,

@@ -121,6 +121,11 @@ impl CommitmentStore {
         self.chain.get_header_height()
     }
 
+    /// Like [`Self::get_header_height`], but `None` if no new header has arrived for 10 s.
+    pub fn get_fresh_header_height(&self) -> Option<u64> {
+        self.chain.get_fresh_header_height()
+    }
+
     pub fn get_finalized_height(&self) -> Option<u64> {
         self.chain.get_finalized_height()
     }

@@ -190,8 +190,8 @@ impl<S: ChunkScheme> Node<S> {
             header_height: self.store.get_header_height(),
             tip_height: self
                 .store
-                .get_header_height()
-                .or(self.witness_height)
+                .get_fresh_header_height()
+                .or(self.witness_height.max(self.store.get_header_height()))
                 .max(self.store.get_finalized_height()),
             schedule_last_height: self.get_schedule().get_last_height(),
             roster_version: self.get_roster().map(|roster| roster.version),

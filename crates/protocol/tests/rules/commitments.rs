@@ -287,6 +287,19 @@ fn reported_tip_of_a_node_without_headers_recovers_from_a_future_height_and_a_ga
 }
 
 #[test]
+fn reported_tip_follows_witnesses_after_the_validator_stops() {
+    let mut network = Network::start_line(2);
+    network.publish_block(&Block::new(PRODUCER, 1, 1));
+    for height in 2..=10 {
+        network.publish_witness(&Block::new(PRODUCER, height, 1));
+        network.advance_time(2000);
+    }
+    assert_eq!(network.get_node(1).get_status().tip_height, Some(10));
+    network.submit_header(1, &Block::new(PRODUCER, 2, 1));
+    assert_eq!(network.get_node(1).get_status().tip_height, Some(2));
+}
+
+#[test]
 fn refuses_to_publish_at_a_finalized_or_unscheduled_height() {
     let mut network = Network::start_line(2);
     network.call_node(PRODUCER, |node, now| node.set_finalized_height(now, 5));
