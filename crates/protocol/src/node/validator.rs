@@ -139,11 +139,6 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_accepted(block).map(|servable| *servable.get_announcement())
     }
 
-    /// Returns true if `id` is this node's choice, accepted or not, also of a descheduled signer.
-    pub fn has_choice(&self, id: &CommitmentId) -> bool {
-        self.store.contains_id(id)
-    }
-
     /// Returns the choice with this `id`, accepted or not, if its signer is scheduled.
     pub fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
         self.store.find_announcement(id)
