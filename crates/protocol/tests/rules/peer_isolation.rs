@@ -1,6 +1,6 @@
 //! One peer cannot take the uplink, the pushes or the searches that a node owes to the others.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use crate::harness::*;
@@ -175,4 +175,100 @@ fn faulty_first_announcer_leaves_the_pushes_for_the_origin() {
     network.advance_time(DEADLINE_MS);
 
     assert!(push_count.get() >= 20, "{} pushes", push_count.get());
+}
+
+/// Adds 500 ms to the round trip that the receiver of `message` measures.
+fn claim_long_path(message: &mut RawMessage) {
+    if let Message::Heartbeat(link)
+    | Message::Offer(Offer { progress: Progress { link, .. }, .. })
+    | Message::Request(Request { progress: Progress { link, .. }, .. })
+    | Message::Forecast(wire::Forecast {
+        offer: Offer { progress: Progress { link, .. }, .. },
+        ..
+    })
+    | Message::Chunk { progress: Progress { link, .. }, .. } = message
+    {
+        link.delay_us = link.delay_us.map(|delay_us| delay_us.wrapping_add(500_000));
+    }
+}
+
+/// Expected failure: a node with one or two peers does not limit its open requests.
+#[test]
+#[should_panic(expected = "late replies exceed the cap")]
+fn late_replies_of_the_only_peer_are_capped() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].is_faulty = true;
+    let delayed_messages = Rc::new(RefCell::new(Vec::new()));
+    let queue = delayed_messages.clone();
+    network.set_filter(1, move |target, message| {
+        if target != 2 {
+            return true;
+        }
+        claim_long_path(message);
+        let is_delayed = matches!(message, Message::Chunk { .. });
+        queue.borrow_mut().extend(is_delayed.then(|| message.clone()));
+        !is_delayed
+    });
+    let mut network = network.start();
+    network.publish_block(&Block::new(PRODUCER, 1, 60 * MIB));
+    network.advance_time(2000);
+    network.set_filter(1, |_, message| matches!(message, Message::Heartbeat(_)));
+    network.advance_time(15_000);
+    network.hosts[2].read_byte_counts.clear();
+
+    delayed_messages.take().iter().for_each(|message| network.inject_message(1, 2, message));
+    network.advance_time(2000);
+
+    let read_bytes = network.hosts[2].read_byte_counts[&1];
+    assert!(
+        read_bytes <= FIRST_MINUTE_BYTES_MAX,
+        "late replies exceed the cap: {read_bytes} bytes"
+    );
+}
+
+/// Expected failure: padding has a budget of its own, beside those that add up to the cap.
+#[test]
+#[should_panic(expected = "padding and duplicates exceed the cap")]
+fn padding_counts_toward_the_cap_on_useless_bytes() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].is_faulty = true;
+    network.set_filter(1, |_, message| {
+        claim_long_path(message);
+        true
+    });
+    let mut network = network.start();
+    let duplicate = Block::new(PRODUCER, 1, MIB).build_chunk_message(0);
+    for _ in 0..150 {
+        network.inject_message(1, 0, &duplicate);
+        network.advance_time(300);
+    }
+    assert_eq!(network.list_offenses(0), []);
+    let read_bytes = network.hosts[0].read_byte_counts[&1];
+    assert!(
+        read_bytes <= FIRST_MINUTE_BYTES_MAX,
+        "padding and duplicates exceed the cap: read {read_bytes} bytes"
+    );
+}
+
+/// Expected failure: every node that a search reaches downloads the body.
+#[test]
+#[should_panic(expected = "downloaded a body that nobody needed from it")]
+fn search_downloads_the_body_only_on_the_path_to_its_holder() {
+    // Node 4 is a leaf beside the path from the reader, node 3, to the holder.
+    let mut network = Network::configure_mesh(5, &[(0, 1), (1, 2), (2, 3), (2, 4)]);
+    for host in &mut network.hosts[1..] {
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (4 * MIB as u64, false);
+    }
+    let mut network = network.start();
+    let blocks = publish_old_blocks(&mut network, 8, MIB);
+    let received_bytes = network.get_node(4).get_counters().chunk_bytes_received;
+
+    network.demand_witness(3, &blocks[0]);
+    network.advance_time(5000);
+
+    assert!(network.is_delivered(3, &blocks[0]));
+    assert!(
+        network.get_node(4).get_counters().chunk_bytes_received < received_bytes + MIB as u64,
+        "node 4 downloaded a body that nobody needed from it"
+    );
 }
