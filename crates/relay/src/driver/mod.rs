@@ -159,11 +159,8 @@ impl Driver {
                 }
             });
             self.execute_actions();
-            if !self.has_pending_actions {
-                sync_requests
-                    .drain(..)
-                    .for_each(|request| self.relay.records.request_sync(request));
-            }
+            // The records that preceded these requests are queued. Only chunks can still be pending.
+            sync_requests.drain(..).for_each(|request| self.relay.records.request_sync(request));
             let is_congested = self.write_connections();
             if BATCHED_READ_BYTES.contains(&read_len) && !is_congested {
                 self.delay_next_round(started_at + ROUND_INTERVAL_US);
