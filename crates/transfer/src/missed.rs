@@ -116,7 +116,7 @@ impl MissedWitnesses {
     /// Sets the time of the next query. The interval grows with the age of the entry.
     pub fn postpone_query(&mut self, now: Timestamp, id: CommitmentId, timing: &Timing) {
         self.entries.entry(id).and_modify(|entry| {
-            let interval_us = ((now - entry.known_at) / 8).min(timing.get_idle_us());
+            let interval_us = ((now - entry.known_at) / 8).min(8 * timing.get_idle_us());
             entry.query_at = now + interval_us.max(timing.get_stall_us());
         });
     }
