@@ -15,6 +15,7 @@ two of three nodes if one has an empty disk.
 **Still open.** A report about an unscheduled height has no proof, and a node has bounded memory for such announcements, so it must ask the
 reporter again when the turn arrives. A hostile reporter can then stay silent. A node with three ready peers waits 0.4 s for it. One with
 fewer waits 1 s, which can make the first block of a failover late. A shorter wait there would let one hostile reply outrun the only honest peer.
+A peer that pages slowly can also delay readiness after a start, by up to 10 s.
 
 **Cost.** One new kind of record, in store format 2. Two of three nodes that were both rolled back now start without the third.
 

@@ -26,6 +26,8 @@ const POLL_US_MAX: u64 = SECOND_US;
 const RETRY_US: u64 = 4 * SECOND_US;
 /// A pass over fewer heights than this does not wait for the end of a longer one.
 const URGENT_HEIGHT_COUNT: u64 = 64;
+/// Such a pass fits in this many pages. Beyond it, only new commitments count as the peer's progress.
+const URGENT_PAGES_MAX: usize = 3;
 /// Unconfirmed heights near the latest block are requested again after this time.
 const URGENT_POLL_US: u64 = 100 * MILLISECOND_US;
 /// Retries and such polls stop at this use of the budget, which leaves the rest to queries.
@@ -265,6 +267,7 @@ impl SyncClient {
             + count_ranges(reply) as u64 * RANGE_COST;
         self.budgets.entry(identity).or_default().charge(now, cost);
 
+        pass.page_count += 1;
         let offered_block = pass.find_next_block(reply);
         let mut next_block = offered_block.and_then(|block| skip_unscheduled(chain, block));
         if let Some(height) = request.refused_height
@@ -286,8 +289,13 @@ impl SyncClient {
                 let first_height = next_block.map_or(pass.get_heights().first, |it| it.height + 1);
                 catch_up.mark_dropped(Some(identity), Heights::new(first_height, skipped.height));
             }
+            let urgent_pass =
+                if request.is_urgent { Some(&pass) } else { session.urgent_pass.as_ref() };
             let progress = match next_block.is_some_and(|next| pass.has_entry_above(table, next)) {
                 true if new_count >= NEW_ENTRIES_MIN => Progress::NewEntries,
+                _ if urgent_pass.is_some_and(|it| it.page_count > URGENT_PAGES_MAX) => {
+                    Progress::None
+                }
                 true => Progress::KnownEntries,
                 false if request.is_urgent && session.pass.is_some() => Progress::KnownEntries,
                 false => Progress::None,

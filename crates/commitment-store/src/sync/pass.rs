@@ -21,6 +21,8 @@ pub(super) struct Pass {
     /// The highest block that is not covered yet.
     pub last_block: BlockId,
     pub is_catch_up: bool,
+    /// The replies so far.
+    pub page_count: usize,
     /// Otherwise the pass ends at finality.
     pub covers_final_heights: bool,
     /// Where the admissible items have changed since the first request.
@@ -37,6 +39,7 @@ impl Pass {
             first_height: heights.first,
             last_block: BlockId::build_last(heights.last),
             is_catch_up,
+            page_count: 0,
             covers_final_heights: false,
             stale_heights: HeightSet::default(),
             requested_height: heights.first,
@@ -104,7 +107,14 @@ impl Pass {
             reported => list_turns(chain, &reported, REQUEST_TURNS_MAX),
         };
         let named: HeightSet = turns.iter().map(|it| it.first_height..=it.last_height).collect();
+        // A height that is split between pages is named only if all of their requests name it.
+        let height = self.last_block.height;
+        let is_partly_unnamed =
+            self.last_block != BlockId::build_last(height) && self.unnamed_heights.contains(height);
         self.unnamed_heights = scheduled.difference(&named);
+        if is_partly_unnamed {
+            self.unnamed_heights.insert(Heights::from_height(height));
+        }
         let unheard = scheduled.intersection(&named).difference(&vote.heard_heights);
         CatchUpRequest { needs_unscheduled: !unheard.is_empty(), turns }
     }

@@ -226,3 +226,24 @@ fn false_report_delays_a_failover_no_longer_with_two_honest_peers() {
     let delay_ms = measure_delay_of_false_report(4);
     assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
 }
+
+#[test]
+fn endless_pages_near_a_live_block_do_not_delay_it() {
+    let mut network = start_filled_line(3, 2000);
+    let page_count = Cell::new(0_u16);
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        let Some(report) = &reply.catch_up else { return };
+        let index = page_count.replace(page_count.get() + 1);
+        let mut block = BlockId::build_last(10);
+        block.block_hash.0[30..].copy_from_slice(&(u16::MAX - index).to_be_bytes());
+        let is_near = report.ready_heights.iter().all(|heights| *heights.end() < 100);
+        let next_block = if is_near { block } else { BlockId::build_last(1999 - u64::from(index)) };
+        (reply.next_block, reply.announcements) = (Some(next_block), Vec::new());
+    }));
+    network.crash_node(1);
+    network.start_node(1);
+    let block = sign_sibling(10, 0);
+    network.publish_block(block);
+    let elapsed_ms = network.wait_until(|network| network.is_accepted(1, &block));
+    assert!(elapsed_ms <= 1200, "elapsed_ms is {elapsed_ms}");
+}

@@ -315,3 +315,20 @@ fn lagging_peers_without_a_report_outvote_an_uninformed_peer() {
     network.restart_node(0);
     assert_invariant(&mut network, 10_000, "the peers lack the turn");
 }
+
+#[test]
+fn choice_survives_a_height_that_is_split_between_pages() {
+    let mut network = Network::configure_line(2).start();
+    let block = sign_sibling(HEIGHT, 155);
+    network.publish_block(block);
+    network.wipe_node(0);
+    network.update_schedule(HOLDER, &build_update(2, HEIGHT, HEIGHT, OTHER_PRODUCER));
+    for index in 0..150 {
+        let sibling = sign_edited(OTHER_PRODUCER, HEIGHT, |it| it.block_hash = Hash([index; 32]));
+        network.call_store(HOLDER, |store, now| store.add_own_announcement(now, sibling));
+    }
+    network.hosts[0].disk.schedule = build_short_turns(100);
+    network.restart_node(0);
+    network.advance_time(1000);
+    assert!(network.is_accepted(0, &block));
+}
