@@ -34,6 +34,10 @@ pub const EARLY_COMMITMENTS_MAX: usize = 2048;
 /// learn of them by their own reconciliation.
 pub const FORWARD_BURST_COMMITMENTS: u64 = 64;
 pub const FORWARD_COMMITMENTS_PER_S: u64 = 2;
+/// All signers' commitments far from the latest header that are forwarded although they are not live.
+/// Their duplicates fit in a peer's budget for control frames. At zero, a peer's header recovers them.
+pub const SHARED_FORWARD_BURST_COMMITMENTS: u64 = 2 * SIGNER_BURST_COMMITMENTS;
+pub const SHARED_FORWARD_COMMITMENTS_PER_S: u64 = 2 * SIGNER_COMMITMENTS_PER_S;
 
 /// Signatures in one `SyncReply`, which take 6 ms to verify. A longer answer is split into pages.
 /// As many of the requester's own announcements may be returned with them.

@@ -1,7 +1,7 @@
 //! How many commitments each signer may add and have forwarded.
 //!
 //! Every node forwards a new commitment to all of its peers, so without a rate limit one signer could
-//! exhaust the budgets between honest nodes. All state is per signer: none can use another's share.
+//! exhaust the budgets between honest nodes. Admission is per signer: none can use another's share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,9 +30,13 @@ impl Signer {
     }
 }
 
-/// Only a signer that was scheduled has an item.
 #[derive(Debug, Default)]
-pub(crate) struct Quota(BTreeMap<PublicKey, Signer>);
+pub(crate) struct Quota {
+    /// Only a signer that was scheduled has an item.
+    signers: BTreeMap<PublicKey, Signer>,
+    shared_forward_budget:
+        TokenBucket<SHARED_FORWARD_BURST_COMMITMENTS, SHARED_FORWARD_COMMITMENTS_PER_S>,
+}
 
 impl Quota {
     /// Returns true if the signer may add the new, scheduled `key` now.
@@ -40,7 +44,7 @@ impl Quota {
         if chain.is_near_header(key) {
             return true;
         }
-        let signer = self.0.entry(key.producer).or_default();
+        let signer = self.signers.entry(key.producer).or_default();
         let is_full = chain.get_fresh_header_height().is_some_and(|latest| {
             let passed = ..=BlockId::build_last(latest);
             signer.early_blocks.extract_if(passed, |_| true).for_each(drop);
@@ -54,7 +58,7 @@ impl Quota {
         if chain.is_near_header(key) {
             return;
         }
-        let signer = self.0.entry(key.producer).or_default();
+        let signer = self.signers.entry(key.producer).or_default();
         signer.budgets[signer.get_budget_index(key.height)].charge(now, 1);
         if chain.get_fresh_header_height().is_some_and(|latest| key.height > latest) {
             signer.early_blocks.insert(key.get_block());
@@ -62,7 +66,7 @@ impl Quota {
     }
 
     pub fn observe_key(&mut self, key: &CommitmentKey) {
-        let signer = self.0.entry(key.producer).or_default();
+        let signer = self.signers.entry(key.producer).or_default();
         signer.highest_height = signer.highest_height.max(Some(key.height));
     }
 
@@ -78,20 +82,33 @@ impl Quota {
             || self.try_charge_forward_budget(now, key.producer)
     }
 
+    /// Returns true if the sum over all signers permits forwarding `signature_count` commitments for `key`.
+    pub fn try_charge_shared_forward(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        key: &CommitmentKey,
+        signature_count: u64,
+    ) -> bool {
+        chain.is_near_header(key) || self.shared_forward_budget.try_charge(now, signature_count)
+    }
+
     /// Like `try_charge_forward`, without the exemption of heights near the latest header.
     pub fn try_charge_forward_budget(&mut self, now: Timestamp, producer: PublicKey) -> bool {
-        self.0.entry(producer).or_default().forward_budget.try_charge(now, 1)
+        self.signers.entry(producer).or_default().forward_budget.try_charge(now, 1)
     }
 
     /// Returns true if an earlier choice for `key` may have expired, so that no other may be made.
     pub fn is_expired(&self, key: &CommitmentKey) -> bool {
-        self.0.get(&key.producer).is_some_and(|signer| Some(key.height) <= signer.expired_height)
+        self.signers
+            .get(&key.producer)
+            .is_some_and(|signer| Some(key.height) <= signer.expired_height)
     }
 
     /// Closes the heights up to `height` to `producer`. Returns the highest closed height.
     pub fn expire_heights(&mut self, producer: PublicKey, height: u64) -> u64 {
         let expired_height =
-            self.0.entry(producer).or_default().expired_height.get_or_insert(height);
+            self.signers.entry(producer).or_default().expired_height.get_or_insert(height);
         *expired_height = height.max(*expired_height);
         *expired_height
     }

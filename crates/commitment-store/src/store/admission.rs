@@ -221,8 +221,9 @@ impl CommitmentStore {
                 if channel == Channel::Flood {
                     self.client.set_announced_height(key.height);
                 }
-                let should_forward = channel == Channel::Flood
-                    || self.quota.try_charge_forward(now, &self.chain, &key);
+                let should_forward = (channel == Channel::Flood
+                    || self.quota.try_charge_forward(now, &self.chain, &key))
+                    && self.quota.try_charge_shared_forward(now, &self.chain, &key, 1);
                 let is_final = self.catch_up.is_confirmed(key.height);
                 self.add_choice(verified, peer, should_forward, is_final);
             }
@@ -300,7 +301,7 @@ impl CommitmentStore {
             true => self.quota.try_charge_forward(now, &self.chain, &key),
             false => self.quota.try_charge_forward_budget(now, key.producer),
         };
-        if should_forward {
+        if should_forward && self.quota.try_charge_shared_forward(now, &self.chain, &key, 2) {
             let peers = self.client.list_peers().chain(self.observers.keys());
             let peers = peers.filter(|peer| Some(*peer) != source);
             let message = StoreMessage::Equivocation(Box::new(proof));

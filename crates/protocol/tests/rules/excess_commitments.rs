@@ -217,3 +217,19 @@ fn excess_bodies_are_not_fetched_again_once_a_header_names_another_block() {
     network.advance_time(60_000);
     assert_eq!(network.get_node(1).get_counters().bodies_evicted, evicted_count);
 }
+
+#[test]
+fn commitments_of_many_future_signers_exhaust_no_budget_between_honest_nodes() {
+    let mut network = start_with_later_signer();
+    for signer in 10..60 {
+        let heights = 100 * signer as u64..=100 * signer as u64 + 89;
+        network.schedule_producer(0..6, 3, heights.clone(), signer);
+        for announcement in sign_announcements(signer, heights.flat_map(|height| [height; 4])) {
+            let announce = wire::Announce { announcement, sent_at_us: 0, age_us: u32::MAX };
+            network.inject_message(SIGNER, 1, &Message::Announce(Box::new(announce)));
+        }
+    }
+    network.advance_time(1000);
+    assert_useless_bytes_within(&network, 0);
+    network.assert_on_time(&Block::new(PRODUCER, 2, 16 * MIB));
+}
