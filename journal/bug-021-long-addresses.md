@@ -17,7 +17,7 @@ The other lists that a node builds were checked too:
 |---|---|
 | roster status | 31 KB, but its rate had no bound. Changes now share a frame, at 8 KiB/s for each peer |
 | roster page, sync request and reply, chain update, request, reject, chunk bitmap | a constant limits the items |
-| forecast | the cancelled indexes had no bound; `crates/transfer` builds that frame |
+| forecast | the cancelled indexes had no bound, and are now split over frames. No test shows that |
 
 Dropping an oversize frame when it is sent was rejected unbuilt: the sender would go on as if it had been delivered.
 
