@@ -320,6 +320,14 @@ impl Scatter {
         }
         let suspended_peers = self.list_suspended_peers(now, context);
         turns.retain(|(_, peer)| !suspended_peers.contains(peer));
+        // A flooder cannot pass a chunk on, because its peers have paused their reads.
+        if context.list_targets().any(|(peer, link, exchange)| {
+            link.is_in_good_standing()
+                && (self.unsent.is_empty() || !exchange.is_complete())
+                && !suspended_peers.contains(&peer)
+        }) {
+            turns.retain(|(_, peer)| links[*peer].is_in_good_standing());
+        }
         turns
     }
 

@@ -253,12 +253,12 @@ impl SendQueue {
             let can_take = !exchange.has_chunk(index)
                 && !exchange.is_excluded()
                 && !exchange.is_origin()
+                && link.is_in_good_standing()
                 && link.has_push_credit();
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
                 let silent_us = now - link.get_heard_time();
                 let is_behind = link.is_blocked()
                     || link.get_slow_start_us(OUTBOUND, 1) > 0.0
-                    || !link.is_in_good_standing()
                     || silent_us > (SILENCE_QUEUES * timing.queue_us as f64) as u64;
                 candidates.push((
                     group,

@@ -1,5 +1,8 @@
 //! A flooder does not delay live blocks, and honest peers stay within every budget.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use crate::harness::*;
 
 const FLOODER: usize = 3;
@@ -9,15 +12,49 @@ fn sum_counter(network: &Network, select: impl Fn(&Counters) -> u64) -> u64 {
     nodes.map(|node| select(&network.get_node(node).get_counters())).sum()
 }
 
-fn assert_no_delay(adversary: Adversary) {
-    let mut network = Network::start_managed(10);
+/// Returns the milliseconds until all honest nodes hold a block of 20 MiB that is published 5 s after
+/// `disrupt_node`, and the chunk bytes that they send to `FLOODER` in its first 400 ms.
+fn measure_delivery(mut network: Network, disrupt_node: impl FnOnce(&mut Network)) -> (u64, u64) {
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
-    network.start_adversary(FLOODER, adversary);
+    disrupt_node(&mut network);
     network.advance_time(5000);
+    let nodes = network.list_honest_nodes();
+    let count_sent_bytes = |network: &Network| -> u64 {
+        let peers = nodes.iter().flat_map(|&node| network.get_node(node).list_peers());
+        peers.filter(|it| it.identity == get_identity(FLOODER)).map(|it| it.chunk_bytes_sent).sum()
+    };
+    let sent_bytes = count_sent_bytes(&network);
+    for &node in &nodes {
+        network.set_filter(node, move |target, message| {
+            if let (FLOODER, Message::Chunk { delivery, .. }) = (target, message) {
+                let is_pushed = matches!(delivery, wire::Delivery::Scatter | wire::Delivery::Push);
+                assert!(!is_pushed, "node {node} sent a {delivery:?} chunk to the flooder");
+            }
+            true
+        });
+    }
     let block = Block::new(PRODUCER, 2, 20 * MIB);
     network.publish_block(&block);
-    network.advance_time(400);
+    let mut elapsed_ms = 0;
+    for _ in 0..400 {
+        elapsed_ms += u64::from(!nodes.iter().all(|&node| network.is_held(node, &block)));
+        network.advance_time(1);
+    }
     network.assert_delivered(&block);
+    (elapsed_ms, count_sent_bytes(&network) - sent_bytes)
+}
+
+/// A flooder gets no pushes, and at most one copy in replies, which take no uplink from honest nodes.
+fn assert_no_delay(adversary: Adversary) {
+    let start_flood = |network: &mut Network| network.start_adversary(FLOODER, adversary);
+    let (_, sent_bytes) = measure_delivery(Network::start_managed(10), start_flood);
+    assert!(sent_bytes <= 20 * MIB as u64, "sent {sent_bytes} bytes");
+
+    // Node 1 and the flooder share the producer's uplink, where a second copy would take 170 ms.
+    let start_mesh = || Network::configure_mesh(4, &[(0, 1), (1, 2), (0, FLOODER)]).start();
+    let (baseline_ms, _) = measure_delivery(start_mesh(), |network| network.crash_node(FLOODER));
+    let (elapsed_ms, _) = measure_delivery(start_mesh(), start_flood);
+    assert!(elapsed_ms <= baseline_ms + 20, "{elapsed_ms} ms, and {baseline_ms} without a flooder");
 }
 
 #[test]
@@ -47,6 +84,26 @@ fn peer_that_sends_one_oversized_request_is_served_again_after_5_s() {
     network.publish_block(&block);
     network.advance_time(400);
     network.assert_delivered(&block);
+}
+
+#[test]
+fn peer_that_repeats_a_queued_request_once_is_no_flooder() {
+    let mut network = Network::start_line(2);
+    let is_repeated = Rc::new(Cell::new(false));
+    let is_done = is_repeated.clone();
+    network.set_filter(1, move |_, message| {
+        if let Message::Request(request) = message
+            && !is_done.replace(true)
+        {
+            request.indexes.push(request.indexes[0]);
+        }
+        true
+    });
+    let block = Block::new(PRODUCER, 1, 20 * MIB);
+    network.publish_block(&block);
+    network.advance_time(400);
+    network.assert_delivered(&block);
+    assert!(is_repeated.get());
 }
 
 #[test]
@@ -90,16 +147,19 @@ fn catch_up_at_link_rate_is_not_useless() {
 
 #[test]
 fn padding_in_frames_of_one_byte_is_charged() {
-    let mut network = Network::configure_line(2);
-    network.set_filter(0, |_, message| !matches!(message, Message::Padding { .. }));
-    let mut network = network.start();
-    let mut frame_count = 0;
-    // Each step of padding is requested when the previous one has arrived.
-    for step_len in [14 * KIB, 28 * KIB] {
-        (0..step_len).for_each(|_| network.inject_message(0, 1, &Message::Padding { len: 1 }));
-        network.advance_time(50);
-        frame_count += step_len as u64;
-    }
-    let useless_bytes = network.get_peer(1, 0).useless_bytes_received;
-    assert!(useless_bytes > frame_count * (6 + 22) / 2, "{useless_bytes} bytes");
+    let count_useless_bytes = |frame_count: usize| {
+        let mut network = Network::configure_line(2);
+        network.set_filter(0, |_, message| !matches!(message, Message::Padding { .. }));
+        let mut network = network.start();
+        // Each step of padding is requested when the previous one has arrived.
+        for step_len in [14 * KIB, frame_count - 14 * KIB] {
+            (0..step_len).for_each(|_| network.inject_message(0, 1, &Message::Padding { len: 1 }));
+            network.advance_time(50);
+        }
+        network.get_peer(1, 0).useless_bytes_received as usize
+    };
+    let useless_bytes = count_useless_bytes(42 * KIB);
+    assert!(useless_bytes > 42 * KIB * (6 + 22) / 2, "{useless_bytes} bytes");
+    // Beyond the control budget, every frame counts in full.
+    assert_eq!(useless_bytes - count_useless_bytes(42 * KIB - 1000), 1000 * (6 + 22));
 }

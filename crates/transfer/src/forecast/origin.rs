@@ -196,6 +196,7 @@ impl Transfer {
             let asked_at = self.forecasts.opened_at + link.get_rtt_us() as f64;
             peers.push(peer);
             if source.get_silence_us(now, asked_at, link, links, timing) <= queue_us
+                && link.is_in_good_standing()
                 && (!source.has_failed_probe || recipient.assigned_count < PROBE_CHUNK_COUNT)
             {
                 responsive.push(peer);
