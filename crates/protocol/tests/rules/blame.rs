@@ -36,6 +36,7 @@ fn bogus_root_keeps_the_single_honest_peer_and_the_next_block_is_on_time() {
 
     network.assert_on_time(&Block::new(PRODUCER, 2, 20 * MIB));
     network.advance_time(10_000);
+    assert_eq!(network.get_state(2, &block), WitnessState::Unavailable);
     network.demand_witness(2, &block);
     network.advance_time(DEADLINE_MS);
     assert_eq!(network.get_state(2, &block), WitnessState::Unavailable);
@@ -195,7 +196,6 @@ fn paused_node_blames_no_node_and_catches_up() {
     }
     network.advance_time(40);
     blocks.iter().for_each(|block| network.submit_header(5, block));
-    blocks.iter().for_each(|block| network.demand_witness(5, block));
     network.advance_time(2000);
     blocks.iter().for_each(|block| network.assert_delivered(block));
     network.assert_on_time(&Block::new(PRODUCER, 6, 8 * MIB));

@@ -289,16 +289,29 @@ fn offers_that_cycle_through_stored_bodies_are_capped() {
     assert_cycle_capped(network, &messages, |_| {});
 }
 
-#[test]
-fn requests_that_cycle_through_stored_bodies_are_capped() {
+fn assert_request_cycle_capped(is_silent: bool) {
     let mut network = Network::start_line(3);
     let blocks: Vec<Block> = (1..=8).map(|height| Block::new(PRODUCER, height, 4 * MIB)).collect();
     blocks.iter().for_each(|block| network.assert_on_time(block));
+    if is_silent {
+        network.set_filter(2, |_, _| false);
+        network.advance_time(1000);
+    }
     let ids = blocks.iter().map(Block::get_commitment_id);
     network.hosts[2].ignored_ids.extend(ids.clone());
     let messages: Vec<_> =
         ids.flat_map(|id| (0..64).map(move |index| build_request(id, vec![index]))).collect();
     assert_cycle_capped(network, &messages, |_| {});
+}
+
+#[test]
+fn requests_that_cycle_through_stored_bodies_are_capped() {
+    assert_request_cycle_capped(false);
+}
+
+#[test]
+fn requests_of_a_peer_without_heartbeats_are_capped() {
+    assert_request_cycle_capped(true);
 }
 
 #[test]

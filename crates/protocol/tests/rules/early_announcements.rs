@@ -218,3 +218,32 @@ fn finality_does_not_evict_a_body_that_a_slower_validator_needs() {
     network.advance_time(DEADLINE_MS);
     assert!(network.is_delivered(2, &block));
 }
+
+/// Publishes five blocks for one height, 2 s apart and without headers. Returns the last.
+fn publish_five_siblings() -> (Network, Block) {
+    let mut network = Network::start_line(3);
+    let block = Block::new(PRODUCER, 1, MIB);
+    for index in 1..=5 {
+        network.advance_time(2000 - DEADLINE_MS);
+        network.publish_witness(&block.build_sibling(index));
+        network.advance_time(DEADLINE_MS);
+        assert!(index == 5 || network.is_held(2, &block.build_sibling(index)), "sibling {index}");
+    }
+    (network, block.build_sibling(5))
+}
+
+#[test]
+fn fifth_sibling_is_delivered_after_its_header() {
+    let (mut network, block) = publish_five_siblings();
+    network.broadcast_header(&block);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+}
+
+/// A known failure: a node admits only `BLOCKS_PER_HEIGHT_MAX` siblings without a header.
+#[test]
+#[should_panic(expected = "the fifth sibling is not held")]
+fn fifth_sibling_is_fetched_before_its_header() {
+    let (network, block) = publish_five_siblings();
+    assert!(network.is_held(2, &block), "the fifth sibling is not held");
+}

@@ -62,6 +62,23 @@ fn intact_stored_body_is_served_without_its_producer() {
     network.assert_delivered(&block);
 }
 
+/// Node 3 ends the catch-up of the others, and sends no chunks.
+#[test]
+fn intact_stored_body_is_served_without_its_producer_or_forced_readiness() {
+    let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (1, 3)]).start();
+    network.set_filter(3, |_, message| !matches!(message, Message::Chunk { .. }));
+    network.crash_node(2);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(PRODUCER);
+    network.restart_node(1);
+    network.restart_node(2);
+    network.broadcast_header(&block);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&block);
+    assert_eq!(network.get_node(1).get_counters().chunk_bytes_received, 0);
+}
+
 #[test]
 fn stored_commitment_with_a_bad_signature_is_not_trusted() {
     let mut network = Network::start_line(2);
@@ -244,6 +261,15 @@ fn wiped_node_does_not_switch_sides_although_its_first_schedule_is_old() {
         offer_conflict_after_late_schedule(&mut network, &block);
         assert_eq!(network.get_accepted(1, &block), None);
         assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
+        let pin = Pin { witness_root: block.get_commitment().witness_root, witness_len: None };
+        network.submit_header(1, &block);
+        network
+            .call_node(1, |node, now| node.pin_commitment(now, block.get_block_id(), pin))
+            .unwrap();
+        network.demand_witness(1, &block);
+        network.advance_time(DEADLINE_MS);
+        assert_eq!(network.get_accepted(1, &block), Some(block.get_commitment()));
+        assert!(network.is_delivered(1, &block));
     }
 }
 

@@ -18,7 +18,7 @@ impl Generator {
         let count = self.choose(&[1, 1, 3, 8]);
         let depth = if count == 1 { self.rng.random_range(1..=block_index as u64) } else { 1 };
         scenario.chain.block_count = scenario.chain.block_count.max(block_index + count + 1);
-        if count > 3 {
+        if count > 3 && !self.keeps_header_delay {
             // A relay fetches only four blocks of one height ahead of their headers.
             scenario.chain.header_delay_ms = Bounds { min: -500, max: -1 };
         }

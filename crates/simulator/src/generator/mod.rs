@@ -21,7 +21,17 @@ const FLOODER_COUNT_MAX: f64 = 8.0;
 
 /// Returns a valid scenario that depends only on `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
-    let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed) };
+    draw_valid_scenario(seed, false)
+}
+
+/// Returns the scenario of `seed` with its random `header_delay_ms`, if it has a long run of
+/// siblings. [`generate_scenario`] posts the headers of such a run before its announcements.
+pub fn generate_early_sibling_scenario(seed: u64) -> Option<Scenario> {
+    Some(draw_valid_scenario(seed, true)).filter(|scenario| *scenario != generate_scenario(seed))
+}
+
+fn draw_valid_scenario(seed: u64, keeps_header_delay: bool) -> Scenario {
+    let mut generator = Generator { rng: ChaCha8Rng::seed_from_u64(seed), keeps_header_delay };
     loop {
         // Some draws are contradictory, such as a region whose only node must both fail and produce.
         if let Ok(plan) = Plan::resolve(generator.draw_scenario(seed)) {
@@ -32,6 +42,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 
 struct Generator {
     rng: ChaCha8Rng,
+    keeps_header_delay: bool,
 }
 
 impl Generator {

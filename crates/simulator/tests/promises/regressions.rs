@@ -1,11 +1,12 @@
 //! One scenario for each cause of late blocks that the random sweep has found.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use witness_checker::Event;
+use witness_checker::{Event, Rule, check_history};
 use witness_scenario::Plan;
-use witness_simulator::run_scenario;
+use witness_simulator::{generate_early_sibling_scenario, run_scenario};
 
 use crate::check_scenario;
 
@@ -86,6 +87,45 @@ fn scenarios_that_were_late_keep_the_promises() {
         println!("{}", path.display());
         check_scenario(&fs::read_to_string(path).unwrap());
     }
+}
+
+/// The seeds are those of the sweep in CI.
+#[test]
+fn long_runs_of_siblings_that_precede_their_headers_keep_the_promises() {
+    let scenarios: Vec<_> = (1..=300).filter_map(generate_early_sibling_scenario).collect();
+    let seeds: Vec<_> = scenarios.iter().map(|scenario| scenario.seed).collect();
+    assert_eq!(seeds, [20, 40, 76, 197, 267, 273, 278, 283]);
+    for scenario in scenarios {
+        let plan = Plan::resolve(scenario).unwrap();
+        let mut report = check_history(&run_scenario(&plan).unwrap()).unwrap();
+        // As in the sweep, random faults may isolate a producer.
+        report.violations.retain(|violation| violation.rule != Rule::NoDueNode);
+        assert_eq!(report.violations, [], "seed {}", plan.scenario.seed);
+    }
+}
+
+/// The checker sets no deadline for the two blocks of a producer whose peers are all faulty.
+#[test]
+fn every_block_arrives_after_all_peers_of_a_mesh_producer_restart() {
+    let scenario = r#"
+        seed = 1
+        chain = { block_count = 4, witness_kib = [20480], producer_indexes = [0] }
+        topology = { kind = "random", degree = 6 }
+        groups = [{ region = "eu", node_count = 40, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        links = [{ between = ["eu", "eu"], rtt_ms = 17 }]
+        "#;
+    let peers = Plan::parse(scenario).unwrap().nodes[0].peers.clone();
+    let fault =
+        format!("kind = 'crash', at_ms = 2100, duration_ms = 822, nodes.indexes = {peers:?}");
+    let plan = Plan::parse(&format!("{scenario}faults = [{{ {fault} }}]")).unwrap();
+    let history = run_scenario(&plan).unwrap();
+    let violations = check_history(&history).unwrap().violations;
+    assert_eq!(violations.iter().map(|it| it.rule).collect::<Vec<_>>(), [Rule::NoDueNode; 2]);
+    let reads = history.records.iter().filter_map(|record| match record.event {
+        Event::WitnessRead { block, .. } => Some((record.node, block)),
+        _ => None,
+    });
+    assert_eq!(reads.collect::<BTreeSet<_>>().len(), 40 * 4);
 }
 
 /// Only the private nodes can dial, and they hear their sentries again long before the reverse.
