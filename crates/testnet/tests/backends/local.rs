@@ -114,7 +114,9 @@ fn netns_caps_rates_and_partitions_nodes() {
     // A lower bound holds on any machine. The token bucket's burst is worth a few milliseconds.
     assert!(report.blocks[0].last_node_ms.unwrap() > 0.95 * report.blocks[0].floor_ms);
     let records = History::read(&[fixture.get_path("out")]).unwrap().records;
-    let reads = records.iter().filter(|it| matches!(it.event, Event::WitnessRead { block: 1, .. }));
+    let reads = records.iter().filter(|it| {
+        matches!(it.event, Event::WitnessRead { block: 1, client: Client::Validator, .. })
+    });
     let mut nodes: Vec<usize> = reads.map(|record| record.node).collect();
     nodes.sort_unstable();
     assert_eq!(nodes, [0, 1, 2, 3]);
