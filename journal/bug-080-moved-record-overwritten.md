@@ -13,6 +13,10 @@ record, a copy into it, and a record with another name. A file that cannot be re
 is signed until it is complete or removed. A commit that finds its file replaced fails. `state.redb` still replaces a foreign file,
 because the running relay's state is the newer one.
 
-**Cost.** A directory listing and a few `stat` calls per signature and per second.
+The first version had every key list its directory each second, and read every neighboring record at the start. With 200 keys in one
+relay that was quadratic, and a load test ran out of time. A directory is now listed only after it has changed, and a process remembers
+which keys each record has. `a_start_reads_each_record_a_few_times_however_many_keys_share_the_directory` checks the second.
+
+**Cost.** A few `stat` calls per signature, and per key and second.
 
 **Test.** `merges_a_record_that_is_moved_or_copied_to_a_running_signer` in `crates/relay/tests/node/signing_records.rs`.

@@ -123,7 +123,7 @@ pub(crate) struct Database {
 pub(super) struct FileStamp {
     pub inode: (u64, u64),
     len: u64,
-    modified_at: Option<SystemTime>,
+    pub modified_at: Option<SystemTime>,
 }
 
 impl From<fs::Metadata> for FileStamp {

@@ -2,7 +2,7 @@
 //!
 //! Each row names its key, so a file's name and location do not matter, and keys can share a file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Commitment, PublicKey};
@@ -126,6 +126,16 @@ impl Update {
             .chain([encode_entry(&self.commitment), self.summary.encode_row(producer)])
             .collect()
     }
+}
+
+/// Returns the keys that have a summary or an entry in `rows`.
+pub(super) fn list_producers(rows: &Rows) -> BTreeSet<PublicKey> {
+    let producers =
+        rows.iter().filter_map(|(key, value)| match key.strip_prefix(SUMMARY_KEY_PREFIX) {
+            Some(producer) => producer.parse().ok(),
+            None => decode_row::<Commitment>(key, value).ok().map(|commitment| commitment.producer),
+        });
+    producers.collect()
 }
 
 fn encode_entry(commitment: &Commitment) -> (String, Option<String>) {

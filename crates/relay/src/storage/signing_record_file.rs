@@ -3,19 +3,29 @@
 //! An operator may move a record into place while the key is in use, so this repeats before each
 //! signature.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use witness_commitment::PublicKey;
 
 use super::RecordPaths;
 use super::database::{Changes, Database, DatabaseError, FileStamp, Rows, inspect_rows};
-use super::signed_state::SignedState;
-use crate::files::has_other_lock;
+use super::signed_state::{SignedState, list_producers};
+use crate::files::{get_parent_directory, has_other_lock};
 
 type Stamps = BTreeMap<PathBuf, FileStamp>;
+
+/// Two changes within this time may leave the same modification time.
+const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
+
+/// The keys that have rows in each record that this process has read. Without it, each of a relay's
+/// keys would read the records of all others.
+static RECORD_PRODUCERS: Mutex<BTreeMap<PathBuf, (FileStamp, BTreeSet<PublicKey>)>> =
+    Mutex::new(BTreeMap::new());
 
 pub(super) struct RecordFile {
     database: Database,
@@ -24,6 +34,9 @@ pub(super) struct RecordFile {
     other_rows: Rows,
     /// The stamps of `paths.other_records` before they were last merged.
     merged_stamps: Stamps,
+    /// The directories, and the other records that no key has open. While these stamps hold, the
+    /// directories are not listed again.
+    watched_stamps: Option<Stamps>,
     /// A merge has reached memory, but not the file.
     is_behind: bool,
     _locked_key_file: File,
@@ -43,13 +56,14 @@ impl RecordFile {
         let other_rows = database
             .load_decoded(|rows| state.merge_rows(rows, true))
             .with_context(describe_record)?;
-        let merged_stamps = read_stamps(&paths);
+        let merged_stamps = read_stamps(&paths.other_records);
         state.merge_other_files(&paths)?;
         let mut file = Self {
             database,
             paths: paths.clone(),
             other_rows,
             merged_stamps,
+            watched_stamps: None,
             is_behind: false,
             _locked_key_file,
         };
@@ -60,14 +74,37 @@ impl RecordFile {
     /// Merges the files that have changed into `state`, and writes a new file if one has, or after
     /// a failed commit. A file that cannot be read, as during a copy, is an error and stays unchanged.
     pub fn refresh_state(&mut self, state: &Mutex<SignedState>) -> anyhow::Result<()> {
-        self.paths.update_other_records()?;
-        let (stamps, is_changed) =
-            (read_stamps(&self.paths), self.database.is_changed_externally());
-        let is_merged = stamps.iter().all(|(path, stamp)| self.is_merged(path, stamp));
+        let is_changed = self.database.is_changed_externally();
         let needs_write = is_changed || self.is_behind || self.database.needs_rewrite();
-        if is_merged && !needs_write {
+        let is_unchanged = |stamps: &Stamps| *stamps == read_stamps(stamps.keys());
+        if !needs_write && self.watched_stamps.as_ref().is_some_and(is_unchanged) {
             return Ok(());
         }
+        self.watched_stamps = None;
+        let directories = self.paths.candidates.iter().map(|path| get_parent_directory(path));
+        let mut watched_stamps = read_stamps(directories);
+        let is_stable = watched_stamps.values().all(|stamp| {
+            let age = stamp.modified_at.and_then(|time| time.elapsed().ok());
+            age.is_some_and(|age| age > TIMESTAMP_GRANULARITY)
+        });
+        self.paths.update_other_records()?;
+        let stamps = read_stamps(&self.paths.other_records);
+        if needs_write || !stamps.iter().all(|(path, stamp)| self.is_merged(path, stamp)) {
+            self.merge_files(state, is_changed, needs_write)?;
+            self.merged_stamps = stamps.clone();
+        }
+        watched_stamps.extend(stamps.into_iter().filter(|(path, _)| !is_open(path)));
+        self.watched_stamps = (is_stable && !needs_write).then_some(watched_stamps);
+        Ok(())
+    }
+
+    /// Reads the own path too if `is_changed`. Writes a new file if `needs_write` or for new entries.
+    fn merge_files(
+        &mut self,
+        state: &Mutex<SignedState>,
+        is_changed: bool,
+        needs_write: bool,
+    ) -> anyhow::Result<()> {
         let mut merged = state.lock().clone();
         let finalized_height = merged.summary.finalized_height;
         if is_changed {
@@ -81,9 +118,7 @@ impl RecordFile {
         let result = if is_current { Ok(()) } else { self.write_state(&mut merged) };
         self.is_behind = result.is_err();
         *state.lock() = merged;
-        result?;
-        self.merged_stamps = stamps;
-        Ok(())
+        Ok(result?)
     }
 
     /// Call it after [`Self::refresh_state`].
@@ -93,10 +128,8 @@ impl RecordFile {
 
     /// The open record of another key changes with each of its signatures, but gains no entry of this key.
     fn is_merged(&self, path: &Path, stamp: &FileStamp) -> bool {
-        let is_open =
-            || File::open(path).and_then(|file| has_other_lock(&file, 0, 0)).unwrap_or(true);
         (self.merged_stamps.get(path))
-            .is_some_and(|merged| merged == stamp || (merged.inode == stamp.inode && is_open()))
+            .is_some_and(|merged| merged == stamp || (merged.inode == stamp.inode && is_open(path)))
     }
 
     fn write_state(&mut self, state: &mut SignedState) -> Result<(), DatabaseError> {
@@ -109,9 +142,28 @@ impl RecordFile {
     }
 }
 
-fn read_stamps(paths: &RecordPaths) -> Stamps {
-    let read_stamp = |path: &PathBuf| Some((path.clone(), fs::metadata(path).ok()?.into()));
-    paths.other_records.iter().filter_map(read_stamp).collect()
+fn read_stamps(paths: impl IntoIterator<Item: AsRef<Path>>) -> Stamps {
+    let read_stamp = |path: &Path| Some((path.to_owned(), fs::metadata(path).ok()?.into()));
+    paths.into_iter().filter_map(|path| read_stamp(path.as_ref())).collect()
+}
+
+fn is_open(path: &Path) -> bool {
+    File::open(path).and_then(|file| has_other_lock(&file, 0, 0)).unwrap_or(false)
+}
+
+/// Like [`inspect_rows`], but returns no rows if the file is known to have none of `producer`.
+fn inspect_rows_for(path: &Path, producer: PublicKey) -> Result<Rows, DatabaseError> {
+    let Ok(stamp) = fs::metadata(path).map(FileStamp::from) else { return inspect_rows(path) };
+    if let Some((known_stamp, producers)) = RECORD_PRODUCERS.lock().get(path)
+        && *known_stamp == stamp
+        && !producers.contains(&producer)
+    {
+        return Ok(Rows::new());
+    }
+    let rows = inspect_rows(path)?;
+    let producers = list_producers(&rows);
+    RECORD_PRODUCERS.lock().insert(path.to_owned(), (stamp, producers));
+    Ok(rows)
 }
 
 impl SignedState {
@@ -121,7 +173,8 @@ impl SignedState {
         let mut latest_path = paths.record.clone();
         let mut merge_file = |state: &mut Self, path: &Path| {
             let generation = state.summary.generation;
-            let result = inspect_rows(path).and_then(|rows| state.merge_rows(&rows, false));
+            let result = inspect_rows_for(path, state.producer)
+                .and_then(|rows| state.merge_rows(&rows, false));
             if state.summary.generation > generation {
                 latest_path = path.to_owned();
             }

@@ -21,7 +21,7 @@ pub(crate) struct RecordPaths {
     /// The record that is written.
     pub(super) record: PathBuf,
     /// The record's name in each directory where a configuration may have kept it.
-    candidates: Vec<PathBuf>,
+    pub(super) candidates: Vec<PathBuf>,
     /// The chain's other records in the record's and the key's directories, whatever their names.
     /// The key's entries are copied from them.
     pub(super) other_records: BTreeSet<PathBuf>,

@@ -213,6 +213,8 @@ async fn merges_a_record_that_is_moved_or_copied_to_a_running_signer() {
         let mut signer = TestSigner::create(&mut network, 1);
         signer.restart().await;
         network.start_all().await;
+        // The signer stops listing a directory that has not changed for some time.
+        fs::File::open(&signer.directory).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
         let new_block = Block::generate(2, 10);
         network[0].publish_witness(&new_block).await.unwrap();
         let source = old_node.directory.join(record_directory.unwrap_or_default());
@@ -277,4 +279,21 @@ async fn signs_nothing_while_its_record_is_overwritten_and_rewrites_it_after_a_r
     node.publish_witness(&next_block).await.unwrap();
     node.kill().await;
     assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn a_start_reads_each_record_a_few_times_however_many_keys_share_the_directory() {
+    let mut node = Network::create(1).nodes.remove(0);
+    for index in 1..=30 {
+        let path = node.directory.join(format!("{index}.key"));
+        write_key_file(&path, &SecretKey::from_bytes([index; 32])).unwrap();
+        node.config.producer_key_files.push(path);
+    }
+    node.start().await;
+    let counters = fs::read_to_string(format!("/proc/{}/io", node.get_pid().as_raw_nonzero()));
+    // The first counter is `rchar`.
+    let read_bytes: u64 = counters.unwrap().split_whitespace().nth(1).unwrap().parse().unwrap();
+    let paths = list_signing_records(&node.directory);
+    let record_bytes: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!(read_bytes < 5 * record_bytes, "read_bytes {read_bytes}, record_bytes {record_bytes}");
 }
