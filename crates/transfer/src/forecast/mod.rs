@@ -16,12 +16,14 @@ mod source;
 mod tests;
 mod timeline;
 
-use witness_commitment::CHUNK_LEN;
+use std::collections::BTreeMap;
+
+use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
-use witness_wire::{ChunkScheme, Forecast};
+use witness_wire::{ChunkScheme, ChunkSet, Forecast};
 
 use self::origin::OriginPlan;
-use self::peer::PeerForecast;
+use self::peer::{FRAME_REPORT_COUNT, PeerForecast, REPORTS_PER_CHUNK_MAX};
 use self::planner::{Changes, Due, Planner};
 pub(crate) use self::priority::ReplyPriority;
 use self::report::{Outlook, compute_reply_interval_us};
@@ -64,6 +66,8 @@ impl Arrival {
 #[derive(Debug, Default)]
 pub(crate) struct Forecasts {
     peers: PeerMap<PeerForecast>,
+    /// The reports from each identity, which could otherwise reconnect for a new allowance.
+    received_counts: BTreeMap<PublicKey, usize>,
     /// By chunk index, the arrival that precedes all others that this node has forecast.
     advertised_arrivals: Vec<Arrival>,
     next_round_at: Timestamp,
@@ -105,6 +109,18 @@ impl Forecasts {
     }
 }
 
+/// Returns false if `forecast` names an index beyond `chunk_count`, or reports a chunk twice.
+fn has_valid_indexes(forecast: &Forecast, chunk_count: u32) -> bool {
+    let [mut expected, mut delayed] = [ChunkSet::default(), ChunkSet::default()];
+    forecast.chunks.iter().all(|it| it.index < chunk_count && expected.insert(it.index))
+        && forecast
+            .downstream_delays
+            .iter()
+            .all(|it| it.index < chunk_count && delayed.insert(it.index))
+        && forecast.cancelled_indexes.iter().all(|index| *index < chunk_count)
+        && forecast.offer.progress.chunks.words.len() <= chunk_count.div_ceil(64) as usize
+}
+
 impl Transfer {
     pub fn receive_forecast<S: ChunkScheme>(
         &mut self,
@@ -120,10 +136,24 @@ impl Transfer {
             return FrameClass::Control;
         }
         let chunk_count = self.availability.get_chunk_count();
-        self.queue.get_priority_mut(peer).apply_forecast(forecast, chunk_count, &outbox.timing);
+        if !has_valid_indexes(forecast, chunk_count) {
+            return FrameClass::Useless;
+        }
+        self.queue.get_priority_mut(peer).apply_forecast(
+            now,
+            forecast,
+            chunk_count,
+            &outbox.timing,
+        );
         let wait_us = link.get_wait_us(now, forecast.offer.progress.link.sent_at_us);
         let state = self.forecasts.get_peer(peer, chunk_count);
-        match state.add_forecast(now.saturating_sub(wait_us) as f64, forecast, &outbox.timing) {
+        state.add_forecast(now.saturating_sub(wait_us) as f64, forecast, &outbox.timing);
+        let received_count = self.forecasts.received_counts.entry(link.get_identity()).or_default();
+        *received_count += FRAME_REPORT_COUNT
+            + forecast.downstream_delays.len()
+            + forecast.chunks.len()
+            + forecast.cancelled_indexes.len();
+        match *received_count <= REPORTS_PER_CHUNK_MAX * chunk_count as usize {
             true => FrameClass::Useful,
             false => FrameClass::Control,
         }
@@ -241,6 +271,9 @@ impl Transfer {
             if let Some(Due { arrival, is_credible: true, .. }) = *due {
                 *advertised = if arrival.precedes(*advertised) { arrival } else { *advertised };
                 earliest_at = earliest_at.min(arrival.time);
+            } else if due.is_some_and(|it| it.is_suspect) {
+                // This round retracts the forecast, which no honest one could precede.
+                *advertised = Arrival::UNKNOWN;
             }
         }
         // A download whose chunks are on their way within the deadline has not stalled.

@@ -19,7 +19,7 @@ const DOWNSTREAM_TOLERANCE_QUEUES: f64 = 1.8;
 /// A change of the reply interval by this part is worth a frame.
 const INTERVAL_TOLERANCE_SHARE: f64 = 0.13;
 /// An offer that is this multiple of `queue_us` away from its forecast contradicts it.
-const ERROR_QUEUES_MAX: f64 = 3.2;
+pub(super) const ERROR_QUEUES_MAX: f64 = 3.2;
 
 #[derive(Debug, Default)]
 pub(super) struct PeerForecast {
@@ -44,8 +44,7 @@ pub(super) struct PeerForecast {
     /// What was last sent to the peer as a server: the delays by chunk index, and the reply interval.
     sent_delays_us: Vec<f64>,
     sent_interval_us: f64,
-    /// The reports received and sent, and when the latest frame was sent.
-    received_count: usize,
+    /// The reports sent, and when the latest frame was sent.
     sent_count: usize,
     sent_at: Timestamp,
 }
@@ -91,9 +90,8 @@ impl PeerForecast {
         }
     }
 
-    /// Takes a frame that would have arrived at `heard_at` without any queue. Returns false if the
-    /// peer has sent more reports than the witness needs.
-    pub fn add_forecast(&mut self, heard_at: f64, forecast: &Forecast, timing: &Timing) -> bool {
+    /// Takes a frame that would have arrived at `heard_at` without any queue.
+    pub fn add_forecast(&mut self, heard_at: f64, forecast: &Forecast, timing: &Timing) {
         self.backlog_us = f64::from(forecast.backlog_us).min(timing.deadline_us as f64 / 3.0);
         for &ExpectedChunk { index, due_in_us, generation } in &forecast.chunks {
             let time = match due_in_us {
@@ -107,11 +105,6 @@ impl PeerForecast {
                 *arrival = Arrival { time, generation };
             }
         }
-        self.received_count += FRAME_REPORT_COUNT
-            + forecast.downstream_delays.len()
-            + forecast.chunks.len()
-            + forecast.cancelled_indexes.len();
-        self.received_count <= REPORTS_PER_CHUNK_MAX * self.received.len()
     }
 
     /// Takes the chunks that the peer has offered up to `heard_at`.

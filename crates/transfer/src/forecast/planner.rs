@@ -6,7 +6,7 @@
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkSet;
 
-use super::peer::PeerForecast;
+use super::peer::{ERROR_QUEUES_MAX, PeerForecast};
 use super::source::{PlannedRequest, Source};
 use super::timeline::{INTERVAL_COUNT, Series, Timeline};
 use super::{Arrival, FRAME_CHUNKS_MAX};
@@ -66,6 +66,12 @@ const SUPPLIER_QUEUES: f64 = 0.95;
 /// The queue that the expected chunks may cause in the downlink.
 const DOWNLINK_QUEUES: f64 = 0.63;
 
+/// Orders chunks of equal rank, so that nodes which lack the same chunks begin with different ones.
+pub(super) fn hash_index(index: u32, opened_at: f64) -> u32 {
+    // A direct cast of a Unix time to `u32` would saturate.
+    (index ^ opened_at as u64 as u32).wrapping_mul(0x9e37_79b9)
+}
+
 /// The request by which a chunk is expected.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Due {
@@ -73,6 +79,10 @@ pub(super) struct Due {
     pub arrival: Arrival,
     /// The arrival may be forecast to other peers.
     pub is_credible: bool,
+    /// It rests on a forecast of a peer whose forecasts have failed.
+    pub is_suspect: bool,
+    /// False for a forecast that keeps slipping, which would otherwise block all further requests.
+    reserves_downlink: bool,
     /// Another peer is asked only if its cost is below this time.
     replace_before: f64,
 }
@@ -112,6 +122,7 @@ struct Supplier<'a> {
     open_count: usize,
     open_count_max: usize,
     is_credible: bool,
+    has_credible_forecasts: bool,
     changes: Changes,
 }
 
@@ -129,6 +140,11 @@ impl Supplier<'_> {
     /// Returns when the reply to a request of `now` could arrive without a retransmission.
     fn get_earliest_time(&self, now: f64) -> f64 {
         now + self.rtt_us + self.delay_us / 2.0
+    }
+
+    /// Returns true if chunk `index` has only a forecast, from a peer whose forecasts have failed.
+    fn is_forecast_suspect(&self, index: u32) -> bool {
+        !self.has_credible_forecasts && !self.forecast.is_held(index)
     }
 
     /// Returns by how much chunk `index` is likely to miss `ready_at`.
@@ -196,7 +212,8 @@ impl<'a> Planner<'a> {
     fn build_supplier(&self, peer: PeerKey, source: &mut Source) -> Supplier<'a> {
         let Self { now, queue_us, transfer, links, timing, .. } = *self;
         let (forecast, link) = (&transfer.forecasts.peers[peer], &links[peer]);
-        let (mut open, mut replaced_count) = (ChunkSet::default(), 0);
+        let (mut open, mut replaced_count, mut missed_count) = (ChunkSet::default(), 0, 0);
+        let missed_before = link.get_heard_time() as f64 - ERROR_QUEUES_MAX * queue_us;
         for request in source.requests.iter_mut().filter(|it| it.id == transfer.id) {
             request.ready_at = forecast.get_arrival(request.index).time.max(request.earliest_at);
             request.started_at = if forecast.is_held(request.index) {
@@ -208,13 +225,22 @@ impl<'a> Planner<'a> {
             };
             open.insert(request.index);
             replaced_count += usize::from(request.is_replaced);
+            if request.planned_at < missed_before
+                && !request.is_replaced
+                && !forecast.is_held(request.index)
+            {
+                missed_count +=
+                    u32::from(!std::mem::replace(&mut request.has_missed_forecast, true));
+            }
         }
+        source.record_missed_forecasts(missed_count);
         source.requests.sort_by(|first, second| first.ready_at.total_cmp(&second.ready_at));
         let (heard_at, opened_at) = (link.get_heard_time() as f64, transfer.forecasts.opened_at);
         source.measure_service(heard_at, timing);
         let open_count = source.requests.iter().filter(|it| !it.is_replaced).count();
-        let is_credible = forecast.claimed_at.is_none_or(|it| source.has_delivered_since(it))
-            || transfer.availability.list_exchanges().count() == 1;
+        let is_only_peer = transfer.availability.list_exchanges().count() == 1;
+        let is_credible =
+            forecast.claimed_at.is_none_or(|it| source.has_delivered_since(it)) || is_only_peer;
         // Early in a download, a peer without requests is worth a test.
         let is_untested = !source.has_delivered_since(opened_at)
             && (open_count > 0 || now - opened_at > timing.deadline_us as f64 / 4.0);
@@ -248,6 +274,7 @@ impl<'a> Planner<'a> {
             open_count,
             open_count_max,
             is_credible,
+            has_credible_forecasts: source.has_credible_forecasts() || is_only_peer,
             changes: Changes::default(),
         }
     }
@@ -258,6 +285,7 @@ impl<'a> Planner<'a> {
         let requests = source.requests.iter().filter(|it| it.id == transfer.id);
         let asked_at = requests.map(|it| it.earliest_at).fold(now, f64::min);
         let silence_us = source.get_silence_us(now, asked_at, &links[peer], links, timing);
+        let is_delivering = source.has_delivered_since(now - ERROR_QUEUES_MAX * queue_us);
         let mut served_at = supplier.heard_at.max(now - delay_us - queue_us);
         for request in source.requests.iter_mut().filter(|it| !it.is_replaced) {
             let PlannedRequest { id, index, ready_at, planned_at, .. } = *request;
@@ -279,10 +307,23 @@ impl<'a> Planner<'a> {
                 .max(0.0);
             let is_parked = !forecast.is_held(index) && !links.has_inbound_queue();
             let overdue_weight = if is_parked { PARKED_OVERDUE_WEIGHT } else { OVERDUE_WEIGHT };
+            let is_suspect = supplier.is_forecast_suspect(index);
+            let is_slipping =
+                request.has_missed_forecast && !forecast.is_held(index) && !is_delivering;
+            let reserves_downlink = !is_suspect && !is_slipping;
             let replace_before = time + self.get_lateness_cost_us(time) + missed_us - margin_us
-                + overdue_weight * (now - planned_at).max(0.0);
+                + overdue_weight * (now - planned_at).max(0.0)
+                + f64::from(is_suspect) * UNPROVEN_QUEUES * queue_us;
+            let is_credible = is_credible && !is_suspect;
             let arrival = Arrival { time, generation: self.get_generation(forecast, index) };
-            self.dues[index as usize] = Some(Due { peer, arrival, is_credible, replace_before });
+            self.dues[index as usize] = Some(Due {
+                peer,
+                arrival,
+                is_credible,
+                is_suspect,
+                reserves_downlink,
+                replace_before,
+            });
         }
     }
 
@@ -321,6 +362,12 @@ impl<'a> Planner<'a> {
             return None;
         }
         let mut cost = penalty_us + supplier.get_slip_us(index, arrival.time);
+        if supplier.is_forecast_suspect(index) {
+            if supplier.open_count >= UNPROVEN_REQUESTS_MAX {
+                return None;
+            }
+            cost += UNPROVEN_QUEUES * self.queue_us;
+        }
         if !forecast.is_held(index) {
             // A forecast that precedes all of this node's own cannot depend on them, so requests
             // form no cycle. Babel calls this the feasibility condition.
@@ -359,8 +406,7 @@ impl<'a> Planner<'a> {
                     && it.forecast.get_arrival(index).time < ready_at + 3.0 * self.queue_us
             };
             let supplier_count = self.suppliers.iter().filter(is_alternative).count() as f64;
-            // Nodes that lack the same chunks begin with different ones.
-            let hash = (index ^ forecasts.opened_at as u32).wrapping_mul(0x9e37_79b9);
+            let hash = hash_index(index, forecasts.opened_at);
             Some((
                 (ready_at + supplier_count * SUPPLIER_QUEUES * self.queue_us) as u64,
                 hash,
@@ -395,7 +441,11 @@ impl<'a> Planner<'a> {
     pub fn select_requests(&mut self, scheduler: &mut Scheduler) -> bool {
         let (chunk_us, mut is_downlink_full) = (self.links.get_download_chunk_us(), false);
         let mut downlink = Timeline::new(self.now, self.timing);
-        self.dues.iter().flatten().for_each(|due| downlink.add_chunk(due.arrival.time));
+        self.dues
+            .iter()
+            .flatten()
+            .filter(|due| due.reserves_downlink)
+            .for_each(|due| downlink.add_chunk(due.arrival.time));
         let mut backlogs_us = downlink.compute_backlogs_us(chunk_us);
         for index in self.list_candidates(&scheduler.list_unplanned(self.transfer.id)) {
             let Some(bid) = self.select_bid(index).filter(|bid| self.is_bid_due(index, *bid))
@@ -438,13 +488,23 @@ impl<'a> Planner<'a> {
             planned_at: bid.arrives_at,
             due_at: bid.arrives_at,
             is_replaced: false,
+            has_missed_forecast: false,
         });
         supplier.changes.requested_indexes.push(index);
         supplier.open_count += 1;
         supplier.timeline.add_chunk(bid.ready_at);
         supplier.update_prices(self.links, self.timing);
         let arrival = Arrival { time: bid.arrives_at, generation };
-        let due = Due { peer, arrival, is_credible, replace_before: 0.0 };
+        let is_suspect = supplier.is_forecast_suspect(index);
+        let is_credible = is_credible && !is_suspect;
+        let due = Due {
+            peer,
+            arrival,
+            is_credible,
+            is_suspect,
+            reserves_downlink: true,
+            replace_before: 0.0,
+        };
         if let Some(previous) = self.dues[index as usize].replace(due) {
             scheduler.get_source(previous.peer).replace_request(id, index);
             if self.is_hedging() {

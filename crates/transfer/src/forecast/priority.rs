@@ -43,7 +43,17 @@ pub(crate) struct ReplyPriority {
 }
 
 impl ReplyPriority {
-    pub fn apply_forecast(&mut self, forecast: &Forecast, chunk_count: u32, timing: &Timing) {
+    pub fn apply_forecast(
+        &mut self,
+        now: Timestamp,
+        forecast: &Forecast,
+        chunk_count: u32,
+        timing: &Timing,
+    ) {
+        // The interval of a peer with a slow downlink can be longer than a minute.
+        if self.pacer.get_idle_time() > now + timing.deadline_us / 10 {
+            self.pacer.raise_rate(now, f64::from(forecast.reply_interval_us).recip());
+        }
         self.interval_us = forecast.reply_interval_us;
         self.downstream_delays_us.resize(chunk_count as usize, 0.0);
         for report in &forecast.downstream_delays {

@@ -26,6 +26,11 @@ const SILENCE_PEAKS: f64 = 2.2;
 /// The peak delay explains a silence of at most this part of the deadline.
 const SILENCE_DEADLINE_SHARE: f64 = 0.18;
 
+/// A peer's forecasts are not credible beyond this many misses, which are counted up to twice as many.
+const MISSED_FORECASTS_MAX: u32 = 32;
+/// The misses that one delivered chunk offsets.
+const MISSES_PER_DELIVERY: u32 = 2;
+
 /// An open request. Times are in microseconds.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PlannedRequest {
@@ -43,6 +48,8 @@ pub(super) struct PlannedRequest {
     pub due_at: f64,
     /// The chunk has since been requested from another peer.
     pub is_replaced: bool,
+    /// The peer still lacked the chunk well after `planned_at`.
+    pub has_missed_forecast: bool,
 }
 
 impl PlannedRequest {
@@ -64,6 +71,7 @@ pub(crate) struct Source {
     delay_us: f64,
     peak_delay_us: f64,
     delivered_at: f64,
+    missed_forecast_count: u32,
     /// The peer did not return the latest probe of this origin in time.
     pub(super) has_failed_probe: bool,
 }
@@ -92,6 +100,7 @@ impl Source {
             planned_at: 0.0,
             due_at: f64::INFINITY,
             is_replaced: true,
+            has_missed_forecast: false,
         });
     }
 
@@ -120,6 +129,16 @@ impl Source {
         self.delay_us += (delay_us - self.delay_us) * weight;
         self.peak_delay_us = delay_us.max(self.peak_delay_us * (1.0 - 1.0 / PEAK_SAMPLE_COUNT));
         self.delivered_at = now as f64;
+        self.missed_forecast_count = self.missed_forecast_count.saturating_sub(MISSES_PER_DELIVERY);
+    }
+
+    pub(super) fn record_missed_forecasts(&mut self, count: u32) {
+        self.missed_forecast_count =
+            (self.missed_forecast_count + count).min(2 * MISSED_FORECASTS_MAX);
+    }
+
+    pub(super) fn has_credible_forecasts(&self) -> bool {
+        self.missed_forecast_count <= MISSED_FORECASTS_MAX
     }
 
     /// Notes that the chunk has been requested from another peer. This request stays open.

@@ -24,6 +24,7 @@ fn build_source(chunk_count: u32, ready_at: f64) -> Source {
         planned_at: ready_at,
         due_at: ready_at,
         is_replaced: false,
+        has_missed_forecast: false,
     }));
     source
 }
@@ -146,4 +147,11 @@ fn urgent_request_displaces_others_only_once_its_chunk_is_ready() {
     let times = [(first_peer, 0), (second_peer, 2), (first_peer, 1), (second_peer, 0)]
         .map(|(peer, index)| schedule.get_send_time(peer, index));
     assert_eq!(times, [0.0, 100e3, 200e3, 300e3]);
+}
+
+#[test]
+fn nodes_with_unix_clocks_begin_with_different_chunks() {
+    let first_indexes = [1.8e15, 1.8e15 + 1234.0]
+        .map(|opened_at| (0..960).min_by_key(|index| planner::hash_index(*index, opened_at)));
+    assert_ne!(first_indexes[0], first_indexes[1]);
 }

@@ -1,0 +1,57 @@
+//! P5 for the forecasts of a live witness.
+
+use crate::harness::*;
+
+/// Returns a line of three nodes, and a live block of 256 chunks.
+fn publish_live_block() -> (Network, Block) {
+    let (mut network, block) = (Network::start_line(3), Block::new(PRODUCER, 1, 16 * MIB));
+    network.hosts[2].is_faulty = true;
+    network.set_filter(2, |_, message| !matches!(message, Message::Request(_)));
+    network.publish_block(&block);
+    network.advance_time(50);
+    (network, block)
+}
+
+/// Sends node 1 as many reports as the block allows, and returns the useless bytes of node 2.
+fn send_forecasts(network: &mut Network, block: &Block, get_index: fn(u32) -> u32) -> u64 {
+    let build_report = |index| wire::ExpectedChunk { index, due_in_us: u32::MAX, generation: 0 };
+    let message = Message::Forecast(wire::Forecast {
+        offer: build_offer(block.get_commitment_id(), ChunkSummary::default()),
+        backlog_us: 0,
+        reply_interval_us: 0,
+        chunks: (0..256).map(get_index).map(build_report).collect(),
+        downstream_delays: Vec::new(),
+        cancelled_indexes: Vec::new(),
+    });
+    (0..40).for_each(|_| network.inject_message(2, 1, &message));
+    network.advance_time(30);
+    network.get_peer(1, 2).useless_bytes_received
+}
+
+#[test]
+fn forecasts_with_invalid_or_repeated_indexes_are_useless() {
+    let [valid_bytes, invalid_bytes, repeated_bytes] = [|index| index, |index| index + 256, |_| 0]
+        .map(|get_index: fn(u32) -> u32| {
+            let (mut network, block) = publish_live_block();
+            send_forecasts(&mut network, &block, get_index)
+        });
+    assert_eq!(valid_bytes, 0);
+    assert!(invalid_bytes.min(repeated_bytes) > 90_000, "{invalid_bytes}, {repeated_bytes}");
+}
+
+#[test]
+fn reconnect_does_not_renew_the_forecast_allowance() {
+    let [quiet_bytes, flood_bytes] = [false, true].map(|is_flooding| {
+        let (mut network, block) = publish_live_block();
+        for _ in 0..12 {
+            network.crash_node(2);
+            network.start_node(2);
+            network.advance_time(70);
+            if is_flooding {
+                send_forecasts(&mut network, &block, |index| index);
+            }
+        }
+        network.get_node(1).get_counters().useless_bytes_received
+    });
+    assert!(flood_bytes > quiet_bytes + 256 * KIB as u64, "{quiet_bytes}, {flood_bytes}");
+}
