@@ -414,6 +414,7 @@ impl<S: ChunkScheme> Transfers<S> {
         }
         transfer.queried_peers = is_repeat.then(BTreeSet::new);
         transfer.lifecycle.record_completion(now);
+        self.outbox.links.record_publish();
         transfer.start_scatter(now, 0..commitment.get_chunk_count(), &mut self.outbox);
         self.update_priorities(now, store);
     }

@@ -21,6 +21,8 @@ const INITIAL_WINDOW_BYTES: f64 = INITIAL_WINDOW_SEGMENTS * MSS_BYTES as f64;
 pub struct Bbr {
     window_bytes: u64,
     base_rtt: Nanos,
+    /// A restart has discarded `base_rtt`, so the next acknowledgment may raise it.
+    is_rtt_expired: bool,
     /// The highest delivery rate of the current and of the previous filter period.
     rate_maxima: [f64; 2],
     filter_period: u32,
@@ -55,6 +57,7 @@ impl Bbr {
         Self {
             window_bytes: INITIAL_WINDOW_BYTES as u64,
             base_rtt,
+            is_rtt_expired: false,
             rate_maxima: [0.0; 2],
             filter_period: 0,
             round_count: 0,
@@ -76,6 +79,7 @@ impl Bbr {
     pub fn get_window_bytes(&mut self, now: Nanos) -> u64 {
         if now >= self.restart_at {
             self.restart_at = now + self.restart_interval;
+            self.is_rtt_expired = true;
             self.restart_window_bytes = self.window_bytes as f64;
             (self.rate_maxima, self.cycle_start) = ([0.0; 2], None);
             (self.plateau_rate, self.plateau_round_count) = (0.0, 0);
@@ -118,6 +122,9 @@ impl Bbr {
     }
 
     pub fn handle_acknowledgment(&mut self, now: Nanos, acknowledgment: &Acknowledgment) {
+        if std::mem::take(&mut self.is_rtt_expired) || acknowledgment.base_rtt < self.base_rtt {
+            self.base_rtt = acknowledgment.base_rtt;
+        }
         let offset = self.delivery.acknowledged_offset + acknowledgment.byte_count;
         self.delivery.acknowledged_offset = offset;
         (self.delivery.acknowledged_at, self.delivery.sent_at) = (now, acknowledgment.sent_at);

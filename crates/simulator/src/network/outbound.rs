@@ -62,7 +62,8 @@ impl<M> Stack<M> {
         context: &mut Context<E>,
     ) {
         let Some(connection) = self.connections.get_mut(ack.socket) else { return };
-        connection.sender.handle_ack(context.now, ack);
+        let base_rtt = context.paths.get_base_rtt(context.node, connection.peer);
+        connection.sender.handle_ack(context.now, ack, base_rtt);
         if ack.sent_at > connection.blocked_at && !connection.sender.is_awaiting_retransmission() {
             connection.retransmission_at = NEVER;
         }

@@ -178,7 +178,8 @@ impl<M> Sender<M> {
         Burst { end_offset, requests_ack, written_at, pacing_duration, payload }
     }
 
-    pub fn handle_ack(&mut self, now: Nanos, ack: &Ack) {
+    pub fn handle_ack(&mut self, now: Nanos, ack: &Ack, base_rtt: Nanos) {
+        self.base_rtt = base_rtt;
         let kept_end = if ack.is_window_reduced { self.sent_offset } else { self.window_end };
         self.window_end = kept_end.max(ack.window_end);
         if ack.offset > self.acknowledged_offset {

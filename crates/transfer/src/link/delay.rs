@@ -3,7 +3,9 @@
 use witness_primitives::{SECOND_US, Timestamp};
 use witness_wire::LinkReport;
 
-/// The minimum covers one to two periods of this length, so it follows clock drift and rerouting.
+use super::INBOUND;
+
+/// The minimum covers one to two periods of this length, so it follows clock drift.
 const WINDOW_US: u64 = 10 * SECOND_US;
 /// Bounds what a peer's false reports can do to timeouts.
 const RTT_US_MAX: i32 = 2_000_000;
@@ -21,16 +23,32 @@ fn select_lower(first: u32, second: u32) -> u32 {
 }
 
 impl BaseDelay {
-    /// Adds a sample to `base`, and returns by how much it exceeds the minimum.
-    fn add_sample(base: &mut Option<Self>, now: Timestamp, delay_us: u32) -> u64 {
+    /// Adds a sample to `base`. `reverse` is the base of the opposite direction.
+    fn add_sample(
+        base: &mut Option<Self>,
+        reverse: &mut Option<Self>,
+        now: Timestamp,
+        delay_us: u32,
+    ) {
         let rotates_at = now + WINDOW_US;
         let base =
             base.get_or_insert(Self { previous_us: delay_us, current_us: delay_us, rotates_at });
+        // A negative round trip shows a step of a clock, which adds to one direction what it takes from the other.
+        if let Some(reverse) = reverse
+            && delay_us.wrapping_add(reverse.get_minimum_us()).cast_signed() < 0
+        {
+            let minimum_us = base.get_minimum_us();
+            reverse.raise_minimum(minimum_us.wrapping_sub(select_lower(minimum_us, delay_us)));
+        }
         if now >= base.rotates_at {
             *base = Self { previous_us: base.current_us, current_us: delay_us, rotates_at };
         }
         base.current_us = select_lower(base.current_us, delay_us);
-        base.get_excess_us(delay_us)
+    }
+
+    fn raise_minimum(&mut self, step_us: u32) {
+        let minimum_us = self.get_minimum_us().wrapping_add(step_us);
+        (self.previous_us, self.current_us) = (minimum_us, minimum_us);
     }
 
     fn get_minimum_us(&self) -> u32 {
@@ -61,12 +79,25 @@ impl DelayMeter {
     pub fn observe_report(&mut self, now: Timestamp, report: &LinkReport) -> QueueDelays {
         let delay_us = (now as u32).wrapping_sub(report.sent_at_us);
         self.unreported_delay_us = Some(delay_us);
-        QueueDelays {
-            inbound_us: BaseDelay::add_sample(&mut self.inbound, now, delay_us),
-            outbound_us: report
-                .delay_us
-                .map(|it| BaseDelay::add_sample(&mut self.outbound, now, it)),
+        let Self { inbound, outbound, .. } = self;
+        // The inbound sample is the newer one, so it is added last.
+        if let Some(outbound_us) = report.delay_us {
+            BaseDelay::add_sample(outbound, inbound, now, outbound_us);
         }
+        BaseDelay::add_sample(inbound, outbound, now, delay_us);
+        QueueDelays {
+            inbound_us: self.get_wait_us(now, report.sent_at_us),
+            outbound_us: self
+                .outbound
+                .zip(report.delay_us)
+                .map(|(base, it)| base.get_excess_us(it)),
+        }
+    }
+
+    /// Counts `step_us` more as the path's own delay in `direction`. A lower sample undoes that.
+    pub fn raise_base_delay(&mut self, direction: usize, step_us: u64) {
+        let base = if direction == INBOUND { &mut self.inbound } else { &mut self.outbound };
+        base.iter_mut().for_each(|base| base.raise_minimum(step_us as u32));
     }
 
     /// Returns how long a frame with `sent_at_us` has waited.

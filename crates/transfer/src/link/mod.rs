@@ -4,7 +4,10 @@ mod delay;
 mod pacer;
 mod padding;
 mod peer;
+mod plateau;
 mod rate;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
@@ -28,6 +31,9 @@ const WINDOW_FACTOR_MAX: f64 = 4.0;
 /// A node declines pushes while its downlink is below this part of the configured rate.
 const PUSH_RATE_SHARE_MIN: f64 = 0.15;
 
+/// A lowered estimate expires this many deadlines after the latest chunk: 2 s by default.
+const ESTIMATE_LIFETIME_DEADLINES: f64 = 4.0 / 3.0;
+
 /// This many gaps in the padding show packet loss.
 const LOSS_GAP_COUNT: u32 = 3;
 
@@ -40,6 +46,16 @@ pub(crate) const DEFAULT_UPLINK_MBIT: u32 = 1000;
 const HEARTBEAT_US: u64 = SECOND_US * 3 / 4;
 /// The padding that this node requests from one identity, which could otherwise reconnect for more.
 type PaddingBudget = TokenBucket<{ 14 * MIB }, { 4 * KIB }>;
+
+/// Returns the time between two adjustments of the rates.
+fn get_period_us(timing: &Timing) -> u64 {
+    (3 * timing.queue_us).max(timing.deadline_us / 25)
+}
+
+/// Returns true if more than half of `votes` are true.
+fn has_majority(votes: impl Iterator<Item = bool>) -> bool {
+    votes.map(|vote| if vote { 1 } else { -1 }).sum::<i32>() > 0
+}
 
 #[derive(Debug)]
 pub(crate) struct Links {
@@ -58,6 +74,9 @@ pub(crate) struct Links {
     inbound_delay_us: u64,
     /// The downlink has delivered what reached it up to this time.
     drained_at: Timestamp,
+    /// When the downlink estimate expires, unless another chunk arrives.
+    downlink_expires_at: Timestamp,
+    was_downloading: bool,
 }
 
 impl Links {
@@ -75,6 +94,8 @@ impl Links {
             window_factor: 1.0,
             inbound_delay_us: 0,
             drained_at: 0,
+            downlink_expires_at: 0,
+            was_downloading: false,
         }
     }
 
@@ -116,17 +137,22 @@ impl Links {
     pub fn record_receive(&mut self, now: Timestamp, peer: PeerKey, len: usize, timing: &Timing) {
         self.links[peer].record_bytes(INBOUND, len);
         self.downlink.record_bytes(len);
+        if len >= CHUNK_LEN {
+            self.renew_downlink_estimate(now, timing);
+        }
         self.charge_uplink(now, (len as f64 * ACKNOWLEDGEMENT_SHARE) as usize, timing);
     }
 
     pub fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
         let credit_us = timing.tick_us + (2 * self.loop_delay_us).min(4 * timing.queue_us);
+        self.pacer.raise_rate(now, self.uplink.get_bytes_per_us());
         self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
         self.uplink.record_bytes(len);
     }
 
     /// Returns when the next chunk may be sent, if that is after `now`.
     pub fn check_pacer(&mut self, now: Timestamp) -> Option<Timestamp> {
+        self.pacer.raise_rate(now, self.uplink.get_bytes_per_us());
         let send_at = Some(self.pacer.get_idle_time()).filter(|idle_at| *idle_at > now)?;
         self.uplink.record_limit();
         Some(send_at)
@@ -178,12 +204,59 @@ impl Links {
 
     /// A chunk from `peer` has arrived. The link is at least as fast as that chunk's transit shows.
     pub fn record_chunk_transit(&mut self, peer: PeerKey, timing: &Timing) {
-        let transit_us = self.links[peer].get_queue_delay_us(INBOUND);
+        let transit_us = self.links[peer].record_chunk_delay();
         if (transit_us as f64) < self.get_download_chunk_us() / 2.0
             && self.inbound_delay_us < timing.queue_us
         {
-            self.downlink.restore_rate();
-            self.uplink.restore_rate();
+            self.restore_rates();
+        }
+    }
+
+    /// This node's producer has published. It receives no chunks that could correct an old estimate.
+    pub fn record_publish(&mut self) {
+        if self.list_latest_votes(OUTBOUND).any(|is_queued| !is_queued) {
+            self.restore_rates();
+        }
+    }
+
+    fn renew_downlink_estimate(&mut self, now: Timestamp, timing: &Timing) {
+        self.downlink_expires_at =
+            now + (ESTIMATE_LIFETIME_DEADLINES * timing.deadline_us as f64) as u64;
+    }
+
+    fn restore_rates(&mut self) {
+        self.downlink.restore_rate();
+        self.uplink.restore_rate();
+    }
+
+    fn list_latest_votes(&self, direction: usize) -> impl Iterator<Item = bool> {
+        let links = self.links.values().filter(|link| link.has_vote());
+        links.filter_map(move |link| link.get_latest_vote(direction))
+    }
+
+    /// Removes the delays in `direction` that do not depend on the load. If most peers have such a
+    /// delay, it has caused the latest reductions of the rate, which are undone.
+    fn apply_delay_steps(
+        &mut self,
+        now: Timestamp,
+        direction: usize,
+        is_idle: bool,
+        timing: &Timing,
+    ) {
+        let was_congested = self.is_downlink_congested();
+        let estimate = if direction == INBOUND { &mut self.downlink } else { &mut self.uplink };
+        let (load, mut votes) = (estimate.measure_load(now, is_idle), Vec::new());
+        for link in self.links.values_mut() {
+            let is_step = link.detect_delay_step(now, direction, load, timing);
+            votes.extend(is_step.filter(|_| link.has_vote()));
+        }
+        if has_majority(votes.into_iter()) {
+            self.links.values_mut().for_each(|link| link.apply_delay_step(direction));
+            estimate.undo_reductions();
+            // The uplink has followed the downlink's estimate.
+            if was_congested && !self.is_downlink_congested() {
+                self.uplink.restore_rate();
+            }
         }
     }
 
@@ -212,8 +285,16 @@ impl Links {
         if now < self.next_adjustment_at {
             return;
         }
-        let period_us = (3 * timing.queue_us).max(timing.deadline_us / 25);
+        let period_us = get_period_us(timing);
         self.next_adjustment_at = now + period_us;
+        if !std::mem::replace(&mut self.was_downloading, is_downloading) && is_downloading {
+            self.renew_downlink_estimate(now, timing);
+        }
+        // Where this node moves no chunks, a queue is not its own.
+        let (is_uploading, is_expired) =
+            (self.uplink.has_carried_chunk(), now >= self.downlink_expires_at);
+        self.apply_delay_steps(now, INBOUND, !is_downloading || is_expired, timing);
+        self.apply_delay_steps(now, OUTBOUND, !is_uploading, timing);
         let mut votes: Vec<_> = self
             .links
             .values_mut()
@@ -224,22 +305,31 @@ impl Links {
         if votes.len() > 1 && votes.iter().filter(|vote| vote[OUTBOUND].is_some()).count() == 1 {
             votes.push([None, Some(false)]);
         }
-        // An idle link says nothing about its rate. A small reduction expires, and a large one stays.
+        if is_expired
+            && self.is_downlink_congested()
+            && has_majority(votes.iter().filter_map(|vote| Some(!vote[INBOUND]?)))
+        {
+            self.restore_rates();
+        }
+        // Once the fast peers are complete, only the slow ones have samples.
+        let [can_lower_downlink, can_lower_uplink] =
+            [INBOUND, OUTBOUND].map(|direction| has_majority(self.list_latest_votes(direction)));
+        // An idle link says nothing about its rate. A small reduction fades, and a large one stays until it expires.
         let is_slow = self.is_downlink_congested();
         // Replies that wait for a core, here or at the peers, need a larger window to fill the link.
         let step = if self.downlink.is_underused(now) && !is_slow { 1.5 } else { 0.9 };
         self.window_factor = (self.window_factor * if is_downloading { step } else { 1.0 })
             .clamp(1.0, WINDOW_FACTOR_MAX);
-        // Where this node moves no chunks, a queue is not its own.
-        let is_uploading = self.uplink.has_carried_chunk();
         self.downlink.adjust_rate(
             now,
             is_slow,
+            can_lower_downlink,
             votes.iter().filter_map(|[inbound, _]| inbound.map(|it| it && is_downloading)),
         );
         self.uplink.adjust_rate(
             now,
             is_slow && is_downloading,
+            can_lower_uplink,
             votes.iter().filter_map(|[_, outbound]| outbound.map(|it| it && is_uploading)),
         );
         // A push would wait so long in a very slow link that the chunk is requested elsewhere meanwhile.

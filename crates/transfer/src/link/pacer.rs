@@ -6,6 +6,8 @@ use witness_primitives::Timestamp;
 pub(crate) struct Pacer {
     /// When the link has sent everything recorded so far.
     idle_at: f64,
+    /// The rate of the latest charge.
+    bytes_per_us: f64,
 }
 
 impl Pacer {
@@ -13,6 +15,16 @@ impl Pacer {
     pub fn record_send(&mut self, now: Timestamp, len: usize, bytes_per_us: f64, credit_us: u64) {
         let started_at = self.idle_at.max(now.saturating_sub(credit_us) as f64);
         self.idle_at = started_at + len as f64 / bytes_per_us;
+        self.bytes_per_us = bytes_per_us;
+    }
+
+    /// Charges the bytes that are unsent at `now` at `bytes_per_us`, if that rate is higher.
+    pub fn raise_rate(&mut self, now: Timestamp, bytes_per_us: f64) {
+        let remaining_us = self.idle_at - now as f64;
+        if bytes_per_us > self.bytes_per_us && remaining_us > 0.0 {
+            self.idle_at = now as f64 + remaining_us * self.bytes_per_us / bytes_per_us;
+            self.bytes_per_us = bytes_per_us;
+        }
     }
 
     pub fn get_idle_time(&self) -> Timestamp {

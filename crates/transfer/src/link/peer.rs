@@ -6,7 +6,9 @@ use witness_wire::{Extensions, LinkReport};
 
 use super::delay::DelayMeter;
 use super::padding::{INITIAL_WINDOW_BYTES, Padding};
+use super::plateau::{DelayPlateau, DelaySample, Load};
 use super::{INBOUND, OUTBOUND};
+use crate::timing::Timing;
 
 /// The round trip that is assumed until one is measured.
 const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
@@ -72,6 +74,13 @@ pub(crate) struct Link {
     queue_delays_us: [Option<u64>; 2],
     /// The latest inbound and outbound queueing delay.
     latest_delays_us: [u64; 2],
+    /// The lowest inbound queueing delay of a full chunk in the current period.
+    chunk_delay_us: Option<u64>,
+    plateaus: [DelayPlateau; 2],
+    /// Until when a step in each direction counts toward a majority. Links detect it at different times.
+    step_expiry_times: [Timestamp; 2],
+    /// The latest inbound and outbound vote, of any period.
+    latest_votes: [Option<bool>; 2],
     reported_at: Timestamp,
     /// When the peer's latest report would have arrived without any queue.
     heard_at: Timestamp,
@@ -109,6 +118,10 @@ impl Link {
             delay: DelayMeter::default(),
             queue_delays_us: [None; 2],
             latest_delays_us: [0; 2],
+            chunk_delay_us: None,
+            step_expiry_times: [0; 2],
+            plateaus: Default::default(),
+            latest_votes: [None; 2],
             reported_at: 0,
             heard_at: 0,
             padding: Padding::default(),
@@ -268,7 +281,7 @@ impl Link {
     }
 
     /// Returns for the inbound and the outbound direction whether it had a standing queue. A direction
-    /// in slow start has a queue of its own, and no vote.
+    /// in slow start has a queue of its own, so it votes only if it sees none.
     pub(super) fn take_queue_votes(
         &mut self,
         queue_us_max: u64,
@@ -279,10 +292,55 @@ impl Link {
         let window_bytes = self.get_window_bytes(link_bytes_per_us);
         let delays_us = std::mem::take(&mut self.queue_delays_us);
         [INBOUND, OUTBOUND].map(|direction| {
-            let delay_us = delays_us[direction]
-                .filter(|_| self.carried_bytes[direction] + INITIAL_WINDOW_BYTES >= window_bytes);
-            Some(delay_us? > threshold_us)
+            let is_queued = delays_us[direction]? > threshold_us;
+            let is_in_slow_start =
+                self.carried_bytes[direction] + INITIAL_WINDOW_BYTES < window_bytes;
+            self.latest_votes[direction] = (!is_queued || !is_in_slow_start).then_some(is_queued);
+            self.latest_votes[direction]
         })
+    }
+
+    /// Notes that the latest report came with a full chunk, and returns its queueing delay.
+    pub(super) fn record_chunk_delay(&mut self) -> u64 {
+        let delay_us = self.latest_delays_us[INBOUND];
+        self.chunk_delay_us = Some(self.chunk_delay_us.map_or(delay_us, |it| it.min(delay_us)));
+        delay_us
+    }
+
+    pub(super) fn get_latest_vote(&self, direction: usize) -> Option<bool> {
+        self.latest_votes[direction]
+    }
+
+    /// Applies the period's delay in `direction` if it is a step of the path or of a clock. Returns
+    /// whether there was a recent step, or `None` without a sample.
+    pub(super) fn detect_delay_step(
+        &mut self,
+        now: Timestamp,
+        direction: usize,
+        load: Load,
+        timing: &Timing,
+    ) -> Option<bool> {
+        let chunk_us = self.chunk_delay_us.take_if(|_| direction == INBOUND);
+        let sample = DelaySample { frame_us: self.queue_delays_us[direction]?, chunk_us };
+        // A change of the load shows only after one round trip through both queues.
+        let duration_us_min = self.get_rtt_us()
+            + self.latest_delays_us.iter().sum::<u64>()
+            + super::get_period_us(timing);
+        if self.plateaus[direction].add_sample(now, sample, load, duration_us_min, timing) {
+            self.apply_delay_step(direction);
+            self.step_expiry_times[direction] = now + timing.deadline_us / 2;
+        }
+        Some(now < self.step_expiry_times[direction])
+    }
+
+    /// Counts the recurring delay in `direction` as the path's own.
+    pub(super) fn apply_delay_step(&mut self, direction: usize) {
+        self.step_expiry_times[direction] = 0;
+        let Some(step_us) = self.plateaus[direction].take_delay_us() else { return };
+        self.queue_delays_us[direction] =
+            self.queue_delays_us[direction].map(|it| it.saturating_sub(step_us));
+        self.delay.raise_base_delay(direction, step_us);
+        self.latest_delays_us[direction] = self.latest_delays_us[direction].saturating_sub(step_us);
     }
 
     pub(super) fn record_bytes(&mut self, direction: usize, len: usize) {

@@ -6,6 +6,8 @@
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{SECOND_US, Timestamp};
 
+use super::plateau::Load;
+
 /// A link that carries less than this part of its rate is underused.
 const USED_SHARE_MIN: f64 = 0.88;
 /// The estimate falls if a larger part of the peers sees a queue.
@@ -28,11 +30,19 @@ struct Period {
     had_backlog: bool,
 }
 
+impl Period {
+    fn get_bytes_per_us(&self, now: Timestamp) -> f64 {
+        self.byte_count as f64 / (now - self.started_at).max(1) as f64
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct RateEstimate {
     bytes_per_us: f64,
     configured_bytes_per_us: f64,
     bytes_per_us_max: f64,
+    /// The estimate after the latest period in which most peers saw no queue.
+    unqueued_bytes_per_us: f64,
     period: Period,
 }
 
@@ -40,7 +50,13 @@ impl RateEstimate {
     /// The estimate starts at `configured_bytes_per_us`, and returns there while the link is idle.
     pub fn new(configured_bytes_per_us: f64, bytes_per_us_max: f64) -> Self {
         let (bytes_per_us, period) = (configured_bytes_per_us, Period::default());
-        Self { bytes_per_us, configured_bytes_per_us, bytes_per_us_max, period }
+        Self {
+            bytes_per_us,
+            configured_bytes_per_us,
+            bytes_per_us_max,
+            unqueued_bytes_per_us: bytes_per_us,
+            period,
+        }
     }
 
     pub fn get_bytes_per_us(&self) -> f64 {
@@ -49,6 +65,16 @@ impl RateEstimate {
 
     pub fn restore_rate(&mut self) {
         self.bytes_per_us = self.bytes_per_us.max(self.configured_bytes_per_us);
+    }
+
+    /// Undoes the reductions since most peers last saw no queue.
+    pub fn undo_reductions(&mut self) {
+        self.bytes_per_us = self.bytes_per_us.max(self.unqueued_bytes_per_us);
+    }
+
+    pub(super) fn measure_load(&self, now: Timestamp, is_idle: bool) -> Load {
+        let measured_bytes_per_us = self.period.get_bytes_per_us(now);
+        Load { is_idle, measured_bytes_per_us, estimated_bytes_per_us: self.bytes_per_us }
     }
 
     pub fn limit_rate(&mut self, bytes_per_us: f64) {
@@ -82,11 +108,12 @@ impl RateEstimate {
     }
 
     /// Ends the period. `votes` has one item for each peer with a sample in it: whether even the
-    /// lowest of that peer's samples showed a queue.
+    /// lowest of that peer's samples showed a queue. The estimate falls only with `can_lower`.
     pub fn adjust_rate(
         &mut self,
         now: Timestamp,
         is_slow: bool,
+        can_lower: bool,
         votes: impl Iterator<Item = bool>,
     ) {
         let mut period =
@@ -95,10 +122,11 @@ impl RateEstimate {
             period.peer_count += 1;
             period.queued_peer_count += u32::from(is_queued);
         }
-        let throughput = period.byte_count as f64 / (now - period.started_at).max(1) as f64;
+        let throughput = period.get_bytes_per_us(now);
         let rate = self.bytes_per_us;
-        let adjusted = if f64::from(period.queued_peer_count)
-            > QUEUED_PEER_SHARE * f64::from(period.peer_count)
+        let adjusted = if can_lower
+            && f64::from(period.queued_peer_count)
+                > QUEUED_PEER_SHARE * f64::from(period.peer_count)
         {
             // A queue that this node's traffic cannot explain, as after a pause, halves the rate at most.
             (rate.min(throughput) * 0.9).max(rate / 2.0)
@@ -118,6 +146,9 @@ impl RateEstimate {
             (rate * 1.125).min(self.configured_bytes_per_us).max(rate)
         };
         self.bytes_per_us = adjusted.min(self.bytes_per_us_max).max(BYTES_PER_US_MIN);
+        if 2 * period.queued_peer_count < period.peer_count {
+            self.unqueued_bytes_per_us = self.bytes_per_us;
+        }
     }
 }
 
@@ -129,7 +160,12 @@ mod tests {
         for period in periods {
             estimate.record_bytes(600_000);
             estimate.record_limit();
-            estimate.adjust_rate(period * 60_000, false, (0..10).map(|peer| peer < queued_count));
+            estimate.adjust_rate(
+                period * 60_000,
+                false,
+                true,
+                (0..10).map(|peer| peer < queued_count),
+            );
         }
     }
 

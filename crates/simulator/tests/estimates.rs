@@ -1,0 +1,101 @@
+//! No estimate of a link or a peer delays blocks after its cause has ended, in virtual time.
+
+use witness_checker::{Report, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
+const CHAIN: &str = "chain = { block_count = 3, witness_kib = [61440], producer_indexes = [0] }";
+/// Selects node 0, which `nodes.indexes` cannot name if it produces.
+const FIRST_NODE: &str = "nodes = { fraction = 1.0, region = 'first' }";
+
+/// Simulates ten nodes with round trips of 10 ms.
+fn simulate_faults(chain: &str, faults: &str) -> Report {
+    simulate_scenario(&format!(
+        "
+        seed = 1
+        {chain}
+        groups = [
+            {{ region = 'first', node_count = 1, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            {{ region = 'rest', node_count = 9, uplink_mbit = 1000, downlink_mbit = 1000 }},
+        ]
+        links = [{{ between = ['first', 'rest'], rtt_ms = 10 }}, {{ between = ['rest', 'rest'], rtt_ms = 10 }}]
+        faults = [{faults}]
+        "
+    ))
+}
+
+fn simulate_scenario(scenario: &str) -> Report {
+    check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_on_time(report: &Report) {
+    assert_eq!(report.violations, []);
+    assert!(report.blocks.iter().all(|block| block.due_node_count >= 7), "{:?}", report.blocks);
+}
+
+#[test]
+fn slow_downlink_before_a_turn_does_not_throttle_the_producer() {
+    let chain = "chain = { block_count = 2, rotation_block_count = 1, block_interval_ms = 4000, \
+                 witness_kib = [1024, 61440], producer_indexes = [1, 0] }";
+    let fault = format!(
+        "{{ kind = 'throttle', mbit = 5, at_ms = -100, duration_ms = 2100, {FIRST_NODE} }}"
+    );
+    assert_on_time(&simulate_faults(chain, &fault));
+}
+
+#[test]
+fn pause_that_stops_the_clock_does_not_throttle_the_producer() {
+    for duration_ms in [50, 300, 1500] {
+        let at_ms = -2000 - duration_ms;
+        let fault = format!(
+            "{{ kind = 'pause_clock', at_ms = {at_ms}, duration_ms = {duration_ms}, {FIRST_NODE} }}"
+        );
+        assert_on_time(&simulate_faults(CHAIN, &fault));
+    }
+}
+
+#[test]
+fn longer_paths_do_not_throttle_the_producer() {
+    let fault = "{ kind = 'delay_paths', delay_ms = 45, at_ms = 1990, nodes = { fraction = 1.0, region = 'rest' } }";
+    assert_on_time(&simulate_faults(CHAIN, fault));
+}
+
+#[test]
+fn longer_paths_do_not_throttle_a_validator() {
+    let fault = "{ kind = 'delay_paths', delay_ms = 45, at_ms = 1990, nodes.indexes = [1] }";
+    assert_on_time(&simulate_faults(CHAIN, fault));
+}
+
+#[test]
+fn two_slow_peers_do_not_throttle_the_producer() {
+    let report = simulate_scenario(&format!(
+        "
+        seed = 1
+        {CHAIN}
+        groups = [{{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+        links = [{{ between = ['eu', 'eu'], rtt_ms = 10 }}]
+        faults = [{{ kind = 'throttle', mbit = 20, at_ms = -100, duration_ms = 6000, nodes.indexes = [8, 9] }}]
+        "
+    ));
+    assert_on_time(&report);
+    // No estimate has fallen before the first block.
+    let limit_ms = report.blocks[0].last_node_ms.unwrap() + 100.0;
+    assert!(report.worst_last_node_ms.unwrap() < limit_ms, "{:?}", report.blocks);
+}
+
+#[test]
+fn false_forecasts_do_not_delay_a_mesh() {
+    for (seed, indexes) in [(1, "[10]"), (2, "[10]"), (3, "[9, 10]")] {
+        assert_on_time(&simulate_scenario(&format!(
+            "
+            seed = {seed}
+            chain = {{ block_count = 3, witness_kib = [15360], producer_indexes = [0] }}
+            groups = [{{ region = 'eu', node_count = 11, uplink_mbit = 250, downlink_mbit = 250 }}]
+            links = [{{ between = ['eu', 'eu'], rtt_ms = 1 }}]
+            topology = {{ kind = 'random', degree = 10 }}
+            adversaries = [{{ kind = 'falsify_forecasts', nodes.indexes = {indexes} }}]
+            "
+        )));
+    }
+}

@@ -1,0 +1,93 @@
+//! Distinguishes a queue from a step in the path's delay or in the offset between two clocks.
+//!
+//! A queue grows or drains when its load changes. A lowest delay that recurs meanwhile is no queue.
+
+use witness_commitment::CHUNK_LEN;
+use witness_primitives::Timestamp;
+
+use crate::timing::Timing;
+
+/// A queue drains measurably once its load has fallen to this part.
+const REDUCED_LOAD_SHARE: f64 = 0.7;
+/// Two delays are equal within this part of the deadline, plus this part of the first one.
+const TOLERANCE_DEADLINE_SHARE: f64 = 1.0 / 300.0;
+const TOLERANCE_DELAY_SHARE: f64 = 1.0 / 16.0;
+/// A step below this part of the deadline lowers no rate, and leaves the minimum within 20 s.
+const STEP_DEADLINE_SHARE_MIN: f64 = 1.0 / 75.0;
+/// A queue that grows and drains passes each delay twice.
+const MATCH_COUNT_MIN: u32 = 3;
+
+/// This node's traffic in one direction during one period.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    pub is_idle: bool,
+    pub measured_bytes_per_us: f64,
+    pub estimated_bytes_per_us: f64,
+}
+
+/// The lowest queueing delays of one period.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct DelaySample {
+    pub frame_us: u64,
+    /// Of a full chunk. Only the receiver measures it.
+    pub chunk_us: Option<u64>,
+}
+
+/// A queueing delay that recurs, with no lower one in between, in one direction of a connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct DelayPlateau {
+    delay_us: u64,
+    started_at: Timestamp,
+    matched_at: Timestamp,
+    match_count: u32,
+    was_idle: bool,
+    peak_bytes_per_us: f64,
+}
+
+impl DelayPlateau {
+    /// Ends the plateau, and returns its delay if that is large enough for a step.
+    pub fn take_delay_us(&mut self) -> Option<u64> {
+        let plateau = std::mem::take(self);
+        (plateau.match_count > 0).then_some(plateau.delay_us)
+    }
+
+    /// Returns true if `sample` has a delay that has been independent of `load`
+    /// for `duration_us_min`.
+    pub fn add_sample(
+        &mut self,
+        now: Timestamp,
+        sample: DelaySample,
+        load: Load,
+        duration_us_min: u64,
+        timing: &Timing,
+    ) -> bool {
+        let tolerance_us = (TOLERANCE_DEADLINE_SHARE * timing.deadline_us as f64
+            + TOLERANCE_DELAY_SHARE * self.delay_us as f64) as u64;
+        let is_recent = self.match_count > 0 && now < self.matched_at + timing.deadline_us / 2;
+        if is_recent && sample.frame_us > self.delay_us + tolerance_us {
+            return false;
+        }
+        if self.match_count == 0 || sample.frame_us.abs_diff(self.delay_us) > tolerance_us {
+            *self = Self { delay_us: sample.frame_us, started_at: now, ..Self::default() };
+        }
+        if (self.delay_us as f64) < STEP_DEADLINE_SHARE_MIN * timing.deadline_us as f64 {
+            return false;
+        }
+        let Load { is_idle, measured_bytes_per_us, estimated_bytes_per_us } = load;
+        (self.matched_at, self.match_count) = (now, self.match_count + 1);
+        self.was_idle |= is_idle;
+        // Both rates must fall: a backlog keeps a link full after a reduction, and bursts vary the throughput.
+        self.peak_bytes_per_us =
+            self.peak_bytes_per_us.max(measured_bytes_per_us.min(estimated_bytes_per_us));
+        let is_reduced = measured_bytes_per_us.max(estimated_bytes_per_us)
+            <= REDUCED_LOAD_SHARE * self.peak_bytes_per_us;
+        // At the estimated rate, a chunk would take measurably longer than a small frame.
+        let is_underestimated = sample.chunk_us.is_some_and(|chunk_us| {
+            let transfer_us = chunk_us.abs_diff(self.delay_us) + tolerance_us;
+            (2 * transfer_us) as f64 * estimated_bytes_per_us < CHUNK_LEN as f64
+        });
+        self.match_count >= MATCH_COUNT_MIN
+            && now >= self.started_at + duration_us_min
+            && (self.was_idle || is_reduced || is_underestimated)
+    }
+}

@@ -1,0 +1,154 @@
+use witness_commitment::SecretKey;
+use witness_wire::LinkReport;
+
+use super::*;
+
+const PERIOD_US: u64 = 60_000;
+const PEER_COUNT: usize = 9;
+
+/// A node of 1,000 Mbit/s whose connections have left slow start.
+struct Fixture {
+    now: Timestamp,
+    links: Links,
+    timing: Timing,
+    peers: Vec<PeerKey>,
+    one_way_us: u32,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut fixture = Self::build_in_slow_start(5000);
+        fixture.links.links.values_mut().for_each(open_windows);
+        fixture.receive_reports(PEER_COUNT, [0, 0]);
+        fixture.finish_period(false);
+        fixture
+    }
+
+    fn build_in_slow_start(one_way_us: u32) -> Self {
+        let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
+        let peers: Vec<_> = (0..PEER_COUNT).map(|_| keys.insert(())).collect();
+        let (mut links, identity) = (Links::new(), SecretKey::from_bytes([1; 32]).get_public_key());
+        links.configure_rate(1000);
+        peers.iter().for_each(|peer| links.add_link(0, *peer, identity));
+        let timing = Timing::new(1_500_000, 1000);
+        let mut fixture = Self { now: SECOND_US, links, timing, peers, one_way_us };
+        fixture.receive_reports(PEER_COUNT, [0, 0]);
+        fixture.finish_period(false);
+        fixture
+    }
+
+    /// The first `peer_count` peers report the given delays beyond `one_way_us`.
+    fn receive_reports(&mut self, peer_count: usize, [inbound_us, outbound_us]: [i32; 2]) {
+        let report = LinkReport {
+            sent_at_us: (self.now as u32 - self.one_way_us).wrapping_add_signed(-inbound_us),
+            delay_us: Some(self.one_way_us.wrapping_add_signed(outbound_us)),
+            push_limit: 0,
+        };
+        for &peer in &self.peers[..peer_count] {
+            self.links[peer].receive_report(self.now, &report);
+        }
+    }
+
+    fn finish_period(&mut self, is_downloading: bool) {
+        self.now += PERIOD_US;
+        self.links.adjust_rates(self.now, is_downloading, &self.timing);
+    }
+
+    /// Sends at the estimated rate for one period for each of `delays_ms`, which `peer_count` peers report.
+    fn run_upload(&mut self, peer_count: usize, delays_ms: impl IntoIterator<Item = i32>) {
+        for delay_ms in delays_ms {
+            while self.links.check_pacer(self.now + PERIOD_US).is_none() {
+                self.links.charge_uplink(self.now, CHUNK_LEN, &self.timing);
+            }
+            self.receive_reports(peer_count, [0, delay_ms * 1000]);
+            self.finish_period(false);
+        }
+    }
+
+    /// Reports a growing inbound queue during a download without chunks.
+    fn congest_downlink(&mut self) {
+        for period in 1..=10 {
+            self.receive_reports(PEER_COUNT, [period * 50_000, 0]);
+            self.finish_period(true);
+        }
+        assert!(self.links.is_downlink_congested() && self.get_uplink_mbit() < 10);
+    }
+
+    fn get_uplink_mbit(&self) -> u32 {
+        (self.links.get_uplink_bytes_per_us() / convert_rate(1)).round() as u32
+    }
+}
+
+fn open_windows(link: &mut Link) {
+    link.record_bytes(INBOUND, MIB as usize);
+    link.record_bytes(OUTBOUND, MIB as usize);
+}
+
+#[test]
+fn slow_downlink_estimate_expires_although_a_download_has_stalled() {
+    let mut fixture = Fixture::new();
+    fixture.congest_downlink();
+    for _ in 0..2 * SECOND_US / PERIOD_US {
+        fixture.receive_reports(PEER_COUNT, [0, 0]);
+        fixture.finish_period(true);
+    }
+    assert!(!fixture.links.is_downlink_congested());
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+}
+
+#[test]
+fn restored_rate_applies_to_the_bytes_in_the_pacer() {
+    let mut fixture = Fixture::new();
+    fixture.congest_downlink();
+    let Fixture { now, mut links, timing, .. } = fixture;
+    links.charge_uplink(now, CHUNK_LEN, &timing);
+    assert!(links.check_pacer(now) > Some(now + 50_000));
+    links.record_publish();
+    assert!(links.check_pacer(now) < Some(now + 1000));
+}
+
+#[test]
+fn reduction_that_does_not_shorten_the_delay_is_undone() {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(PEER_COUNT, [45; 3]);
+    assert!(fixture.get_uplink_mbit() < 800);
+    fixture.run_upload(PEER_COUNT, [45; 3]);
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+    assert_eq!(fixture.links[fixture.peers[0]].get_rtt_us(), 55_000);
+}
+
+#[test]
+fn queue_that_grows_and_drains_is_no_step() {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(PEER_COUNT, [40, 70, 95, 115, 130, 140, 140, 130, 115, 95, 70, 40]);
+    assert!(fixture.get_uplink_mbit() < 300);
+    assert_eq!(fixture.links[fixture.peers[0]].get_rtt_us(), 10_000);
+}
+
+#[test]
+fn clock_step_changes_neither_the_queues_nor_the_round_trip() {
+    for step_us in [300_000, -300_000] {
+        let mut fixture = Fixture::new();
+        // The first outbound sample was measured before the step.
+        fixture.receive_reports(PEER_COUNT, [-step_us, 0]);
+        fixture.receive_reports(PEER_COUNT, [-step_us, step_us]);
+        let link = &fixture.links[fixture.peers[0]];
+        assert_eq!([INBOUND, OUTBOUND].map(|it| link.get_queue_delay_us(it)), [0, 0]);
+        assert_eq!(link.get_rtt_us(), 10_000);
+    }
+}
+
+#[test]
+fn slow_minority_does_not_lower_the_rate_while_the_others_are_idle() {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(PEER_COUNT / 2, (1..20).map(|period| period * 50));
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+}
+
+#[test]
+fn peers_in_slow_start_raise_a_lowered_rate() {
+    let mut fixture = Fixture::build_in_slow_start(50_000);
+    fixture.links.uplink.limit_rate(convert_rate(150));
+    fixture.run_upload(PEER_COUNT, [0; 10]);
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+}
