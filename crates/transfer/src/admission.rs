@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_commitment_store::BlockId;
-use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
+use witness_primitives::{MILLISECOND_US, PeerKey, SECOND_US, Timestamp};
 
 use crate::fair_clock::FairClock;
 use crate::missed::MissedWitnesses;
@@ -24,6 +24,8 @@ const LINK_SHARE_DIVISOR: f64 = 2.0;
 /// private peers take half of each neighbor's budget. A further query is ignored.
 const PRIVATE_SEARCH_INTERVAL_US: u64 = 25 * MILLISECOND_US;
 const PRIVATE_SEARCH_BURST_COUNT: u64 = 512;
+/// One peer's queries for unknown commitments. Beyond it, the highest is forgotten.
+const DEFERRED_QUERIES_MAX: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
@@ -39,6 +41,10 @@ pub(crate) struct Admission {
     /// When each of those was started. The pause before the next keeps searches from sustaining each other.
     searches: BTreeMap<CommitmentId, Timestamp>,
     private_search_clock: FairClock,
+    /// When each peer asked this node to fetch a witness whose commitment it did not have.
+    deferred_queries: BTreeMap<PeerKey, BTreeMap<CommitmentId, Timestamp>>,
+    /// Those whose commitments have since arrived.
+    answerable_queries: Vec<(PeerKey, CommitmentId)>,
     /// Any peer can claim that a witness was published again.
     repeat_clock: FairClock,
 }
@@ -65,6 +71,21 @@ impl Admission {
         }
         self.recent.insert(id, now);
         self.missed.add_commitment(now, id);
+        for (peer, queries) in &mut self.deferred_queries {
+            self.answerable_queries.extend(queries.remove(&id).map(|_| (*peer, id)));
+        }
+    }
+
+    pub fn defer_query(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId) {
+        let queries = self.deferred_queries.entry(peer).or_default();
+        queries.insert(id, now);
+        if queries.len() > DEFERRED_QUERIES_MAX {
+            queries.pop_last();
+        }
+    }
+
+    pub fn take_answerable_queries(&mut self) -> Vec<(PeerKey, CommitmentId)> {
+        std::mem::take(&mut self.answerable_queries)
     }
 
     /// A witness that was complete once has not been missed, also if it is evicted.
@@ -183,6 +204,10 @@ impl Admission {
     pub fn expire_entries(&mut self, now: Timestamp, timing: &Timing) {
         self.recent.retain(|_, known_at| now < *known_at + timing.get_idle_us());
         self.missed.expire_latest(now, timing);
+        self.deferred_queries.retain(|_, queries| {
+            queries.retain(|_, queried_at| now < *queried_at + timing.get_idle_us());
+            !queries.is_empty()
+        });
         self.demands.retain(|_, until| now < *until);
         self.signer_clocks.retain(|_, clock| now < *clock);
         self.searches.retain(|_, started_at| now < *started_at + 2 * timing.get_idle_us());

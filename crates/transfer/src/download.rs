@@ -5,6 +5,7 @@ use witness_commitment_store::CommitmentStore;
 use witness_primitives::Timestamp;
 use witness_wire::ChunkScheme;
 
+use crate::lifecycle::Class;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Download, Scheduler};
 use crate::table::Table;
@@ -131,4 +132,8 @@ fn check_stall<S: ChunkScheme>(
     }
     outbox.push_output(Output::BodyChanged(transfer.id));
     outbox.push_output(Output::DownloadStalled(*transfer.get_commitment()));
+    if transfer.lifecycle.get_priority().0 == Class::Demanded && !transfer.lifecycle.has_been_live()
+    {
+        outbox.push_output(Output::DemandStalled(*transfer.get_commitment()));
+    }
 }

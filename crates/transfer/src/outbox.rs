@@ -36,6 +36,8 @@ pub enum Output<S: ChunkScheme> {
     PeerOverdue(PeerKey, CommitmentId),
     /// No connected peer supplies the witness.
     DownloadStalled(Commitment),
+    /// Follows `DownloadStalled` for an old witness that a client waits for.
+    DemandStalled(Commitment),
 }
 
 /// The node's side of its connections: the links, their timing, and the queue of outputs.

@@ -3,7 +3,7 @@
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::{BlockId, CommitmentStore, Relevance};
 use witness_primitives::{PeerKey, Timestamp};
-use witness_wire::{ChunkScheme, ChunkSummary, Message, Offer, Progress};
+use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Message, Offer, Progress};
 
 use crate::admission::Admission;
 use crate::lifecycle::Standing;
@@ -21,6 +21,11 @@ const DEMANDED_TRANSFERS_MAX: u32 = 4;
 const SEARCHES_MAX: usize = 64;
 /// At most this many stalled searches give way to new ones in one deadline, which bounds their frames.
 const REPLACED_SEARCHES_MAX: usize = 16;
+
+fn build_query(link: LinkReport, id: CommitmentId) -> Offer {
+    let progress = Progress { link, id, chunks: ChunkSummary::default(), is_origin: false };
+    Offer { progress, is_query: true, is_stalled: false }
+}
 
 fn is_whole(chunks: &ChunkSummary, chunk_count: u32) -> bool {
     chunks.list_words(chunk_count).map(|(_, word)| word.count_ones()).sum::<u32>() == chunk_count
@@ -103,11 +108,17 @@ impl<S: ChunkScheme> Selection<'_, S> {
     /// offers of a witness that this node has missed.
     pub fn open_for_offer(&mut self, now: Timestamp, peer: PeerKey, offer: &Offer) -> bool {
         let id = offer.progress.id;
-        let Some(announcement) = self.store.find_announcement(&id) else { return false };
-        let (commitment, link) = (&announcement.commitment, &self.outbox.links[peer]);
+        let link = &self.outbox.links[peer];
         let (class, identity) = (link.get_service_class(), link.get_identity());
         let is_asked = (offer.is_stalled && class != ServiceClass::Spare)
             || (offer.is_query && class == ServiceClass::Preferred);
+        let Some(announcement) = self.store.find_announcement(&id) else {
+            if is_asked {
+                self.admission.defer_query(now, peer, id);
+            }
+            return false;
+        };
+        let commitment = &announcement.commitment;
         let (is_held, is_offered) =
             (self.table.bodies.is_held(&id), !offer.progress.chunks.is_empty());
         // Nodes that hold the same part of a witness would otherwise restart each other without end.
@@ -223,9 +234,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
         let links = self.outbox.links.list_links().filter(|(_, it)| it.get_policy().is_neighbor);
         for peer in links.map(|(peer, _)| peer).collect::<Vec<_>>() {
             let link = self.outbox.links[peer].build_report(now);
-            let progress = Progress { link, id, chunks: ChunkSummary::default(), is_origin: false };
-            let offer = Offer { progress, is_query: true, is_stalled: false };
-            self.outbox.send_message(now, peer, Message::Offer(offer));
+            self.outbox.send_message(now, peer, Message::Offer(build_query(link, id)));
         }
     }
 
@@ -266,7 +275,23 @@ impl<S: ChunkScheme> Selection<'_, S> {
         }
     }
 
+    /// Starts the downloads that peers asked for before their commitments were known.
+    fn open_for_deferred_queries(&mut self, now: Timestamp) {
+        for (peer, id) in self.admission.take_answerable_queries() {
+            let query = Offer { is_stalled: true, ..build_query(LinkReport::default(), id) };
+            if self.outbox.links.find_link(peer).is_some()
+                && self.table.find_transfer(&id).is_none()
+                && self.open_for_offer(now, peer, &query)
+                && let Some(transfer) = self.table.find_transfer_mut(&id)
+            {
+                transfer.availability.add_peer(peer);
+                transfer.invite_peers_once(now, self.outbox);
+            }
+        }
+    }
+
     pub fn open_all_demanded(&mut self, now: Timestamp) {
+        self.open_for_deferred_queries(now);
         let mut demands = self.admission.list_demands();
         // Demands take turns, so that witnesses which nobody holds cannot block the others.
         if self.list_searches().count() >= SEARCHES_MAX {

@@ -171,6 +171,9 @@ impl<S: ChunkScheme> Node<S> {
                     self.timelines.record_stall(now, &id, identity);
                     self.topology.report_shortfall(now, Shortfall::Peer(identity));
                 }
+                TransferOutput::DemandStalled(commitment) => {
+                    self.store.demand_commitment(now, (&commitment).into(), BodyState::Stalled)
+                }
                 TransferOutput::DownloadStalled(commitment) => {
                     let shortfall = Shortfall::Witness {
                         producer: commitment.producer,

@@ -146,3 +146,27 @@ fn private_validator_with_many_searches_reads_in_order_through_a_sentry_without_
         assert!(is_delivered, "{:?} is not delivered after 3 s", block.get_block_id());
     }
 }
+
+/// The validator has the commitment, and its sentry has to look it up.
+#[test]
+fn read_through_a_sentry_that_has_removed_the_commitment_takes_under_500_ms() {
+    let mut network = Network::configure_mesh(3, &[(0, 1)]);
+    network.hosts[2].add_peer(1);
+    network.hosts[1].config.private_peers.push(get_identity(2));
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
+    network.assert_on_time(&block);
+    network.advance_time(10_000);
+    for node in [1, 2] {
+        network.crash_node(node);
+        network.hosts[node].stored_bodies.clear();
+    }
+    network.hosts[1].wipe_disk();
+    network.hosts[1].stored.store.finalized_height = Some(10);
+    [1, 2].into_iter().for_each(|node| network.restart_node(node));
+
+    network.submit_header(2, &block);
+    network.demand_witness(2, &block);
+    network.advance_time(500);
+
+    assert!(network.is_delivered(2, &block));
+}
