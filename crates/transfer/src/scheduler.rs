@@ -478,9 +478,15 @@ impl Scheduler {
             if candidates.is_empty() {
                 continue;
             }
-            candidates.sort_unstable_by_key(|index| {
-                std::cmp::Reverse((index + chunk_count - first_index) % chunk_count)
-            });
+            if is_live && exchange.is_complete() && !link.supports_push() {
+                // In index order, peers that reach the same index would repeat each other from there on.
+                candidates.shuffle(&mut self.random);
+                candidates.sort_by_key(|it| std::cmp::Reverse(availability.get_holder_count(*it)));
+            } else {
+                candidates.sort_unstable_by_key(|index| {
+                    std::cmp::Reverse((index + chunk_count - first_index) % chunk_count)
+                });
+            }
             let competing = || server.requests.iter().filter(|request| request.is_live || !is_live);
             let bound_us = get_service_bound_us(now, competing().next(), link);
             let service_us = get_service_us(link, server.service_us, links, timing).max(bound_us);

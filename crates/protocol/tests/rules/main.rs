@@ -16,6 +16,7 @@ mod missed_witnesses;
 mod old_blocks;
 mod peer_isolation;
 mod private_nodes;
+mod pulled_origin;
 mod repeated_publishes;
 mod restart;
 mod signer_isolation;
