@@ -274,6 +274,7 @@ impl CommitmentStore {
             && !self.tombstones.excludes_commitment(&announcement.commitment)
         {
             self.make_room(now);
+            self.client.set_announced_height(key.height);
             self.add_choice(announcement, None, true, true);
         }
         let choice = self.table.get_choice_mut(&key);

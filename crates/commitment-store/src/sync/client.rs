@@ -72,8 +72,14 @@ impl Session {
         self.retry = Some((heights.join(Some(queued)), due_at));
     }
 
-    /// Starts the passes that are due. Catch-up goes before other passes.
-    fn start_passes(&mut self, now: Timestamp, needed: &HeightSet, live_heights: &[Option<u64>]) {
+    /// Starts the passes that are due. Catch-up goes before other passes, and the part of `urgent`
+    /// near `live_heights` before the rest of `needed`.
+    fn start_passes(
+        &mut self,
+        now: Timestamp,
+        needed: &HeightSet,
+        (urgent, live_heights): (&HeightSet, &[Option<u64>]),
+    ) {
         if let Some(heights) = needed.get_bounds().filter(|_| now >= self.poll_at)
             && self.pass.as_ref().is_none_or(|pass| !pass.is_catch_up)
         {
@@ -90,7 +96,7 @@ impl Session {
         }
         let find_needed = |height: u64, height_count: u64| {
             let first = height.saturating_sub(NEAR_HEIGHT_COUNT);
-            needed
+            urgent
                 .intersect_range(Heights::new(first, height.saturating_add(height_count)))
                 .get_bounds()
         };
@@ -222,7 +228,11 @@ impl SyncClient {
         }
         let live_heights = [chain.get_fresh_header_height(), self.announced_height];
         let needed = catch_up.get_needed_heights(&session.identity);
-        session.start_passes(now, &needed, if may_repeat { &live_heights } else { &[] });
+        let urgent = match may_repeat {
+            true => needed.clone(),
+            false => needed.difference(&catch_up.get_vote(&session.identity).heard_heights),
+        };
+        session.start_passes(now, &needed, (&urgent, &live_heights));
         if session.pass.is_none() && budget.get_used_percent(now) < REPEAT_BUDGET_PERCENT / 2 {
             session.pass = session.queued_final.take().map(Pass::build_comparison);
         }

@@ -247,3 +247,17 @@ fn endless_pages_near_a_live_block_do_not_delay_it() {
     let elapsed_ms = network.wait_until(|network| network.is_accepted(1, &block));
     assert!(elapsed_ms <= 1200, "elapsed_ms is {elapsed_ms}");
 }
+
+#[test]
+fn producer_that_catches_up_confirms_the_heights_after_its_own_blocks_first() {
+    let mut network = start_filled_line(2, 8000);
+    network.wipe_node(0);
+    network.start_node(0);
+    network.add_header(0, &sign_sibling(10, 0));
+    network.wait_until(|network| can_publish(network, 0, 11));
+    for height in (11..120).step_by(3) {
+        assert!(can_publish(&network, 0, height), "height is {height}");
+        network.publish_block(sign_sibling(height, 0));
+    }
+    assert!(!network.is_ready(0));
+}
