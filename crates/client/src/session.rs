@@ -95,11 +95,12 @@ impl Session {
 
     /// Reports the result of executing the witness that [`Session::wait_for_witness`] returned.
     pub async fn post_verdict(&self, height: u64, block_hash: Hash, result: Verdict) -> Result<()> {
-        let witness_root = self.delivery.lock_state().get_read_root(height, block_hash);
+        let witness_root = self.delivery.lock_state().record_verdict(height, block_hash);
         self.submit_verdict(height, block_hash, VerdictBody { result, witness_root }).await
     }
 
-    /// Like [`Session::post_verdict`], also where two producers' witnesses of the block were read.
+    /// Like [`Session::post_verdict`], also where two producers' witnesses of the block were read
+    /// with no verdict in between.
     pub async fn submit_verdict(
         &self,
         height: u64,
@@ -120,8 +121,9 @@ impl Session {
         })
     }
 
-    /// Sends whatever the relay lacks. Succeeds if nothing remains to be delivered.
+    /// Sends whatever the relay lacks. Succeeds if the relay has stored all of it.
     pub async fn synchronize_state(&self) -> Result<()> {
+        self.delivery.lock_state().mark_refused_unsent();
         self.deliver_state(Stage::Results).await?;
         self.delivery.lock_state().find_refusal().map_or(Ok(()), Err)
     }

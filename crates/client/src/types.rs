@@ -61,7 +61,19 @@ pub struct RosterResult {
     /// The highest version that the relay now has.
     pub version: u64,
     /// Whether a higher version keeps the roster from taking effect.
-    pub superseded: bool,
+    superseded: Option<bool>,
+}
+
+impl RosterResult {
+    pub fn new(version: u64, is_superseded: bool) -> Self {
+        Self { version, superseded: Some(is_superseded) }
+    }
+
+    /// Returns true if the roster with `applied_version` is ignored. A relay that has not been
+    /// restarted since its upgrade may report only its highest version.
+    pub fn is_superseded(&self, applied_version: u64) -> bool {
+        self.superseded.unwrap_or(self.version > applied_version)
+    }
 }
 
 /// One item of `GET /v1/timeline/{height}`. Every time is in microseconds since the Unix epoch.
@@ -155,4 +167,15 @@ pub enum RelayEvent {
     Evidence(Box<Evidence>),
     /// Events were lost: query the blocks and the evidence of interest.
     Gap {},
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roster_result_needs_only_the_version() {
+        let result: RosterResult = serde_json::from_str(r#"{"version": 3}"#).unwrap();
+        assert_eq!([2, 3].map(|version| result.is_superseded(version)), [true, false]);
+    }
 }

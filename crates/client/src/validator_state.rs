@@ -48,6 +48,13 @@ struct Entry {
     reply: Option<oneshot::Sender<Result<()>>>,
 }
 
+/// The reads of one block since the last verdict before them.
+struct Read {
+    /// `None` if there were several.
+    witness_root: Option<Hash>,
+    has_verdict: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct ValidatorState {
     instance: Option<String>,
@@ -57,8 +64,8 @@ pub(crate) struct ValidatorState {
     headers: BTreeMap<u64, Header>,
     /// The current instance has the headers up to this sequence number.
     sent_header_sequence: u64,
-    /// The root that was read for each height and block hash, or `None` if there were several.
-    read_roots: BTreeMap<(u64, Hash), Option<Hash>>,
+    /// By height and block hash.
+    reads: BTreeMap<(u64, Hash), Read>,
 }
 
 impl Update {
@@ -89,9 +96,14 @@ impl Entry {
                 old == new || old.turns.is_empty()
             }
             (
-                Update::Verdict { height, block_hash, .. },
-                Update::Verdict { height: new_height, block_hash: new_hash, .. },
-            ) => height == new_height && block_hash == new_hash,
+                Update::Verdict { height, block_hash, body },
+                Update::Verdict { height: new_height, block_hash: new_hash, body: new_body },
+            ) => {
+                let roots = body.witness_root.zip(new_body.witness_root);
+                height == new_height
+                    && block_hash == new_hash
+                    && roots.is_none_or(|(old, new)| old == new)
+            }
             (Update::Finalized(_), Update::Finalized(_)) => true,
             _ => false,
         }
@@ -105,7 +117,9 @@ impl Entry {
 impl ValidatorState {
     /// Remembers `update`. The receiver gets the relay's first answer to it.
     pub fn add_update(&mut self, update: Update) -> oneshot::Receiver<Result<()>> {
-        self.entries.retain(|_, entry| !entry.remove_replaced_part(&update));
+        // A call that still waits needs the relay's answer to its own update.
+        let is_awaited = |entry: &Entry| entry.reply.as_ref().is_some_and(|it| !it.is_closed());
+        self.entries.retain(|_, entry| is_awaited(entry) || !entry.remove_replaced_part(&update));
         let kind = update.get_kind();
         let count_max = if kind == UpdateKind::Roster { ROSTER_COUNT_MAX } else { BLOCK_COUNT_MAX };
         let excess = self.entries.range((kind, 0)..=(kind, u64::MAX)).nth_back(count_max - 1);
@@ -134,15 +148,21 @@ impl ValidatorState {
     }
 
     pub fn record_read(&mut self, height: u64, block_hash: Hash, witness_root: Hash) {
-        let root = self.read_roots.entry((height, block_hash)).or_insert(Some(witness_root));
-        root.take_if(|root| *root != witness_root);
-        if self.read_roots.len() > BLOCK_COUNT_MAX {
-            self.read_roots.pop_first();
+        let latest = Read { witness_root: Some(witness_root), has_verdict: false };
+        match self.reads.get_mut(&(height, block_hash)).filter(|read| !read.has_verdict) {
+            Some(read) => _ = read.witness_root.take_if(|root| *root != witness_root),
+            None => _ = self.reads.insert((height, block_hash), latest),
+        }
+        if self.reads.len() > BLOCK_COUNT_MAX {
+            self.reads.pop_first();
         }
     }
 
-    pub fn get_read_root(&self, height: u64, block_hash: Hash) -> Option<Hash> {
-        *self.read_roots.get(&(height, block_hash))?
+    /// Returns the root that a verdict on the block means. A later read starts anew.
+    pub fn record_verdict(&mut self, height: u64, block_hash: Hash) -> Option<Hash> {
+        let read = self.reads.get_mut(&(height, block_hash))?;
+        read.has_verdict = true;
+        read.witness_root
     }
 
     /// A new instance lacks everything, because its data directory may be empty.
@@ -179,6 +199,11 @@ impl ValidatorState {
         self.entries.remove(&id);
     }
 
+    /// Makes the next delivery ask whether the relay has written the updates that got a 507.
+    pub fn mark_refused_unsent(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_sent &= entry.refusal.is_none());
+    }
+
     /// Returns why an update is still undelivered, if the relay has refused one retryably.
     pub fn find_refusal(&self) -> Option<Error> {
         self.entries.values().find_map(Entry::get_refusal)
@@ -204,7 +229,12 @@ impl ValidatorState {
             Ok(()) => {
                 (entry.is_sent, entry.is_confirmed) = (true, true);
                 match &entry.update {
-                    Update::Verdict { .. } => self.remove_update(id),
+                    // An earlier verdict that was refused must not be delivered after this one.
+                    verdict @ Update::Verdict { .. } => {
+                        let verdict = verdict.clone();
+                        self.entries
+                            .retain(|it, entry| *it > id || !entry.remove_replaced_part(&verdict));
+                    }
                     &Update::Finalized(height) => self.prune_finalized(height, id.1),
                     Update::Schedule(schedule) => {
                         let turns = sort_turns(schedule);
@@ -213,9 +243,9 @@ impl ValidatorState {
                     Update::Roster(_) => {}
                 }
             }
-            // The relay has applied it, and retries the write for as long as it runs.
-            Err(Error::Api { status: 507, .. }) => entry.is_sent = true,
             Err(Error::Api { status, body }) if body.retryable => {
+                // After a 507 the relay has applied it, and retries the write for as long as it runs.
+                entry.is_sent = *status == 507;
                 entry.refusal = Some((*status, body.clone()));
             }
             Err(_) => self.remove_update(id),

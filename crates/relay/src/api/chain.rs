@@ -59,9 +59,11 @@ pub(super) async fn put_roster(
 pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<RosterResult, ApiError> {
     let version = roster.version;
     let result = api.relay.engine.update_node(|node, now| {
-        node.update_roster(now, roster).map(|()| RosterResult {
-            version: node.get_roster().map_or(version, |latest| latest.version),
-            superseded: node.is_roster_superseded(version),
+        node.update_roster(now, roster).map(|()| {
+            RosterResult::new(
+                node.get_roster().map_or(version, |latest| latest.version),
+                node.is_roster_superseded(version),
+            )
         })
     });
     let result = result.map_err(|error| match error {

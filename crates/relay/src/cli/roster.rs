@@ -61,7 +61,7 @@ pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
             let (roster, client) = (read_roster_file(&file)?, connection.create_client()?);
             let result = client.apply_roster(&roster).await?;
             ensure!(
-                !result.superseded,
+                !result.is_superseded(roster.version),
                 "roster version {} is ignored: the relay has version {}",
                 roster.version,
                 result.version

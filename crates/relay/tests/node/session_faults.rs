@@ -9,7 +9,9 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
-use witness_client::types::{Header, RelayEvent, Roster, ScheduleUpdate, Turn, Verdict};
+use witness_client::types::{
+    Hash, Header, RelayEvent, Roster, ScheduleUpdate, Turn, Verdict, VerdictBody,
+};
 use witness_client::{Client, Error, Session};
 use witness_commitment::{PublicKey, SecretKey};
 use witness_relay::keys::write_key_file;
@@ -254,27 +256,84 @@ async fn restores_the_active_roster_beside_a_pending_one() {
     assert_eq!((status.active_roster_version, status.roster_version), (Some(1), Some(2)));
 }
 
-#[tokio::test]
-async fn verdict_names_the_witness_that_the_session_has_read() {
-    let (mut network, successor) = (Network::create(1), SecretKey::from_bytes([0xbb; 32]));
-    write_key_file(&network[0].directory.join("successor.key"), &successor).unwrap();
+fn get_successor_key() -> SecretKey {
+    SecretKey::from_bytes([0xbb; 32])
+}
+
+/// Starts a relay that also has the successor's key. The returned session has read the block.
+async fn start_with_read_block() -> (Network, Session, Block) {
+    let mut network = Network::create(1);
+    write_key_file(&network[0].directory.join("successor.key"), &get_successor_key()).unwrap();
     network[0].config.producer_key_files.push("successor.key".into());
     network.start_all().await;
-    let (node, block) = (&network[0], Block::generate(1, 1000));
-    let session = Session::new(node.client.clone());
-    node.publish_witness(&block).await.unwrap();
+    let (session, block) = (Session::new(network[0].client.clone()), Block::generate(1, 1000));
+    network[0].publish_witness(&block).await.unwrap();
     session.post_headers(&[block.get_header()]).await.unwrap();
     session.wait_for_witness(1, block.hash, TIMEOUT).await.unwrap();
+    (network, session, block)
+}
 
-    let producer = successor.get_public_key();
+/// Gives `block` to the successor, which publishes another witness.
+async fn replace_producer(session: &Session, block: &Block) {
+    let producer = get_successor_key().get_public_key();
     let turns = vec![Turn { first_height: 1, last_height: 10, producer }];
     session.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
     session.post_headers(&[Header { producer, ..block.get_header() }]).await.unwrap();
     let other_witness = block.with_other_witness().witness;
     session.publish_witness(1, block.hash, other_witness, TIMEOUT).await.unwrap();
-    node.read_witness(&block, TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
+async fn verdict_names_the_witness_that_the_session_has_read() {
+    let (network, session, block) = start_with_read_block().await;
+    replace_producer(&session, &block).await;
+    network[0].read_witness(&block, TIMEOUT).await.unwrap();
     session.post_verdict(1, block.hash, Verdict::Invalid).await.unwrap();
-    assert_eq!(node.list_offenses().await, [("invalid_witness", block.get_header().producer)]);
+    assert_eq!(
+        network[0].list_offenses().await,
+        [("invalid_witness", block.get_header().producer)]
+    );
+}
+
+#[tokio::test]
+async fn delivers_the_verdicts_on_two_witnesses_of_one_block() {
+    let (mut network, session, block) = start_with_read_block().await;
+    session.post_verdict(1, block.hash, Verdict::Valid).await.unwrap();
+    replace_producer(&session, &block).await;
+    session.wait_for_witness(1, block.hash, TIMEOUT).await.unwrap();
+    network[0].kill().await;
+    session.post_verdict(1, block.hash, Verdict::Invalid).await.unwrap_err();
+    let witness_root = Some(Hash(*blake3::hash(&block.witness).as_bytes()));
+    let first_verdict = VerdictBody { result: Verdict::Valid, witness_root };
+    session.submit_verdict(1, block.hash, first_verdict).await.unwrap_err();
+    network[0].start_ready().await;
+    session.synchronize_state().await.unwrap();
+    let expected = [("invalid_witness", get_successor_key().get_public_key())];
+    assert_eq!(network[0].list_offenses().await, expected);
+}
+
+#[tokio::test]
+async fn state_is_not_synchronized_until_the_relay_has_written_it() {
+    let (network, session, _) = start_with_block().await;
+    network[0].set_disk_full(true);
+    assert_eq!(session.put_finalized(3).await.unwrap_err().status(), Some(507));
+    assert_eq!(session.synchronize_state().await.unwrap_err().status(), Some(507));
+    network[0].set_disk_full(false);
+    wait_until("the state is written", async || session.synchronize_state().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn each_of_two_concurrent_updates_gets_the_answer_of_the_relay() {
+    let (_network, session, _) = start_with_block().await;
+    tokio::try_join!(session.put_finalized(10), session.put_finalized(9)).unwrap();
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(10));
+    let [first, second] = [1, 2].map(|byte| {
+        let turn = Turn { first_height: 20, last_height: 30, producer: PublicKey([byte; 32]) };
+        ScheduleUpdate { version: 2, turns: vec![turn] }
+    });
+    let results = tokio::join!(session.put_schedule(&first), session.put_schedule(&second));
+    results.0.unwrap();
+    assert_eq!(results.1.unwrap_err().status(), Some(409));
 }
 
 #[tokio::test]
