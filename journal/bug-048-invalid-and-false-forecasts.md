@@ -1,0 +1,29 @@
+# Bug 48: Invalid forecasts exceeded the cap, and false ones made a mesh late
+
+**Found by** a language model testing misbehaving peers.
+
+**How it showed.** A mesh peer sent forecasts for an index that does not exist, and a relay read 201 KiB/s of them. Another peer forecast every chunk as due in 1 ms,
+renewed that every 30 ms, and sent nothing. Up to 4 of 10 blocks then took up to 2.5 s in a mesh of eleven nodes.
+
+**Cause.** The first 48 reports for each chunk counted as useful, whatever they contained, and each new connection had a new allowance.
+Requests on a false forecast were always expected at once, so they filled the plan of the downlink. The node then sent no further request, not even to replace them.
+It also passed the forecast on, after which no honest forecast for that chunk was feasible.
+
+**Fix.**
+
+- A forecast that names an index beyond the witness, or one index twice, is useless and is ignored. The allowance belongs to the identity. The relay now reads 34 KiB/s of that flood.
+- A request reserves no part of the downlink once it has missed its forecast, unless its peer is delivering.
+- Each miss counts against the peer, across witnesses, and each delivered chunk offsets two. Beyond 32 misses, the peer gets at most four requests ahead of the data,
+  and the forecasts that rest on them are retracted. Its offers count as before, so an honest peer recovers with 16 chunks at most.
+
+The same reading found that a cast of the daemon's clock saturated, so that all nodes ranked equal chunks in the same order. That is fixed too.
+
+**Failed attempt.** Counting misses alone left the first block at 1,871 ms (simulated). Eighteen requests were enough to fill the plan. With the second rule it takes 805.
+
+**Limit.** Well-formed forecasts within the allowance still count as useful, whether true or not. They are at most 0.7% of a live witness's bytes,
+which is about 200 KiB/s for 60 MiB every 2 s. Honest nodes may use half of that.
+
+**Cost.** When a node upstream fails, an honest peer's forecasts can be passed over until it has delivered a few chunks.
+
+**Tests.** `crates/protocol/tests/rules/forecast_floods.rs`; `false_forecasts_do_not_delay_a_mesh` in `crates/simulator/tests/estimates.rs`, with the new adversary
+`falsify_forecasts`; `nodes_with_unix_clocks_begin_with_different_chunks` in `crates/transfer/src/forecast/tests.rs`.
