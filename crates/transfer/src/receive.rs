@@ -53,6 +53,8 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     outbox: &mut Outbox<S>,
 ) -> Result<FrameClass, Box<Offense>> {
     let (id, index) = (progress.id, S::get_index(&chunk));
+    // The chunk counts as wasted until it is kept.
+    scheduler.get_source(peer).earned_count -= 1.0;
     let Some(transfer) = table.find_transfer_mut(&id) else { return Ok(FrameClass::Wasted) };
     if transfer.availability.find_exchange(peer).is_some_and(|exchange| exchange.is_excluded()) {
         return Ok(FrameClass::Wasted);
@@ -94,6 +96,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     }
     let transfer = table.find_transfer_mut(&id).expect("reserving memory keeps this transfer");
     transfer.availability.add_held(index);
+    scheduler.get_source(peer).earned_count += 1.5;
 
     // The next offer cancels the other requests for this chunk.
     scheduler

@@ -192,9 +192,7 @@ fn claim_long_path(message: &mut RawMessage) {
     }
 }
 
-/// Expected failure: a node with one or two peers does not limit its open requests.
 #[test]
-#[should_panic(expected = "late replies exceed the cap")]
 fn late_replies_of_the_only_peer_are_capped() {
     let mut network = Network::configure_line(3);
     network.hosts[1].is_faulty = true;
@@ -220,10 +218,7 @@ fn late_replies_of_the_only_peer_are_capped() {
     network.advance_time(2000);
 
     let read_bytes = network.hosts[2].read_byte_counts[&1];
-    assert!(
-        read_bytes <= FIRST_MINUTE_BYTES_MAX,
-        "late replies exceed the cap: {read_bytes} bytes"
-    );
+    assert!((MIB as u64..=FIRST_MINUTE_BYTES_MAX).contains(&read_bytes), "read {read_bytes} bytes");
 }
 
 /// Expected failure: padding has a budget of its own, beside those that add up to the cap.
@@ -270,5 +265,27 @@ fn search_downloads_the_body_only_on_the_path_to_its_holder() {
     assert!(
         network.get_node(4).get_counters().chunk_bytes_received < received_bytes + MIB as u64,
         "node 4 downloaded a body that nobody needed from it"
+    );
+}
+
+/// Expected failure: each identity has bursts of its own, beside the one that all share.
+#[test]
+#[should_panic(expected = "the bursts of 24 flooders add up")]
+fn bursts_of_many_flooders_do_not_add_up() {
+    let links: Vec<_> = (1..=24).map(|node| (0, node)).collect();
+    let mut network = Network::configure_mesh(25, &links).start();
+    network.hosts[0].read_byte_counts.clear();
+    let chunks = ChunkSummary { full_word_count: 0, words: vec![0; 2000].into() };
+    let offer =
+        Message::Offer(build_offer(Block::new(PRODUCER, 1, KIB).get_commitment_id(), chunks));
+    for node in 1..=24 {
+        network.hosts[node].is_faulty = true;
+        (0..100).for_each(|_| network.inject_message(node, 0, &offer));
+    }
+    network.advance_time(1000);
+    let read_bytes: u64 = network.hosts[0].read_byte_counts.values().sum();
+    assert!(
+        read_bytes <= FIRST_MINUTE_BYTES_MAX,
+        "the bursts of 24 flooders add up to {read_bytes} bytes"
     );
 }

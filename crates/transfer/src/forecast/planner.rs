@@ -17,6 +17,8 @@ use crate::transfer::Transfer;
 
 /// The open requests at a peer that claims the whole witness and has delivered nothing since.
 const UNPROVEN_REQUESTS_MAX: usize = 4;
+/// The allowance of a peer that has sent no useful chunk yet.
+const UNEARNED_CREDIT_COUNT: usize = 128;
 /// The price of a peer is this factor times the square of its share of the downlink, up to a limit.
 const PRICE_QUEUES: f64 = 70.0;
 const PRICE_QUEUES_MAX: f64 = 15.0;
@@ -256,7 +258,11 @@ impl<'a> Planner<'a> {
             false => UNPROVEN_REQUESTS_MAX.saturating_sub(replaced_count).min(credit_count),
             true if link.is_allowance_strict() => credit_count,
             // A peer that must fill the whole downlink needs more than its allowance on a long path.
-            true if link.get_policy().downlink_share >= 1.0 && credit_count > 0 => usize::MAX,
+            true if link.get_policy().downlink_share >= 1.0 && credit_count > 0 => {
+                let total_count =
+                    credit_count.min(UNEARNED_CREDIT_COUNT) + source.earned_count as usize;
+                credit_count.max(total_count.saturating_sub(source.requests.len() - open_count))
+            }
             true => credit_count,
         };
         Supplier {

@@ -60,6 +60,8 @@ impl PlannedRequest {
 
 #[derive(Debug, Default)]
 pub(crate) struct Source {
+    /// Half of the useful chunks from the peer, less all its other chunks.
+    pub earned_count: f64,
     /// Each ends only by a chunk, a reject or the end of the connection.
     pub(super) requests: Vec<PlannedRequest>,
     /// The time for which a reply was due, and the replies in it. Both decay as the time grows.

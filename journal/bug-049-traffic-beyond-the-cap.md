@@ -1,0 +1,38 @@
+# Bug 49: Four kinds of traffic were outside the flood cap
+
+**Found by** reading the journal and the code. One is fixed, and three are open. The tests are in `crates/protocol/tests/rules/peer_isolation.rs`.
+
+## Late replies (fixed)
+
+**How it showed.** In a test, a node's only peer held back its replies until the download had closed. The node then read 60 MiB of useless chunks.
+
+**Cause.** With one or two peers, a node did not limit its open requests, because a long path needs more than the credit of 8 to 14 MiB.
+
+**Fix.** Beyond that credit, such a peer gets requests only for half of its useful chunks less its wasted ones, which is what the promise exempts.
+
+| 60 MiB in a line of six with two paths of 227 ms, simulated, ms | First block | Later blocks |
+|---|---:|---:|
+| No limit | 1,325 | 1,209 |
+| The ordinary credit (rejected: late) | 1,573 | 1,502 |
+| Earned credit | 1,474 | 1,205 |
+
+**Cost.** 150 ms for the first large block on new connections in that network.
+
+**Test.** `late_replies_of_the_only_peer_are_capped`.
+
+## Padding (open)
+
+A peer that claims a long round trip is asked for up to 14 MiB of padding, from a budget of its own. With duplicates, a node read 21 MiB from it in
+the first minute. No fix was built. The other budgets leave no room under 16 MiB, so padding would take the credit that the first witness needs.
+`padding_counts_toward_the_cap_on_useless_bytes` is expected to fail.
+
+## Searches (open)
+
+Every node that a search reaches downloads the body, at the lowest priority and within a rate limit. A search spreads only through nodes that have no
+holder among their neighbors. No fix was built. Ending a download when its requester withdraws would let a faulty peer end the search of another reader, and
+fetching along one path needs a new frame. `search_downloads_the_body_only_on_the_path_to_its_holder` is expected to fail.
+
+## Many flooders (open)
+
+The bursts that are an identity's own, 896 KiB of routine and useless frames, add up: 175 MiB for 200 flooders. Sharing them would let flooders get honest peers paused.
+The cap for each identity holds. `bursts_of_many_flooders_do_not_add_up` is expected to fail.
