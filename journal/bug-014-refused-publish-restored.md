@@ -15,3 +15,5 @@ block has another accepted commitment, and does not restore one whose block has 
 
 **Tests.** `crates/relay/tests/node/own_bodies.rs`: `does_not_restore_a_publish_that_was_refused_after_its_signature` and
 `removes_the_file_of_a_refused_publish_that_an_earlier_release_left`.
+`ignores_an_old_file_of_a_refused_publish_without_a_commitment_store` is expected to fail, and shows the case that remains. Restoring
+own commitments as tentative until catch-up might close it; that was not tried.

@@ -117,8 +117,8 @@ async fn does_not_restore_a_publish_that_was_refused_after_its_signature() {
     network[0].assert_delivers(&accepted).await;
 }
 
-#[tokio::test]
-async fn removes_the_file_of_a_refused_publish_that_an_earlier_release_left() {
+/// Returns a stopped producer that has accepted the block, and also has an own file with other bytes.
+async fn add_refused_file() -> (Network, Block) {
     let mut network = Network::start_line(2).await;
     let blocks = [Block::generate(1, 100)];
     let mut content = fs::read(&publish_and_kill(&mut network, &blocks).await[0]).unwrap();
@@ -129,9 +129,27 @@ async fn removes_the_file_of_a_refused_publish_that_an_earlier_release_left() {
     content.extend(announcement.encode());
     let name = format!("bodies/{}-100-9.own", announcement.commitment.compute_id());
     fs::write(network[0].get_data_directory().join(name), content).unwrap();
+    (network, blocks[0].clone())
+}
+
+#[tokio::test]
+async fn removes_the_file_of_a_refused_publish_that_an_earlier_release_left() {
+    let (mut network, accepted) = add_refused_file().await;
     network[0].start().await;
-    let file_counts = [&blocks[0], &refused].map(|block| list_own_files(&network[0], block).len());
+    let file_counts = [&accepted, &accepted.with_other_witness()]
+        .map(|block| list_own_files(&network[0], block).len());
     assert_eq!(file_counts, [1, 0]);
+}
+
+/// Without `state.redb`, that file equals the file of an accepted publish.
+#[tokio::test]
+#[should_panic(expected = "height 1 has other bytes")]
+async fn ignores_an_old_file_of_a_refused_publish_without_a_commitment_store() {
+    let (mut network, accepted) = add_refused_file().await;
+    fs::remove_file(&list_own_files(&network[0], &accepted)[0]).unwrap();
+    fs::write(network[0].get_data_directory().join("state.redb"), "damaged").unwrap();
+    network[0].start_ready().await;
+    network[0].assert_delivers(&accepted).await;
 }
 
 #[tokio::test]
