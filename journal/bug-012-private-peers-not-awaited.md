@@ -14,6 +14,7 @@ that restarted with the node, and reports nodes 0, 3 and 4 in the old history.
 
 **Failed attempts.** The wait first did not reach the third hop, which had its majority one round trip before the news arrived. A node now
 also reports a wait until it has a quorum itself. Waiting 1 s for an absent private peer at every restart made two of 300 sweep seeds late.
+The wait also held up a producer's repeat of an accepted commitment, which adds no signature. A repeat now needs only the quorum.
 
 **Still open.** A private peer that is cut off for the whole wait is not heard. The public nodes then have the same disks and get the same
 messages as at the first start of a network with one private node down, so no rule can separate the two cases. Without a timeout, one dead

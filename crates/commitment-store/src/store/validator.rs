@@ -238,7 +238,10 @@ impl CommitmentStore {
     /// before signing.
     pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
         let height = block.height;
-        if !self.catch_up.may_sign(height) {
+        // A repeat of an accepted commitment adds no signature, and may supply the only body. It
+        // waits only for peers to send it to.
+        let may_repeat = self.catch_up.has_had_quorum() && self.get_accepted(block).is_some();
+        if !self.catch_up.may_sign(height) && !may_repeat {
             return Err(PublishError::NotReady);
         }
         if let Some(finalized_height) = self.get_finalized_height().filter(|it| height <= *it) {

@@ -134,6 +134,11 @@ impl CatchUp {
         self.is_ready
     }
 
+    /// Returns true if enough peers have replied for some height, even if others are still awaited.
+    pub fn has_had_quorum(&self) -> bool {
+        self.quorum_at.is_some()
+    }
+
     /// Returns true if the node is ready by the rules, and not only on the operator's command.
     pub fn has_completed(&self) -> bool {
         self.is_ready && self.forced_heights.is_empty()
