@@ -245,11 +245,14 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         };
         let is_waiting = (has_recipient && transfers[..position].iter().any(is_ahead))
             || is_held_back(&transfers[..=position], outbox);
-        let Transfer { scatter: slot, availability, queue, forecasts, .. } =
+        let Transfer { scatter: slot, availability, queue, forecasts, lifecycle, .. } =
             &mut transfers[position];
         let Some(scatter) = slot else { continue };
         forecasts.origin.set_waiting(is_waiting);
-        if is_waiting && scatter.has_unsent_chunks() {
+        // Peers that connect within the deadline would all request the same chunks from this node.
+        let awaits_peers = availability.list_exchanges().next().is_none()
+            && lifecycle.get_age_us(now) < outbox.timing.deadline_us;
+        if (is_waiting || awaits_peers) && scatter.has_unsent_chunks() {
             scatter.record_activity(now);
         }
         let Outbox { links, timing, .. } = outbox;

@@ -67,3 +67,24 @@ fn repeats_of_delivered_witnesses_are_not_sent_and_do_not_delay_the_next_block()
         }
     }
 }
+
+/// Without a scatter, all peers would request the same chunks from the producer.
+#[test]
+fn witness_is_scattered_to_peers_that_connect_within_its_deadline() {
+    let mut network = Network::start_managed(8);
+    let block = Block::new(PRODUCER, 1, 16 * MIB);
+    network.hosts[PRODUCER].is_cut_off = true;
+    network.publish_witness(&block);
+    network.advance_time(3000);
+    network.publish_witness(&block);
+    network.advance_time(700);
+    let sent_bytes = network.get_node(PRODUCER).get_counters().chunk_bytes_sent;
+
+    network.hosts[PRODUCER].is_cut_off = false;
+    (1..8).for_each(|node| network.open_connection(PRODUCER, node));
+    network.advance_time(800);
+
+    assert!((1..8).all(|node| network.is_held(node, &block)));
+    let sent_bytes = network.get_node(PRODUCER).get_counters().chunk_bytes_sent - sent_bytes;
+    assert!(sent_bytes < 40 * MIB as u64, "sent {sent_bytes} bytes of 16 MiB");
+}
