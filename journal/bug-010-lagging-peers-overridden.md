@@ -9,7 +9,7 @@ and a third had the turn and had missed it. The same happened after the lagging 
 
 **Fix.** A lagging peer verifies and sends the announcements that match the requester's turns ([bug 9](bug-009-catch-up-after-failover.md)).
 It stores their heights, and after a restart reports them as lost. It then does not count for them, and two or more such peers outvote
-fewer ready ones. The flag of an older release counts in the same way.
+fewer ready ones when a node with an empty disk is to sign ([bug 127](bug-127-lagging-peers-block-restart.md)). The flag of an older release counts in the same way.
 
 **Rejected.** Letting one flag block would let one hostile peer stop a node for good, since the flag has no proof. Storing the
 announcements would let a forger write 4,096 unverified records to every neighbor's disk. The heights are 16 ranges, written at most once a second.

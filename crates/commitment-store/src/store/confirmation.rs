@@ -1,5 +1,6 @@
 //! What catch-up changes in the store: tentative choices become final, and the node becomes ready.
 
+use witness_commitment::PublicKey;
 use witness_primitives::Timestamp;
 
 use crate::chain::Chain;
@@ -26,6 +27,13 @@ impl CommitmentStore {
     /// `set_known_peers`. The default is 0.
     pub fn set_first_shared_height(&mut self, height: u64) {
         self.catch_up.set_first_shared_height(height);
+    }
+
+    /// Repeats a catch-up that only former members of the network have confirmed. Call it after
+    /// `set_known_peers`.
+    pub fn check_membership(&mut self, now: Timestamp, is_member: impl Fn(&PublicKey) -> bool) {
+        self.catch_up.check_membership(is_member);
+        self.confirm_heights(now);
     }
 
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {

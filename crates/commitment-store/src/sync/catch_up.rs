@@ -118,6 +118,18 @@ impl CatchUp {
         }
     }
 
+    /// Restarts catch-up if none of the public peers that have confirmed a height `is_member` now.
+    pub fn check_membership(&mut self, is_member: impl Fn(&PublicKey) -> bool) {
+        let has_member = (self.votes.iter())
+            .filter(|(_, vote)| vote.role != Role::Private && !vote.majority_heights.is_empty())
+            .map(|(identity, vote)| vote.role == Role::Known || is_member(identity))
+            .max();
+        if has_member == Some(false) {
+            (self.is_ready, self.quorum_at) = (false, None);
+            self.start_round(Heights::ALL);
+        }
+    }
+
     pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {
         let is_late = self.get_timer().has_expired();
         let vote = self.votes.entry(identity).or_default();
@@ -156,6 +168,9 @@ impl CatchUp {
             vote.role == Role::Unsolicited
                 || (vote.heard_heights.contains(height) && !vote.lost_heights.contains(height))
         };
+        if !self.has_history && self.build_tally(height).is_announcement_lost() {
+            return false;
+        }
         !self.unconfirmed_heights.contains(height)
             || (self.forced_heights.contains(height)
                 && self.voter_role.is_some()
@@ -225,12 +240,25 @@ impl CatchUp {
         Some(Hash(hasher.finalize().into()))
     }
 
-    /// Returns the unconfirmed heights for which `identity` is to be asked.
+    /// Returns the heights for which `identity` is to be asked.
     pub(super) fn get_needed_heights(&self, identity: &PublicKey) -> HeightSet {
-        match self.votes.get(identity).filter(|_| !self.unconfirmed_heights.is_empty()) {
-            Some(vote) => self.unconfirmed_heights.difference(&vote.get_completed_heights()),
-            None => HeightSet::default(),
+        let Some(vote) = self.votes.get(identity) else { return HeightSet::default() };
+        // Such a report keeps the node from signing until the peer withdraws it.
+        let lost: HeightSet =
+            (vote.lost_heights.intersection(&self.scheduled_heights).list_ranges())
+                .filter(|_| !self.has_history && self.count_lost_reports() > 1)
+                .map(|heights| heights.first..=heights.last)
+                .collect();
+        match self.unconfirmed_heights.is_empty() {
+            true => lost,
+            false => {
+                self.unconfirmed_heights.difference(&vote.get_completed_heights()).union(&lost)
+            }
         }
+    }
+
+    fn count_lost_reports(&self) -> usize {
+        self.votes.values().filter(|vote| !vote.lost_heights.is_empty()).count()
     }
 
     /// `identity` must have been connected.

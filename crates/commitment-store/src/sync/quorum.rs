@@ -105,15 +105,16 @@ impl Tally<'_> {
         votes.filter(self.build_filter(|vote| &vote.ready_heights)).count()
     }
 
-    pub fn has_quorum(&self) -> bool {
-        // Peers that have seen an announcement and cannot supply it outvote fewer ready ones. It
-        // takes two of them, because the claim has no proof.
-        let lost_count =
-            self.list_chosen_peers().filter(|vote| vote.lost_heights.contains(self.height)).count();
+    /// Returns true if connected peers that have seen an announcement and cannot supply it outvote
+    /// the ready ones. It takes two of them, because the claim has no proof.
+    pub fn is_announcement_lost(&self) -> bool {
+        let has_lost = |vote: &&Vote| vote.is_connected && vote.lost_heights.contains(self.height);
         let ready_count = self.count_ready_peers(self.list_chosen_peers());
-        if lost_count > ready_count.max(1) && ready_count < READY_PEER_COUNT {
-            return false;
-        }
+        self.list_chosen_peers().filter(has_lost).count() > ready_count.max(1)
+            && ready_count < READY_PEER_COUNT
+    }
+
+    pub fn has_quorum(&self) -> bool {
         let has_no_peers = self.voter_role.is_some() && self.list_voters().next().is_none();
         has_no_peers
             || self.count_ready_peers(self.votes.values()) > 0

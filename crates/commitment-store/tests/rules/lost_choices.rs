@@ -314,6 +314,11 @@ fn lagging_peers_without_a_report_outvote_an_uninformed_peer() {
     network.wipe_node(0);
     network.restart_node(0);
     assert_invariant(&mut network, 10_000, "the peers lack the turn");
+
+    network.inject_announcement(3, 0, sign_block(HEIGHT + 1));
+    assert!(network.is_accepted(0, &sign_block(HEIGHT + 1)), "only signing is blocked");
+    network.restart_node(0);
+    assert!(can_publish(&network, 0, HEIGHT + 2), "the disk is not empty");
 }
 
 #[test]

@@ -100,5 +100,12 @@ impl<S: ChunkScheme> Node<S> {
         if !known_peers.is_empty() || self.get_roster().is_some() || self.config.is_standalone {
             self.store.set_known_peers(now, &known_peers);
         }
+        let rosters = self.peers.get_rosters();
+        if let Some(active) = rosters.get_active() {
+            self.store.check_membership(now, |identity| {
+                let mut current = rosters.iter_rosters().filter(|it| it.version >= active.version);
+                current.any(|roster| roster.find_node(identity).is_some())
+            });
+        }
     }
 }

@@ -160,6 +160,37 @@ fn pending_roster_does_not_stop_the_only_node_below_its_height() {
 }
 
 #[test]
+fn catch_up_from_a_removed_node_does_not_outlive_its_roster() {
+    let mut network = Network::configure_managed(3);
+    let current = Network::build_roster(2, 0..2);
+    for node in [PRODUCER, 2] {
+        network.hosts[node].config.roster = Some(Network::build_roster(1, [0, 2].into_iter()));
+    }
+    network.hosts[1].config.roster = Some(current.clone());
+    (0..3).for_each(|node| network.restart_node(node));
+    let apply_roster = |network: &mut Network| {
+        network.advance_time(1000);
+        network.call_node(PRODUCER, |node, now| node.update_roster(now, current.clone())).unwrap();
+    };
+    apply_roster(&mut network);
+    network.crash_node(2);
+    network.advance_time(5000);
+    let block = Block::new(PRODUCER, 1, MIB);
+    network.publish_block(&block);
+    network.advance_time(DEADLINE_MS);
+    network.crash_node(PRODUCER);
+    network.hosts[PRODUCER].wipe_disk();
+    [2, PRODUCER].into_iter().for_each(|node| network.restart_node(node));
+    apply_roster(&mut network);
+    let check_publish = |network: &Network| {
+        network.get_node(PRODUCER).check_publish(block.get_block_id()).map(|target| target.existing)
+    };
+    assert_eq!(check_publish(&network), Err(PublishError::NotReady));
+    network.advance_time(5000);
+    assert_eq!(check_publish(&network), Ok(Some(block.announcement)));
+}
+
+#[test]
 fn node_delivers_nothing_before_it_has_caught_up() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);
