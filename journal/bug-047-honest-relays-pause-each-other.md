@@ -17,3 +17,17 @@ other peers was one shared clock, so one of them could use it up and block the s
 
 **Tests.** `queries_of_a_private_peer_do_not_exhaust_the_budgets_of_its_sentry` and `stalled_offers_of_one_peer_do_not_block_the_search_of_another`
 in `crates/protocol/tests/rules/peer_isolation.rs`.
+
+## Colluding future producers
+
+**How it showed.** Fifty producers each signed four block hashes for each of their future heights. Honest relays charged each other 1.7 MB of useless
+bytes, and the present producer's next two blocks were late.
+
+**Cause.** Quotas were per signer, with no total. Every admitted announcement was forwarded, and each duplicate was charged to the forwarder.
+
+**Fix.** Announcements far from the latest header are forwarded within one budget for all signers, which fits in a peer's budget for control frames.
+A live witness is announced by its transfer, and does not need that budget.
+
+**Cost.** During such a flood, a distant commitment that is not live reaches a node only with its header.
+
+**Test.** `commitments_of_many_future_signers_exhaust_no_budget_between_honest_nodes` in `crates/protocol/tests/rules/excess_commitments.rs`.

@@ -8,12 +8,12 @@ block. After a reset from height 1000 to 100, rosters for heights 500 and 600 bo
 **Cause.** A sentry took the old finality again from the private node that was not reset yet, and ignored the lower one afterwards. The stored rosters have
 a height of their own, which only rose, and `finality reset` left it.
 
-**Fix.** A sentry stores each trusted peer's latest finality. When that falls, it lowers its own and repeats catch-up for those heights. `finality reset`
+**Fix.** A sentry stores each trusted peer's latest finality. After its own reset it ignores that value until it changes. `finality reset`
 lowers the rosters' height too, so rosters for later heights are pending again. Deriving that height from the finality at each start was rejected unbuilt:
 headers also advance it, and a restart would then undo a roster change.
 
 **Cost.** A sentry stores one more value for each trusted peer. A roster that has expired does not return after a rollback: the oldest remaining one applies.
 
-**Tests.** `sentry_lowers_its_finality_after_a_rollback_but_not_for_a_slower_validator` in `crates/protocol/tests/rules/old_blocks.rs`,
+**Tests.** `reset_sentry_ignores_the_finality_of_a_peer_that_is_not_reset_yet` in `crates/protocol/tests/rules/old_blocks.rs`,
 `roster_for_a_height_above_a_finality_reset_is_pending` in `crates/relay/tests/node/rosters.rs`, and `rosters_are_pending_again_after_a_rollback` in
 `crates/peers/tests/rules/roster_history.rs`.

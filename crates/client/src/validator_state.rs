@@ -280,12 +280,24 @@ impl ValidatorState {
     fn prune_finalized(&mut self, finalized_height: u64, last_sequence: u64) {
         let is_needed = |sequence, height| sequence > last_sequence || height > finalized_height;
         self.headers.retain(|sequence, header| is_needed(*sequence, header.height));
+        let get_effective_version = |entry: &Entry| match &entry.update {
+            Update::Roster(roster)
+                if entry.is_confirmed && roster.effective_height <= finalized_height =>
+            {
+                Some(roster.version)
+            }
+            _ => None,
+        };
+        let active_version = self.entries.values().filter_map(get_effective_version).max();
         self.entries.retain(|&(_, sequence), entry| match &entry.update {
             Update::Schedule(schedule) => {
                 schedule.turns.iter().any(|turn| is_needed(sequence, turn.last_height))
             }
             Update::Verdict { height, .. } => is_needed(sequence, *height),
-            Update::Roster(_) | Update::Finalized(_) => true,
+            Update::Roster(roster) => {
+                sequence > last_sequence || Some(roster.version) >= active_version
+            }
+            Update::Finalized(_) => true,
         });
     }
 }

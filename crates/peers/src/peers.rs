@@ -149,13 +149,6 @@ impl Peers {
         }
     }
 
-    /// Reports a rollback of the chain to `height`. Rosters for later heights are pending again.
-    pub fn lower_height(&mut self, height: u64) {
-        if self.rosters.lower_height(height) {
-            self.apply_rosters();
-        }
-    }
-
     /// Stops admitting the result of [`Rosters::find_unconfirmed_previous`].
     pub fn remove_unconfirmed_previous(&mut self) {
         if self.rosters.remove_unconfirmed_previous() {

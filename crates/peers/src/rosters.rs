@@ -181,11 +181,6 @@ impl Rosters {
         &self.stored
     }
 
-    pub(crate) fn lower_height(&mut self, height: u64) -> bool {
-        self.height_window = None;
-        self.stored.lower_height(height)
-    }
-
     pub fn get_stored_addresses(&self) -> Option<&Arc<StoredAddresses>> {
         self.stored.addresses.as_ref()
     }

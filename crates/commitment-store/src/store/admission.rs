@@ -209,7 +209,10 @@ impl CommitmentStore {
             .map_err(|_| Offense::InvalidSignature { commitment: *announcement })?;
         self.charge_quota(now, &key, channel);
         match chosen {
-            _ if is_pinned => self.choose_pinned(verified),
+            _ if is_pinned => {
+                self.choose_pinned(verified);
+                self.retain_recalled(now, key);
+            }
             Some(chosen) => {
                 self.add_proof(now, None, Equivocation { first: *chosen, second: *verified });
             }

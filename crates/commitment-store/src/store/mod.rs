@@ -41,6 +41,8 @@ pub struct CommitmentStore {
     is_sentry: bool,
     chain: Chain,
     peer_finalized_heights: BTreeMap<PublicKey, u64>,
+    /// The trusted peers that have reported their finality since the start.
+    reporting_peers: BTreeSet<PublicKey>,
     table: Table,
     quota: Quota,
     unscheduled: Unscheduled,
@@ -92,6 +94,7 @@ impl CommitmentStore {
                 2 * commitment_count_max,
             ),
             peer_finalized_heights: restored.peer_finalized_heights,
+            reporting_peers: BTreeSet::new(),
             table,
             quota,
             unscheduled: Unscheduled::new(restored.unscheduled_heights),

@@ -97,23 +97,20 @@ impl CommitmentStore {
         }
     }
 
-    /// Records the finality of a trusted peer. It falls only if that peer was reset after a rollback
-    /// of the chain, and this node's finality then falls with it. Returns true in that case.
-    pub fn follow_rollback(&mut self, now: Timestamp, identity: PublicKey, height: u64) -> bool {
+    /// Returns true if an operator has reset this node below the last finality of a trusted peer, which
+    /// may therefore still describe the abandoned chain.
+    pub fn is_reset_below_peer(&self, identity: &PublicKey) -> bool {
+        self.peer_finalized_heights.get(identity).copied() > self.get_finalized_height()
+    }
+
+    /// Records the finality of a trusted peer, and returns true if it is to be applied. After a reset,
+    /// that is so once it falls, or has risen since the start.
+    pub fn record_peer_finality(&mut self, identity: PublicKey, height: u64) -> bool {
+        let was_reset = self.is_reset_below_peer(&identity);
         let previous = self.peer_finalized_heights.insert(identity, height);
-        let reopened_end =
-            self.get_finalized_height().filter(|it| Some(height) < previous && height < *it);
-        if let Some(heights) = reopened_end.map(|last| Heights::new(height + 1, last)) {
-            self.chain.set_finalized_height(height);
-            self.persist_record(StoreRecord::Finalized(height));
-            self.prune_finalized(now);
-            // Catch-up has skipped these heights.
-            self.catch_up.start_round(heights);
-            self.client.invalidate_heights(heights);
-            self.reconcile_heights(now, heights);
-        }
+        let is_first_report = self.reporting_peers.insert(identity);
         self.persist_record(StoreRecord::PeerFinalized { identity, height });
-        reopened_end.is_some()
+        !was_reset || Some(height) < previous || (Some(height) > previous && !is_first_report)
     }
 
     /// A lower height is ignored.

@@ -73,6 +73,17 @@ impl CommitmentStore {
                 _ => {}
             }
         }
+        // The scheduled producer's witness may be meant too, if its read is in progress, or if no
+        // other read is certain.
+        let mut choices = self.table.list_entries(block..=block).filter_map(|(_, it)| it.choice);
+        let has_complete_read = choices.any(|it| it.is_read && it.was_complete);
+        if (witness_root.is_none() && !subjects.is_empty())
+            && let Some(key) = self.chain.get_scheduled_key(block)
+            && let Some(choice) =
+                self.table.get_choice(&key).filter(|it| it.is_read || !has_complete_read)
+        {
+            subjects.push(*choice.announcement);
+        }
         subjects.retain(|it| witness_root.is_none_or(|root| it.commitment.witness_root == root));
         subjects
     }

@@ -138,3 +138,15 @@ fn final_block_is_not_pruned_while_its_witness_can_still_be_delivered() {
     assert_eq!(state, WitnessState::Downloading);
     assert_eq!(network.get_state(1, &sign_block(2)), WitnessState::Pruned);
 }
+
+#[test]
+fn pinned_side_that_arrives_after_finality_is_not_delivered() {
+    let third = sign_edited(PRODUCER, 1, |commitment| commitment.witness_root = Hash([9; 32]));
+    let mut network = start_equivocated([third, sign_conflict(1)]);
+    network.add_header(1, &third);
+    pin_real_root(&mut network, None).unwrap();
+    network.call_store(1, |store, now| store.set_finalized_height(now, 20));
+    network.inject_announcement(0, 1, sign_block(1));
+    assert_eq!(network.get_state(1, &third), WitnessState::Pruned);
+    assert_eq!(network.get_accepted(1, &third), None);
+}

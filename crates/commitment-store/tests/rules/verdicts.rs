@@ -109,3 +109,21 @@ fn verdict_with_a_root_is_recorded_after_a_disk_loss() {
     submit_verdict(&mut network, Some(sign_block(1)), Verdict::Invalid).unwrap();
     assert_eq!(list_offenders(&network), [sign_block(1).commitment.producer]);
 }
+
+#[test]
+fn verdict_that_may_mean_the_successor_does_not_blame_the_replaced_producer() {
+    for is_streaming in [true, false] {
+        let mut network = start_after_read();
+        if !is_streaming {
+            network.restart_node(READER);
+        }
+        replace_producer(&mut network);
+        network.publish_block(sign_successor());
+        network.add_header(READER, &sign_successor());
+        if is_streaming {
+            record_read(&mut network);
+        }
+        submit_verdict(&mut network, None, Verdict::Invalid).unwrap_err();
+        assert_eq!(list_offenders(&network), []);
+    }
+}

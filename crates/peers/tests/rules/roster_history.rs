@@ -77,8 +77,9 @@ fn rosters_are_pending_again_after_a_rollback() {
     host.apply_roster(build_roster(2, 200, 0..4)).unwrap();
     host.apply_roster(build_roster(3, 900, 0..4)).unwrap();
     host.peers.set_height(host.now, 1000);
-    host.peers.lower_height(100);
-    host.restart();
+    let mut stored = host.read_stored();
+    assert!(stored.lower_height(100));
+    let mut host = Host::start_with_state(host.config, stored);
     host.apply_roster(build_roster(4, 950, 0..3)).unwrap();
     assert_eq!((host.get_active_version(), host.is_admitted(4)), (2, false));
     host.peers.set_height(host.now, 899);

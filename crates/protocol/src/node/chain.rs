@@ -88,13 +88,14 @@ impl<S: ChunkScheme> Node<S> {
             self.trusted_schedule_error =
                 error.map(|it| (identity, it)).or(self.trusted_schedule_error);
         }
-        if let Some(height) = update.finalized_height {
-            if self.store.follow_rollback(now, identity, height) {
-                self.peers.lower_height(height);
-            }
+        if let Some(height) = update.finalized_height
+            && self.store.record_peer_finality(identity, height)
+        {
             self.set_finalized_height(now, height);
         }
-        update.headers.iter().for_each(|header| self.add_header(now, *header));
+        if !self.store.is_reset_below_peer(&identity) {
+            update.headers.iter().for_each(|header| self.add_header(now, *header));
+        }
         FrameClass::Useful
     }
 }

@@ -19,6 +19,12 @@ fn finalize_height(network: &mut Network, nodes: impl IntoIterator<Item = usize>
     network.advance_time(100);
 }
 
+fn restart_with_finality(network: &mut Network, node: usize, height: u64) {
+    network.crash_node(node);
+    network.hosts[node].stored.store.finalized_height = Some(height);
+    network.restart_node(node);
+}
+
 /// Reads for up to 10 s, and returns true if the witness was delivered.
 fn read_witness(network: &mut Network, node: usize, block: &Block) -> bool {
     network.submit_header(node, block);
@@ -170,17 +176,30 @@ fn start_shared_sentry() -> Network {
 }
 
 #[test]
-fn sentry_lowers_its_finality_after_a_rollback_but_not_for_a_slower_validator() {
+fn reset_sentry_ignores_the_finality_of_a_peer_that_is_not_reset_yet() {
+    for (should_reset_peer, next_height) in [(true, 11), (false, 21)] {
+        let mut network = start_shared_sentry();
+        finalize_height(&mut network, [2], 20);
+        network.submit_header(2, &Block::new(PRODUCER, 30, KIB));
+        restart_with_finality(&mut network, 1, 10);
+        assert_eq!(network.get_node(1).get_status().header_height, None);
+        network.restart_node(2);
+        if should_reset_peer {
+            restart_with_finality(&mut network, 2, 10);
+        }
+        assert_eq!(network.get_node(1).get_status().finalized_height, Some(10));
+        network.assert_on_time(&Block::new(PRODUCER, next_height, MIB));
+        finalize_height(&mut network, [2], next_height);
+        assert_eq!(network.get_node(1).get_status().finalized_height, Some(next_height));
+    }
+}
+
+#[test]
+fn restored_trusted_peer_does_not_lower_the_finality_of_its_sentry() {
     let mut network = start_shared_sentry();
-    finalize_height(&mut network, [2], 20);
-    finalize_height(&mut network, [3], 5);
-    network.crash_node(2);
-    network.restart_node(1);
-    assert_eq!(network.get_node(1).get_status().finalized_height, Some(20));
-    network.hosts[2].stored.store.finalized_height = Some(10);
-    network.restart_node(2);
-    assert_eq!(network.get_node(1).get_status().finalized_height, Some(10));
-    network.assert_on_time(&Block::new(PRODUCER, 11, MIB));
+    finalize_height(&mut network, [2], 50);
+    restart_with_finality(&mut network, 2, 10);
+    assert_eq!(network.get_node(1).get_status().finalized_height, Some(50));
 }
 
 #[test]

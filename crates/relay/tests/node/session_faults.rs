@@ -364,3 +364,19 @@ async fn resends_no_schedule_that_a_restarted_relay_has_stored() {
     let line = metrics.lines().find(|line| line.contains("\"/v1/schedule\"")).unwrap();
     assert!(line.ends_with(" 1"), "expected one GET: {line}");
 }
+
+#[tokio::test]
+async fn resends_no_roster_that_finality_has_made_obsolete() {
+    let (mut network, session, _) = start_with_block().await;
+    for version in 1..=2 {
+        let roster = build_roster(&network[0], version, 1000);
+        session.put_roster(&Roster { effective_height: version, ..roster }).await.unwrap();
+    }
+    session.put_finalized(3).await.unwrap();
+    restart_with_empty_disk(&mut network[0]).await;
+    session.synchronize_state().await.unwrap();
+    let metrics = session.client().get_metrics().await.unwrap();
+    let line = metrics.lines().find(|line| line.contains("\"/v1/roster\"")).unwrap();
+    assert!(line.ends_with(" 1"), "expected one PUT: {line}");
+    assert_eq!(session.client().get_roster().await.unwrap().version, 2);
+}
