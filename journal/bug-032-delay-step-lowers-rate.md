@@ -10,7 +10,7 @@
 
 - A negative round trip shows a step of a clock. What one direction has lost is added to the other at once (`link/delay.rs`).
 - A lowest delay of at least 20 ms that recurs in three periods, over more than a round trip, becomes the base delay if it cannot be this node's queue: the node was idle,
-  or its load fell by 30%, or a chunk took no longer than a small frame (`link/plateau.rs`). If most peers show such a step, the reductions of the rate are undone.
+  or its load fell by 30%, or a chunk took no longer than a small frame, or the opposite direction had an equal step (`link/plateau.rs`). If most peers show such a step, the reductions of the rate are undone.
 - A connection in slow start now votes if it sees no queue. After a step, the longer round trip put every connection back into slow start, and without any vote
   a lowered rate stayed where it was for the whole upload.
 

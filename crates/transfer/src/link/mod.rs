@@ -251,7 +251,7 @@ impl Links {
             votes.extend(is_step.filter(|_| link.has_vote()));
         }
         if has_majority(votes.into_iter()) {
-            self.links.values_mut().for_each(|link| link.apply_delay_step(direction));
+            self.links.values_mut().for_each(|link| link.apply_delay_step(direction, timing));
             estimate.undo_reductions();
             // The uplink has followed the downlink's estimate.
             if was_congested && !self.is_downlink_congested() {

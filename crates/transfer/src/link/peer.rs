@@ -327,16 +327,17 @@ impl Link {
             + self.latest_delays_us.iter().sum::<u64>()
             + super::get_period_us(timing);
         if self.plateaus[direction].add_sample(now, sample, load, duration_us_min, timing) {
-            self.apply_delay_step(direction);
+            self.apply_delay_step(direction, timing);
             self.step_expiry_times[direction] = now + timing.deadline_us / 2;
         }
         Some(now < self.step_expiry_times[direction])
     }
 
     /// Counts the recurring delay in `direction` as the path's own.
-    pub(super) fn apply_delay_step(&mut self, direction: usize) {
+    pub(super) fn apply_delay_step(&mut self, direction: usize, timing: &Timing) {
         self.step_expiry_times[direction] = 0;
         let Some(step_us) = self.plateaus[direction].take_delay_us() else { return };
+        self.plateaus[INBOUND + OUTBOUND - direction].record_reverse_step(step_us, timing);
         self.queue_delays_us[direction] =
             self.queue_delays_us[direction].map(|it| it.saturating_sub(step_us));
         self.delay.raise_base_delay(direction, step_us);

@@ -41,10 +41,22 @@ pub(super) struct DelayPlateau {
     matched_at: Timestamp,
     match_count: u32,
     was_idle: bool,
+    matches_reverse_step: bool,
     peak_bytes_per_us: f64,
 }
 
 impl DelayPlateau {
+    fn get_tolerance_us(&self, timing: &Timing) -> u64 {
+        (TOLERANCE_DEADLINE_SHARE * timing.deadline_us as f64
+            + TOLERANCE_DELAY_SHARE * self.delay_us as f64) as u64
+    }
+
+    /// Notes a step of `step_us` in the opposite direction. A new route often lengthens both equally.
+    pub fn record_reverse_step(&mut self, step_us: u64, timing: &Timing) {
+        self.matches_reverse_step |=
+            step_us.abs_diff(self.delay_us) <= self.get_tolerance_us(timing);
+    }
+
     /// Ends the plateau, and returns its delay if that is large enough for a step.
     pub fn take_delay_us(&mut self) -> Option<u64> {
         let plateau = std::mem::take(self);
@@ -61,8 +73,7 @@ impl DelayPlateau {
         duration_us_min: u64,
         timing: &Timing,
     ) -> bool {
-        let tolerance_us = (TOLERANCE_DEADLINE_SHARE * timing.deadline_us as f64
-            + TOLERANCE_DELAY_SHARE * self.delay_us as f64) as u64;
+        let tolerance_us = self.get_tolerance_us(timing);
         let is_recent = self.match_count > 0 && now < self.matched_at + timing.deadline_us / 2;
         if is_recent && sample.frame_us > self.delay_us + tolerance_us {
             return false;
@@ -88,6 +99,6 @@ impl DelayPlateau {
         });
         self.match_count >= MATCH_COUNT_MIN
             && now >= self.started_at + duration_us_min
-            && (self.was_idle || is_reduced || is_underestimated)
+            && (self.was_idle || self.matches_reverse_step || is_reduced || is_underestimated)
     }
 }

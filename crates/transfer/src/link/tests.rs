@@ -152,3 +152,14 @@ fn peers_in_slow_start_raise_a_lowered_rate() {
     fixture.run_upload(PEER_COUNT, [0; 10]);
     assert_eq!(fixture.get_uplink_mbit(), 1000);
 }
+
+#[test]
+fn step_in_the_idle_direction_confirms_an_equal_one_in_the_loaded_direction() {
+    let mut fixture = Fixture::new();
+    for _ in 0..6 {
+        fixture.links.downlink.record_bytes(7 * MIB as usize);
+        fixture.receive_reports(PEER_COUNT, [45_000, 45_000]);
+        fixture.finish_period(true);
+    }
+    assert_eq!(fixture.links[fixture.peers[0]].get_rtt_us(), 100_000);
+}
