@@ -74,6 +74,8 @@ pub(crate) struct Links {
     inbound_delay_us: u64,
     /// The downlink has delivered what reached it up to this time.
     drained_at: Timestamp,
+    /// When `inbound_delay_us` was last 0, but at most one deadline ago.
+    queue_started_at: Timestamp,
     /// When the downlink estimate expires, unless another chunk arrives.
     downlink_expires_at: Timestamp,
     was_downloading: bool,
@@ -94,6 +96,7 @@ impl Links {
             window_factor: 1.0,
             inbound_delay_us: 0,
             drained_at: 0,
+            queue_started_at: 0,
             downlink_expires_at: 0,
             was_downloading: false,
         }
@@ -199,7 +202,15 @@ impl Links {
     /// Returns the time up to which a reply would have arrived, had the peer sent it at once. A request
     /// whose reply may be waiting in this node's own downlink has not failed.
     pub fn get_reply_clock(&self) -> Timestamp {
-        self.drained_at.saturating_sub((self.inbound_delay_us as f64 * REPLY_DELAY_FACTOR) as u64)
+        let reply_clock = self
+            .drained_at
+            .saturating_sub((self.inbound_delay_us as f64 * REPLY_DELAY_FACTOR) as u64);
+        // All replies share a slow link, so any of them may be incomplete until its queue has drained.
+        if self.is_downlink_congested() {
+            reply_clock.min(self.queue_started_at)
+        } else {
+            reply_clock
+        }
     }
 
     /// A chunk from `peer` has arrived. The link is at least as fast as that chunk's transit shows.
@@ -263,8 +274,10 @@ impl Links {
     fn measure_inbound_queue(&mut self, now: Timestamp, timing: &Timing) {
         let heard_at = self.links.values().map(Link::get_heard_time).max().unwrap_or(now);
         self.drained_at = heard_at.max(now.saturating_sub(timing.queue_us));
+        // On a slow link, every connection can be silent while its chunk is incomplete.
+        let age_us_max = timing.deadline_us / if self.is_downlink_congested() { 1 } else { 4 };
         let is_recent = |link: &&Link| {
-            now < link.get_heard_time() + link.get_queue_delay_us(INBOUND) + timing.deadline_us / 4
+            now < link.get_heard_time() + link.get_queue_delay_us(INBOUND) + age_us_max
         };
         let mut delays_us: Vec<_> = self
             .links
@@ -277,6 +290,10 @@ impl Links {
         let median_us = delays_us.get(delays_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
         self.inbound_delay_us =
             median_us.saturating_sub(timing.queue_us / 2).min(timing.deadline_us / 4);
+        self.queue_started_at = match self.inbound_delay_us {
+            0 => now,
+            _ => self.queue_started_at.max(now.saturating_sub(timing.deadline_us)),
+        };
     }
 
     /// Adjusts both rates, once in each period.

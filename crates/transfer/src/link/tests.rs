@@ -163,3 +163,16 @@ fn step_in_the_idle_direction_confirms_an_equal_one_in_the_loaded_direction() {
     }
     assert_eq!(fixture.links[fixture.peers[0]].get_rtt_us(), 100_000);
 }
+
+#[test]
+fn reply_clock_waits_up_to_a_deadline_for_a_slow_link_to_drain() {
+    let mut fixture = Fixture::new();
+    let requested_at = fixture.now;
+    fixture.congest_downlink();
+    while fixture.now < requested_at + fixture.timing.deadline_us {
+        assert!(fixture.links.get_reply_clock() <= requested_at);
+        fixture.finish_period(true);
+    }
+    (0..10).for_each(|_| fixture.finish_period(true));
+    assert!(fixture.links.get_reply_clock() > requested_at);
+}
