@@ -310,8 +310,13 @@ impl Links {
         // Where this node moves no chunks, a queue is not its own.
         let (is_uploading, is_expired) =
             (self.uplink.has_carried_chunk(), now >= self.downlink_expires_at);
-        self.apply_delay_steps(now, INBOUND, !is_downloading || is_expired, timing);
-        self.apply_delay_steps(now, OUTBOUND, !is_uploading, timing);
+        // Padding and duplicates also fill the downlink.
+        let is_receiving = is_downloading || self.downlink.has_carried_chunk();
+        self.apply_delay_steps(now, INBOUND, !is_receiving || is_expired, timing);
+        // A full downlink delays TCP's acknowledgements, and with them the outbound frames.
+        if !self.is_downlink_congested() {
+            self.apply_delay_steps(now, OUTBOUND, !is_uploading, timing);
+        }
         let mut votes: Vec<_> = self
             .links
             .values_mut()

@@ -320,14 +320,19 @@ impl Link {
         load: Load,
         timing: &Timing,
     ) -> Option<bool> {
-        let chunk_us = self.chunk_delay_us.take_if(|_| direction == INBOUND);
-        let sample = DelaySample { frame_us: self.queue_delays_us[direction]?, chunk_us };
+        let is_inbound = direction == INBOUND;
+        let chunk_us = self.chunk_delay_us.take_if(|_| is_inbound);
+        let sample =
+            DelaySample { is_inbound, frame_us: self.queue_delays_us[direction]?, chunk_us };
         // A change of the load shows only after one round trip through both queues.
         let duration_us_min = self.get_rtt_us()
             + self.latest_delays_us.iter().sum::<u64>()
             + super::get_period_us(timing);
         if self.plateaus[direction].add_sample(now, sample, load, duration_us_min, timing) {
-            self.apply_delay_step(direction, timing);
+            // A delay toward one peer alone may be the full queue of that peer's downlink.
+            if is_inbound || self.plateaus[direction].matches_reverse_step {
+                self.apply_delay_step(direction, timing);
+            }
             self.step_expiry_times[direction] = now + timing.deadline_us / 2;
         }
         Some(now < self.step_expiry_times[direction])

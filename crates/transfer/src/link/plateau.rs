@@ -28,6 +28,7 @@ pub(super) struct Load {
 /// The lowest queueing delays of one period.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct DelaySample {
+    pub is_inbound: bool,
     pub frame_us: u64,
     /// Of a full chunk. Only the receiver measures it.
     pub chunk_us: Option<u64>,
@@ -41,7 +42,10 @@ pub(super) struct DelayPlateau {
     matched_at: Timestamp,
     match_count: u32,
     was_idle: bool,
-    matches_reverse_step: bool,
+    /// The kinds of frame that have had this delay.
+    matches_small_frame: bool,
+    matches_chunk: bool,
+    pub matches_reverse_step: bool,
     peak_bytes_per_us: f64,
 }
 
@@ -97,8 +101,14 @@ impl DelayPlateau {
             let transfer_us = chunk_us.abs_diff(self.delay_us) + tolerance_us;
             (2 * transfer_us) as f64 * estimated_bytes_per_us < CHUNK_LEN as f64
         });
+        // In a full downlink, chunks wait much longer than small frames.
+        self.matches_small_frame |= sample.chunk_us != Some(sample.frame_us);
+        self.matches_chunk |= sample.chunk_us.is_some_and(|it| it <= self.delay_us + tolerance_us);
+        let is_size_independent =
+            !sample.is_inbound || (self.matches_small_frame && self.matches_chunk);
+        let is_load_independent = is_reduced || is_underestimated || self.matches_reverse_step;
         self.match_count >= MATCH_COUNT_MIN
             && now >= self.started_at + duration_us_min
-            && (self.was_idle || self.matches_reverse_step || is_reduced || is_underestimated)
+            && (self.was_idle || (is_size_independent && is_load_independent))
     }
 }

@@ -176,3 +176,17 @@ fn reply_clock_waits_up_to_a_deadline_for_a_slow_link_to_drain() {
     (0..10).for_each(|_| fixture.finish_period(true));
     assert!(fixture.links.get_reply_clock() > requested_at);
 }
+
+#[test]
+fn constant_transit_of_chunks_on_a_slow_link_is_no_step() {
+    let mut fixture = Fixture::new();
+    fixture.congest_downlink();
+    for _ in 0..20 {
+        fixture.receive_reports(PEER_COUNT, [200_000, 0]);
+        for &peer in &fixture.peers {
+            fixture.links.record_chunk_transit(peer, &fixture.timing);
+        }
+        fixture.finish_period(true);
+        assert!(fixture.links.is_downlink_congested());
+    }
+}
