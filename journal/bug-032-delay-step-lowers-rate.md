@@ -11,6 +11,7 @@
 - A negative round trip shows a step of a clock. What one direction has lost is added to the other at once (`link/delay.rs`).
 - A lowest delay of at least 20 ms that recurs in three periods, over more than a round trip, becomes the base delay if it cannot be this node's queue: the node was idle,
   or its load fell by 30%, or a chunk took no longer than a small frame, or the opposite direction had an equal step (`link/plateau.rs`). If most peers show such a step, the reductions of the rate are undone.
+  During a download, both a chunk and a small frame must have had that delay. An outbound step needs most peers or an equal inbound step, and is not looked for while the downlink is slow.
 - A connection in slow start now votes if it sees no queue. After a step, the longer round trip put every connection back into slow start, and without any vote
   a lowered rate stayed where it was for the whole upload.
 
@@ -19,17 +20,20 @@ The simulator has the new faults `delay_paths` and `pause_clock`, and its TCP fo
 
 | Step, one way | CUBIC, before | CUBIC, after | BBR, after |
 |---|---|---|---|
-| 45 ms at the producer | 16,318; 15,214 | 1,939; 933 | 792; 654 |
-| 45 ms at a validator | 15,107; 13,892 | 3,080; 1,441 | 1,051; 760 |
-| 150 ms at the producer | 34,968; 27,058 | 5,535; 6,000 | 1,692; 902 |
-| 150 ms at a validator | 25,475; 26,848 | 9,473; 9,459 | 4,062; 1,888 |
+| 45 ms at the producer | 16,318; 15,214 | 1,922; 938 | 792; 656 |
+| 45 ms at a validator | 15,107; 13,892 | 3,251; 1,289 | 1,290; 750 |
+| 150 ms at the producer | 34,968; 27,058 | 5,535; 6,000 | 1,692; 901 |
+| 150 ms at a validator | 25,475; 26,848 | 9,937; 10,189 | 4,070; 2,801 |
 
-A validator that is 310 ms from all its peers is also late without a step: its first block takes 1,589 with BBR and 4,812 with CUBIC.
+The block at the step can still be late. After a step of 150 ms, so can the following ones: see [bug 76](bug-076-late-blocks.md).
 
 **Failed attempts.** Requiring the same delay in consecutive periods left a validator with CUBIC at 14,197, because its small windows add a round trip to some frames.
 Counting only the steps of one period never gave a majority where connections detected the step at different times.
+The first version took the full queue of a link of 10 Mbit/s for a step, at that node and at its peers. Blocks of 256 KiB then took up to 3,684 instead of 520.
 
-**Cost.** A constant queue of other traffic counts as path delay until it drains once.
+**Cost.** A constant queue of other traffic counts as path delay until it drains once. On an overloaded link of 10 Mbit/s, 3 of 24 blocks of 256 KiB
+took 812 to 1,224, where all took under 580 before. On 18 corpus cases of 40 nodes from seed 770000, the first version of the fixes for bugs 31 to 33 and 48 moved no
+family's median by more than 4%. The lowest goodput under overload went from 0.86 to 0.87 (link) and from 0.73 to 0.74 (CPU).
 
 **Tests.** `pause_that_stops_the_clock_does_not_throttle_the_producer`, `longer_paths_do_not_throttle_the_producer` and `longer_paths_do_not_throttle_a_validator` in
 `crates/simulator/tests/estimates.rs`, and `crates/transfer/src/link/tests.rs`.

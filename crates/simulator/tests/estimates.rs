@@ -99,3 +99,12 @@ fn false_forecasts_do_not_delay_a_mesh() {
         )));
     }
 }
+
+/// An expected failure: TCP's windows and the estimates adapt too slowly to a round trip of 310 ms.
+#[test]
+#[should_panic(expected = "block 2 is late after the step")]
+fn much_longer_paths_do_not_delay_a_validator_after_two_seconds() {
+    let fault = "{ kind = 'delay_paths', delay_ms = 150, at_ms = 1990, nodes.indexes = [1] }";
+    let last_node_ms = simulate_faults(CHAIN, fault).blocks[2].last_node_ms.unwrap();
+    assert!(last_node_ms <= 1500.0, "block 2 is late after the step: {last_node_ms} ms");
+}

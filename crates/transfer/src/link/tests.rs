@@ -49,6 +49,11 @@ impl Fixture {
         }
     }
 
+    /// Marks each peer's latest report as that of a chunk.
+    fn record_chunks(&mut self) {
+        self.peers.iter().for_each(|peer| self.links.record_chunk_transit(*peer, &self.timing));
+    }
+
     fn finish_period(&mut self, is_downloading: bool) {
         self.now += PERIOD_US;
         self.links.adjust_rates(self.now, is_downloading, &self.timing);
@@ -156,9 +161,12 @@ fn peers_in_slow_start_raise_a_lowered_rate() {
 #[test]
 fn step_in_the_idle_direction_confirms_an_equal_one_in_the_loaded_direction() {
     let mut fixture = Fixture::new();
-    for _ in 0..6 {
+    for period in 0..6 {
         fixture.links.downlink.record_bytes(7 * MIB as usize);
         fixture.receive_reports(PEER_COUNT, [45_000, 45_000]);
+        if period == 1 {
+            fixture.record_chunks();
+        }
         fixture.finish_period(true);
     }
     assert_eq!(fixture.links[fixture.peers[0]].get_rtt_us(), 100_000);
@@ -183,9 +191,7 @@ fn constant_transit_of_chunks_on_a_slow_link_is_no_step() {
     fixture.congest_downlink();
     for _ in 0..20 {
         fixture.receive_reports(PEER_COUNT, [200_000, 0]);
-        for &peer in &fixture.peers {
-            fixture.links.record_chunk_transit(peer, &fixture.timing);
-        }
+        fixture.record_chunks();
         fixture.finish_period(true);
         assert!(fixture.links.is_downlink_congested());
     }
