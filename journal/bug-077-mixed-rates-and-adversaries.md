@@ -1,0 +1,34 @@
+# Bug 77: late blocks with mixed link rates, and with several kinds of adversary
+
+**Open. Reported** in a review of the release, without its scenarios: simulated rosters of 600 to 1,000 nodes took 1,964 ms with mixed link rates, and 1,651 with several adversaries.
+A language model wrote scenarios of both kinds. Figures are simulated, the worst block in ms, one seed each.
+
+## Mixed link rates: reproduced
+
+| 600 nodes | Worst |
+|---|---|
+| 500 Mbit/s to 10 Gbit/s in every region | 1,310 |
+| Three regions with mostly 500 Mbit/s | 1,458 |
+| Also uplinks of 250 Mbit/s, and nodes of 100 | **1,528**; one slow node also missed its bound of 7,541, at 7,715 |
+| Uplinks from 100 Mbit/s and downlinks from 450, one block | **1,509** |
+| The same with 430 and two blocks: `load/mixed-link-rates` | **1,577**, at 2 of 599 nodes |
+
+**Cause.** The late nodes have the slowest downlinks in the region of a 10 Gbit/s producer. The same rate an ocean away takes 1,436. The scatter gives each recipient equal turns, whatever its uplink, until its chunks
+have proved to spread slowly. One traced node got 11 scattered chunks and made 337 pushes of them, which filled its uplink from 170 to 540 ms. Meanwhile it received
+about 40 chunks in 100 ms, where its link carries 77. From 600 ms its downlink was full, so it could not make up for that. Whether its requests waited behind its own pushes, or its neighbors' uplinks were
+full too, was not separated.
+
+**Failed attempt.** With no pushes from nodes below 640 Mbit/s, the case of 1,509 took 1,640. Turns in proportion to the recipient's uplink remain to be tried.
+
+**Test.** `load/mixed-link-rates` is an expected failure in `.ci/late-scenarios`.
+
+## Several adversaries: not reproduced
+
+| Scenario | Worst |
+|---|---|
+| Five kinds at once, aimed at the producer's peers and the busiest of 600 nodes: `attacks/simultaneous-adversaries` | 1,149 |
+| Three kinds take 90% of the producer's region, and then its peers | 1,184 |
+| Two kinds take 97% of a distant region, and two take the producer's peers in mid-block | 1,174 |
+| `sim-mixed-adversaries` and `sim-adversaries-at-rotation` of `d7c1c22`, with 1,000 nodes | 1,107; 1,138 |
+
+So this half has no known cause and no expected failure. [Bug 119](bug-119-chunks-pushed-to-flooders.md) is a regression of the same period that slowed blocks beside flooders, but it is not shown to be the cause.
