@@ -10,8 +10,7 @@ for a node, peers kept dialing its old `advertised_address`.
 **Fix.** The announcements are stored with the rosters, and verified again at the start. With them a node stores which roster addresses its
 `advertised_address` was set against, and announces it only while its entry has one of those (`crates/roster-exchange/src/addresses.rs`).
 
-**Cost.** Each write repeats the rosters, so after a burst of eight, changes are stored every 10 s. A node with an empty disk takes its setting as made
-against its `roster_file`, unless peers return its earlier announcement.
+**Cost.** Each write repeats the rosters, so after a burst of eight, changes are stored every 10 s. Bug 138 covers a node with an empty disk.
 
 **Tests.** `last_node_to_change_its_address_reconnects` and `later_roster_address_overrides_advertised_address_until_the_setting_changes` in
 `crates/roster-exchange/tests/exchange/addresses.rs`.

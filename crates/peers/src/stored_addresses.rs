@@ -24,4 +24,8 @@ pub struct AdvertisedAddress {
     pub address: String,
     /// What the active and the pending rosters listed when `address` was first configured.
     pub listed_addresses: Vec<String>,
+    /// True until a member has confirmed the node's latest roster. A roster that arrives before that
+    /// may be older than the setting, so it updates `listed_addresses`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
 }

@@ -140,7 +140,8 @@ impl AddressBook {
             !overrides_entry(&advertised)
                 && applied.is_some_and(|it| it.address == advertised.address)
         });
-        if is_edited || is_restored {
+        let is_provisional = is_edited || self.is_provisional();
+        if is_provisional || is_restored {
             let rosters = peers.get_rosters();
             let active_version = rosters.get_active().map(|roster| roster.version);
             let listed_addresses = (rosters.iter_rosters())
@@ -149,9 +150,13 @@ impl AddressBook {
                 .chain([node])
                 .map(|node| node.address.clone())
                 .collect();
-            self.advertised = advertised_address
-                .map(|address| AdvertisedAddress { address: address.to_owned(), listed_addresses });
-            self.has_unstored_changes = true;
+            let advertised = advertised_address.map(|address| AdvertisedAddress {
+                address: address.to_owned(),
+                listed_addresses,
+                is_provisional,
+            });
+            self.has_unstored_changes |= advertised != self.advertised;
+            self.advertised = advertised;
         }
         let address = self
             .advertised
@@ -170,6 +175,17 @@ impl AddressBook {
                 self.insert_announcement(peers, AddressAnnouncement { change, signature });
             }
         }
+    }
+
+    /// Returns true if `advertised_address` also overrides the rosters that have yet to arrive.
+    pub fn is_provisional(&self) -> bool {
+        self.advertised.as_ref().is_some_and(|it| it.is_provisional)
+    }
+
+    /// Lets each further roster that changes this node's address override `advertised_address`.
+    pub fn confirm_listed_addresses(&mut self) {
+        self.advertised.iter_mut().for_each(|it| it.is_provisional = false);
+        self.has_unstored_changes = true;
     }
 
     /// Applies the announcements to changed rosters, and removes those that name no entry.

@@ -333,10 +333,32 @@ impl RosterExchange {
             self.check_previous_roster(peers);
         }
         self.apply_reported_limits(peers);
+        if self.addresses.is_provisional() && self.is_latest_roster_confirmed(peers) {
+            self.announce_own_address(peers);
+            self.addresses.confirm_listed_addresses();
+        }
         self.addresses.store_changes(now, peers);
         self.send_statuses(now, peers);
         self.send_pages(now, peers);
         self.send_addresses(now);
+    }
+
+    /// Returns true if the latest roster is also that of a node which it lists, or lists no other,
+    /// and only observers offer a higher signed version. Until then it may have expired long ago.
+    fn is_latest_roster_confirmed(&self, peers: &Peers) -> bool {
+        let Some(latest) = peers.get_rosters().get_latest() else { return false };
+        let mut is_confirmed = latest.nodes.len() == 1 && !peers.is_omitted_from_rosters();
+        for (peer, neighbor) in &self.neighbors {
+            let is_newer =
+                |it: &RosterOffer| it.digest.version > latest.version && !it.signatures.is_empty();
+            if peers.get_role(peer) != PeerRole::Observer && neighbor.offers.iter().any(is_newer) {
+                return false;
+            }
+            is_confirmed = is_confirmed
+                || (neighbor.offers.iter().any(|it| it.digest.version == latest.version)
+                    && latest.find_node(&peers.get_identity(peer)).is_some());
+        }
+        is_confirmed
     }
 
     fn is_downloading_from_member(&self, peers: &Peers) -> bool {
@@ -345,7 +367,8 @@ impl RosterExchange {
 
     /// Verifies one offer of a random peer, and requests its first page. The oldest missing roster
     /// comes first, so that a node that was offline ends up with the same rosters as its peers.
-    /// An observer, which a new roster may list, is asked only while no other peer has an offer.
+    /// An observer, which a new roster may list, is asked only while no other peer has an offer, and
+    /// only for a version above that of the members: a lower one may list it and have expired.
     fn start_download(&mut self, now: Timestamp, peers: &Peers) {
         if self.is_downloading_from_member(peers) {
             return;
@@ -357,9 +380,16 @@ impl RosterExchange {
                 && rosters.lacks_version(version)
                 && !self.downloaded_versions.contains(&version)
         };
+        let may_supply = |peer, offer: &RosterOffer| {
+            peers.get_role(peer) != PeerRole::Observer
+                || (rosters.get_latest().is_some_and(|it| it.version < offer.digest.version)
+                    && self.is_latest_roster_confirmed(peers))
+        };
         let (observers, members): (Vec<_>, Vec<_>) = (self.neighbors.iter())
             .filter(|(_, it)| now >= it.retry_at)
-            .filter_map(|(peer, it)| Some((peer, it.offers.iter().find(is_missing)?)))
+            .filter_map(|(peer, it)| {
+                Some((peer, it.offers.iter().filter(is_missing).find(|it| may_supply(peer, it))?))
+            })
             .partition(|(peer, _)| peers.get_role(*peer) == PeerRole::Observer);
         let candidates =
             if members.is_empty() && self.download.is_none() { observers } else { members };

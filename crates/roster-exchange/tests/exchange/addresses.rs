@@ -76,3 +76,32 @@ fn later_roster_address_overrides_advertised_address_until_the_setting_changes()
         expect_address(&mut network, "edited.test:1");
     }
 }
+
+#[test]
+fn new_advertised_address_overrides_a_roster_that_the_node_has_yet_to_download() {
+    let apply_address = |network: &mut Network, version, address: &str| {
+        let mut roster = build_roster(version, 2, &[]);
+        roster.nodes[1].address = address.to_owned();
+        AUTHORITIES.iter().for_each(|it| sign_roster(&mut roster, &get_chain_id(), &get_key(*it)));
+        network.apply_roster(0, roster);
+    };
+    let expect_address = |network: &mut Network, expected: &str| {
+        network.run_for(3 * SECOND_US);
+        assert_eq!(network.get_host(0).peers.find_address(&get_identity(1)), Some(expected));
+    };
+    let mut network = Network::start_line(2);
+    apply_address(&mut network, 2, "listed.test:1");
+    expect_address(&mut network, "listed.test:1");
+    // The first start with the empty disk reaches no peer.
+    network.stop_host(0);
+    network.start_host(1, 2, Some("advertised.test:1"));
+    network.run_for(SECOND_US);
+    network.restart_host(0, 2, None);
+    for _ in 0..2 {
+        network.restart_host(1, 2, Some("advertised.test:1"));
+        expect_address(&mut network, "advertised.test:1");
+    }
+    apply_address(&mut network, 3, "later.test:1");
+    network.restart_host(1, 2, Some("advertised.test:1"));
+    expect_address(&mut network, "later.test:1");
+}

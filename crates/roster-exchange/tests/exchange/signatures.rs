@@ -93,3 +93,31 @@ fn error_distinguishes_a_missing_signature_from_an_edit() {
         Err(RosterError::Unauthorized { valid_count: 0, threshold: 2 })
     );
 }
+
+/// Node 2 has version 2, which lists it and has expired. Node 0 starts with an empty disk.
+#[test]
+fn observer_installs_no_expired_roster() {
+    let build_signed = |version, node_count| {
+        let mut roster =
+            Roster { effective_height: version, ..build_roster(version, node_count, &[]) };
+        AUTHORITIES.iter().for_each(|it| sign_roster(&mut roster, &get_chain_id(), &get_key(*it)));
+        roster
+    };
+    for (has_current_roster, is_member_running) in [(true, false), (true, true), (false, false)] {
+        let mut network = Network { observer_slot_count: 1, ..Network::default() };
+        network.authorities.insert(2, Authorities::default());
+        network.start_host(2, 3, None);
+        network.apply_roster(2, build_signed(2, 3));
+        network.get_host(2).peers.add_target(0, get_identity(0));
+        for index in 0..=usize::from(is_member_running) {
+            network.start_host(index, 2, None);
+            if has_current_roster {
+                network.apply_roster(index, build_signed(4, 2));
+            }
+        }
+        network.run_for(5 * SECOND_US);
+        let peers = &network.get_host(0).peers;
+        let role = peers.find_identity(&get_identity(2)).map(|peer| peers.get_role(peer));
+        assert_eq!(role, Some(PeerRole::Observer), "{has_current_roster}, {is_member_running}");
+    }
+}
