@@ -17,7 +17,7 @@ The other lists that a node builds were checked too:
 |---|---|
 | roster status | 31 KB, but its rate had no bound. Changes now share a frame, at 8 KiB/s for each peer |
 | roster page, sync request and reply, chain update, request, reject, chunk bitmap | a constant limits the items |
-| forecast | the cancelled indexes had no bound, and are now split over frames. No test shows that |
+| forecast | the cancelled indexes had no bound, and are now split over frames |
 
 Dropping an oversize frame when it is sent was rejected unbuilt: the sender would go on as if it had been delivered.
 
@@ -26,3 +26,4 @@ Dropping an oversize frame when it is sent was rejected unbuilt: the sender woul
 **Tests.** In `crates/roster-exchange/tests/exchange`: `overlong_addresses_are_neither_applied_nor_forwarded` shows the bug.
 `longest_addresses_of_many_nodes_fit_frames_and_budgets` and `foreign_signatures_displace_no_authority_and_exhaust_no_budget` run at the limits.
 Every test there checks each frame's length and charges it to the receiver's budgets.
+`cancellations_are_split_into_frames_within_the_length_limit` in `crates/transfer/src/forecast/tests.rs` gets a frame of 80,069 bytes without the split.

@@ -155,3 +155,57 @@ fn nodes_with_unix_clocks_begin_with_different_chunks() {
         .map(|opened_at| (0..960).min_by_key(|index| planner::hash_index(*index, opened_at)));
     assert_ne!(first_indexes[0], first_indexes[1]);
 }
+
+#[test]
+fn cancellations_are_split_into_frames_within_the_length_limit() {
+    use witness_commitment::{Commitment, Hash, SecretKey};
+    use witness_wire::{Blake3Chunks, FRAME_LEN_MAX, Message, get_frame_len};
+
+    use crate::availability::Availability;
+    use crate::lifecycle::Lifecycle;
+    use crate::outbox::Output;
+
+    // At four bytes each, these indexes exceed `FRAME_LEN_MAX`.
+    const CHUNK_COUNT: u32 = 20_000;
+    let key = SecretKey::from_bytes([1; 32]);
+    let commitment = Commitment {
+        height: 1,
+        block_hash: Hash([0; 32]),
+        witness_len: u64::from(CHUNK_COUNT) * CHUNK_LEN as u64,
+        witness_root: Hash([0; 32]),
+        producer: key.get_public_key(),
+    };
+    let peer = slotmap::SlotMap::<PeerKey, ()>::with_key().insert(());
+    let mut outbox = Outbox::<Blake3Chunks>::new(Links::new(), build_timing());
+    outbox.links.configure_rate(1000);
+    outbox.links.add_link(0, peer, key.get_public_key());
+    let mut transfer = Transfer {
+        id: ID,
+        announcement: commitment.sign(&"test".parse().unwrap(), &key),
+        servable: None,
+        lifecycle: Lifecycle::new(0, None),
+        availability: Availability::new(CHUNK_COUNT, std::iter::empty()),
+        queue: Default::default(),
+        forecasts: Forecasts::default(),
+        scatter: None,
+        has_invited_peers: true,
+        queried_peers: None,
+    };
+    transfer.availability.add_peer(peer);
+    transfer.forecasts.get_peer(peer, CHUNK_COUNT);
+    let check_frames = |outbox: &mut Outbox<Blake3Chunks>| {
+        let mut indexes = Vec::new();
+        while let Some(Output::Send(_, message)) = outbox.pop_output() {
+            let frame_len = get_frame_len::<Blake3Chunks>(&message);
+            assert!(frame_len <= FRAME_LEN_MAX, "frame_len is {frame_len}");
+            let Message::Forecast(forecast) = message else { panic!("expected a forecast") };
+            indexes.extend(forecast.cancelled_indexes);
+        }
+        assert!(indexes.into_iter().eq(0..CHUNK_COUNT));
+    };
+
+    let dues = vec![None; CHUNK_COUNT as usize];
+    let outlook = Outlook::compute(0.0, &transfer, dues, &outbox.links, &outbox.timing);
+    transfer.send_report(0, peer, ((0..CHUNK_COUNT).collect(), 0.0), &outlook, &mut outbox);
+    check_frames(&mut outbox);
+}
