@@ -87,11 +87,17 @@ impl Transfer {
         self.is_downloading() || self.has_unsent_chunks()
     }
 
-    /// Returns true if the witness has been downloaded for `client`, which does not have it yet.
+    /// Returns true if the witness has been downloaded for `client`, which has yet to be sent a
+    /// chunk that it lacks. The previous release does not report that its download has ended.
     pub fn is_unserved(&self, client: PeerKey) -> bool {
+        let needs_chunk = |it: &Exchange| {
+            !it.is_complete()
+                && (0..self.get_chunk_count())
+                    .any(|index| !it.has_chunk(index) && !self.queue.was_sent(client, index))
+        };
         self.lifecycle.get_client() == Some(client)
             && self.lifecycle.get_completion_time().is_some()
-            && self.availability.find_exchange(client).is_some_and(|it| !it.is_complete())
+            && self.availability.find_exchange(client).is_some_and(needs_chunk)
     }
 
     pub fn has_signer(&self, signer: &PublicKey) -> bool {

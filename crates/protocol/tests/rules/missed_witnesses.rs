@@ -170,3 +170,28 @@ fn read_through_a_sentry_that_has_removed_the_commitment_takes_under_500_ms() {
 
     assert!(network.is_delivered(2, &block));
 }
+
+/// The previous release sends no offer when the download of an old witness ends.
+#[test]
+fn sentry_delays_no_old_read_of_a_validator_that_reports_no_completion() {
+    let mut network = Network::configure_mesh(3, &[(0, 1)]);
+    network.hosts[2].add_peer(1);
+    network.hosts[1].config.private_peers.push(get_identity(2));
+    let mut network = network.start();
+    network.crash_node(2);
+    let blocks: Vec<_> = (1..=10).map(|height| Block::new(PRODUCER, height, 8 * MIB)).collect();
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    network.advance_time(10_000);
+    network.crash_node(1);
+    network.hosts[1].stored_bodies.clear();
+    [1, 2].into_iter().for_each(|node| network.restart_node(node));
+    network.advance_time(10_000);
+    network.set_filter(2, |_, message| !matches!(message, Message::Offer(it) if !it.is_query));
+
+    for block in &blocks[..6] {
+        network.submit_header(2, block);
+        network.demand_witness(2, block);
+        network.advance_time(400);
+        assert!(network.is_delivered(2, block), "{:?}", block.get_block_id());
+    }
+}
