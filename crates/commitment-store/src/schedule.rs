@@ -26,6 +26,16 @@ pub struct ScheduleUpdate {
 }
 
 impl ScheduleUpdate {
+    pub fn list_versioned_turns(&self) -> Vec<VersionedTurn> {
+        let add_version = |&Turn { first_height, last_height, producer }| VersionedTurn {
+            first_height,
+            last_height,
+            producer,
+            version: self.version,
+        };
+        self.turns.iter().map(add_version).collect()
+    }
+
     /// Returns one update for each version among `turns`.
     pub fn group_turns(turns: impl IntoIterator<Item = VersionedTurn>) -> Vec<Self> {
         let mut by_version = BTreeMap::<_, Vec<_>>::new();
@@ -89,7 +99,14 @@ impl Schedule {
         update: &ScheduleUpdate,
         retained_height: u64,
     ) -> Result<Self, ScheduleError> {
-        let added = Self::from_update(update)?;
+        self.merge_schedule(&Self::from_turns(update.list_versioned_turns())?, retained_height)
+    }
+
+    pub(crate) fn merge_schedule(
+        &self,
+        added: &Self,
+        retained_height: u64,
+    ) -> Result<Self, ScheduleError> {
         // Between two consecutive boundaries, neither schedule changes its turn.
         let mut boundaries: Vec<u64> = (self.turns.iter().chain(&added.turns))
             .flat_map(|turn| [Some(turn.first_height), turn.last_height.checked_add(1)])
@@ -128,15 +145,14 @@ impl Schedule {
         }
     }
 
-    fn from_update(update: &ScheduleUpdate) -> Result<Self, ScheduleError> {
-        let mut turns = update.turns.clone();
+    pub(crate) fn from_turns(mut turns: Vec<VersionedTurn>) -> Result<Self, ScheduleError> {
         turns.sort_by_key(|turn| turn.first_height);
-        let (mut schedule, version) = (Self::default(), update.version);
-        for Turn { first_height, last_height, producer } in turns {
+        let mut schedule = Self::default();
+        for turn @ VersionedTurn { first_height, last_height, .. } in turns {
             if first_height > last_height {
                 return Err(ScheduleError::EmptyTurn { first_height, last_height });
             }
-            schedule.append_turn(VersionedTurn { first_height, last_height, producer, version })?;
+            schedule.append_turn(turn)?;
         }
         Ok(schedule)
     }
@@ -159,10 +175,9 @@ impl Schedule {
         Ok(())
     }
 
-    /// Returns the parts of this schedule that override `update`: they have a higher version and
+    /// Returns the parts of this schedule that override `added`: they have a higher version and
     /// another producer.
-    pub fn list_overriding_turns(&self, update: &ScheduleUpdate) -> Vec<VersionedTurn> {
-        let added = Self::from_update(update).unwrap_or_default();
+    pub(crate) fn list_overriding_turns(&self, added: Self) -> Vec<VersionedTurn> {
         let list_overlaps = |new: VersionedTurn| {
             (self.list_turns_from(new.first_height))
                 .take_while(move |turn| turn.first_height <= new.last_height)

@@ -51,12 +51,24 @@ fn split_tombstone(&(height, digests): &Tombstone) -> ((u64, [u8; KEY_DIGEST_LEN
 }
 
 impl Tombstones {
-    /// At least the latest `count_max` tombstones are kept.
-    pub fn new(batches: BTreeMap<u64, TombstoneBatch>, count_max: usize) -> Self {
-        let batches: VecDeque<_> = batches.into_values().collect();
+    /// At least the latest `count_max` tombstones are kept. Without any batch, the choices up to
+    /// `pruned_height` were removed by a release that kept no tombstones.
+    pub fn new(
+        batches: BTreeMap<u64, TombstoneBatch>,
+        count_max: usize,
+        pruned_height: Option<u64>,
+    ) -> Self {
+        let mut batches: VecDeque<_> = batches.into_values().collect();
+        let first_unsaved_sequence = batches.is_empty().then_some(0);
+        if batches.is_empty() {
+            batches.push_back(TombstoneBatch {
+                forgotten_height: pruned_height,
+                ..Default::default()
+            });
+        }
         let index = batches.iter().flat_map(|it| &it.tombstones).map(split_tombstone).collect();
         let batch_count_max = count_max.div_ceil(BATCH_LEN) + 1;
-        Self { batches, batch_count_max, index, first_unsaved_sequence: None }
+        Self { batches, batch_count_max, index, first_unsaved_sequence }
     }
 
     pub fn contains_key(&self, key: &CommitmentKey) -> bool {

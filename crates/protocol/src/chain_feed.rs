@@ -9,7 +9,7 @@ use witness_commitment_store::CommitmentStore;
 use witness_primitives::{PeerKey, PeerMap};
 use witness_wire::{ChainRequest, ChainUpdate};
 
-use crate::{Header, Schedule, ScheduleUpdate, VersionedTurn};
+use crate::{Header, Schedule, VersionedTurn};
 
 /// An update with `item_count_max` turns and as many headers fills half a frame.
 pub(crate) const CHAIN_REQUEST: ChainRequest = ChainRequest { item_count_max: 256 };
@@ -29,6 +29,8 @@ struct Follower {
 #[derive(Debug, Default)]
 pub(crate) struct ChainFeed {
     followers: PeerMap<Follower>,
+    /// The schedule that every follower has, or has queued.
+    schedule: Schedule,
 }
 
 impl ChainFeed {
@@ -54,6 +56,7 @@ impl ChainFeed {
                 finalized_height: None,
             };
             self.followers.insert(peer, follower);
+            self.queue_schedule(store.get_schedule());
         }
         self.followers[peer].request.replace(request).is_none()
     }
@@ -62,8 +65,21 @@ impl ChainFeed {
         self.followers.remove(peer);
     }
 
-    pub fn queue_schedule(&mut self) {
-        self.followers.values_mut().for_each(|follower| follower.next_turn_height = Some(0));
+    /// Queues the turns from the first one that has changed.
+    pub fn queue_schedule(&mut self, schedule: &Schedule) {
+        if self.followers.is_empty() {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.schedule, schedule.clone());
+        let is_new = |turn: &&VersionedTurn| {
+            previous.list_turns_from(turn.first_height).next() != Some(turn)
+        };
+        if let Some(height) = schedule.get_turns().iter().find(is_new).map(|it| it.first_height) {
+            for follower in self.followers.values_mut() {
+                follower.next_turn_height =
+                    Some(height.min(follower.next_turn_height.unwrap_or(height)));
+            }
+        }
     }
 
     pub fn queue_header(&mut self, header: Header) {
@@ -99,14 +115,4 @@ impl Follower {
         let has_news = update != ChainUpdate::default();
         self.request.take_if(|_| has_news).map(|_| update)
     }
-}
-
-/// Returns one update for each version among the `turns` that `schedule` does not have yet.
-pub(crate) fn list_schedule_updates(
-    schedule: &Schedule,
-    turns: &[VersionedTurn],
-) -> Vec<ScheduleUpdate> {
-    let is_new =
-        |turn: &&VersionedTurn| schedule.list_turns_from(turn.first_height).next() != Some(turn);
-    ScheduleUpdate::group_turns(turns.iter().filter(is_new).copied())
 }

@@ -107,7 +107,13 @@ impl CommitmentStore {
             server: SyncServer::default(),
             queries,
             lookups: Lookups::default(),
-            tombstones: Tombstones::new(restored.tombstones, commitment_count_max),
+            tombstones: Tombstones::new(
+                restored.tombstones,
+                commitment_count_max,
+                restored
+                    .finalized_height
+                    .and_then(|it| it.checked_sub(limits::FINALIZED_HEIGHTS_RETAINED)),
+            ),
             evidence: EvidenceLog::new(
                 chain_id.clone(),
                 restored.evidence,

@@ -118,6 +118,10 @@ impl CommitmentStore {
                 );
             }
         }
+        self.persist_tombstones();
+    }
+
+    pub(super) fn persist_tombstones(&mut self) {
         for mut record in self.tombstones.take_records() {
             if let StoreRecord::Expired { producer, height } = &mut record {
                 *height = self.quota.expire_heights(*producer, *height);

@@ -15,14 +15,24 @@ impl CommitmentStore {
         now: Timestamp,
         update: &ScheduleUpdate,
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
+        self.merge_turns(now, update.list_versioned_turns())
+    }
+
+    /// Like `update_schedule`, for turns of any versions.
+    pub fn merge_turns(
+        &mut self,
+        now: Timestamp,
+        turns: Vec<VersionedTurn>,
+    ) -> Result<Vec<VersionedTurn>, ScheduleError> {
+        let added = Schedule::from_turns(turns)?;
         let lowest_entry = self.table.list_entries(Heights::ALL.to_blocks()).next();
         // A recall needs the turn, for as long as the tombstones reach back.
         let retained_height = (self.get_first_retained_height())
             .saturating_sub(self.retention.get_count_max() as u64)
             .min(lowest_entry.map_or(u64::MAX, |(key, _)| key.height));
-        let mut merged = self.get_schedule().merge_update(update, retained_height)?;
+        let mut merged = self.get_schedule().merge_schedule(&added, retained_height)?;
         merged.remove_excess_turns(|turn| self.is_unused_turn(turn))?;
-        let overriding_turns = merged.list_overriding_turns(update);
+        let overriding_turns = merged.list_overriding_turns(added);
         if merged != *self.get_schedule() {
             self.persist_record(StoreRecord::Schedule(merged.clone()));
             self.catch_up.set_schedule(&merged);
@@ -120,6 +130,8 @@ impl CommitmentStore {
         }
         let heights = Heights::new(self.chain.get_open_heights().first, height);
         self.chain.set_finalized_height(height);
+        // A stored finality without a batch of tombstones would look like store format 1.
+        self.persist_tombstones();
         self.persist_record(StoreRecord::Finalized(height));
         let headers = self.chain.list_headers(heights);
         let mut keys: Vec<_> = headers.filter(|key| self.table.get_entry(key).is_none()).collect();

@@ -5,7 +5,7 @@ use witness_commitment_store::LookupService;
 use witness_primitives::{FrameClass, PeerKey};
 use witness_wire::{ChainRequest, ChainUpdate, Extensions};
 
-use crate::chain_feed::{CHAIN_REQUEST, list_schedule_updates};
+use crate::chain_feed::CHAIN_REQUEST;
 use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
@@ -62,6 +62,38 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Merges `turns` at once. If that fails, only the offending turns are left out.
+    fn follow_turns(&mut self, now: Timestamp, identity: PublicKey, turns: &[VersionedTurn]) {
+        let find_turn =
+            |height| turns.iter().find(|it| (it.first_height..=it.last_height).contains(&height));
+        let is_resolved = |error: &ScheduleError| match *error {
+            ScheduleError::Conflict { height, .. } | ScheduleError::Overridden { height, .. } => {
+                find_turn(height).is_some() || Some(height) <= self.store.get_finalized_height()
+            }
+            _ => true,
+        };
+        self.trusted_schedule_error
+            .take_if(|(sender, error)| *sender == identity && is_resolved(error));
+        let results = match self.merge_turns(now, turns.to_vec()) {
+            Err(_) => turns.iter().map(|turn| self.merge_turns(now, vec![*turn])).collect(),
+            result => vec![result],
+        };
+        let describe_override = |overriding: Vec<VersionedTurn>| {
+            let VersionedTurn { first_height: height, version: prevailing_version, .. } =
+                *overriding.last()?;
+            Some(ScheduleError::Overridden {
+                version: find_turn(height)?.version,
+                height,
+                prevailing_version,
+            })
+        };
+        if let Some(error) =
+            results.into_iter().rev().find_map(|it| it.map_or_else(Some, describe_override))
+        {
+            self.trusted_schedule_error = Some((identity, error));
+        }
+    }
+
     /// Applies `update` as if this node's own validator had made the calls.
     pub(super) fn receive_chain_update(
         &mut self,
@@ -75,18 +107,7 @@ impl<S: ChunkScheme> Node<S> {
         let identity = self.peers.get_identity(peer);
         self.request_chain_update(peer);
         if !update.turns.is_empty() {
-            self.trusted_schedule_error.take_if(|(sender, _)| *sender == identity);
-        }
-        for schedule in list_schedule_updates(self.get_schedule(), &update.turns) {
-            let error = self.update_schedule(now, &schedule).map_or_else(Some, |overriding| {
-                overriding.first().map(|turn| ScheduleError::Overridden {
-                    version: schedule.version,
-                    height: turn.first_height,
-                    prevailing_version: turn.version,
-                })
-            });
-            self.trusted_schedule_error =
-                error.map(|it| (identity, it)).or(self.trusted_schedule_error);
+            self.follow_turns(now, identity, &update.turns);
         }
         if let Some(height) = update.finalized_height
             && self.store.record_peer_finality(identity, height)

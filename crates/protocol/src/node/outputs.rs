@@ -67,7 +67,7 @@ impl<S: ChunkScheme> Node<S> {
             match output {
                 StoreOutput::Send(peer, message) => self.send_message(peer, message.into()),
                 StoreOutput::Persist(record @ StoreRecord::Schedule(_)) => {
-                    self.chain_feed.queue_schedule();
+                    self.chain_feed.queue_schedule(self.store.get_schedule());
                     self.send_chain_updates();
                     self.actions.push_back(Action::Persist(Record::Store(record)));
                 }

@@ -13,7 +13,15 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         update: &ScheduleUpdate,
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
-        let result = self.store.update_schedule(now, update);
+        self.merge_turns(now, update.list_versioned_turns())
+    }
+
+    pub(super) fn merge_turns(
+        &mut self,
+        now: Timestamp,
+        turns: Vec<VersionedTurn>,
+    ) -> Result<Vec<VersionedTurn>, ScheduleError> {
+        let result = self.store.merge_turns(now, turns);
         self.topology.set_producer(now, self.is_producing_soon(now));
         self.route_outputs(now);
         result

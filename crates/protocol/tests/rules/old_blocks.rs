@@ -110,19 +110,23 @@ fn roster_node_dials_the_only_holder_of_an_old_commitment() {
 
 #[test]
 fn node_recalls_no_other_commitment_than_it_had_accepted() {
-    let mut network = Network::configure_line(3);
-    network.hosts[1].has_disk_cache = false;
-    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, KIB));
-    publish_missed_block(&mut network, 2, &block);
-    network.restart_node(1);
-    finalize_height(&mut network, [1], FINALIZED_HEIGHT);
-    network.crash_node(0);
-    network.hosts[0].wipe_disk();
-    (0..3).for_each(|node| network.restart_node(node));
-    let conflict = block.build_conflict();
-    network.publish_witness(&conflict);
-    assert!(!read_witness(&mut network, 2, &conflict));
-    assert!(network.hosts[1].stored.store.commitments.is_empty());
+    // Store format 1 has no tombstones.
+    for has_tombstones in [true, false] {
+        let mut network = Network::configure_line(3);
+        network.hosts[1].has_disk_cache = false;
+        let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, KIB));
+        publish_missed_block(&mut network, 2, &block);
+        network.restart_node(1);
+        finalize_height(&mut network, [1], FINALIZED_HEIGHT);
+        (0..2).for_each(|node| network.crash_node(node));
+        network.hosts[0].wipe_disk();
+        network.hosts[1].stored.store.tombstones.retain(|_, _| has_tombstones);
+        (0..3).for_each(|node| network.restart_node(node));
+        let conflict = block.build_conflict();
+        network.publish_witness(&conflict);
+        assert!(!read_witness(&mut network, 2, &conflict));
+        assert!(network.hosts[1].stored.store.commitments.is_empty());
+    }
 }
 
 #[test]
@@ -139,7 +143,10 @@ fn sentry_follows_the_pin_of_a_trusted_peer_only() {
         network.advance_time(100);
         network.crash_node(1);
         network.hosts[1].wipe_disk();
-        network.hosts[1].stored.store.finalized_height = finalized_height;
+        network.hosts[1].is_cut_off = true;
+        network.start_node(1);
+        finalized_height.into_iter().for_each(|height| finalize_height(&mut network, [1], height));
+        network.hosts[1].is_cut_off = false;
         (1..3).for_each(|node| network.restart_node(node));
         assert!(!read_witness(&mut network, 2, &block));
         assert_eq!(network.get_state(2, &block), WitnessState::Equivocated);
@@ -210,4 +217,40 @@ fn sentry_reports_a_trusted_schedule_that_a_higher_version_overrides() {
     network.advance_time(100);
     let error = ScheduleError::Overridden { version: 2, height: 5, prevailing_version: 100 };
     assert_eq!(network.get_node(1).get_trusted_schedule_error(), Some((get_identity(3), error)));
+}
+
+#[test]
+fn sentry_gets_only_changed_turns_and_stores_each_batch_once() {
+    let mut network = start_shared_sentry();
+    network.crash_node(1);
+    for index in 0..600 {
+        network.schedule_producer([2], 2 + index, 20_000 + index..=20_000 + index, PRODUCER);
+    }
+    network.hosts[1].is_disk_full = true;
+    network.restart_node(1);
+    assert_eq!(network.get_node(1).get_schedule(), network.get_node(2).get_schedule());
+    let is_schedule = |record: &&Record| matches!(record, Record::Store(StoreRecord::Schedule(_)));
+    let merge_count = network.hosts[1].unwritten_records.iter().filter(is_schedule).count();
+
+    network.record_messages(2);
+    network.schedule_producer([2], 1000, 30_000..=30_000, PRODUCER);
+    network.advance_time(100);
+    let count_turns = |message: &RawMessage| match message {
+        Message::ChainUpdate(update) => update.turns.len(),
+        _ => 0,
+    };
+    let turn_count: usize = network.hosts[2].sent_messages.iter().flatten().map(count_turns).sum();
+    assert_eq!((merge_count, turn_count), (3, 1));
+    assert_eq!(network.get_node(1).get_schedule(), network.get_node(2).get_schedule());
+}
+
+#[test]
+#[should_panic(expected = "the witness of the old turn is not delivered")]
+fn old_witness_passes_a_node_that_was_never_given_its_turn() {
+    let (mut network, block) = (Network::start_line(3), Block::new(PRODUCER, 20_000, KIB));
+    network.schedule_producer([0, 2], 1, 20_000..=20_000, PRODUCER);
+    network.schedule_producer(0..3, 1, 30_000..=40_000, PRODUCER);
+    finalize_height(&mut network, [1], 30_000);
+    network.publish_witness(&block);
+    assert!(read_witness(&mut network, 2, &block), "the witness of the old turn is not delivered");
 }

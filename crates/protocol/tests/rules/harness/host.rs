@@ -41,7 +41,7 @@ pub struct Host {
     pub(super) paused_until: Timestamp,
     pub(super) timeout_at: Timestamp,
     pub(super) uplink_free_at: Timestamp,
-    pub(super) unwritten_records: Vec<Record>,
+    pub unwritten_records: Vec<Record>,
 }
 
 impl Host {
