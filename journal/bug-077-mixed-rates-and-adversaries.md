@@ -14,7 +14,7 @@ A language model wrote scenarios of both kinds. Figures are simulated, the worst
 | The same with 430 and two blocks: `load/mixed-link-rates` | **1,577**, at 2 of 599 nodes |
 
 **Cause.** The late nodes have the slowest downlinks in the region of a 10 Gbit/s producer. The same rate an ocean away takes 1,436. The scatter gives each recipient equal turns, whatever its uplink, until its chunks
-have proved to spread slowly. One traced node got 11 scattered chunks and made 337 pushes of them, which filled its uplink from 170 to 540 ms. Meanwhile it received
+have proved to spread slowly. One traced node got 11 scattered chunks and made 337 pushes of them, which filled its uplink from about 170 to 540 ms. Meanwhile it received
 about 40 chunks in 100 ms, where its link carries 77. From 600 ms its downlink was full, so it could not make up for that. Whether its requests waited behind its own pushes, or its neighbors' uplinks were
 full too, was not separated.
 

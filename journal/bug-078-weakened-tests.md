@@ -4,7 +4,7 @@
 a missing assertion, a shorter scenario, or an entry of `.ci/late-scenarios` that was no longer needed. Restoring them found bugs [117](bug-117-fifth-sibling-waits-for-header.md),
 [118](bug-118-late-above-link-rate.md) and [119](bug-119-chunks-pushed-to-flooders.md).
 
-**Not finished:** 36 of the 105 scenarios of `d7c1c22` have not run on this core. Nearly all of them have 800 to 1,000 nodes, and one of that size took 4 to 20 minutes of CPU time.
+**Not finished:** 34 of the 105 scenarios of `d7c1c22` have not run on this core. Nearly all of them have 800 to 1,000 nodes, and one of that size took 4 to 20 minutes of CPU time.
 They are most of `hard/`, most of the `sim-*` files, the two `hosts/large*`, and a few others. `reference` still has 12 of its 30 blocks.
 
 ## Restored unchanged
@@ -14,12 +14,12 @@ They are most of `hard/`, most of the `sim-*` files, the two `hosts/large*`, and
 | `669c630` | `hosts/97/load-520-ms`, an expected failure |
 | `d1993ff` | The sweep's eight runs of siblings with their drawn header delays, as a test beside the sweep, whose seeds keep their scenarios. The first `stalled-finality`, as `chain/stalled-finality-restarts` |
 | `a5af57e`, `3c528b3` | The cap on requests of a peer without heartbeats. Two tests of blame, which pass without the added demands |
-| `e287733` | 22 scenario files. `successive-neighbors` and `sentries/busiest-faulty` have six blocks again, and `restarts-near-completion` has 1,000 nodes |
+| `e287733` | 23 scenario files, of which `load/throttled-third` is an expected failure. `successive-neighbors` and `sentries/busiest-faulty` have six blocks again, and `restarts-near-completion` has 1,000 nodes |
 | `e287733` | The nine blocks of `uneven-links`, as `load/uneven-links-rotations`. All four of 60 MiB were late, at 1,545 to 1,751 ms. [Late blocks](late-blocks.md) has the cause of the 1,545; the one node at 1,751 was not traced |
 | `913aac3` | The old `mesh` case 6 of the corpus, as `mesh/busiest-faulty` |
 
-`f80db38` had only removed an added demand, and the limit of 64 disk reads equals the old constant. Seven more scenarios pass, and stay out of CI for their cost:
-`soak`, `lost-region`, `reference-small-witnesses`, `faulty-sentries-near-the-producer`, `sim-uneven-links`, `sim-mixed-adversaries` and `sim-adversaries-at-rotation`. `thousand-processes` passes in the simulator too.
+`f80db38` had only removed an added demand, and the limit of 64 disk reads equals the old constant. Nine more scenarios pass, and stay out of CI for their cost:
+`soak`, `wrong-uplink`, `sim-private-producer-rotation`, `lost-region`, `reference-small-witnesses`, `faulty-sentries-near-the-producer`, `sim-uneven-links`, `sim-mixed-adversaries` and `sim-adversaries-at-rotation`. `thousand-processes` passes in the simulator too.
 
 ## Replaced, because the old test is wrong for this core
 
