@@ -6,6 +6,8 @@
 mod commit_priority;
 #[path = "../../crates/relay/src/storage/database.rs"]
 mod database;
+#[path = "../../crates/relay/src/storage/overwrite_guard.rs"]
+mod overwrite_guard;
 
 use std::fs;
 use std::sync::LazyLock;

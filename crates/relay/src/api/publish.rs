@@ -1,7 +1,7 @@
 //! `PUT /v1/witnesses/{block}`: hash, record, sign, announce, and store, in that order.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -16,7 +16,7 @@ use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
-use crate::storage::SignError;
+use crate::storage::{BodySource, SignError};
 
 pub(super) async fn put_witness(
     State(api): ApiState,
@@ -81,7 +81,8 @@ async fn publish_upload(
     check_target(&target, &commitment)?;
 
     let relay = api.relay.clone();
-    let reservation = run_blocking(move || relay.body_queue.reserve_space(&commitment));
+    let reservation =
+        run_blocking(move || relay.body_queue.reserve_space(&commitment, BodySource::Publish));
     let reservation = reservation.await.map_err(ApiError::storage_failed)?;
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
@@ -116,7 +117,7 @@ async fn publish_upload(
             &commitment,
             &upload.chunks,
             Some(&announcement),
-            Duration::ZERO,
+            BodySource::Publish,
         );
         // This releases the upload's parts of the memory budget and of the disk.
         drop((upload, reservation));

@@ -17,7 +17,7 @@ use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 use super::body_file::{BodyReader, append_announcement, write_body};
 use super::body_index::{Entry, Index, get_disk_len};
 use super::disk_space::{DiskSpace, SpaceProbe, probe_space};
-use super::reopened_bodies::read_reopened_ids;
+use super::reopened_bodies::ReopenedIds;
 use crate::config::StorageConfig;
 use crate::files::{create_directory, sync_parent_directory};
 
@@ -27,6 +27,9 @@ const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 /// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// For this long the write of a body from peers pauses for commits. No client waits for it.
+const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
 
 /// What the own bodies above the finalized height occupy, and what they may occupy.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -67,6 +70,13 @@ impl Drop for SpaceReservation {
     }
 }
 
+/// Where the bytes of a write come from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BodySource {
+    Publish,
+    Peers,
+}
+
 pub(crate) struct BodyCache {
     directory: PathBuf,
     capacity_bytes: u64,
@@ -78,7 +88,7 @@ pub(crate) struct BodyCache {
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub(super) missing_own_ids: Vec<CommitmentId>,
     /// The commitments that were final before a `finality reset`.
-    pub(super) reopened_ids: BTreeSet<CommitmentId>,
+    pub(super) reopened_ids: ReopenedIds,
 }
 
 impl BodyCache {
@@ -97,7 +107,7 @@ impl BodyCache {
             space_probe: Box::new(probe_space),
             disk_limit_bytes: 0.into(),
             missing_own_ids: Vec::new(),
-            reopened_ids: read_reopened_ids(directory),
+            reopened_ids: ReopenedIds::open(directory),
         };
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
@@ -223,11 +233,26 @@ impl BodyCache {
         Ok(SpaceReservation { index: self.index.clone(), id })
     }
 
-    /// Makes the highest pinned body that was final before a reset evictable. Returns false if there is none.
-    pub(super) fn unpin_reopened_body(&self) -> bool {
+    /// Returns the pinned bodies of the branch that a new block at `height` abandons, in ascending
+    /// order: those from `height` up, and those whose height has another published block. Only
+    /// replicas and bodies that were final before a reset qualify, never a confirmed publish.
+    pub(super) fn list_abandoned_ids(&self, height: u64) -> Vec<CommitmentId> {
+        let index = self.index.lock();
+        let (mut ids, published_ids): (Vec<_>, Vec<_>) =
+            index.list_pinned_ids().into_iter().partition(|id| {
+                self.reopened_ids.contains(id)
+                    || index.get_entry(*id).is_some_and(|it| it.is_replica)
+            });
+        let published_heights = BTreeSet::from_iter(published_ids.iter().map(|id| id.height));
+        ids.retain(|id| id.height >= height || published_heights.contains(&id.height));
+        ids
+    }
+
+    pub(super) fn unpin_body(&self, id: CommitmentId) {
         let mut index = self.index.lock();
-        let id = self.reopened_ids.iter().rfind(|id| index.is_pinned(**id));
-        id.inspect(|id| index.unpin_entry(**id)).is_some()
+        if index.is_pinned(id) {
+            index.unpin_entry(id);
+        }
     }
 
     /// Does no I/O. Every body that is not pinned can be evicted for one that is.
@@ -248,11 +273,14 @@ impl BodyCache {
         if self.capacity_bytes == 0 { FINAL_OWN_BYTES_MAX } else { self.capacity_bytes }
     }
 
-    /// Returns whether a body from peers is worth writing: it is not stored, and it fits the cap or
-    /// `is_own`.
+    /// Returns whether a body from peers is worth writing: it `is_own` and has no intact own file, or it
+    /// is not stored and fits the cap.
     pub(super) fn needs_body(&self, commitment: &Commitment, is_own: bool) -> bool {
-        !self.has_body(commitment.compute_id())
-            && (get_disk_len(commitment.witness_len) <= self.capacity_bytes || is_own)
+        let (index, id) = (self.index.lock(), commitment.compute_id());
+        match index.get_entry(id).filter(|_| !index.is_suspect(id)) {
+            Some(entry) => is_own && !entry.is_own,
+            None => is_own || get_disk_len(commitment.witness_len) <= self.capacity_bytes,
+        }
     }
 
     pub(super) fn has_body(&self, id: CommitmentId) -> bool {
@@ -271,19 +299,21 @@ impl BodyCache {
 
     /// Stores a whole body. An own body, which comes with its `announcement`, is durable on return;
     /// any other may be lost in a crash. `handle_eviction` gets each body that is evicted for it.
-    /// The write pauses for commits for up to `yield_duration`.
     pub(super) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
         announcement: Option<&Announcement>,
-        yield_duration: Duration,
+        source: BodySource,
         mut handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
         let (id, witness_len) = (commitment.compute_id(), commitment.witness_len);
         let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
-        let entry = Entry { sequence, id, witness_len, is_own };
+        let is_published = source == BodySource::Publish
+            || self.index.lock().get_entry(id).is_some_and(|it| it.is_own && !it.is_replica);
+        let entry =
+            Entry { sequence, id, witness_len, is_own, is_replica: is_own && !is_published };
         let mut excess_file_count = self.measure_file_system().map_or(0, |it| it.excess_file_count);
         while let Some(evicted) = self.evict_for(&entry, excess_file_count > 0)? {
             excess_file_count = excess_file_count.saturating_sub(1);
@@ -295,7 +325,13 @@ impl BodyCache {
         }
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
-        let yield_until = Instant::now() + yield_duration;
+        let yield_until = match source {
+            BodySource::Publish => Instant::now(),
+            BodySource::Peers => Instant::now() + YIELD_DURATION_MAX,
+        };
+        if source == BodySource::Publish {
+            self.reopened_ids.remove_id(id)?;
+        }
         let result = write_body(&partial_path, chunks, yield_until).and_then(|file| {
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
@@ -408,7 +444,7 @@ mod tests {
                 &commitment,
                 &chunks,
                 is_own.then_some(&announcement),
-                Duration::ZERO,
+                BodySource::Publish,
                 record_eviction,
             )
             .unwrap();
@@ -445,7 +481,13 @@ mod tests {
         let cache = open_cache(directory.path());
         for height in 1..=40_000 {
             let id = build_body(height).0.compute_id();
-            cache.insert_entry(Entry { sequence: height, id, witness_len: 60 << 20, is_own: true });
+            cache.insert_entry(Entry {
+                sequence: height,
+                id,
+                witness_len: 60 << 20,
+                is_own: true,
+                is_replica: false,
+            });
         }
         assert!(store_body(&cache, 40_001, true).is_empty());
         assert_eq!(cache.list_pinned_ids().len(), 40_001);
@@ -480,7 +522,7 @@ mod tests {
         // Like some FUSE and network file systems, procfs reports 0 blocks.
         let cache = BodyCache { directory: "/proc".into(), ..open_cache(directory.path()) };
         let id = build_body(1).0.compute_id();
-        let entry = Entry { sequence: 0, id, witness_len: 100, is_own: false };
+        let entry = Entry { sequence: 0, id, witness_len: 100, is_own: false, is_replica: false };
         assert!(
             cache.reserve_space(&Commitment { witness_len: 60 << 20, ..build_body(2).0 }).is_ok()
         );

@@ -110,9 +110,16 @@ impl BodyReader {
 
     /// Reads every chunk, and fails unless it matches `commitment`.
     pub(super) fn verify_body(&self, commitment: &Commitment) -> io::Result<()> {
-        (0..commitment.get_chunk_count()).try_for_each(|index| {
+        self.read_verified_chunks(commitment).try_for_each(|chunk| chunk.map(drop))
+    }
+
+    pub(super) fn read_verified_chunks(
+        &self,
+        commitment: &Commitment,
+    ) -> impl Iterator<Item = io::Result<VerifiedChunk>> {
+        (0..commitment.get_chunk_count()).map(|index| {
             let chunk = verify_chunk(commitment, self.read_chunk(index)?);
-            chunk.map(drop).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+            chunk.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
         })
     }
 

@@ -17,19 +17,31 @@ pub(super) struct Entry {
     pub sequence: u64,
     pub id: CommitmentId,
     pub witness_len: u64,
-    /// This node published it.
+    /// One of this node's producer keys signed it.
     pub is_own: bool,
+    /// It is own, but came from peers instead of a publish at this node.
+    pub is_replica: bool,
 }
 
 impl Entry {
     pub fn format_file_name(&self) -> String {
-        let extension = if self.is_own { "own" } else { "cached" };
+        let extension = match (self.is_own, self.is_replica) {
+            (true, true) => "replica.own",
+            (true, false) => "own",
+            (false, _) => "cached",
+        };
         format!("{}-{}-{}.{extension}", self.id, self.witness_len, self.sequence)
     }
 
     pub fn parse_file_name(name: &str) -> Option<Self> {
-        let fields: Vec<_> = name.split(['-', '.']).collect();
-        let &[height, digest, witness_len, sequence, extension @ ("own" | "cached")] = &fields[..]
+        let fields: Vec<_> = name.splitn(5, ['-', '.']).collect();
+        let &[
+            height,
+            digest,
+            witness_len,
+            sequence,
+            extension @ ("own" | "replica.own" | "cached"),
+        ] = &fields[..]
         else {
             return None;
         };
@@ -38,7 +50,8 @@ impl Entry {
             sequence: sequence.parse().ok().filter(|sequence| *sequence < 1 << 62)?,
             witness_len: witness_len.parse().ok().filter(|len| *len < 1 << 40)?,
             id: parse_id(height, digest)?,
-            is_own: extension == "own",
+            is_own: extension != "cached",
+            is_replica: extension == "replica.own",
         })
     }
 
@@ -153,10 +166,12 @@ impl Index {
     }
 
     /// Returns the copy that is now redundant: the older one, unless that one is pinned and `entry` is
-    /// not own.
+    /// not own, or is a replica of a published one.
     pub fn insert_entry(&mut self, entry: Entry) -> Option<Entry> {
         self.next_sequence = self.next_sequence.max(entry.sequence + 1);
-        if !entry.is_own && self.is_pinned(entry.id) {
+        if self.is_pinned(entry.id)
+            && (!entry.is_own || (entry.is_replica && !self.entries[&entry.id].is_replica))
+        {
             return Some(entry);
         }
         let replaced = self.remove_entry(entry.id);

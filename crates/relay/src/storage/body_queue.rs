@@ -14,7 +14,7 @@ use witness_protocol::Event;
 use super::body_cache::{PinnedCacheError, SpaceReservation};
 use super::body_index::Entry;
 use super::repair_queue::RepairQueue;
-use super::{BodyCache, DISK_ADVICE, READ_RETRY_DELAY, is_transient_error};
+use super::{BodyCache, BodySource, DISK_ADVICE, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
 use crate::metrics::Metrics;
 
@@ -24,9 +24,6 @@ const WRITE_DELAY: Duration = Duration::from_millis(400);
 
 /// The waiting bodies that have left the memory cache. Beyond this the oldest of them is not stored.
 const QUEUED_BYTES_MAX: u64 = 128 << 20;
-
-/// For this long the write of a body from peers pauses for commits. No client waits for it.
-const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
 
 struct Write {
     commitment: Commitment,
@@ -176,6 +173,7 @@ impl BodyQueue {
     pub(crate) fn reserve_space(
         &self,
         commitment: &Commitment,
+        source: BodySource,
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
         (self.restore_directory().and_then(|()| self.cache.probe_write()))
@@ -184,8 +182,20 @@ impl BodyQueue {
             self.report_missing_files();
             self.cache.reserve_space(commitment)
         });
-        while reservation.is_err() && self.cache.unpin_reopened_body() {
-            reservation = self.cache.reserve_space(commitment);
+        // Only the publish of a new block shows which branch the chain follows.
+        if reservation.is_err()
+            && source == BodySource::Publish
+            && self
+                .engine
+                .query_node(|node| node.find_announcement(&commitment.compute_id()).is_none())
+        {
+            let mut abandoned_ids = self.cache.list_abandoned_ids(commitment.height);
+            while reservation.is_err()
+                && let Some(id) = abandoned_ids.pop()
+            {
+                self.cache.unpin_body(id);
+                reservation = self.cache.reserve_space(commitment);
+            }
         }
         reservation.map_err(|space| format!("no space for the witness: {space}"))
     }
@@ -223,19 +233,18 @@ impl BodyQueue {
     }
 
     /// Stores a body on the calling thread, and reports the result and the evictions to the core.
-    /// An own body comes with its `announcement`. The write pauses for commits for up to
-    /// `yield_duration`.
+    /// An own body comes with its `announcement`.
     pub(crate) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
         announcement: Option<&Announcement>,
-        yield_duration: Duration,
+        source: BodySource,
     ) -> io::Result<()> {
         self.update_finality();
         let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
         let result = self.restore_directory().and_then(|()| {
-            self.cache.store_body(commitment, chunks, announcement, yield_duration, report_loss)
+            self.cache.store_body(commitment, chunks, announcement, source, report_loss)
         });
         let warning = self.get_space_warning();
         if !self.has_logged_space_warning.swap(warning.is_some(), Ordering::Relaxed) {
@@ -257,13 +266,15 @@ impl BodyQueue {
     /// Stores a body from peers. Returns false if it should be on disk and is not.
     pub(super) fn write_body(&self, commitment: &Commitment, chunks: &[VerifiedChunk]) -> bool {
         let (id, is_own) = (commitment.compute_id(), self.is_own(commitment));
-        let reservation = is_own.then(|| self.reserve_space(commitment).ok()).flatten();
+        let reservation =
+            is_own.then(|| self.reserve_space(commitment, BodySource::Peers).ok()).flatten();
         let announcement = (reservation.as_ref())
             .and_then(|_| self.engine.query_node(|node| node.find_announcement(&id)));
         if !self.cache.needs_body(commitment, announcement.is_some()) {
             return !self.cache.needs_body(commitment, is_own);
         }
-        self.store_body(commitment, chunks, announcement.as_deref(), YIELD_DURATION_MAX).is_ok()
+        self.store_body(commitment, chunks, announcement.as_deref(), BodySource::Peers).is_ok()
+            && is_own == announcement.is_some()
     }
 
     pub(crate) fn run_writer(&self) {

@@ -9,7 +9,7 @@ use tracing::error;
 use witness_commitment::{Commitment, CommitmentId};
 use witness_protocol::Event;
 
-use super::BodyQueue;
+use super::{BodyQueue, BodySource};
 
 /// A publish or a live download has normally stored an own body this long after its acceptance.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(5);
@@ -60,8 +60,17 @@ impl BodyQueue {
             return self.write_body(&commitment, &chunks);
         }
         if is_own {
+            let has_space = self.reserve_space(&commitment, BodySource::Peers).is_ok();
+            // An evictable file may date from before this relay had the key, or the space.
+            if has_space
+                && let Ok(reader) = self.cache.open_body(id)
+                && let Ok(chunks) =
+                    reader.read_verified_chunks(&commitment).collect::<Result<Vec<_>, _>>()
+            {
+                return self.write_body(&commitment, &chunks);
+            }
             self.pause_repairs();
-            if self.reserve_space(&commitment).is_ok() {
+            if has_space {
                 self.engine.update_node(|node, now| node.demand_witness(now, (&commitment).into()));
             }
         }

@@ -17,12 +17,14 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
 use super::commit_priority::run_commit;
+use super::overwrite_guard::{GuardedBackend, OverwriteGuard};
 use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_parent_directory};
 
 /// Covers the tables, the encoding of records and the body files. Raise it for every new kind or
@@ -116,6 +118,9 @@ pub(crate) struct Database {
     row_checksum: u64,
     /// The stamp of `source_file` after this process last wrote to it.
     written_stamp: Option<FileStamp>,
+    /// Whether each new file gets an `overwrite_guard`.
+    is_guarded: bool,
+    overwrite_guard: Option<Arc<OverwriteGuard>>,
 }
 
 /// Changes if a file is replaced or written.
@@ -147,7 +152,14 @@ impl Database {
             sequence: 0,
             row_checksum: 0,
             written_stamp: None,
+            is_guarded: false,
+            overwrite_guard: None,
         })
+    }
+
+    /// Like [`Self::lock`], but nothing is written to a file that another program has overwritten.
+    pub(super) fn lock_guarded(path: PathBuf) -> Result<Self, DatabaseError> {
+        Ok(Self { is_guarded: true, ..Self::lock(path)? })
     }
 
     pub(crate) fn get_path(&self) -> &Path {
@@ -214,6 +226,7 @@ impl Database {
     /// since the latest load, [`Self::commit_in_place`] or [`Self::replace_rows`].
     pub(super) fn is_changed_externally(&self) -> bool {
         fs::metadata(&self.path).ok().map(FileStamp::from) != self.written_stamp
+            || self.overwrite_guard.as_ref().is_some_and(|guard| guard.is_overwritten())
             || !is_file_at(&self.lock_file, &get_lock_path(&self.path)).unwrap_or(false)
             || read_confirmed_sequence(&self.lock_file) != self.sequence
     }
@@ -297,11 +310,13 @@ impl Database {
             // A file that a crash has left may belong to another user.
             let _ = fs::remove_file(&partial_path);
             let file = create_file_like(&partial_path, &self.path)?;
-            let (handle, row_checksum) = write_database(file, self.sequence + 1, rows)?;
+            let guard = self.is_guarded.then(|| OverwriteGuard::open(&partial_path)).transpose()?;
+            let (handle, row_checksum) =
+                write_database(file, guard.clone(), self.sequence + 1, rows)?;
             let source_file = File::open(&partial_path)?;
             fs::rename(&partial_path, &self.path)?;
             (self.source_file, self.handle) = (Some(source_file), None);
-            self.row_checksum = row_checksum;
+            (self.row_checksum, self.overwrite_guard) = (row_checksum, guard);
             self.update_stamp();
             self.undo_changes.clear();
             sync_parent_directory(&self.path)?;
@@ -343,17 +358,23 @@ pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
 pub(super) fn check_space(path: &Path) -> Result<(), DatabaseError> {
     let directory = path.ancestors().find(|path| path.is_dir()).unwrap_or(Path::new("."));
     let rows = inspect_rows(path).unwrap_or_default();
-    write_database(tempfile::tempfile_in(directory)?, 1, &rows).map(drop)
+    write_database(tempfile::tempfile_in(directory)?, None, 1, &rows).map(drop)
 }
 
 /// Writes `rows` to the empty `file`. Returns the database and the checksum of its rows.
 fn write_database(
     file: File,
+    guard: Option<Arc<OverwriteGuard>>,
     sequence: u64,
     rows: &Rows,
 ) -> Result<(redb::Database, u64), DatabaseError> {
     let backend = FileBackend::new(file);
-    let handle = redb::Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
+    let mut builder = redb::Builder::new();
+    builder.set_cache_size(CACHE_BYTES);
+    let handle = match guard {
+        Some(guard) => builder.create_with_backend(GuardedBackend { backend, guard }),
+        None => builder.create_with_backend(backend),
+    };
     let handle = handle.map_err(redb::Error::from)?;
     let changes = rows.iter().map(|(key, value)| (key, Some(value)));
     let row_checksum = write_changes(&handle, sequence, 0, changes, &mut Changes::new())?;
@@ -608,6 +629,19 @@ mod tests {
         drop(database);
         let error = load_rows(&path).map(|rows| rows.len()).unwrap_err();
         assert!(error.to_string().contains("row_checksum"), "{error}");
+    }
+
+    #[test]
+    fn a_commit_neither_damages_nor_hides_a_copy_over_a_guarded_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (source, target) = (directory.path().join("source"), directory.path().join("target"));
+        commit_rows(&mut Database::lock(source.clone()).unwrap(), &build_rows(0..3));
+        let mut database = Database::lock_guarded(target.clone()).unwrap();
+        commit_rows(&mut database, &build_rows(3..6));
+        fs::copy(source, target).unwrap();
+        assert!(database.commit_in_place(&[("3".to_owned(), None)].into()).is_err());
+        assert!(database.is_changed_externally());
+        assert_eq!(database.read_external_rows().unwrap(), build_rows(0..3));
     }
 
     #[test]

@@ -94,7 +94,8 @@ impl ResetReport {
             if let Some(pruned_height) = summary.pruned_height.filter(|pruned| *pruned > height) {
                 self.warnings.push(format!(
                     "the key {producer} signs nothing at or below height {pruned_height}, because \
-                     its signing record no longer lists those blocks: schedule another key for them"
+                     its signing record no longer lists those blocks: schedule another key for them, \
+                     in a key file with another name"
                 ));
             }
         }

@@ -12,6 +12,7 @@ mod commit_priority;
 mod database;
 mod disk_space;
 mod finality_reset;
+mod overwrite_guard;
 mod record_queue;
 mod record_store;
 mod recovery;
@@ -25,7 +26,7 @@ mod signing_record_location;
 mod signing_record_paths;
 mod startup;
 
-pub(crate) use body_cache::BodyCache;
+pub(crate) use body_cache::{BodyCache, BodySource};
 pub(crate) use body_file::{READ_RETRY_DELAY, is_transient_error};
 pub(crate) use body_queue::BodyQueue;
 pub(crate) use record_queue::{RecordQueue, SyncRequest};

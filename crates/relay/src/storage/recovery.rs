@@ -53,9 +53,10 @@ pub(crate) fn restore_own_commitments(
     records
 }
 
-/// Returns the commitments of `producers` above finality that have no body file.
+/// Returns the commitments of `producers` above finality that have no own body file.
 pub(super) fn list_missing_own_ids(
     stored: &StoredState,
+    cache: &BodyCache,
     producers: &[PublicKey],
 ) -> Vec<CommitmentId> {
     (stored.store.commitments.values().map(|announcement| announcement.commitment))
@@ -63,6 +64,6 @@ pub(super) fn list_missing_own_ids(
             producers.contains(&it.producer) && Some(it.height) > stored.store.finalized_height
         })
         .map(|commitment| commitment.compute_id())
-        .filter(|id| !stored.bodies.contains(id))
+        .filter(|id| !cache.is_pinned(*id))
         .collect()
 }

@@ -66,9 +66,13 @@ impl SignedState {
                 other_rows.remove(key);
             }
         }
-        // Store format 1 has one finalized height for the file, and no entry at or below it.
+        // Store format 1 has one finalized height for the file, and no entry at or below it. It applies
+        // to the keys with entries from that time, and to the key that converts the file. A key's
+        // summary already includes it.
+        let is_converted = rows.keys().any(|key| key.starts_with(SUMMARY_KEY_PREFIX));
         if let Some(value) = rows.get(FINALIZED_KEY)
-            && (is_own_file || other_rows.len() < rows.len())
+            && !rows.contains_key(&format!("{SUMMARY_KEY_PREFIX}{}", self.producer))
+            && ((is_own_file && !is_converted) || other_rows.len() < rows.len())
         {
             let pruned_height = Some(decode_row(FINALIZED_KEY, value)?);
             self.merge_summary(Summary { pruned_height, ..Summary::default() });

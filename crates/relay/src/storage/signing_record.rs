@@ -68,7 +68,6 @@ impl SigningRecord {
         secret_key: SecretKey,
         chain_id: &ChainId,
     ) -> anyhow::Result<Self> {
-        check_record_directory(paths)?;
         let (file, state) = RecordFile::open(paths.clone())?;
         Ok(Self {
             secret_key,
@@ -81,7 +80,7 @@ impl SigningRecord {
     }
 
     /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
-    pub(crate) fn check(paths: &RecordPaths) -> anyhow::Result<()> {
+    fn check(paths: &RecordPaths) -> anyhow::Result<()> {
         check_record_directory(paths)?;
         SignedState::inspect_files(paths).map(drop)
     }
@@ -170,16 +169,39 @@ impl SigningRecord {
     }
 }
 
+impl Drop for SigningRecord {
+    /// If the record was just replaced, only memory has its former entries.
+    fn drop(&mut self) {
+        self.refresh_state();
+    }
+}
+
+/// Returns the paths of each key's record, or fails if one would not open. Changes nothing.
+pub(super) fn check_signing_records<'a>(
+    keys: impl Iterator<Item = (&'a PathBuf, &'a SecretKey)>,
+    record_directory: Option<&Path>,
+    chain_id: &ChainId,
+) -> anyhow::Result<Vec<(RecordPaths, &'a SecretKey)>> {
+    let checked = keys.map(|(key_file, key)| {
+        let paths =
+            RecordPaths::resolve(key_file, key.get_public_key(), record_directory, chain_id)?;
+        SigningRecord::check(&paths)?;
+        Ok((paths, key))
+    });
+    checked.collect()
+}
+
 /// Opens the record of each key. `record_directory` is the value of `signing_record_directory`.
+/// No record is created or converted unless all of them pass the check.
 pub(crate) fn open_signing_records<'a>(
     keys: impl Iterator<Item = (&'a PathBuf, &'a SecretKey)>,
     record_directory: Option<&Path>,
     chain_id: &ChainId,
 ) -> anyhow::Result<SigningRecords> {
-    let records = keys.map(|(key_file, key)| {
-        let producer = key.get_public_key();
-        let paths = RecordPaths::resolve(key_file, producer, record_directory, chain_id)?;
-        Ok((producer, Arc::new(SigningRecord::open(&paths, key.clone(), chain_id)?)))
+    let checked = check_signing_records(keys, record_directory, chain_id)?;
+    let records = checked.into_iter().map(|(mut paths, key)| {
+        paths.update_other_records()?;
+        Ok((paths.producer, Arc::new(SigningRecord::open(&paths, key.clone(), chain_id)?)))
     });
     records.collect()
 }

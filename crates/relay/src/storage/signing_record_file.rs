@@ -39,19 +39,20 @@ pub(super) struct RecordFile {
     watched_stamps: Option<Stamps>,
     /// A merge has reached memory, but not the file.
     is_behind: bool,
+    /// The generation that the location gets with the first entry. Any file may replace an empty record.
+    deferred_generation: Option<u64>,
     _locked_key_file: File,
 }
 
 impl RecordFile {
     /// Locks the key and its record, and returns everything that the key has signed.
+    ///
+    /// Call [`SignedState::inspect_files`] first: a refusal here leaves a created or converted record.
     pub fn open(paths: RecordPaths) -> anyhow::Result<(Self, SignedState)> {
         let describe_record = || describe_file(&paths.record);
         let _locked_key_file = paths.lock_key_file().with_context(describe_record)?;
-        if !paths.record.exists() {
-            // A refusal must not leave an empty record where the operator will put the missing one.
-            SignedState::inspect_files(&paths)?;
-        }
-        let mut database = Database::lock(paths.record.clone()).with_context(describe_record)?;
+        let mut database =
+            Database::lock_guarded(paths.record.clone()).with_context(describe_record)?;
         let mut state = SignedState::new(paths.producer);
         let other_rows = database
             .load_decoded(|rows| state.merge_rows(rows, true))
@@ -65,6 +66,7 @@ impl RecordFile {
             merged_stamps,
             watched_stamps: None,
             is_behind: false,
+            deferred_generation: None,
             _locked_key_file,
         };
         file.write_state(&mut state).with_context(describe_record)?;
@@ -123,7 +125,11 @@ impl RecordFile {
 
     /// Call it after [`Self::refresh_state`].
     pub fn commit_changes(&mut self, changes: &Changes) -> anyhow::Result<()> {
-        Ok(self.database.commit_in_place(changes)?)
+        self.database.commit_in_place(changes)?;
+        if let Some(generation) = self.deferred_generation.take() {
+            self.paths.write_location(generation);
+        }
+        Ok(())
     }
 
     /// The open record of another key changes with each of its signatures, but gains no entry of this key.
@@ -137,7 +143,9 @@ impl RecordFile {
         let mut rows = self.other_rows.clone();
         rows.extend(state.encode_rows().filter_map(|(key, value)| Some((key, value?))));
         self.database.replace_rows(&rows)?;
-        self.paths.write_location(state.summary.generation);
+        let is_empty = state.commitments.is_empty() && state.summary.pruned_height.is_none();
+        self.deferred_generation = is_empty.then_some(state.summary.generation);
+        self.paths.write_location(if is_empty { 0 } else { state.summary.generation });
         Ok(())
     }
 }
@@ -184,7 +192,11 @@ impl SignedState {
             if let Err(error) = merge_file(self, path)
                 && !paths.is_named_for_other_key(path)
             {
-                return Err(error);
+                return Err(error.context(format!(
+                    "a file may have entries of the key {}: make it readable, or move it to \
+                     another directory if it belongs to another key",
+                    self.producer
+                )));
             }
         }
         let location = paths.read_location_file()?;

@@ -9,10 +9,8 @@ use witness_protocol::{Roster, StoredState};
 use super::database::check_space;
 use super::record_store::FILE_NAME;
 use super::recovery::{list_missing_own_ids, restore_own_commitments};
-use super::{
-    BodyCache, RecordPaths, RecordQueue, RecordStore, SigningRecord, SigningRecords,
-    open_signing_records,
-};
+use super::signing_record::check_signing_records;
+use super::{BodyCache, RecordQueue, RecordStore, SigningRecords, open_signing_records};
 use crate::config::{Config, ConfigFiles};
 use crate::data_directory::write_chain_marker;
 use crate::files::check_writable_directory;
@@ -27,6 +25,10 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn open(config: &Config, files: &ConfigFiles) -> Result<Self> {
+        let keys = config.producer_key_files.iter().zip(&files.producer_keys);
+        let record_directory = config.signing_record_directory.as_deref();
+        // A refusal must precede the conversion of any store, so that the earlier release still starts.
+        check_signing_records(keys.clone(), record_directory, &config.chain_id)?;
         let (record_store, mut stored) =
             RecordStore::open(&config.data_directory, &config.chain_id)?;
         files.check_roster(&stored.rosters)?;
@@ -34,11 +36,7 @@ impl Storage {
         let body_directory = config.get_body_directory();
         let mut body_cache = BodyCache::open(&body_directory, &config.storage)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
-        let signing_records = open_signing_records(
-            config.producer_key_files.iter().zip(&files.producer_keys),
-            config.signing_record_directory.as_deref(),
-            &config.chain_id,
-        )?;
+        let signing_records = open_signing_records(keys, record_directory, &config.chain_id)?;
         let records = RecordQueue::new(
             stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
         );
@@ -52,7 +50,7 @@ impl Storage {
         stored.bodies = body_cache.list_ids();
         let remote_producers = config.signer.iter().flat_map(|signer| &signer.producers);
         let producers = Vec::from_iter(signing_records.keys().chain(remote_producers).copied());
-        body_cache.missing_own_ids = list_missing_own_ids(&stored, &producers);
+        body_cache.missing_own_ids = list_missing_own_ids(&stored, &body_cache, &producers);
         Ok(Self { record_store, records, body_cache, signing_records, stored })
     }
 }
@@ -69,10 +67,8 @@ impl Config {
         files.check_roster(&stored.rosters)?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
         let directory = self.signing_record_directory.as_deref();
-        for (file, key) in self.producer_key_files.iter().zip(&files.producer_keys) {
-            let paths =
-                RecordPaths::resolve(file, key.get_public_key(), directory, &self.chain_id)?;
-            SigningRecord::check(&paths)?;
+        let keys = self.producer_key_files.iter().zip(&files.producer_keys);
+        for (paths, _) in check_signing_records(keys, directory, &self.chain_id)? {
             check_copy(&paths.record)?;
         }
         Ok(stored.rosters.get_latest().cloned())

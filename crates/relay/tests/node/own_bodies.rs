@@ -206,3 +206,70 @@ async fn serves_a_file_without_an_announcement_again_after_a_read_error() {
     fs::rename(hidden_path, path).unwrap();
     node.assert_delivers(&block).await;
 }
+
+/// `unfinalized_limit_mib = 1` holds two witnesses of this length.
+const LARGE_WITNESS_LEN: usize = 400 << 10;
+
+fn generate_sibling(height: u64) -> Block {
+    Block { hash: Hash([7; 32]), ..Block::generate(height, LARGE_WITNESS_LEN) }
+}
+
+#[tokio::test]
+async fn keeps_reopened_witnesses_whose_branch_continues_or_that_are_published_again() {
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    node.config.storage.unfinalized_limit_mib = 1;
+    node.start_ready().await;
+    let [blocks @ .., next_block] = [1, 2, 3].map(|it| Block::generate(it, LARGE_WITNESS_LEN));
+    for block in &blocks {
+        node.publish_witness(block).await.unwrap();
+    }
+    node.client.put_finalized(2).await.unwrap();
+    node.stop().await;
+    run_command(node, "finality reset --height 0").unwrap();
+    node.start_ready().await;
+    assert_eq!(try_publish(node, &next_block).await.0, 507);
+    for block in &blocks {
+        node.publish_witness(block).await.unwrap();
+    }
+    assert_eq!(try_publish(node, &generate_sibling(1)).await.0, 507);
+    node.kill().await;
+    node.start_ready().await;
+    assert_eq!(try_publish(node, &generate_sibling(1)).await.0, 507);
+}
+
+#[tokio::test]
+async fn fetched_own_witnesses_are_unpinned_only_for_another_branch() {
+    let mut network = Network::create_line(2);
+    network[0].config.storage.unfinalized_limit_mib = 1;
+    network.start_all().await;
+    let [blocks @ .., next_block] = [1, 2, 3].map(|it| Block::generate(it, LARGE_WITNESS_LEN));
+    for path in publish_and_kill(&mut network, &blocks).await {
+        fs::remove_file(path).unwrap();
+    }
+    let node = &mut network[0];
+    node.start_ready().await;
+    for block in &blocks {
+        wait_for_own_file(node, block).await;
+    }
+    node.stop().await;
+    node.start_ready().await;
+    assert_eq!(try_publish(node, &next_block).await.0, 507);
+    for (height, expected_status) in [(1, 200), (2, 200), (3, 507)] {
+        assert_eq!(try_publish(node, &generate_sibling(height)).await.0, expected_status);
+    }
+}
+
+#[tokio::test]
+async fn a_cached_witness_becomes_own_when_the_relay_gets_its_key() {
+    let mut network = Network::start_line(2).await;
+    let blocks = [Block::generate(1, WITNESS_LEN)];
+    publish_and_kill(&mut network, &blocks).await;
+    let node = &mut network[1];
+    node.wait_for_body_file(&blocks[0]).await;
+    node.stop().await;
+    write_key_file(&node.directory.join("producer.key"), &get_producer_key()).unwrap();
+    node.config.producer_key_files.push("producer.key".into());
+    node.start().await;
+    wait_for_own_file(node, &blocks[0]).await;
+}

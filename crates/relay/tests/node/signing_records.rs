@@ -297,3 +297,64 @@ async fn a_start_reads_each_record_a_few_times_however_many_keys_share_the_direc
     let record_bytes: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
     assert!(read_bytes < 5 * record_bytes, "read_bytes {read_bytes}, record_bytes {record_bytes}");
 }
+
+#[tokio::test]
+async fn a_stop_directly_after_a_copy_keeps_the_entries_of_both_records() {
+    let (old_node, block) = sign_block(None).await;
+    let (mut network, new_block) = (Network::start_line(1).await, Block::generate(2, 10));
+    let node = &mut network[0];
+    node.publish_witness(&new_block).await.unwrap();
+    fs::copy(find_record(&old_node.directory), find_record(&node.directory)).unwrap();
+    node.stop().await;
+    for block in [&block, &new_block] {
+        assert_signing_record_has(node, block).await;
+    }
+}
+
+#[tokio::test]
+async fn a_moved_record_may_replace_one_without_entries() {
+    let (old_node, block) = sign_block(None).await;
+    let mut node = Network::create(1).nodes.remove(0);
+    for _ in 0..2 {
+        node.start().await;
+        node.stop().await;
+    }
+    move_records(&old_node.directory, &node.directory);
+    assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn a_new_key_does_not_inherit_the_pruned_height_of_a_converted_record() {
+    let mut node = Network::create(1).nodes.remove(0);
+    let [block, ..] = unpack_store_format_1(&node);
+    assert_signing_record_has(&mut node, &block).await;
+    let (key_path, new_key) = (node.directory.join("producer.key"), SecretKey::from_bytes([1; 32]));
+    fs::rename(&key_path, node.directory.join("old.key")).unwrap();
+    write_key_file(&key_path, &new_key).unwrap();
+    // At the second start, the new key has an entry in the file.
+    for _ in 0..2 {
+        node.start_ready().await;
+        schedule_key(&node, &new_key).await;
+        node.publish_witness(&block).await.unwrap();
+        node.kill().await;
+        fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
+    }
+    node.config.producer_key_files.push("old.key".into());
+    assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy() {
+    let mut node = Network::create(1).nodes.remove(0);
+    let [.., block] = unpack_store_format_1(&node);
+    let paths = [find_record(&node.directory), node.get_data_directory().join("state.redb")];
+    let read_stores = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    let expected_contents = read_stores();
+    let other_path = node.directory.join(format!("x{}", paths[0].file_name().unwrap().display()));
+    fs::write(&other_path, "damaged").unwrap();
+    assert_refuses_to_start(&mut node, "cannot open the signing record").await;
+    assert!(read_stores() == expected_contents, "a store was converted");
+    assert!(node.read_log().contains("move it to another directory"));
+    fs::remove_file(other_path).unwrap();
+    assert_signing_record_has(&mut node, &block).await;
+}
