@@ -254,6 +254,12 @@ impl Rosters {
         self.stored.get_latest()
     }
 
+    /// Returns the roster that applies at `height`, if it is newer than the active one.
+    pub fn find_pending_at(&self, height: u64) -> Option<&Arc<Roster>> {
+        let active_version = self.get_active()?.version;
+        self.stored.get_roster_at(height).filter(|roster| roster.version > active_version)
+    }
+
     pub fn is_active_or_pending(&self, version: u64) -> bool {
         self.get_active().is_none_or(|active| active.version <= version)
             && self.stored.rosters.iter().any(|roster| roster.version == version)
@@ -277,6 +283,12 @@ impl Rosters {
     pub fn get_max_witness_len(&self, height: u64) -> u64 {
         let reported = self.reported_limits.range(..=height).next_back();
         reported.map_or_else(|| self.get_own_limit(height), |(_, limit)| *limit)
+    }
+
+    /// Returns the limit on the `witness_len` of others' blocks. A report never lowers it: a roster
+    /// without an `effective_height` also covers the heights of witnesses that preceded it.
+    pub fn get_max_received_len(&self, height: u64) -> u64 {
+        self.get_max_witness_len(height).max(self.get_own_limit(height))
     }
 
     /// Below the oldest roster the limit is unknown. The highest one that may have applied counts,

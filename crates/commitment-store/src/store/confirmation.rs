@@ -36,6 +36,11 @@ impl CommitmentStore {
         self.confirm_heights(now);
     }
 
+    /// Returns true if public peers have confirmed the catch-up, and none of them `is_member`.
+    pub fn lacks_member_vote(&self, is_member: impl Fn(&PublicKey) -> bool) -> bool {
+        self.catch_up.lacks_member_vote(is_member)
+    }
+
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {
         self.catch_up.advance_clock(now);
         if self.get_waiting_for() != Some(WaitingFor::Schedule) {

@@ -134,10 +134,6 @@ impl CommitmentStore {
         self.chain.get_schedule()
     }
 
-    pub fn get_witness_limits(&self) -> &WitnessLimits {
-        &self.witness_limits
-    }
-
     /// Returns `None` once the node is ready.
     pub fn get_waiting_for(&self) -> Option<WaitingFor> {
         let has_schedule = !self.get_schedule().get_turns().is_empty();

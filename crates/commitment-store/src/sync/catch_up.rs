@@ -120,14 +120,19 @@ impl CatchUp {
 
     /// Restarts catch-up if none of the public peers that have confirmed a height `is_member` now.
     pub fn check_membership(&mut self, is_member: impl Fn(&PublicKey) -> bool) {
-        let has_member = (self.votes.iter())
-            .filter(|(_, vote)| vote.role != Role::Private && !vote.majority_heights.is_empty())
-            .map(|(identity, vote)| vote.role == Role::Known || is_member(identity))
-            .max();
-        if has_member == Some(false) {
+        if self.lacks_member_vote(|it| self.votes[it].role == Role::Known || is_member(it)) {
             (self.is_ready, self.quorum_at) = (false, None);
             self.start_round(Heights::ALL);
         }
+    }
+
+    /// Returns true if public peers have confirmed a height, and none of them `is_member`.
+    pub fn lacks_member_vote(&self, is_member: impl Fn(&PublicKey) -> bool) -> bool {
+        let has_member = (self.votes.iter())
+            .filter(|(_, vote)| vote.role != Role::Private && !vote.majority_heights.is_empty())
+            .map(|(identity, _)| is_member(identity))
+            .max();
+        has_member == Some(false)
     }
 
     pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {

@@ -81,11 +81,22 @@ impl<S: ChunkScheme> Node<S> {
         heights.min().filter(|_| !own.is_empty() && self.config.peers.is_empty()).unwrap_or(0)
     }
 
+    /// Returns true if a pending roster applies at `height`, and omits all peers that have confirmed
+    /// the catch-up. After a disk loss, such a roster may have been in effect for long.
+    pub(super) fn lacks_pending_roster_vote(&self, height: u64) -> bool {
+        self.peers.get_rosters().find_pending_at(height).is_some_and(|roster| {
+            self.store.lacks_member_vote(|identity| {
+                roster.find_node(identity).is_some()
+                    || self.config.peers.iter().any(|peer| peer.identity == *identity)
+            })
+        })
+    }
+
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {
         let rosters = self.peers.get_rosters();
-        let mut limits = WitnessLimits::new(rosters.get_max_witness_len(0));
-        for (first_height, witness_len_max) in rosters.list_witness_limits() {
-            limits.set_limit_from(first_height, witness_len_max);
+        let mut limits = WitnessLimits::new(rosters.get_max_received_len(0));
+        for first_height in rosters.list_witness_limits().into_keys() {
+            limits.set_limit_from(first_height, rosters.get_max_received_len(first_height));
         }
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));

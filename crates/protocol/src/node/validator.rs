@@ -104,7 +104,11 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns who must sign `block`, and what it has signed. Call it before the upload and again
     /// before signing.
     pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
-        self.store.check_publish(block)
+        let target = self.store.check_publish(block)?;
+        if target.existing.is_none() && self.lacks_pending_roster_vote(block.height) {
+            return Err(PublishError::NotReady);
+        }
+        Ok(target)
     }
 
     /// Notifies the node that a client is reading `block`, so that a missing body is fetched. Call it
@@ -162,8 +166,9 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_schedule()
     }
 
+    /// Returns the limit on `witness_len` for a publish at `height`.
     pub fn get_max_witness_len(&self, height: u64) -> u64 {
-        self.store.get_witness_limits().get_limit(height)
+        self.peers.get_rosters().get_max_witness_len(height)
     }
 
     pub fn get_config(&self) -> &NodeConfig {

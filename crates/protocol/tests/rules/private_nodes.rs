@@ -79,3 +79,37 @@ fn private_node_takes_a_higher_limit_although_one_sentry_reports_a_lower_one() {
     });
     network.assert_on_time(&Block::new(PRODUCER, 3, 3 * MIB));
 }
+
+/// While `node` is down, a block of 2 MiB is followed by a roster that has a limit of 1 MiB and no
+/// `effective_height`.
+fn read_block_from_before_an_immediate_roster(node: usize) {
+    let mut network = start_with_limit(2, |_| {});
+    network.crash_node(node);
+    let block = Block::new(PRODUCER, 1, 2 * MIB);
+    network.assert_on_time(&block);
+    let roster = Roster::clone(&Network::build_roster(3, 0..PRIVATE));
+    let roster = Arc::new(Roster { max_witness_mib: Some(1), ..roster });
+    for member in 0..PRIVATE {
+        network.hosts[member].config.roster = Some(roster.clone());
+        if member != node {
+            network.call_node(member, |core, now| core.update_roster(now, roster.clone())).unwrap();
+        }
+    }
+    network.restart_node(node);
+    network.submit_header(node, &block);
+    network.demand_witness(node, &block);
+    network.advance_time(5000);
+    assert_eq!(network.get_node(node).get_max_witness_len(2), MIB as u64);
+    assert!(network.is_delivered(node, &block), "the older block is not delivered");
+}
+
+#[test]
+fn roster_without_an_effective_height_hides_no_older_block_from_a_private_node() {
+    read_block_from_before_an_immediate_roster(PRIVATE);
+}
+
+#[test]
+#[should_panic(expected = "the older block is not delivered")]
+fn roster_without_an_effective_height_hides_no_older_block_from_a_returning_member() {
+    read_block_from_before_an_immediate_roster(3);
+}

@@ -190,6 +190,58 @@ fn catch_up_from_a_removed_node_does_not_outlive_its_roster() {
     assert_eq!(check_publish(&network), Ok(Some(block.announcement)));
 }
 
+/// Restarts the producer of a block with an empty disk and roster version 1, beside node 2, which
+/// has only that version. Returns the block, and version 2, which replaced node 2 by node 1.
+fn restore_producer_with_an_old_roster() -> (Network, Block, std::sync::Arc<Roster>) {
+    let mut network = Network::configure_managed(3);
+    let current = Roster::clone(&Network::build_roster(2, 0..2));
+    let current = std::sync::Arc::new(Roster { effective_height: 3, ..current });
+    let old = Network::build_roster(1, [PRODUCER, 2].into_iter());
+    for (node, roster) in [&old, &current, &old].into_iter().enumerate() {
+        network.hosts[node].config.roster = Some(roster.clone());
+        network.restart_node(node);
+    }
+    network.advance_time(1000);
+    network.crash_node(2);
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, current.clone())).unwrap();
+    network.broadcast_header(&Block::new(PRODUCER, 4, 1));
+    network.advance_time(5000);
+    let block = Block::new(PRODUCER, 5, MIB);
+    network.assert_on_time(&block);
+    network.crash_node(PRODUCER);
+    network.hosts[PRODUCER].wipe_disk();
+    [2, PRODUCER].into_iter().for_each(|node| network.restart_node(node));
+    network.advance_time(5000);
+    (network, block, current)
+}
+
+fn assert_no_second_signature(network: &Network, block: &Block) {
+    let target = network.get_node(PRODUCER).check_publish(block.get_block_id());
+    assert!(!target.is_ok_and(|it| it.existing.is_none()), "the producer would sign again");
+}
+
+#[test]
+fn removed_node_permits_no_signature_at_the_heights_of_a_pending_roster() {
+    let (mut network, block, current) = restore_producer_with_an_old_roster();
+    network.crash_node(1);
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, current)).unwrap();
+    network.advance_time(5000);
+    assert_no_second_signature(&network, &block);
+
+    network.restart_node(1);
+    network.submit_header(PRODUCER, &Block::new(PRODUCER, 4, 1));
+    network.advance_time(5000);
+    network.assert_on_time(&Block::new(PRODUCER, 6, MIB));
+}
+
+/// Neither its files nor a reachable peer tell the producer of version 2.
+#[test]
+#[should_panic(expected = "the producer would sign again")]
+fn wiped_producer_that_has_only_an_old_roster_signs_no_second_witness() {
+    let (network, block, _) = restore_producer_with_an_old_roster();
+    assert_no_second_signature(&network, &block);
+}
+
 #[test]
 fn node_delivers_nothing_before_it_has_caught_up() {
     let mut network = Network::start_line(2);
