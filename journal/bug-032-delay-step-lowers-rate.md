@@ -12,7 +12,7 @@
 - A lowest delay of at least 20 ms that recurs in three periods, over more than a round trip, becomes the base delay if it cannot be this node's queue: the node was idle,
   or its load fell by 30%, or a chunk took no longer than a small frame, or the opposite direction had an equal step (`link/plateau.rs`). If most peers show such a step, the reductions of the rate are undone.
   During a download, both a chunk and a small frame must have had that delay. An outbound step needs most peers or an equal inbound step, and is not looked for while the downlink is slow.
-- A connection in slow start now votes if it sees no queue. After a step, the longer round trip put every connection back into slow start, and without any vote
+- A connection in slow start now votes if it sees no queue and no other connection votes. After a step, the longer round trip put every connection back into slow start, and without any vote
   a lowered rate stayed where it was for the whole upload.
 
 The simulator has the new faults `delay_paths` and `pause_clock`, and its TCP follows a changed round trip. The table has the block at the step and the next one, in ms
@@ -30,6 +30,7 @@ The block at the step can still be late. After a step of 150 ms, so can the foll
 **Failed attempts.** Requiring the same delay in consecutive periods left a validator with CUBIC at 14,197, because its small windows add a round trip to some frames.
 Counting only the steps of one period never gave a majority where connections detected the step at different times.
 The first version took the full queue of a link of 10 Mbit/s for a step, at that node and at its peers. Blocks of 256 KiB then took up to 3,684 instead of 520.
+Always counting the votes of connections in slow start made sweep seed 74, which has throttled nodes, take 2,103.
 
 **Cost.** A constant queue of other traffic counts as path delay until it drains once. On an overloaded link of 10 Mbit/s, 3 of 24 blocks of 256 KiB
 took 812 to 1,224, where all took under 580 before. On 18 corpus cases of 40 nodes from seed 770000, the first version of the fixes for bugs 31 to 33 and 48 moved no

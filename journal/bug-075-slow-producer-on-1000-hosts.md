@@ -7,7 +7,7 @@
 **How it showed.** 8 of 12 blocks were late, up to 6.4 s. One producer sent 18 MiB/s on a link of 112, with idle cores. Its rate estimate was not recorded.
 
 **Cause.** Not known. Bugs [31](bug-031-stale-downlink-estimate.md), [32](bug-032-delay-step-lowers-rate.md) and [33](bug-033-slow-peers-lower-rate.md) each give that symptom.
-So does a fault that was found with them: connections in slow start had no vote, so a few peers could lower a producer's rate, and without votes it never rose.
+So does a fault that was found with them: connections in slow start had no vote, and without votes a lowered rate did not rise during an upload.
 A simulated producer stayed at 18 MB/s for seconds that way. Whether that happened on the hosts is a guess.
 
 **Fix.** All four are fixed. The run with 1,000 processes on one machine has not been repeated since.

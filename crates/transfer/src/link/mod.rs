@@ -225,7 +225,7 @@ impl Links {
 
     /// This node's producer has published. It receives no chunks that could correct an old estimate.
     pub fn record_publish(&mut self) {
-        if self.list_latest_votes(OUTBOUND).any(|is_queued| !is_queued) {
+        if self.list_latest_votes(OUTBOUND).min() != Some(true) {
             self.restore_rates();
         }
     }
@@ -317,6 +317,11 @@ impl Links {
         if !self.is_downlink_congested() {
             self.apply_delay_steps(now, OUTBOUND, !is_uploading, timing);
         }
+        let has_unqueued_samples = [INBOUND, OUTBOUND].map(|direction| {
+            self.links
+                .values()
+                .any(|it| it.has_vote() && it.has_unqueued_sample(direction, period_us / 2))
+        });
         let mut votes: Vec<_> = self
             .links
             .values_mut()
@@ -327,6 +332,11 @@ impl Links {
         if votes.len() > 1 && votes.iter().filter(|vote| vote[OUTBOUND].is_some()).count() == 1 {
             votes.push([None, Some(false)]);
         }
+        // If only connections in slow start have samples, they may still raise a lowered rate.
+        votes.push([INBOUND, OUTBOUND].map(|direction| {
+            let has_votes = votes.iter().any(|vote| vote[direction].is_some());
+            (!has_votes && has_unqueued_samples[direction]).then_some(false)
+        }));
         if is_expired
             && self.is_downlink_congested()
             && has_majority(votes.iter().filter_map(|vote| Some(!vote[INBOUND]?)))

@@ -281,7 +281,7 @@ impl Link {
     }
 
     /// Returns for the inbound and the outbound direction whether it had a standing queue. A direction
-    /// in slow start has a queue of its own, so it votes only if it sees none.
+    /// in slow start has a queue of its own, and no vote.
     pub(super) fn take_queue_votes(
         &mut self,
         queue_us_max: u64,
@@ -292,10 +292,9 @@ impl Link {
         let window_bytes = self.get_window_bytes(link_bytes_per_us);
         let delays_us = std::mem::take(&mut self.queue_delays_us);
         [INBOUND, OUTBOUND].map(|direction| {
-            let is_queued = delays_us[direction]? > threshold_us;
-            let is_in_slow_start =
-                self.carried_bytes[direction] + INITIAL_WINDOW_BYTES < window_bytes;
-            self.latest_votes[direction] = (!is_queued || !is_in_slow_start).then_some(is_queued);
+            let delay_us = delays_us[direction]
+                .filter(|_| self.carried_bytes[direction] + INITIAL_WINDOW_BYTES >= window_bytes);
+            self.latest_votes[direction] = Some(delay_us? > threshold_us);
             self.latest_votes[direction]
         })
     }
@@ -305,6 +304,11 @@ impl Link {
         let delay_us = self.latest_delays_us[INBOUND];
         self.chunk_delay_us = Some(self.chunk_delay_us.map_or(delay_us, |it| it.min(delay_us)));
         delay_us
+    }
+
+    /// Returns true if a sample of this period in `direction` has at most `queue_us_max`.
+    pub(super) fn has_unqueued_sample(&self, direction: usize, queue_us_max: u64) -> bool {
+        self.queue_delays_us[direction].is_some_and(|it| it <= queue_us_max)
     }
 
     pub(super) fn get_latest_vote(&self, direction: usize) -> Option<bool> {
