@@ -7,7 +7,7 @@ same effect at a node with finality.
 
 **Cause.** Only turns below both finality and the lowest commitment were removed.
 
-**Fix.** At the limit, the oldest turns are removed that have no commitment and lie below finality or below a later commitment.
+**Fix.** At the limit, the oldest turns are removed that have no commitment and lie below finality or far below a later commitment.
 
 **Cost.** None.
 

@@ -31,7 +31,12 @@ impl CommitmentStore {
             .saturating_sub(self.retention.get_count_max() as u64)
             .min(lowest_entry.map_or(u64::MAX, |(key, _)| key.height));
         let mut merged = self.get_schedule().merge_schedule(&added, retained_height)?;
-        merged.remove_excess_turns(|turn| self.is_unused_turn(turn))?;
+        let passed_height = self.find_passed_height(&merged);
+        merged.remove_excess_turns(|turn| {
+            let blocks = Heights::new(turn.first_height, turn.last_height).to_blocks();
+            Some(turn.last_height) <= passed_height
+                && self.table.list_entries(blocks).next().is_none()
+        })?;
         let overriding_turns = merged.list_overriding_turns(added);
         if merged != *self.get_schedule() {
             self.persist_record(StoreRecord::Schedule(merged.clone()));
@@ -44,13 +49,15 @@ impl CommitmentStore {
         Ok(overriding_turns)
     }
 
-    /// Returns true if the chain has passed `turn`, and no commitment is left in it.
-    fn is_unused_turn(&self, turn: &VersionedTurn) -> bool {
-        let blocks = Heights::new(turn.first_height, u64::MAX).to_blocks();
-        match self.table.list_entries(blocks).next() {
-            Some((key, _)) => key.height > turn.last_height,
-            None => self.chain.is_finalized(turn.last_height),
-        }
+    /// Returns a height that the chain has passed. A producer can sign ahead of its turn, so a
+    /// commitment shows that only for the turns that are half of a full schedule before it.
+    fn find_passed_height(&self, schedule: &Schedule) -> Option<u64> {
+        let highest_entry = self.table.list_entries(Heights::ALL.to_blocks()).next_back();
+        let passed_turn = highest_entry.and_then(|(key, _)| {
+            let index = schedule.get_turns().partition_point(|turn| turn.last_height < key.height);
+            schedule.get_turns().get(index.checked_sub(limits::SCHEDULE_TURNS_MAX / 2)?)
+        });
+        passed_turn.map(|turn| turn.last_height).max(self.get_finalized_height())
     }
 
     fn apply_schedule_change(&mut self, now: Timestamp, heights: Heights, previous: &Schedule) {

@@ -125,14 +125,15 @@ fn full_schedule_drops_its_oldest_turns_without_commitments() {
         ScheduleUpdate { version: 2, turns: turns.collect() }
     };
     network.update_schedule(0, &build_turns(1..last_height));
+    [1, 1001].into_iter().for_each(|height| network.publish_block(sign_block(height)));
     let next_turns = build_turns(last_height..last_height + 10);
     let result = network.call_store(0, |store, now| store.update_schedule(now, &next_turns));
     assert!(
         matches!(result, Err(ScheduleError::TooManyTurns { .. })),
-        "all turns are in the future"
+        "one early commitment does not show that the turns before it have passed"
     );
 
-    [1, 1001].into_iter().for_each(|height| network.publish_block(sign_block(height)));
+    network.publish_block(sign_block(last_height - 1));
     network.update_schedule(0, &next_turns);
     assert_eq!(network.get_store(0).get_schedule().get_turns().len(), limits::SCHEDULE_TURNS_MAX);
     assert!(network.is_accepted(0, &sign_block(1)));
