@@ -11,9 +11,16 @@ with a damaged `state.redb`, it served the bytes that it had refused.
 although a proof of equivocation had arrived during the signature. For files of earlier releases, a start removes an own file whose
 block has another accepted commitment, and does not restore one whose block has a proof and no choice.
 
-**Cost.** None. If `state.redb` is already damaged at the first start after the upgrade, nothing distinguishes such an old file.
+That left an old file beside a store that is already damaged, where nothing tells a refused publish from an accepted one. So an accepted
+publish is now stored as `.published.own`, and only that name restores a choice. Any other own file yields a candidate. When catch-up has
+confirmed its height, it is accepted if no peer had another commitment. Otherwise the block is `equivocated`, and the validator pins a side.
 
-**Tests.** `crates/relay/tests/node/own_bodies.rs`: `does_not_restore_a_publish_that_was_refused_after_its_signature` and
-`removes_the_file_of_a_refused_publish_that_an_earlier_release_left`.
-`ignores_an_old_file_of_a_refused_publish_without_a_commitment_store` is expected to fail, and shows the case that remains. Restoring
-own commitments as tentative until catch-up might close it; that was not tried.
+Two simpler designs were rejected on reading. A tentative choice is discarded when the lost schedule arrives again, and the only copy
+with it. Preferring the peers' commitment would deliver other bytes if the old file was the accepted one.
+
+**Cost.** After the loss of `state.redb`, old files and replicas are served only after catch-up, and not if their height is final by then.
+
+**Tests.** `crates/relay/tests/node/own_bodies.rs`: `does_not_restore_a_publish_that_was_refused_after_its_signature`,
+`removes_the_file_of_a_refused_publish_that_an_earlier_release_left`,
+`ignores_an_old_file_of_a_refused_publish_without_a_commitment_store` and
+`the_file_of_an_accepted_publish_overrides_an_old_file_without_a_commitment_store`.

@@ -18,8 +18,17 @@ a record after a change of that setting, or with a hard link to the key. A new k
 
 **What no fix can cover.** A bare copy of a key is byte for byte a key that has never signed. The same holds for a read-only key whose
 record directory is lost. With no record, no `.location` file and no peer that remembers the block, every input of the node is equal in
-both cases, so a rule that refuses one refuses every new producer. A marker from `key generate` would be copied with the key. There
-the refusal is catch-up's: a node signs nothing until its peers have reported the height.
+both cases, so a rule that refuses one refuses every new producer. There the refusal is catch-up's: a node signs nothing until its
+peers have reported the height. Each place for a marker fails:
+
+- "Unused", beside the key, from `key generate` and `init`, with a refusal if both it and the record are missing. A documented import,
+  and a `9b6254a` key that no relay has opened yet, are a key file alone too. They would be refused, as would a new key that is copied to its host.
+- "Unused", inside the key file. A copy has it too.
+- "Used", written into the key file at the first signature. A backup or a secret store holds the file from before that, and a read-only
+  key never gets it. It would catch only later copies, and the relay would rewrite a secret that cannot be replaced, in a documented format.
+- An extended attribute. `cp`, `scp` and secret stores drop it.
+
+Only state outside the key's host can decide: the peers, or one separate signer.
 
 **Cost.** To give up a lost or damaged record, the operator deletes the `.location` file too. A start reads the neighboring records.
 

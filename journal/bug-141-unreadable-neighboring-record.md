@@ -13,4 +13,5 @@ matters and gives both remedies, and the manual lists the case. Signing resumes 
 
 **Cost.** The key signs nothing until the operator acts. `9b6254a` kept signing.
 
-**Test.** `a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy` in `crates/relay/tests/node/signing_records.rs`.
+**Tests.** `signs_beside_an_unreadable_record_of_an_absent_key` is expected to fail, and shows the refusal. The message is checked by
+`a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy` in `crates/relay/tests/node/signing_records.rs`.

@@ -94,6 +94,9 @@ pub enum StoreRecord {
 #[derive(Clone, Debug, Default)]
 pub struct Restored {
     pub commitments: BTreeMap<CommitmentKey, Announcement>,
+    /// Commitments that this node has signed, and may or may not have accepted before it lost its
+    /// records. Each is accepted only if catch-up finds no other for its key.
+    pub candidates: Vec<Announcement>,
     pub equivocations: BTreeMap<CommitmentKey, Equivocation>,
     pub pins: BTreeMap<CommitmentKey, Pin>,
     pub schedule: Schedule,

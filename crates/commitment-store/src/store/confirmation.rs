@@ -55,6 +55,7 @@ impl CommitmentStore {
     ) {
         let was_ready = self.catch_up.is_ready();
         let confirmed = confirm(&mut self.catch_up, &self.chain);
+        self.resolve_candidates(&confirmed);
         let keys: Vec<_> =
             confirmed.list_ranges().flat_map(|it| self.table.list_keys(it)).collect();
         for key in keys.into_iter().rev() {
@@ -74,6 +75,37 @@ impl CommitmentStore {
         self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
         let headers = confirmed.list_ranges().flat_map(|heights| self.chain.list_headers(heights));
         self.outputs.extend(headers.map(|key| Output::BlockChanged(key.get_block())));
+    }
+
+    /// Makes each candidate at the `confirmed` heights a tentative choice. If its key has another one,
+    /// the node may have accepted either, so it keeps the proof and chooses neither.
+    fn resolve_candidates(&mut self, confirmed: &HeightSet) {
+        for heights in confirmed.list_ranges() {
+            let range = heights.first..=heights.last;
+            let due = self.candidates.extract_if(.., |it| range.contains(&it.commitment.height));
+            for candidate in Vec::from_iter(due) {
+                let (key, now) =
+                    (CommitmentKey::from(&candidate.commitment), self.catch_up.get_time());
+                match self.table.get_entry(&key).map(|entry| entry.choice) {
+                    None if !self.chain.is_finalized(key.height) => {
+                        let should_forward = self.chain.is_scheduled(&key)
+                            && self.quota.try_charge_forward(now, &self.chain, &key)
+                            && self.quota.try_charge_shared_forward(now, &self.chain, &key, 1);
+                        self.add_choice(candidate, None, should_forward, false);
+                    }
+                    Some(Some(Choice {
+                        announcement, acceptance: Acceptance::Tentative, ..
+                    })) if announcement.commitment != candidate.commitment => {
+                        self.add_proof(
+                            now,
+                            None,
+                            Equivocation { first: *announcement, second: *candidate },
+                        );
+                    }
+                    _ => {}
+                }
+            }
+        }
     }
 
     /// Returns true for a commitment that catch-up has found above the witness limit. The node may

@@ -44,6 +44,8 @@ pub struct CommitmentStore {
     /// The trusted peers that have reported their finality since the start.
     reporting_peers: BTreeSet<PublicKey>,
     table: Table,
+    /// The [`Restored::candidates`] whose heights catch-up has not confirmed.
+    candidates: Vec<witness_commitment::VerifiedAnnouncement>,
     quota: Quota,
     unscheduled: Unscheduled,
     retention: retention::Retention,
@@ -96,6 +98,11 @@ impl CommitmentStore {
             peer_finalized_heights: restored.peer_finalized_heights,
             reporting_peers: BTreeSet::new(),
             table,
+            candidates: restored
+                .candidates
+                .iter()
+                .filter_map(|it| it.verify(&chain_id).ok())
+                .collect(),
             quota,
             unscheduled: Unscheduled::new(restored.unscheduled_heights),
             is_sentry: !private_peers.is_empty(),

@@ -346,6 +346,11 @@ impl CatchUp {
         self.clock = (self.clock.0 + (now - self.clock.1).min(CLOCK_STEP_US_MAX), now);
     }
 
+    /// Returns the latest argument of [`Self::advance_clock`].
+    pub fn get_time(&self) -> Timestamp {
+        self.clock.1
+    }
+
     fn get_timer(&self) -> Timer {
         Timer { clock: self.clock.0, quorum_at: self.quorum_at.unwrap_or(self.clock.0) }
     }

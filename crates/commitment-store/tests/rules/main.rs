@@ -8,5 +8,6 @@ mod lagging_peers;
 mod lost_choices;
 mod reconciliation;
 mod retention;
+mod start_duration;
 mod validator;
 mod verdicts;

@@ -71,7 +71,7 @@ impl Drop for SpaceReservation {
 }
 
 /// Where the bytes of a write come from.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BodySource {
     Publish,
     Peers,
@@ -241,7 +241,7 @@ impl BodyCache {
         let (mut ids, published_ids): (Vec<_>, Vec<_>) =
             index.list_pinned_ids().into_iter().partition(|id| {
                 self.reopened_ids.contains(id)
-                    || index.get_entry(*id).is_some_and(|it| it.is_replica)
+                    || index.get_entry(*id).is_some_and(|it| it.is_replica())
             });
         let published_heights = BTreeSet::from_iter(published_ids.iter().map(|id| id.height));
         ids.retain(|id| id.height >= height || published_heights.contains(&id.height));
@@ -288,6 +288,11 @@ impl BodyCache {
         index.get_entry(id).is_some() && !index.is_suspect(id)
     }
 
+    /// Returns whether the file is known to be that of an accepted publish.
+    pub(super) fn is_published(&self, id: CommitmentId) -> bool {
+        self.index.lock().get_entry(id).is_some_and(|it| it.source == Some(BodySource::Publish))
+    }
+
     pub(crate) fn is_pinned(&self, id: CommitmentId) -> bool {
         self.index.lock().is_pinned(id)
     }
@@ -310,10 +315,13 @@ impl BodyCache {
         let (id, witness_len) = (commitment.compute_id(), commitment.witness_len);
         let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
-        let is_published = source == BodySource::Publish
-            || self.index.lock().get_entry(id).is_some_and(|it| it.is_own && !it.is_replica);
+        // The repair of a damaged file keeps its source.
+        let own_source = match self.index.lock().get_entry(id) {
+            Some(previous) if previous.is_own && source == BodySource::Peers => previous.source,
+            _ => Some(source),
+        };
         let entry =
-            Entry { sequence, id, witness_len, is_own, is_replica: is_own && !is_published };
+            Entry { sequence, id, witness_len, is_own, source: own_source.filter(|_| is_own) };
         let mut excess_file_count = self.measure_file_system().map_or(0, |it| it.excess_file_count);
         while let Some(evicted) = self.evict_for(&entry, excess_file_count > 0)? {
             excess_file_count = excess_file_count.saturating_sub(1);
@@ -486,7 +494,7 @@ mod tests {
                 id,
                 witness_len: 60 << 20,
                 is_own: true,
-                is_replica: false,
+                source: None,
             });
         }
         assert!(store_body(&cache, 40_001, true).is_empty());
@@ -522,7 +530,7 @@ mod tests {
         // Like some FUSE and network file systems, procfs reports 0 blocks.
         let cache = BodyCache { directory: "/proc".into(), ..open_cache(directory.path()) };
         let id = build_body(1).0.compute_id();
-        let entry = Entry { sequence: 0, id, witness_len: 100, is_own: false, is_replica: false };
+        let entry = Entry { sequence: 0, id, witness_len: 100, is_own: false, source: None };
         assert!(
             cache.reserve_space(&Commitment { witness_len: 60 << 20, ..build_body(2).0 }).is_ok()
         );

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{Announcement, CommitmentId};
 
+use super::BodySource;
 use super::body_file::get_file_len;
 
 pub(super) const BLOCK_BYTES: u64 = 4096;
@@ -19,15 +20,16 @@ pub(super) struct Entry {
     pub witness_len: u64,
     /// One of this node's producer keys signed it.
     pub is_own: bool,
-    /// It is own, but came from peers instead of a publish at this node.
-    pub is_replica: bool,
+    /// Where an own body came from. Files of store format 1 do not say, and may be of a refused publish.
+    pub source: Option<BodySource>,
 }
 
 impl Entry {
     pub fn format_file_name(&self) -> String {
-        let extension = match (self.is_own, self.is_replica) {
-            (true, true) => "replica.own",
-            (true, false) => "own",
+        let extension = match (self.is_own, self.source) {
+            (true, Some(BodySource::Publish)) => "published.own",
+            (true, Some(BodySource::Peers)) => "replica.own",
+            (true, None) => "own",
             (false, _) => "cached",
         };
         format!("{}-{}-{}.{extension}", self.id, self.witness_len, self.sequence)
@@ -35,15 +37,14 @@ impl Entry {
 
     pub fn parse_file_name(name: &str) -> Option<Self> {
         let fields: Vec<_> = name.splitn(5, ['-', '.']).collect();
-        let &[
-            height,
-            digest,
-            witness_len,
-            sequence,
-            extension @ ("own" | "replica.own" | "cached"),
-        ] = &fields[..]
-        else {
+        let &[height, digest, witness_len, sequence, extension] = &fields[..] else {
             return None;
+        };
+        let source = match extension {
+            "published.own" => Some(BodySource::Publish),
+            "replica.own" => Some(BodySource::Peers),
+            "own" | "cached" => None,
+            _ => return None,
         };
         Some(Self {
             // Both are far below these limits unless the name is damaged.
@@ -51,8 +52,12 @@ impl Entry {
             witness_len: witness_len.parse().ok().filter(|len| *len < 1 << 40)?,
             id: parse_id(height, digest)?,
             is_own: extension != "cached",
-            is_replica: extension == "replica.own",
+            source,
         })
+    }
+
+    pub fn is_replica(&self) -> bool {
+        self.source == Some(BodySource::Peers)
     }
 
     pub fn get_disk_len(&self) -> u64 {
@@ -170,7 +175,7 @@ impl Index {
     pub fn insert_entry(&mut self, entry: Entry) -> Option<Entry> {
         self.next_sequence = self.next_sequence.max(entry.sequence + 1);
         if self.is_pinned(entry.id)
-            && (!entry.is_own || (entry.is_replica && !self.entries[&entry.id].is_replica))
+            && (!entry.is_own || (entry.is_replica() && !self.entries[&entry.id].is_replica()))
         {
             return Some(entry);
         }

@@ -11,6 +11,7 @@ use super::{BodyCache, SigningRecords};
 /// Adds to `stored` the commitment of each own body above finality that has none. It comes from
 /// the end of the body's file, or else from `signing_records`. Returns the records to persist.
 /// Removes an own body whose commitment the store has rejected, so that it is never restored.
+/// Only the file of an accepted publish proves a choice. Any other yields a candidate for catch-up.
 ///
 /// A body's name has the hash of its commitment, and each chunk is verified whenever it is read.
 pub(crate) fn restore_own_commitments(
@@ -42,6 +43,8 @@ pub(crate) fn restore_own_commitments(
                 "removing a published witness that conflicts with the accepted one"
             );
             cache.remove_body(id);
+        } else if !cache.is_published(id) {
+            stored.store.candidates.push(announcement);
         } else if !stored.store.equivocations.contains_key(&key) {
             stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
             records.push(Record::Store(StoreRecord::Commitment(announcement)));

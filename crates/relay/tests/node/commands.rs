@@ -39,6 +39,8 @@ async fn publish_signs_no_file_that_changes_during_the_upload() {
         let _ = tokio::io::copy_bidirectional(&mut downstream, &mut upstream).await;
         let output = process.wait_with_output().await.unwrap();
         assert_eq!(output.status.code(), Some(1), "offset {offset}: {output:?}");
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("the file changed during the upload"), "{message}");
     }
     node.publish_witness(&Block::generate(1, 1000)).await.unwrap();
 }

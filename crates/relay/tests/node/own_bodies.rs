@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use witness_client::types::WitnessState;
 use witness_commitment::{Announcement, CHUNK_LEN, Hash};
 use witness_relay::keys::write_key_file;
 
@@ -143,10 +144,24 @@ async fn removes_the_file_of_a_refused_publish_that_an_earlier_release_left() {
 
 /// Without `state.redb`, that file equals the file of an accepted publish.
 #[tokio::test]
-#[should_panic(expected = "height 1 has other bytes")]
 async fn ignores_an_old_file_of_a_refused_publish_without_a_commitment_store() {
     let (mut network, accepted) = add_refused_file().await;
-    fs::remove_file(&list_own_files(&network[0], &accepted)[0]).unwrap();
+    let node = &mut network[0];
+    fs::remove_file(&list_own_files(node, &accepted)[0]).unwrap();
+    fs::write(node.get_data_directory().join("state.redb"), "damaged").unwrap();
+    for _ in 0..2 {
+        node.start_ready().await;
+        node.post_header(&accepted).await;
+        let result = node.read_witness(&accepted, TIMEOUT).await;
+        let error = result.expect_err("the relay chose a side without knowing its earlier choice");
+        assert_eq!(error.state(), Some(WitnessState::Equivocated), "{error}");
+        node.stop().await;
+    }
+}
+
+#[tokio::test]
+async fn the_file_of_an_accepted_publish_overrides_an_old_file_without_a_commitment_store() {
+    let (mut network, accepted) = add_refused_file().await;
     fs::write(network[0].get_data_directory().join("state.redb"), "damaged").unwrap();
     network[0].start_ready().await;
     network[0].assert_delivers(&accepted).await;
@@ -179,15 +194,25 @@ async fn accepts_no_publish_whose_height_became_final_during_its_signature() {
     let mut signer = TestSigner::create(&mut network, 1);
     signer.restart().await;
     network.start_all().await;
-    let (node, block) = (&network[0], Block::generate(1, 100));
-    signer.send_signal(Signal::STOP);
-    let ((status, ..), ()) = tokio::join!(try_publish(node, &block), async {
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        node.client.put_finalized(1).await.unwrap();
-        signer.send_signal(Signal::CONT);
-    });
-    assert_ne!(status, 200);
-    assert_eq!(node.client.get_commitment(1, block.hash).await.unwrap_err().status(), Some(404));
+    let node = &network[0];
+    // On a busy machine the request can be late or time out, so heights are tried until one is signed.
+    for block in (1..=20).map(|height| Block::generate(height, 100)) {
+        signer.send_signal(Signal::STOP);
+        let ((status, code, _), ()) = tokio::join!(try_publish(node, &block), async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            node.client.put_finalized(block.height).await.unwrap();
+            signer.send_signal(Signal::CONT);
+        });
+        let result = (status, code.as_str());
+        assert!(matches!(result, (409, "finalized") | (503, "signer_unavailable")), "{result:?}");
+        let error = node.client.get_commitment(block.height, block.hash).await.unwrap_err();
+        assert_eq!(error.status(), Some(404));
+        let log = fs::read_to_string(signer.directory.join("log")).unwrap();
+        if status == 409 && log.contains(&block.hash.to_string()) {
+            return;
+        }
+    }
+    panic!("no publish was refused after its signature");
 }
 
 #[tokio::test]

@@ -141,6 +141,8 @@ async fn a_reset_needs_a_store_and_keeps_its_owner() {
     let path = node.get_data_directory().join("state.redb");
     if rustix::process::geteuid().is_root() {
         chown(&path, Some(1), Some(1)).unwrap();
+    } else {
+        eprintln!("skipped the change of owner: it needs root");
     }
     let get_ownership = || path.metadata().map(|it| (it.uid(), it.gid())).unwrap();
     let expected = get_ownership();
@@ -357,4 +359,19 @@ async fn a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy()
     assert!(node.read_log().contains("move it to another directory"));
     fs::remove_file(other_path).unwrap();
     assert_signing_record_has(&mut node, &block).await;
+}
+
+/// Without its content or its key file, that record may be this key's under a former name.
+#[tokio::test]
+#[should_panic(expected = "the record of another key stopped signing")]
+async fn signs_beside_an_unreadable_record_of_an_absent_key() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 10));
+    let path = find_record(&node.directory).to_string_lossy().replace("producer.key", "second.key");
+    fs::write(&path, "unreadable").unwrap();
+    let (status, ..) = try_publish(node, &block).await;
+    assert!(matches!(status, 200 | 507), "status {status}");
+    fs::remove_file(path).unwrap();
+    node.publish_witness(&block).await.unwrap();
+    assert_eq!(status, 200, "the record of another key stopped signing");
 }
