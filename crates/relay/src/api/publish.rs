@@ -46,16 +46,17 @@ async fn receive_upload(
     query: WaitQuery,
     body: Body,
 ) -> Result<Upload, ApiError> {
-    let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len(block.height));
-    if let Some(witness_len) = body.size_hint().exact() {
-        check_witness_len(witness_len, len_max)?;
-    }
     // A ready node catches up again on a height at which it had to drop a commitment.
     let get_waiting_for = |node: &RelayNode| {
         let is_waiting = matches!(node.check_publish(block), Err(PublishError::NotReady));
         is_waiting.then(|| node.get_waiting_for(block.height).unwrap_or(WaitingFor::Peers))
     };
     api.wait_for_catch_up(block, query.compute_deadline(), get_waiting_for).await?;
+    // Until then, the peers may have a roster or a limit that this node lacks.
+    let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len(block.height));
+    if let Some(witness_len) = body.size_hint().exact() {
+        check_witness_len(witness_len, len_max)?;
+    }
     find_signer(api, block)?;
     receive_witness(body, len_max, &api.upload_budget).await
 }

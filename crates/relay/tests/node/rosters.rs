@@ -260,3 +260,28 @@ async fn roster_for_a_height_above_a_finality_reset_is_pending() {
         2
     );
 }
+
+#[tokio::test]
+async fn publish_during_catch_up_is_checked_against_the_limit_of_the_sentry() {
+    let mut network = Network::create(2);
+    let roster = Roster { max_witness_mib: Some(1), ..build_roster(&network, 1, &[1]) };
+    write_roster(&network[1], "roster.toml", &roster);
+    let (sentry, producer) = (network[1].get_peer_address(), network[0].identity);
+    let config = &mut network[0].config.network;
+    (config.listen_address, config.peers) = (None, vec![sentry]);
+    let config = &mut network[1].config.network;
+    (config.roster_file, config.private_peers) = (Some("roster.toml".into()), vec![producer]);
+    network[0].start().await;
+    network[0].client.put_schedule(&build_schedule()).await.unwrap();
+    let path = Block::generate(1, 1).get_witness_path();
+    let send_head = async |timeout_ms: u64, witness_mib: u64| {
+        let headers = format!("Content-Length: {}\r\n", witness_mib << 20);
+        network[0].send_head(&format!("PUT {path}?timeout_ms={timeout_ms}"), &headers).await
+    };
+
+    // The sentry could also raise the default limit.
+    assert_eq!(http::read_response(&mut send_head(0, 129).await).await.status, 503);
+    let mut stream = send_head(60_000, 2).await;
+    network[1].start_ready().await;
+    assert_eq!(http::read_response(&mut stream).await.status, 413);
+}
