@@ -20,4 +20,5 @@ overdue nor counts in its estimate.
 requests before it counts as overdue; each is repeated elsewhere after its timeout.
 
 **Tests.** `backlog_of_small_witnesses_drains_within_3_s` and `parked_requests_for_live_witnesses_do_not_stop_the_reads_of_old_ones` in
-`crates/protocol/tests/rules/missed_witnesses.rs`.
+`crates/protocol/tests/rules/missed_witnesses.rs`; `backlog_of_small_witnesses_drains_over_long_paths_while_publishing_goes_on` in
+`crates/simulator/tests/promises/catch_up.rs`.
