@@ -11,7 +11,7 @@ use witness_commitment_store::BlockId;
 use witness_primitives::{MILLISECOND_US, PeerKey, SECOND_US, Timestamp};
 
 use crate::fair_clock::FairClock;
-use crate::missed::MissedWitnesses;
+use crate::missed::{LATEST_COUNT, MissedWitnesses};
 use crate::timing::Timing;
 
 /// A client repeats its demand within this time while it waits.
@@ -32,8 +32,8 @@ pub(crate) struct Admission {
     pub missed: MissedWitnesses,
     /// When each recent commitment became known. Any other is live only after a repeated publish.
     recent: BTreeMap<CommitmentId, Timestamp>,
-    /// Until when a client waits for each block.
-    demands: BTreeMap<BlockId, Timestamp>,
+    /// When each demand expires, and whether a client reads that block.
+    demands: BTreeMap<BlockId, (Timestamp, bool)>,
     /// When each signer's witnesses would end at its share of the link.
     signer_clocks: BTreeMap<PublicKey, Timestamp>,
     /// The same for all witnesses that are fetched for peers.
@@ -98,8 +98,9 @@ impl Admission {
         self.recent.contains_key(id)
     }
 
-    pub fn add_demand(&mut self, now: Timestamp, block: BlockId) {
-        self.demands.insert(block, now + DEMAND_US);
+    pub fn add_demand(&mut self, now: Timestamp, block: BlockId, is_read: bool) {
+        let demand = self.demands.entry(block).or_default();
+        *demand = (now + DEMAND_US, demand.1 || is_read);
         if self.demands.len() > ENTRIES_MAX {
             self.demands.pop_last();
         }
@@ -113,8 +114,13 @@ impl Admission {
         self.demands.contains_key(&commitment.into())
     }
 
-    pub fn list_demands(&self) -> Vec<BlockId> {
-        self.demands.keys().copied().collect()
+    /// Returns the blocks that are read or among the latest, and then the others, each by height.
+    pub fn list_demands(&self, header_height: u64) -> Vec<BlockId> {
+        let mut blocks: Vec<_> = self.demands.keys().copied().collect();
+        blocks.sort_by_key(|it| {
+            header_height.saturating_sub(it.height) >= LATEST_COUNT as u64 && !self.demands[it].1
+        });
+        blocks
     }
 
     /// Returns the position of a live witness among those of its class. One signer's keep their
@@ -208,7 +214,7 @@ impl Admission {
             queries.retain(|_, queried_at| now < *queried_at + timing.get_idle_us());
             !queries.is_empty()
         });
-        self.demands.retain(|_, until| now < *until);
+        self.demands.retain(|_, (until, _)| now < *until);
         self.signer_clocks.retain(|_, clock| now < *clock);
         self.searches.retain(|_, started_at| now < *started_at + 2 * timing.get_idle_us());
     }

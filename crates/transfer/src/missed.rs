@@ -9,7 +9,7 @@ use witness_primitives::{Timestamp, TokenBucket};
 use crate::timing::Timing;
 
 /// Of the witnesses that were not announced as live, this many with the highest heights are fetched.
-const LATEST_COUNT: usize = 4;
+pub(crate) const LATEST_COUNT: usize = 4;
 /// Beyond it, the oldest entry is forgotten, and its witness is fetched only when it is read.
 const ENTRIES_MAX: usize = 1024;
 /// The downloads of one witness that one identity's offers start. An offer may be false.

@@ -271,7 +271,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
                 && self.store.get_relevance(&announcement.commitment) < Relevance::Superseded
         };
         if self.store.has_header(block) && self.store.find_choice(block).is_some_and(is_missed) {
-            self.admission.add_demand(now, block);
+            self.admission.add_demand(now, block, false);
         }
     }
 
@@ -292,7 +292,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
 
     pub fn open_all_demanded(&mut self, now: Timestamp) {
         self.open_for_deferred_queries(now);
-        let mut demands = self.admission.list_demands();
+        let mut demands = self.admission.list_demands(self.store.get_header_height().unwrap_or(0));
         // Demands take turns, so that witnesses which nobody holds cannot block the others.
         if self.list_searches().count() >= SEARCHES_MAX {
             let first_index = (now / self.get_replacement_us(SEARCHES_MAX)) as usize * SEARCHES_MAX

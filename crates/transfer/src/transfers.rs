@@ -445,7 +445,7 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Notes that a client waits for `block`, so that a missing body is fetched.
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
         self.table.store_unread_bodies();
-        self.admission.add_demand(now, block);
+        self.admission.add_demand(now, block, true);
         self.build_selection(store).open_demanded(now, block);
         self.update_priorities(now, store);
     }
