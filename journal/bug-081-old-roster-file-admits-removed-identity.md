@@ -13,7 +13,7 @@ release, would be the same at all nodes, so it never becomes an uncertain previo
 
 Requiring consecutive versions was rejected unbuilt: operators may number rosters by date, and their removed nodes would lose the promised period.
 
-**Cost.** The identity stays admitted until two members have connected. If most peers joined after a change with a gap in versions, a removed node is refused before the next version.
+**Cost.** The identity stays admitted until two members have connected. Bug 158 limits the votes of nodes that have just joined.
 
 **Tests.** `crates/roster-exchange/tests/exchange/previous_roster.rs`, and `old_roster_file_is_not_the_previous_roster_of_an_upgraded_store` in
 `crates/peers/tests/rules/roster_history.rs`.

@@ -166,6 +166,7 @@ impl RosterExchange {
 
     /// Ends a previous roster that this node cannot confirm itself, if most of the members that
     /// have the active one lack it. Peers can thereby only end an admission, never grant one.
+    /// A member that has joined with the active roster, and has no older one, outvotes nobody.
     fn check_previous_roster(&self, peers: &mut Peers) {
         let rosters = peers.get_rosters();
         let Some((previous, active)) =
@@ -173,19 +174,22 @@ impl RosterExchange {
         else {
             return;
         };
-        let (mut confirming_count, mut lacking_count) = (0, 0);
+        let (mut confirming_count, mut lacking_count, mut joiner_count) = (0, 0, 0);
         for (peer, neighbor) in &self.neighbors {
-            if neighbor.has_roster(active) && active.find_node(&peers.get_identity(peer)).is_some()
-            {
+            let identity = peers.get_identity(peer);
+            if neighbor.has_roster(active) && active.find_node(&identity).is_some() {
+                let is_joiner = previous.find_node(&identity).is_none()
+                    && neighbor.offers.iter().all(|it| it.digest.version >= active.version);
                 match neighbor.has_roster(previous) {
                     true => confirming_count += 1,
+                    false if is_joiner => joiner_count += 1,
                     false => lacking_count += 1,
                 }
             }
         }
         // The first peer to connect does not decide alone, unless there is no second.
         let lacking_count_min = active.nodes.len().saturating_sub(1).min(2);
-        if lacking_count > confirming_count && lacking_count >= lacking_count_min {
+        if lacking_count > confirming_count && lacking_count + joiner_count >= lacking_count_min {
             peers.remove_unconfirmed_previous();
         }
     }

@@ -54,3 +54,28 @@ fn previous_roster_stays_admitted_across_a_gap_in_versions_if_one_peer_lacks_it(
     set_height(&mut network, 5);
     assert!((0..3).all(|host| is_admitted(&mut network, host, 3)));
 }
+
+#[test]
+fn joining_nodes_do_not_end_the_previous_roster_at_older_members() {
+    let build_next = || {
+        let mut roster = Roster { effective_height: 4, ..build_roster(20, 6, &[]) };
+        roster.nodes.remove(2);
+        roster
+    };
+    let mut network = Network::start_line(3);
+    for index in 0..3 {
+        network.apply_roster(index, build_roster(10, 3, &AUTHORITIES));
+        network.apply_roster(index, build_next());
+    }
+    for index in 3..6 {
+        let stored = StoredRosters::from(Arc::new(build_next()));
+        network.stored.insert(index, serde_json::to_string(&stored).unwrap());
+        network.restart_host(index, 3, None);
+        let peers = &mut network.get_host(index).peers;
+        peers.set_height(0, 3);
+        (0..2).for_each(|member| peers.add_target(0, get_identity(member)));
+    }
+    set_height(&mut network, 3);
+    assert_eq!(network.get_host(0).peers.count_connections(), 4);
+    assert!((0..2).all(|host| is_admitted(&mut network, host, 2)));
+}

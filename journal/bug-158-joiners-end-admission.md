@@ -1,0 +1,15 @@
+# Bug 158: Joining nodes made all nodes refuse a removed node one version early
+
+**Found by** a language model testing the fix of bug 81 on real processes.
+
+**How it showed.** With versions numbered by date, one roster replaced one of four nodes by three. Within 4 s of the change, the removed node had no peer.
+
+**Cause.** Across a gap in versions, a node drops a previous roster that most of its peers lack. The new nodes lacked it, and outvoted the old ones.
+
+**Fix.** A peer that the previous roster omits, and that has no roster older than the active one, knows nothing of the history. It outvotes nobody
+(`check_previous_roster` in `crates/roster-exchange/src/exchange.rs`).
+
+**Cost.** A restored node keeps its old `roster_file` as the previous roster until an older member connects. Across a gap in versions, the new nodes
+themselves still refuse the removed one, which the older members serve.
+
+**Test.** `joining_nodes_do_not_end_the_previous_roster_at_older_members` in `crates/roster-exchange/tests/exchange/previous_roster.rs`.
