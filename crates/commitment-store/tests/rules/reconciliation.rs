@@ -119,3 +119,25 @@ fn replies_without_news_slow_down_the_requests() {
             < 50_000
     );
 }
+
+#[test]
+fn catch_up_forwards_a_bounded_number_of_commitments_of_all_signers() {
+    let mut network = Network::configure_line(2);
+    for signer in 10..70 {
+        let heights = 64 * u64::from(signer)..64 * u64::from(signer + 1);
+        let update = build_update(2, heights.start, heights.end - 1, signer);
+        for host in &mut network.hosts {
+            host.disk.schedule = host.disk.schedule.merge_update(&update, 0).unwrap();
+        }
+        for height in heights {
+            let record = StoreRecord::Commitment(*sign_edited(signer, height, |_| {}));
+            network.hosts[0].disk.apply_record(record);
+        }
+    }
+    let network = network.start();
+    assert_eq!(network.get_store(1).count_commitments(), 60 * 64);
+    let forwarded_count =
+        network.count_outputs(1, |it| matches!(it, Output::Reserved { should_forward: true, .. }));
+    // A peer's budget for control frames holds about 2,400 announcements.
+    assert!(forwarded_count <= 2400, "forwarded_count is {forwarded_count}");
+}

@@ -55,3 +55,21 @@ fn reconnect_does_not_renew_the_forecast_allowance() {
     });
     assert!(flood_bytes > quiet_bytes + 256 * KIB as u64, "{quiet_bytes}, {flood_bytes}");
 }
+
+#[test]
+#[should_panic(expected = "no forecast is charged as useless")]
+fn well_formed_forecasts_without_a_chunk_count_toward_the_cap() {
+    let mut network = Network::start_line(3);
+    network.hosts[2].is_faulty = true;
+    network.set_filter(2, |_, message| matches!(message, Message::Heartbeat(_)));
+    // 270 KiB every 2 s, which is twice the rate of the cap.
+    for height in 1..=4 {
+        let block = Block::new(PRODUCER, height, 60 * MIB);
+        network.publish_block(&block);
+        network.advance_time(100);
+        (0..3).for_each(|_| _ = send_forecasts(&mut network, &block, |index| index));
+        network.advance_time(1810);
+    }
+    assert!(network.hosts[1].read_byte_counts[&2] > MIB as u64);
+    assert!(network.get_peer(1, 2).useless_bytes_received > 0, "no forecast is charged as useless");
+}
