@@ -60,4 +60,162 @@ All were run by language models. These cover the code up to `d7c1c22`: [review](
 [final-check](final-check.md), [new-user-trial](new-user-trial.md).
 [independent-check](independent-check.md) covers the present core.
 
-[open-failures.md](open-failures.md) lists the scenarios that the present core still fails.
+[open-failures.md](open-failures.md) lists what the core failed at `9b6254a`.
+
+## Bugs
+
+The [known issues](../README.md#known-issues) are those that are still open. Numbers 99 and 100 are unused.
+
+| Bug | What happened |
+|---|---|
+| [1](bug-001-own-witness-not-repaired.md) | A producer did not keep the intact copy of its damaged witness |
+| [2](bug-002-eviction-empties-cache.md) | On XFS, one eviction deleted much or all of the disk cache |
+| [3](bug-003-store-format-version.md) | Going back one release deleted every witness |
+| [4](bug-004-writes-dropped-after-stall.md) | After a disk stall, witnesses were never written |
+| [5](bug-005-too-few-holders.md) | A witness had 12 holders, where 16 are promised |
+| [6](bug-006-old-witness-unreadable.md) | A validator far behind cannot read witnesses that 16 nodes hold |
+| [7](bug-007-shared-sentry-finality.md) | A shared sentry takes the faster validator's finality |
+| [8](bug-008-lost-pin.md) | A confirmed pin is lost |
+| [9](bug-009-catch-up-after-failover.md) | Catch-up omitted the commitments of a replaced producer |
+| [10](bug-010-lagging-peers-overridden.md) | One uninformed peer overrode lagging peers |
+| [11](bug-011-oversize-commitment.md) | Catch-up dropped an oversize commitment and confirmed its height |
+| [12](bug-012-private-peers-not-awaited.md) | Restored public nodes did not wait for their private peers |
+| [13](bug-013-signing-before-first-roster.md) | A node signs before its first roster |
+| [14](bug-014-refused-publish-restored.md) | Recovery restored a refused publish as accepted |
+| [15](bug-015-signing-record-tied-to-path.md) | A signing record was tied to a path, not to its key |
+| [16](bug-016-damage-gets-valid-checksum.md) | Damage to an open signing record got a valid checksum |
+| [17](bug-017-second-signature-after-reset.md) | `finality reset` and `force-ready` permitted a second signature |
+| [18](bug-018-late-schedule-accepts-a-side.md) | A node that had both sides accepted one when its schedule arrived |
+| [19](bug-019-partial-upload-signed.md) | A fragment, a compressed body or the prefix of a file was signed |
+| [20](bug-020-wrong-signed-flag.md) | An error's `signed` flag was wrong, in both directions |
+| [21](bug-021-long-addresses.md) | Long addresses got honest relays banned and paused |
+| [22](bug-022-verdict-after-failover.md) | After a failover, a verdict blames the successor or nobody |
+| [23](bug-023-verdict-after-restart.md) | A restart between a read and its verdict loses the verdict |
+| [24](bug-024-request-flood.md) | A request flood was not capped |
+| [25](bug-025-slow-producer-keeps-memory.md) | A slow producer kept all memory from the next one |
+| [26](bug-026-withdraw-loop.md) | A Withdraw loop stopped a producer with few peers |
+| [27](bug-027-rotated-token.md) | A rotated token kept its access through open requests |
+| [28](bug-028-cancelled-roster-returns.md) | A cancelled roster returned, and admitted a revoked identity |
+| [29](bug-029-private-node-dials-roster.md) | A validator that moved behind sentries kept dialing public nodes |
+| [30](bug-030-parse-error-prints-key.md) | A parse error printed a secret key |
+| [31](bug-031-stale-downlink-estimate.md) | A stale downlink estimate throttled a producer's turn |
+| [32](bug-032-delay-step-lowers-rate.md) | A longer path or a stopped clock lowered the rate for up to 20 s |
+| [33](bug-033-slow-peers-lower-rate.md) | Two slow peers lowered a producer's rate for everyone |
+| [34](bug-034-replacement-neighbors-expire.md) | Replacement neighbors were closed after 60 s, even if they were the only peers |
+| [35](bug-035-signer-clock.md) | A slow moment stopped the downloads of one producer for minutes |
+| [36](bug-036-redial-after-outages.md) | After repeated outages, a private node redialed seconds late |
+| [37](bug-037-repeated-publish-does-not-spread.md) | A repeated publish did not spread |
+| [38](bug-038-repeated-publishes-delay-next-block.md) | Repeated publishes delayed the producer's next block |
+| [39](bug-039-missed-witness-not-fetched.md) | A witness that was missed while live was not fetched without a header |
+| [40](bug-040-catch-up-delays-live-blocks.md) | Catch-up withheld a held witness, or readiness |
+| [41](bug-041-backlog-drains-slowly.md) | After a pause, a backlog of small witnesses took up to 55 s |
+| [42](bug-042-aborted-reads.md) | Reads whose clients had gone delayed a publish |
+| [43](bug-043-far-publish-blocks-later-turns.md) | A far publish or a forged flag blocked later turns, and two of three nodes never started |
+| [44](bug-044-expired-height-closed.md) | An expired announcement closes its height for good |
+| [45](bug-045-pin-behind-sentry.md) | A pin does not reach the sentry |
+| [46](bug-046-private-node-witness-limit.md) | Private nodes ignored the roster's witness limit |
+| [47](bug-047-honest-relays-pause-each-other.md) | Faulty nodes made honest relays pause each other |
+| [48](bug-048-invalid-and-false-forecasts.md) | Invalid forecasts exceeded the cap, and false ones made a mesh late |
+| [49](bug-049-traffic-beyond-the-cap.md) | Four kinds of traffic were outside the flood cap |
+| [50](bug-050-push-budget-and-observer-slots.md) | Whoever came first took the origin's pushes, or the observer slots |
+| [51](bug-051-session-deadlock.md) | `Session` deadlocked in a `select!` loop |
+| [52](bug-052-gateway-errors.md) | A proxy's 502 or 504 was a permanent error |
+| [53](bug-053-silent-event-stream.md) | `follow_events` hung after a reset of the relay's host |
+| [54](bug-054-session-timeouts.md) | `Session` exceeded its timeout, and failed with an unlimited one |
+| [55](bug-055-session-resends.md) | `Session` resent the wrong state, and a failed resend blocked reads |
+| [56](bug-056-python-example-exits.md) | The Python example exited after one lost response |
+| [57](bug-057-events-lost-without-gap.md) | Events were lost without `gap` |
+| [58](bug-058-terminal-states.md) | `pruned` and `equivocated` end a read, yet the next one succeeds |
+| [59](bug-059-ready-but-not-caught-up.md) | `/readyz` was 200 while every publish got `not_ready` |
+| [60](bug-060-missing-proofs.md) | An equivocation leaves no proof at some nodes |
+| [61](bug-061-pin-below-finality.md) | A pin accepts a commitment below finality |
+| [62](bug-062-read-without-descriptors.md) | Without a free file descriptor, a read hung |
+| [63](bug-063-unknown-parameters.md) | Calls ignored unknown parameters |
+| [64](bug-064-storage-failure-reports.md) | A stopping relay reported a storage failure, and a failed signing record none |
+| [65](bug-065-failed-disk-signs.md) | A producer whose disk had failed still signed and announced |
+| [66](bug-066-storage-limits-exceeded.md) | Two limits on stored bytes did not hold |
+| [67](bug-067-unreadable-store-prevents-start.md) | A `state.redb` with an unreadable block prevented every start |
+| [68](bug-068-rollback-procedure.md) | A rollback left sentries at the old finality, and applied pending rosters too early |
+| [69](bug-069-signed-roster-does-not-spread.md) | A signed roster did not reach every node |
+| [70](bug-070-joiner-applies-pending-limit.md) | A joining node applied a pending roster's limit at once |
+| [71](bug-071-address-changes.md) | The last node to move was isolated, and an advertised address overrode a later roster |
+| [72](bug-072-config-check.md) | `config check` was wrong in both directions, and a roster error named the wrong cause |
+| [73](bug-073-package-restarts-relay.md) | The package restarted the relay before the agreed time |
+| [74](bug-074-partial-success.md) | A failed SIGHUP replaced the token, and `get` succeeded with a cut output |
+| [75](bug-075-slow-producer-on-1000-hosts.md) | A slow producer on 1,000 hosts |
+| [76](bug-076-late-blocks.md) | Some scenarios have late blocks |
+| [77](bug-077-mixed-rates-and-adversaries.md) | Late blocks with mixed link rates, and with several kinds of adversary |
+| [78](bug-078-weakened-tests.md) | Tests were loosened or removed |
+| [79](bug-079-documents.md) | The documents promise less than the brief, or contradict each other |
+| [80](bug-080-moved-record-overwritten.md) | A running signer overwrote a signing record that was moved to it |
+| [81](bug-081-old-roster-file-admits-removed-identity.md) | After a lost data directory, an old roster file admitted a removed identity |
+| [82](bug-082-expired-roster-limit.md) | An expired roster's witness limit was forgotten |
+| [83](bug-083-session-restores-refused-schedule.md) | After a disk loss, `Session` installed a refused schedule |
+| [84](bug-084-session-forgets-active-roster.md) | `Session` forgot the active roster when it sent a pending one |
+| [85](bug-085-publish-retries-flood-link.md) | The retries of a publish flooded their own link |
+| [86](bug-086-wait-after-host-reset.md) | `wait_for_witness` did not survive a reset of the relay's host |
+| [87](bug-087-client-stale-address.md) | The client never connected if the first address dropped packets |
+| [88](bug-088-chunked-upload-budget.md) | A chunked upload reserved the whole upload budget |
+| [89](bug-089-slow-signer-never-answers.md) | With a slow disk at the signer, no retry got the signature |
+| [90](bug-090-stale-signer-address.md) | A stale address of the signer's host name blocked signing |
+| [91](bug-091-reset-pins-abandoned-witnesses.md) | After `finality reset`, a producer could not publish the new branch |
+| [92](bug-092-no-eviction-without-inodes.md) | Without a free inode, the cache evicted nothing |
+| [93](bug-093-full-schedule.md) | The schedule fills after 65,536 turns |
+| [94](bug-094-one-header-stops-expiry.md) | One header stops a sentry without finality |
+| [95](bug-095-tip-height-stops.md) | `tip_height` stopped with the validator |
+| [96](bug-096-header-list-skips-latest.md) | A list of missed headers fetched the oldest witnesses, and not the latest four |
+| [97](bug-097-publish-overtaken-during-signature.md) | A publish succeeded although finality or a failover had overtaken it |
+| [98](bug-098-streamed-reads-aborted.md) | Streamed reads were aborted although their clients had not stalled |
+| [101](bug-101-retryable-errors.md) | Errors that a peer can resolve were called not retryable |
+| [102](bug-102-removed-directory-loses-calls.md) | After the data directory was removed, confirmed calls were lost |
+| [103](bug-103-reset-as-root.md) | `finality reset` as root prevented the next start |
+| [104](bug-104-hung-disk-unreported.md) | A hung disk was reported nowhere |
+| [105](bug-105-roster-apply-reports-ignored.md) | `roster apply` called a roster ignored that took effect |
+| [106](bug-106-config-check-addresses.md) | `config check` passed addresses and a token file that stop `run` |
+| [107](bug-107-timelines-of-current-turn.md) | `timeline` dropped the blocks of the current turn |
+| [108](bug-108-pending-roster-stops-first-node.md) | A pending roster stopped the only node of a roster |
+| [109](bug-109-searches-behind-sentries.md) | A private validator with many searches got `unavailable` for 15 s |
+| [110](bug-110-overridden-trusted-schedule.md) | A shared sentry silently drops one validator's failover |
+| [111](bug-111-control-characters-in-json.md) | A peer's control characters reached the terminal through `--json` |
+| [112](bug-112-erased-verdict.md) | Observers' offenses erase a verdict |
+| [113](bug-113-slow-lookup-blocks-signer.md) | A slow name lookup kept a relay from its signer |
+| [114](bug-114-old-own-file-not-reinstated.md) | After the upgrade, a temporary read error hid an intact own witness |
+| [115](bug-115-sigterm-ignored-during-start.md) | SIGTERM was ignored during a long start |
+| [116](bug-116-session-superseded-schedules.md) | `Session` resent every superseded schedule |
+| [117](bug-117-fifth-sibling-waits-for-header.md) | A fifth block of one height is not fetched before its header |
+| [118](bug-118-late-above-link-rate.md) | At 103% of the link rate, blocks are late before the backlog requires it |
+| [119](bug-119-chunks-pushed-to-flooders.md) | Nodes push chunks to a peer that floods them |
+| [120](bug-120-reads-wait-for-lookup.md) | Each read through a sentry took 3.75 s |
+| [121](bug-121-peers-request-same-chunks.md) | Peers of an origin without pushes requested the same chunks |
+| [122](bug-122-synchronized-after-failed-write.md) | `synchronize_state` succeeds after a failed write |
+| [123](bug-123-concurrent-session-updates.md) | A `Session` call succeeds for an update that was never sent |
+| [124](bug-124-session-verdicts-on-two-witnesses.md) | `Session` mishandles verdicts on two witnesses of one block |
+| [125](bug-125-roster-apply-before-restart.md) | `roster apply` fails against a relay that has not been restarted |
+| [126](bug-126-catch-up-floods-neighbors.md) | A node that catches up floods its neighbors |
+| [127](bug-127-lagging-peers-block-restart.md) | Two lagging peers kept a restarted node from becoming ready |
+| [128](bug-128-catch-up-under-old-roster.md) | Catch-up under an old roster outlived that roster |
+| [129](bug-129-restored-peer-lowers-finality.md) | A restored private node lowers its sentry's finality |
+| [130](bug-130-open-pin-after-finality.md) | An open pin delivers a witness after `pruned` |
+| [131](bug-131-verdict-blames-predecessor.md) | A verdict without a root blames the replaced producer |
+| [132](bug-132-slow-link-requests-twice.md) | A node on a slow link requested most chunks twice |
+| [133](bug-133-upgraded-node-recalls-other-side.md) | An upgraded node recalls the other side of a pruned block |
+| [134](bug-134-retained-turns-stall-sentry.md) | Retained turns stall a sentry |
+| [135](bug-135-old-turn-missing.md) | A relay that lacks an old turn passes on no witness of it |
+| [136](bug-136-observer-installs-expired-roster.md) | An observer installed an expired roster at a node with an empty disk |
+| [137](bug-137-immediate-roster-hides-witness.md) | A roster without an effective height hid older witnesses |
+| [138](bug-138-advertised-address-after-disk-loss.md) | A new advertised address was ignored after a move with an empty disk |
+| [139](bug-139-sentry-delays-previous-release.md) | An upgraded sentry delayed the old reads of a private node of the previous release |
+| [140](bug-140-republished-witness-evicted.md) | A witness that was published again after a reset was evicted |
+| [141](bug-141-unreadable-neighboring-record.md) | An unreadable record of another key stopped signing without an explanation |
+| [142](bug-142-inherited-pruned-height.md) | A new key inherited the pruned height of a converted record |
+| [143](bug-143-stop-damages-copied-record.md) | A stop directly after a copy damaged the signing record |
+| [144](bug-144-repair-pins-abandoned-branch.md) | The repair of own witnesses filled the limit with an abandoned branch |
+| [145](bug-145-cached-own-witness-evicted.md) | A cached copy of an own witness was evicted before it was final |
+| [146](bug-146-moved-record-refused.md) | A moved record was refused after a trial start |
+| [147](bug-147-copy-during-commit.md) | A record that was copied to a signer during a commit was ignored |
+| [148](bug-148-refused-start-converts-stores.md) | A refused first start had already converted the stores |
+| [149](bug-149-slow-start-with-full-store.md) | A start with a full commitment store takes 12 s |
+| [150](bug-150-early-publish-deletes-turns.md) | An early publish makes a full schedule drop future turns |
+| [151](bug-151-throttled-nodes-miss-bound.md) | Nodes throttled to 100 Mbit/s miss the bound for slow links |
+| [152](bug-152-limit-checked-before-catch-up.md) | A publish during catch-up was checked against the wrong witness limit |
+| [158](bug-158-joiners-end-admission.md) | Joining nodes made all nodes refuse a removed node one version early |
