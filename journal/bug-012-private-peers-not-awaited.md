@@ -16,12 +16,22 @@ that restarted with the node, and reports nodes 0, 3 and 4 in the old history.
 also reports a wait until it has a quorum itself. Waiting 1 s for an absent private peer at every restart made two of 300 sweep seeds late.
 The wait also held up a producer's repeat of an accepted commitment, which adds no signature. A repeat now needs only the quorum.
 
-**Still open.** A private peer that is cut off for the whole wait is not heard. The public nodes then have the same disks and get the same
-messages as at the first start of a network with one private node down, so no rule can separate the two cases. Without a timeout, one dead
-or hostile private node would keep the whole network from starting.
+**Still open.** A private peer that is cut off for the whole wait is not heard. Two rules without a timeout were built and run in virtual time:
+
+| Rule, while no public peer is ready | Closes | Breaks |
+|---|---|---|
+| Wait for every private peer, or for `force-ready` | Both expected failures | With one private node of eight nodes down, a new network does not start, and one with intact disks does not restart. All three simulator tests that were run fail too: every simulated node has a private peer, the probe, that is normally absent |
+| The same, only if a peer has the same other peers and neither disk was empty | The full mesh with backups, not the wiped ring | The first start and those three tests pass. A full mesh with intact disks still does not restart while one private node is down |
+
+Both were dropped: one dead or hostile private node would stop a network that has lost nothing, against the promise for 20% of faulty nodes.
+A narrower rule needs a difference that the nodes can see. Empty disks are those of a first start. A backup is the disk of a network that
+stopped when it was taken, and a peer that is cut off sends what a dead one sends. Any rule that starts in the harmless case therefore starts
+in the other. That also holds for waiting only for private peers that have connected before, which was not built.
 
 **Cost.** A whole network starts one round trip later, and 3 s later if a private peer is down.
 
-**Tests.** `restored_public_nodes_wait_for_a_private_peer`, and the expected failure
-`restored_public_nodes_wait_for_a_private_peer_that_is_cut_off`, in `crates/commitment-store/tests/rules/lost_choices.rs`.
+**Tests.** In `crates/commitment-store/tests/rules/restored_disks.rs`: `restored_public_nodes_wait_for_a_private_peer` (ring and full mesh, empty
+disks and backups, with and without the other side on offer); the expected failures `restored_public_nodes_wait_for_a_private_peer_that_is_cut_off`
+and `full_mesh_with_backups_waits_for_a_private_peer_that_is_cut_off`; and, for the dropped rules, `network_starts_while_a_private_node_is_down` and
+`network_restarts_with_intact_disks_while_a_private_node_is_down`.
 `wiped_node_may_not_switch_if_a_running_node_is_behind_its_wiped_neighbor` in `crates/checker/tests/promises/integrity.rs`.

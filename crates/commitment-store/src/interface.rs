@@ -242,6 +242,8 @@ pub struct PublishTarget {
     pub producer: PublicKey,
     /// The commitment on record. If present, no other root may be signed.
     pub existing: Option<VerifiedAnnouncement>,
+    /// The ID digest of a choice that was removed. If present, no other commitment may be signed.
+    pub tombstone_digest: Option<[u8; 24]>,
 }
 
 /// The side of an equivocation that the validator selects.

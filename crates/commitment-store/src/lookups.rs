@@ -26,6 +26,8 @@ pub(crate) struct Lookup {
     pub sides: Vec<VerifiedAnnouncement>,
     /// The height is final at a peer.
     pub is_final_at_peer: bool,
+    /// The last round began after catch-up, so it has asked every reachable peer.
+    pub has_asked_all_peers: bool,
     /// When the open round times out, and the peers that have not replied in it.
     round: Option<(Timestamp, BTreeSet<PeerKey>)>,
     /// When the next round is due, and its hop limit.

@@ -88,6 +88,9 @@ pub enum StoreRecord {
     UnscheduledHeights(Vec<RangeInclusive<u64>>),
     /// The node has completed a catch-up with this store.
     CaughtUp,
+    /// The heights at which the node may have signed before its disk was emptied, and for which its
+    /// peers have yet to supply all that they have seen.
+    UnrecoveredHeights(Vec<RangeInclusive<u64>>),
 }
 
 /// What the store starts from. It verifies every signature again.
@@ -108,6 +111,7 @@ pub struct Restored {
     pub expired_heights: BTreeMap<PublicKey, u64>,
     pub unscheduled_heights: Vec<RangeInclusive<u64>>,
     pub has_caught_up: bool,
+    pub unrecovered_heights: Vec<RangeInclusive<u64>>,
 }
 
 impl Restored {
@@ -128,6 +132,7 @@ impl Restored {
                 self.equivocations.remove(&key);
             }
             StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
+            StoreRecord::UnrecoveredHeights(heights) => self.unrecovered_heights = heights,
             StoreRecord::CaughtUp => self.has_caught_up = true,
             StoreRecord::Schedule(schedule) => self.schedule = schedule,
             StoreRecord::Finalized(height) => self.finalized_height = Some(height),

@@ -75,10 +75,15 @@ impl Tombstones {
         !self.index.is_empty() && self.index.contains_key(&compute_index_key(key))
     }
 
+    /// Returns the digest in the ID of the removed choice for `key`.
+    pub fn get_digest(&self, key: &CommitmentKey) -> Option<[u8; 24]> {
+        self.index.get(&compute_index_key(key)).copied()
+    }
+
     /// Returns true if the key of `commitment` had another choice.
     pub fn excludes_commitment(&self, commitment: &Commitment) -> bool {
-        let digest = self.index.get(&compute_index_key(&commitment.into()));
-        digest.is_some_and(|digest| *digest != commitment.compute_id().digest)
+        let digest = self.get_digest(&commitment.into());
+        digest.is_some_and(|digest| digest != commitment.compute_id().digest)
     }
 
     /// Returns true if the tombstone of a final choice at `height` may have been dropped.

@@ -139,6 +139,8 @@ pub struct CatchUpReport {
     pub private_wait_hop_limit: u8,
     /// A hash of the peers that it chose, other than the requester. `None` if its disk was empty.
     pub peers_digest: Option<Hash>,
+    /// Where it accepts commitments only on an operator's command. That permits no signature.
+    pub forced_heights: Vec<RangeInclusive<u64>>,
 }
 
 impl_field!(CatchUpReport {
@@ -148,7 +150,8 @@ impl_field!(CatchUpReport {
     unlisted_heights,
     lost_heights,
     private_wait_hop_limit,
-    peers_digest
+    peers_digest,
+    forced_heights
 });
 
 /// The first and the last height. The range is empty if the first is higher.

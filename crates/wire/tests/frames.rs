@@ -92,15 +92,16 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
             catch_up,
         });
     let ranges = vec(any::<(u64, u64)>().prop_map(|(first, last)| first..=last), 0..3);
-    let report = (prop::array::uniform4(ranges), any::<(u8, Option<[u8; 32]>)>()).prop_map(
+    let report = (prop::array::uniform5(ranges), any::<(u8, Option<[u8; 32]>)>()).prop_map(
         |(
-            [ready_heights, majority_heights, unlisted_heights, lost_heights],
+            [ready_heights, majority_heights, unlisted_heights, lost_heights, forced_heights],
             (hop_limit, digest),
         )| CatchUpReport {
             ready_heights,
             majority_heights,
             unlisted_heights,
             lost_heights,
+            forced_heights,
             is_ready: hop_limit > 100,
             private_wait_hop_limit: hop_limit,
             peers_digest: digest.map(Hash),

@@ -56,6 +56,7 @@ impl CommitmentStore {
         let was_ready = self.catch_up.is_ready();
         let confirmed = confirm(&mut self.catch_up, &self.chain);
         self.resolve_candidates(&confirmed);
+        self.persist_unrecovered_heights();
         let keys: Vec<_> =
             confirmed.list_ranges().flat_map(|it| self.table.list_keys(it)).collect();
         for key in keys.into_iter().rev() {
@@ -104,6 +105,17 @@ impl CommitmentStore {
                     }
                     _ => {}
                 }
+            }
+        }
+    }
+
+    /// An empty store needs no record: its next start finds it empty again.
+    fn persist_unrecovered_heights(&mut self) {
+        if self.catch_up.is_ready() || self.table.count_entries() > 0 {
+            let heights = self.catch_up.compute_unrecovered_heights();
+            if heights != self.unrecovered_heights {
+                self.persist_record(StoreRecord::UnrecoveredHeights(heights.to_ranges()));
+                self.unrecovered_heights = heights;
             }
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A node relays a witness only under its own commitment. For a peer that is behind, it therefore
 //! *recalls* the commitment of a height that is final here: it admits the one that it had before, or
-//! without a tombstone the only one that its peers have. Its own validator does not see that commitment.
+//! without a tombstone the only one that its peers have once it has caught up. Its own validator does
+//! not see that commitment.
 
 use witness_commitment::{Announcement, VerifiedAnnouncement};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
@@ -130,12 +131,17 @@ impl CommitmentStore {
         let Some(lookup) = self.lookups.get_lookup_mut(&key) else { return };
         let (sides, is_final_at_peer) =
             (std::mem::take(&mut lookup.sides), lookup.is_final_at_peer);
-        self.recall_commitment(now, key, &sides);
+        if lookup.has_asked_all_peers || self.tombstones.contains_key(&key) {
+            self.recall_commitment(now, key, &sides);
+        }
         self.notify_requesters(key);
         if has_ended && is_final_at_peer && self.is_missing(&key) {
             self.outputs.push_back(Output::CommitmentPruned(key));
         }
         if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
+            if let Some(lookup) = self.lookups.get_lookup_mut(&key) {
+                lookup.has_asked_all_peers = self.catch_up.is_ready();
+            }
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
             let message = StoreMessage::LookupRequest(Box::new(LookupRequest {
                 header: key.into(),

@@ -19,7 +19,7 @@ use crate::evidence_log::EvidenceLog;
 use crate::heights::Heights;
 use crate::lookups::Lookups;
 use crate::quota::Quota;
-use crate::sync::{CatchUp, Queries, SyncClient, SyncServer};
+use crate::sync::{CatchUp, HeightSet, Queries, SyncClient, SyncServer};
 use crate::table::{Acceptance, Table};
 use crate::tombstones::Tombstones;
 use crate::unscheduled::Unscheduled;
@@ -53,6 +53,8 @@ pub struct CommitmentStore {
     catch_up: CatchUp,
     /// [`StoreRecord::CaughtUp`] was written.
     has_caught_up: bool,
+    /// The last [`StoreRecord::UnrecoveredHeights`].
+    unrecovered_heights: HeightSet,
     client: SyncClient,
     server: SyncServer,
     queries: Queries,
@@ -87,8 +89,17 @@ impl CommitmentStore {
         for (producer, height) in restored.expired_heights {
             quota.expire_heights(producer, height);
         }
-        let has_history = restored.has_caught_up || table.count_entries() > 0;
-        let catch_up = CatchUp::new(now, &private_peers, &restored.schedule, has_history);
+        let unrecovered_heights = HeightSet::from_iter(restored.unrecovered_heights);
+        // Store format 1 has entries, and neither record.
+        let has_history =
+            restored.has_caught_up || (table.count_entries() > 0 && unrecovered_heights.is_empty());
+        let catch_up = CatchUp::new(
+            now,
+            &private_peers,
+            &restored.schedule,
+            has_history,
+            unrecovered_heights.clone(),
+        );
         Self {
             chain: Chain::new(
                 restored.schedule,
@@ -110,6 +121,7 @@ impl CommitmentStore {
             observers: PeerMap::new(),
             catch_up,
             has_caught_up: restored.has_caught_up,
+            unrecovered_heights,
             client: SyncClient::default(),
             server: SyncServer::default(),
             queries,

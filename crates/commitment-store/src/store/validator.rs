@@ -278,7 +278,8 @@ impl CommitmentStore {
             None if self.retention.was_full() => return Err(PublishError::NotReady),
             None => None,
         };
-        Ok(PublishTarget { producer: key.producer, existing })
+        let tombstone_digest = self.tombstones.get_digest(&key);
+        Ok(PublishTarget { producer: key.producer, existing, tombstone_digest })
     }
 
     /// Records what this node's producer has signed, also before readiness. A new commitment causes

@@ -38,8 +38,10 @@ const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
 #[derive(Debug)]
 pub(crate) struct CatchUp {
     unconfirmed_heights: HeightSet,
-    /// The unconfirmed heights at which the operator lets the node accept commitments.
+    /// The unconfirmed heights at which its operator, or that of a peer, lets the node accept.
     forced_heights: HeightSet,
+    /// This node's own operator has given the command.
+    is_forced_locally: bool,
     scheduled_heights: HeightSet,
     /// Of each identity that is known or private, or was ever connected. Observers have none.
     votes: BTreeMap<PublicKey, Vote>,
@@ -51,6 +53,8 @@ pub(crate) struct CatchUp {
     is_ready: bool,
     /// False if the disk has no trace of an earlier catch-up.
     has_history: bool,
+    /// The heights that the node had yet to recover from an empty disk when it started.
+    unrecovered_heights: HeightSet,
     /// Covers every item that this node itself has dropped or skipped.
     dropped_heights: HeightSet,
     /// The heights at which it dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
@@ -65,11 +69,13 @@ impl CatchUp {
         private_peers: &BTreeSet<PublicKey>,
         schedule: &Schedule,
         has_history: bool,
+        unrecovered_heights: HeightSet,
     ) -> Self {
         let build_vote = |it: &PublicKey| (*it, Vote { role: Role::Private, ..Vote::default() });
         let mut catch_up = Self {
             unconfirmed_heights: Heights::ALL.into(),
             forced_heights: HeightSet::default(),
+            is_forced_locally: false,
             scheduled_heights: HeightSet::default(),
             votes: private_peers.iter().map(build_vote).collect(),
             voter_role: None,
@@ -77,6 +83,11 @@ impl CatchUp {
             quorum_at: None,
             is_ready: false,
             has_history,
+            unrecovered_heights: if has_history {
+                unrecovered_heights
+            } else {
+                Heights::ALL.into()
+            },
             dropped_heights: HeightSet::default(),
             overflow_heights: BTreeSet::new(),
             clock: (0, now),
@@ -173,13 +184,30 @@ impl CatchUp {
             vote.role == Role::Unsolicited
                 || (vote.heard_heights.contains(height) && !vote.lost_heights.contains(height))
         };
-        if !self.has_history && self.build_tally(height).is_announcement_lost() {
+        if self.unrecovered_heights.contains(height)
+            && self.build_tally(height).is_announcement_lost()
+        {
             return false;
         }
         !self.unconfirmed_heights.contains(height)
             || (self.forced_heights.contains(height)
+                && self.is_forced_locally
                 && self.voter_role.is_some()
                 && self.votes.values().all(is_heard))
+    }
+
+    /// Returns the heights that the next start must still treat as those of an empty disk.
+    pub fn compute_unrecovered_heights(&self) -> HeightSet {
+        if !self.is_ready || self.unrecovered_heights.is_empty() {
+            return self.unrecovered_heights.clone();
+        }
+        let mut heights = self.unconfirmed_heights.clone();
+        if self.count_lost_reports() > 1 {
+            self.votes.values().for_each(|vote| heights.insert_bounded(&vote.lost_heights));
+        }
+        heights = heights.intersection(&self.unrecovered_heights);
+        heights.merge_ranges(TRACKED_RANGES_MAX);
+        heights
     }
 
     pub(super) fn get_scheduled_heights(&self) -> &HeightSet {
@@ -204,11 +232,19 @@ impl CatchUp {
         HeightSet::from(Heights::ALL).difference(&self.unconfirmed_heights).get_bounds()
     }
 
-    /// Returns the heights at which this node's stage is `Ready`. The operator's command cannot
-    /// make an empty disk a source for other nodes.
+    /// Returns the heights at which this node's stage is `Ready`. The operator's command adds none:
+    /// the disk may be a backup, and a peer signs on one such reply.
     pub(super) fn get_ready_heights(&self) -> HeightSet {
-        let confirmed = HeightSet::from(Heights::ALL).difference(&self.unconfirmed_heights);
-        if self.has_history { confirmed.union(&self.forced_heights) } else { confirmed }
+        HeightSet::from(Heights::ALL).difference(&self.unconfirmed_heights)
+    }
+
+    /// The operator's command cannot make an empty disk a source for other nodes.
+    pub(super) fn compute_reported_forced_heights(&self) -> HeightSet {
+        if self.has_history {
+            return self.forced_heights.clone();
+        }
+        let ranges = self.votes.values().flat_map(|vote| vote.forced_heights.to_ranges());
+        self.forced_heights.intersection(&ranges.collect())
     }
 
     /// Returns the heights at which this node's stage is `HeardMajority`.
@@ -249,11 +285,13 @@ impl CatchUp {
     pub(super) fn get_needed_heights(&self, identity: &PublicKey) -> HeightSet {
         let Some(vote) = self.votes.get(identity) else { return HeightSet::default() };
         // Such a report keeps the node from signing until the peer withdraws it.
-        let lost: HeightSet =
-            (vote.lost_heights.intersection(&self.scheduled_heights).list_ranges())
-                .filter(|_| !self.has_history && self.count_lost_reports() > 1)
-                .map(|heights| heights.first..=heights.last)
-                .collect();
+        let mut lost = vote
+            .lost_heights
+            .intersection(&self.scheduled_heights)
+            .intersection(&self.unrecovered_heights);
+        if !lost.is_empty() && self.count_lost_reports() < 2 {
+            lost = HeightSet::default();
+        }
         match self.unconfirmed_heights.is_empty() {
             true => lost,
             false => {
@@ -334,6 +372,11 @@ impl CatchUp {
         }
     }
 
+    /// Call it for each reply, also outside of catch-up.
+    pub(super) fn record_reply(&mut self, identity: PublicKey) {
+        self.votes.entry(identity).or_default().replied_at = self.clock.0;
+    }
+
     pub(super) fn record_page(&mut self, identity: PublicKey, page: &Page) {
         let digest = page.reply.catch_up.as_ref().and_then(|report| report.peers_digest);
         let has_same_peers = digest.is_some() && digest == self.compute_peers_digest(&identity);
@@ -386,7 +429,11 @@ impl CatchUp {
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
         let mut candidates = self.split_unconfirmed_heights();
-        candidates.retain(|heights| self.build_tally(heights.first).has_quorum());
+        candidates.retain(|heights| {
+            let tally = self.build_tally(heights.first);
+            let is_forced = self.forced_heights.find_range_end(heights.first) >= Some(heights.last);
+            tally.has_quorum() || (!is_forced && tally.has_forced_peer())
+        });
         // A quorum for final heights alone starts no timeout.
         let first_open_height = self.get_first_open_height(chain);
         if candidates.last().is_some_and(|heights| heights.last >= first_open_height) {
@@ -398,8 +445,12 @@ impl CatchUp {
             if (!is_split || self.unconfirmed_heights.count_ranges() < TRACKED_RANGES_MAX)
                 && !self.build_tally(heights.first).is_any_peer_awaited(self.get_timer())
             {
-                self.unconfirmed_heights.remove(heights);
-                self.forced_heights.remove(heights);
+                if self.build_tally(heights.first).has_quorum() {
+                    self.unconfirmed_heights.remove(heights);
+                    self.forced_heights.remove(heights);
+                } else {
+                    self.forced_heights.insert(heights);
+                }
                 confirmed.insert(heights);
             }
         }
@@ -433,7 +484,7 @@ impl CatchUp {
 
     /// Lets the node accept commitments at all heights. Returns those that are unconfirmed.
     pub fn force_confirmation(&mut self) -> HeightSet {
-        self.is_ready = true;
+        (self.is_ready, self.is_forced_locally) = (true, true);
         self.forced_heights = self.unconfirmed_heights.clone();
         self.forced_heights.clone()
     }

@@ -268,6 +268,7 @@ impl SyncClient {
         let Some(request) = session.outstanding.take() else { return };
         let Some(mut pass) = session.get_pass_mut(request.is_urgent).take() else { return };
         let identity = session.identity;
+        catch_up.record_reply(identity);
         // Items that were new when the request was sent are free, whichever peer was first.
         let signature_count = count_signatures(reply);
         let new_count =
@@ -326,7 +327,13 @@ impl SyncClient {
 
 fn count_ranges(reply: &SyncReply) -> usize {
     let lists = (reply.catch_up.iter()).flat_map(|it| {
-        [&it.ready_heights, &it.majority_heights, &it.unlisted_heights, &it.lost_heights]
+        [
+            &it.ready_heights,
+            &it.majority_heights,
+            &it.unlisted_heights,
+            &it.lost_heights,
+            &it.forced_heights,
+        ]
     });
     lists.map(Vec::len).sum()
 }

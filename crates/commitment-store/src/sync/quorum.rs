@@ -7,6 +7,8 @@
 //! network starts in the second way. The node itself counts toward a majority only together with
 //! peers that have the same other peers, and only if none of their disks was empty.
 //!
+//! A forced peer is no quorum. It replaces one only for accepting: the node is then forced too.
+//!
 //! A peer counts for a height above its schedule only if no peer has seen an announcement there.
 //! If this node's schedule has that height, all voters must also have replied.
 //!
@@ -26,8 +28,11 @@ const READY_PEER_COUNT: usize = 3;
 /// A peer that sends no page for this long counts as unreachable.
 const TIMEOUT_US: u64 = SECOND_US;
 /// The same when a node with `READY_PEER_COUNT` ready peers asks a peer again for a dropped item:
-/// the longest round trip, with a margin. A false report can delay a new turn by this much.
+/// the longest round trip, with a margin.
 const REPEAT_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
+/// The same if the peer has meanwhile replied to an earlier request. Only one request is open at a
+/// time, so the repeat then takes up to two round trips. A false report can delay a turn by this much.
+const QUEUED_REPEAT_TIMEOUT_US: u64 = 600 * MILLISECOND_US;
 /// The same for a private peer while no voter is ready. It may be the only node that kept its disk,
 /// and it cannot be dialed: it notices a silent connection after 2 s, and then dials again.
 const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
@@ -121,6 +126,11 @@ impl Tally<'_> {
             || self.has_majority(|vote| &vote.majority_heights)
     }
 
+    pub fn has_forced_peer(&self) -> bool {
+        let has_vote = self.build_filter(|vote| &vote.forced_heights);
+        self.votes.values().any(|vote| has_vote(&vote))
+    }
+
     /// Returns a value above 0 while a private peer of this node, or of one near it, is awaited.
     pub fn get_private_wait_hop_limit(&self, timer: Timer) -> u8 {
         if !timer.is_running(0, PRIVATE_TIMEOUT_US)
@@ -139,9 +149,12 @@ impl Tally<'_> {
     pub fn is_any_peer_awaited(&self, timer: Timer) -> bool {
         let has_ready_peers = self.count_ready_peers(self.list_chosen_peers()) >= READY_PEER_COUNT;
         let needs_readiness = !has_ready_peers && !self.has_majority(|vote| &vote.majority_heights);
-        let timeout_us =
-            if has_ready_peers && timer.has_expired() { REPEAT_TIMEOUT_US } else { TIMEOUT_US };
         let is_awaited = |vote: &Vote| {
+            let timeout_us = match has_ready_peers && timer.has_expired() {
+                true if vote.replied_at > vote.wait_started_at => QUEUED_REPEAT_TIMEOUT_US,
+                true => REPEAT_TIMEOUT_US,
+                false => TIMEOUT_US,
+            };
             let is_missing = match vote.role {
                 Role::Unsolicited => vote.is_connected && !vote.heard_heights.contains(self.height),
                 Role::Private if !vote.is_connected && timer.clock >= PRIVATE_DIAL_US => false,

@@ -55,6 +55,7 @@ pub(super) fn add_report(
         lost_heights: encode_superset(lost),
         private_wait_hop_limit: catch_up.get_private_wait_hop_limit(chain),
         peers_digest: catch_up.compute_peers_digest(requester),
+        forced_heights: encode_subset(catch_up.compute_reported_forced_heights()),
     });
 }
 

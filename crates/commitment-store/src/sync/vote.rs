@@ -54,6 +54,8 @@ pub(super) struct Vote {
     pub majority_heights: HeightSet,
     /// Where it did so at `Ready`.
     pub ready_heights: HeightSet,
+    /// Where it did so while it accepted commitments only on an operator's command.
+    pub forced_heights: HeightSet,
     /// Where it may hold a commitment that this node could not record.
     pub dropped_heights: HeightSet,
     /// Where it has seen an announcement above its schedule.
@@ -71,6 +73,8 @@ pub(super) struct Vote {
     pub disconnected_at: Option<Timestamp>,
     /// When the peer could first have replied for the heights that it has yet to cover.
     pub wait_started_at: Timestamp,
+    /// The last reply to any request.
+    pub replied_at: Timestamp,
     /// The last page with at least `Progress::KnownEntries`.
     pub progress_at: Timestamp,
     /// The last page with `Progress::NewEntries`.
@@ -94,13 +98,19 @@ impl Vote {
         let Self { heard_heights, majority_heights, ready_heights, .. } = self;
         [heard_heights, majority_heights, ready_heights, &self.lagging_heights, &self.lost_heights]
             .into_iter()
+            .chain([&self.forced_heights])
             .flat_map(HeightSet::list_ranges)
             .chain([Heights::new(0, self.last_scheduled_height)])
     }
 
     /// Requires a new reply for `heights`.
     pub fn reset_heights(&mut self, heights: &HeightSet, clock: Timestamp) {
-        for set in [&mut self.heard_heights, &mut self.majority_heights, &mut self.ready_heights] {
+        for set in [
+            &mut self.heard_heights,
+            &mut self.majority_heights,
+            &mut self.ready_heights,
+            &mut self.forced_heights,
+        ] {
             *set = set.difference(heights);
         }
         if !heights.is_empty() {
@@ -151,6 +161,10 @@ impl Vote {
         let majority = majority.intersection(&self.heard_heights).union(&ready);
         add_covered_heights(&mut self.majority_heights, &majority);
         add_covered_heights(&mut self.ready_heights, &ready);
+        if let Some(report) = &reply.catch_up {
+            let forced = parse_ranges(&report.forced_heights).intersection(&self.heard_heights);
+            add_covered_heights(&mut self.forced_heights, &forced);
+        }
 
         self.last_scheduled_height = self.last_scheduled_height.max(reply.last_scheduled_height);
         self.private_wait_hop_limit =

@@ -153,6 +153,7 @@ fn generate_reply(random: &mut ChaCha8Rng) -> SyncReply {
         is_ready: random.random(),
         private_wait_hop_limit: random.random(),
         peers_digest: None,
+        forced_heights: Vec::new(),
     };
     SyncReply {
         last_stage_height,

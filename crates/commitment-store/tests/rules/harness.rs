@@ -86,6 +86,8 @@ pub struct Host {
     pub reply_filter: Option<ReplyFilter>,
     pub is_paused: bool,
     pub is_disk_full: bool,
+    /// The one-way delay of a link is the higher value of its two ends.
+    pub delay_ms: u64,
     pub useless_frame_count: usize,
     /// Announcements in the replies that this node has sent.
     pub served_count: usize,
@@ -116,6 +118,7 @@ impl Network {
             reply_filter: None,
             is_paused: false,
             is_disk_full: false,
+            delay_ms: DELAY_MS,
             useless_frame_count: 0,
             served_count: 0,
             request_count: 0,
@@ -167,6 +170,13 @@ impl Network {
             ends.map(|(node, peer)| (node, peer, self.hosts[node].peers.insert(peer)))
         {
             self.call_store(node, |store, now| store.add_peer(now, key, get_identity(peer)));
+        }
+    }
+
+    /// Enables lookups on all open connections.
+    pub fn enable_lookups(&mut self) {
+        for Host { store, peers, .. } in &mut self.hosts {
+            peers.keys().for_each(|key| store.as_mut().unwrap().enable_lookups(key));
         }
     }
 
@@ -282,7 +292,8 @@ impl Network {
 
     fn send_frame(&mut self, sender: usize, node: usize, frame: Frame) {
         let key = self.find_key(node, sender).unwrap();
-        self.hosts[node].inbox.push_back((self.now + DELAY_MS * MILLISECOND_US, key, frame));
+        let delay_ms = self.hosts[sender].delay_ms.max(self.hosts[node].delay_ms);
+        self.hosts[node].inbox.push_back((self.now + delay_ms * MILLISECOND_US, key, frame));
     }
 
     fn handle_frame(

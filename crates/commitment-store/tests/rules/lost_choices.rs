@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::catch_up::{build_schedule, can_publish};
 use crate::harness::*;
 
-const HEIGHT: u64 = 50;
+pub const HEIGHT: u64 = 50;
 const HOLDER: usize = 1;
 const SEED_COUNT: u64 = 40;
 
@@ -29,7 +29,7 @@ enum Obstacle {
 }
 
 /// Within every limit, and in conflict with `sign_block(HEIGHT)`.
-fn sign_short_conflict() -> VerifiedAnnouncement {
+pub fn sign_short_conflict() -> VerifiedAnnouncement {
     sign_edited(PRODUCER, HEIGHT, |it| (it.witness_len, it.witness_root) = (5, Hash([3; 32])))
 }
 
@@ -39,7 +39,7 @@ fn can_sign_again(network: &Network, block: &VerifiedAnnouncement) -> bool {
 }
 
 #[track_caller]
-fn assert_invariant(network: &mut Network, duration_ms: u64, context: &str) {
+pub fn assert_invariant(network: &mut Network, duration_ms: u64, context: &str) {
     let (block, conflict) = (sign_block(HEIGHT), sign_short_conflict());
     for _ in 0..=duration_ms / 10 {
         assert!(!can_sign_again(network, &block), "node 0 signs a second witness: {context}");
@@ -231,35 +231,6 @@ fn lagging_peers_report_an_announcement_after_their_restart() {
     }
 }
 
-/// A ring of six public nodes loses all disks. Node 6, a private peer three hops from node 0, has the
-/// block, and connects after `delay_ms`.
-fn restore_public_nodes(delay_ms: u64) {
-    let links: Vec<_> = (0..6).map(|node| (node, (node + 1) % 6)).chain([(3, 6)]).collect();
-    let mut network = Network::configure(7, &links);
-    network.hosts[3].config.private_peers = [get_identity(6)].into();
-    let mut network = network.start();
-    network.publish_block(sign_block(HEIGHT));
-    (0..6).for_each(|node| network.wipe_node(node));
-    (0..6).for_each(|node| network.start_node(node));
-    network.disconnect_nodes(3, 6);
-    assert_invariant(&mut network, delay_ms, "the private peer is not connected");
-    network.connect_nodes(3, 6);
-    assert_invariant(&mut network, 3000, "the private peer is connected");
-    assert!((0..6).all(|node| network.is_accepted(node, &sign_block(HEIGHT))));
-}
-
-#[test]
-fn restored_public_nodes_wait_for_a_private_peer() {
-    [100, 1000, 2500].into_iter().for_each(restore_public_nodes);
-}
-
-/// No node can distinguish this from the first start of a network with a private node that is down.
-#[test]
-#[should_panic(expected = "signs a second witness: the private peer is not connected")]
-fn restored_public_nodes_wait_for_a_private_peer_that_is_cut_off() {
-    restore_public_nodes(10_000);
-}
-
 #[test]
 fn forced_readiness_permits_no_signature_while_a_peer_is_unheard() {
     for restored_count in [1, 2] {
@@ -300,8 +271,9 @@ fn oversize_commitment_is_neither_fetched_nor_accepted_nor_pinned() {
     assert_eq!(network.count_outputs(1, |it| matches!(it, Output::Reserved { .. })), 1);
 }
 
-#[test]
-fn lagging_peers_without_a_report_outvote_an_uninformed_peer() {
+/// Nodes 1 and 2 lack the turn of `HEIGHT` and send no `CatchUpReport`. Node 3 misses the block.
+/// Also returns the disk of node 0 from before its publish.
+fn publish_among_lagging_peers() -> (Network, Restored) {
     let mut network = Network::configure(4, &[(0, 1), (0, 2), (0, 3)]);
     for host in &mut network.hosts[1..3] {
         host.disk.schedule = build_schedule(HEIGHT - 1);
@@ -310,15 +282,47 @@ fn lagging_peers_without_a_report_outvote_an_uninformed_peer() {
     }
     let mut network = network.start();
     network.disconnect_nodes(0, 3);
+    let backup = network.hosts[0].disk.clone();
     network.publish_block(sign_block(HEIGHT));
+    (network, backup)
+}
+
+#[test]
+fn lagging_peers_without_a_report_outvote_an_uninformed_peer() {
+    let (mut network, _) = publish_among_lagging_peers();
     network.wipe_node(0);
     network.restart_node(0);
     assert_invariant(&mut network, 10_000, "the peers lack the turn");
 
     network.inject_announcement(3, 0, sign_block(HEIGHT + 1));
     assert!(network.is_accepted(0, &sign_block(HEIGHT + 1)), "only signing is blocked");
+    for _ in 0..2 {
+        network.restart_node(0);
+        assert_invariant(&mut network, 3000, "after a further restart");
+    }
+    (1..3).for_each(|node| _ = network.update_schedule(node, &build_update(1, 1, 100, PRODUCER)));
+    assert_invariant(&mut network, 3000, "the peers have the turn");
+    assert!(network.is_accepted(0, &sign_block(HEIGHT)) && can_publish(&network, 0, HEIGHT + 2));
+}
+
+#[test]
+fn lagging_peers_do_not_keep_a_node_with_an_intact_disk_from_signing() {
+    // Store format 1 has no record of a completed catch-up.
+    for has_caught_up in [true, false] {
+        let (mut network, _) = publish_among_lagging_peers();
+        network.hosts[0].disk.has_caught_up = has_caught_up;
+        network.restart_node(0);
+        assert!(can_publish(&network, 0, HEIGHT + 2), "has_caught_up is {has_caught_up}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "signs a second witness: the disk is a backup")]
+fn lagging_peers_keep_a_node_with_a_backup_from_signing_again() {
+    let (mut network, backup) = publish_among_lagging_peers();
+    network.hosts[0].disk = backup;
     network.restart_node(0);
-    assert!(can_publish(&network, 0, HEIGHT + 2), "the disk is not empty");
+    assert_invariant(&mut network, 3000, "the disk is a backup");
 }
 
 #[test]

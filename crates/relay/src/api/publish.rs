@@ -142,6 +142,11 @@ fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), A
     }
     match target.existing.filter(|existing| existing.commitment != *commitment) {
         Some(existing) => Err(describe_conflict(existing.commitment.witness_root)),
+        None if target.tombstone_digest.is_some_and(|it| it != commitment.compute_id().digest) => {
+            let message = "the producer has signed another witness for this block, whose \
+                           commitment the relay has pruned";
+            Err(ApiError::conflict("witness_conflict", message))
+        }
         None => Ok(()),
     }
 }
@@ -182,7 +187,7 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
     let mut producers = api.relay.signers.list_producers();
     let (scheduled, is_known) = api.relay.engine.query_node(|node| {
         let is_known = match node.check_publish(block) {
-            Ok(target) => target.existing.is_some(),
+            Ok(target) => target.existing.is_some() || target.tombstone_digest.is_some(),
             Err(PublishError::Equivocated) => true,
             Err(_) => node.get_commitment(block).is_some(),
         };

@@ -79,6 +79,7 @@ impl RecordQueue {
                 }
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
                 StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
+                StoreRecord::UnrecoveredHeights(_) => vec!["unrecovered_heights".to_owned()],
                 StoreRecord::CaughtUp => vec!["caught_up".to_owned()],
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },

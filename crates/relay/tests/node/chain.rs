@@ -3,8 +3,10 @@
 use std::fs;
 
 use witness_client::types::{Commitment, PinBody, ScheduleUpdate, WaitingFor, WitnessState};
+use witness_relay::keys::write_key_file;
 
 use crate::diagnosis::{run_command, wait_for_metric};
+use crate::signer::try_publish;
 use crate::support::peer::TestPeer;
 use crate::support::*;
 
@@ -74,7 +76,9 @@ async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arriv
 
     let block = Block::generate(1, 200_000);
     wait_until("the reply of the sentry", async || {
-        network[0].publish_witness(&block).await.is_ok()
+        let (status, code, _) = try_publish(&network[0], &block).await;
+        assert!(status == 200 || code == "not_ready", "status is {status}, code is {code}");
+        status == 200
     })
     .await;
     wait_for_metric(&network[0], "publishes_unreached_total 1").await;
@@ -91,6 +95,45 @@ async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arriv
     }
     network[2].assert_delivers(&block).await;
     assert!(!has_warning(&network[0], "reached no peer").await);
+}
+
+#[tokio::test]
+async fn lone_relay_signs_only_if_it_is_standalone() {
+    let (mut node, block) = (Network::create(1).nodes.remove(0), Block::generate(1, 10));
+    node.config.network.standalone = false;
+    node.start().await;
+    node.client.put_schedule(&build_schedule()).await.unwrap();
+    assert_eq!(try_publish(&node, &block).await, (503, "not_ready".to_owned(), Some(false)));
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+
+    node.stop().await;
+    node.config.network.standalone = true;
+    node.start_ready().await;
+    node.publish_witness(&block.with_other_witness()).await.unwrap();
+}
+
+#[tokio::test]
+async fn standby_signs_only_the_commitment_that_it_has_pruned() {
+    let (mut network, block) = (Network::start_line(2).await, Block::generate(1, 10));
+    network[0].publish_witness(&block).await.unwrap();
+    network[1].assert_delivers(&block).await;
+    let body_path = network[1].wait_for_body_file(&block).await;
+    let [producer, standby] = &mut network.nodes[..] else { unreachable!() };
+    tokio::join!(producer.stop(), standby.stop());
+    fs::remove_file(body_path).unwrap();
+    write_key_file(&standby.directory.join("producer.key"), &get_producer_key()).unwrap();
+    standby.config.network.peers.clear();
+    standby.start_ready().await;
+    standby.client.put_finalized(2000).await.unwrap();
+    standby.stop().await;
+    assert_eq!(run_command(standby, "finality reset --height 0").0, 0);
+
+    standby.config.producer_key_files.push("producer.key".into());
+    standby.start_ready().await;
+    let response = try_publish(standby, &block.with_other_witness()).await;
+    assert_eq!(response, (409, "witness_conflict".to_owned(), Some(true)));
+    standby.publish_witness(&block).await.unwrap();
+    standby.assert_delivers(&block).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,22 @@
+# Bug 153: a second restart let a wiped node sign again
+
+**Found by** a language model reading the fix of [bug 127](bug-127-lagging-peers-block-restart.md). Reproduced in virtual time.
+
+**Symptom.** A wiped producer refused to sign while two lagging peers reported an announcement that they could not supply. After one more
+restart it signed a second witness.
+
+**Cause.** The guard applied only to a process that had started with an empty store. The test asserted that a restart lifts it.
+
+**Fix.** The store records the heights that it has yet to recover: all of them until the node is ready, and then those that are unconfirmed
+or reported as lost. The guard applies to these after every start. An intact disk has no such heights, so bug 127 does not return.
+
+**Rejected.** Requiring the record of a completed catch-up does not help: the first process had written it, and store format 1 has none.
+Delaying that record would let a report about one far height keep the guard on all heights.
+
+**Still open.** A backup looks like an intact disk. A producer whose store and signing record are both restored signs again if a ready peer
+missed the block and the others cannot supply it. Guarding every disk would let two lagging peers stop any producer that restarts.
+
+**Cost.** One new kind of record, in store format 2.
+
+**Tests.** `lagging_peers_without_a_report_outvote_an_uninformed_peer`, `lagging_peers_do_not_keep_a_node_with_an_intact_disk_from_signing` and
+the expected failure `lagging_peers_keep_a_node_with_a_backup_from_signing_again` in `crates/commitment-store/tests/rules/lost_choices.rs`.
