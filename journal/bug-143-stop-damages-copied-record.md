@@ -10,6 +10,9 @@ damaged".
 **Fix.** Before each write to a signing record, the header on disk is compared with the one that this process last wrote. If it
 differs, nothing is written. A stop also merges the copy with the entries in memory.
 
+The first version merged in a destructor, which did not always run before the process ended: its test failed 13 of 48 runs on two
+busy cores. The stop now waits for the merge, for up to 3 s.
+
 **Cost.** One small read per page that a commit reads or writes. A kill between the copy and the merge still loses the entries that the
 operator has overwritten.
 

@@ -46,7 +46,7 @@ use crate::storage::{BodyQueue, RecordQueue, RecordStore, Storage};
 use crate::transport::{Connector, Endpoint};
 
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The time from the start to the first warning that the node is not ready, and between repeats.
@@ -153,7 +153,7 @@ async fn run_node(
         _ = interrupt.recv() => {}
         result = workers.wait_for_exit() => return result,
     }
-    stop_threads(&relay, workers).await
+    tokio::join!(stop_threads(&relay, workers), relay.signers.flush_records()).0
 }
 
 fn start_threads(

@@ -18,6 +18,7 @@ use self::client::SignerClient;
 pub use self::config::SignerConfig;
 pub use self::server::run_signer;
 use crate::Config;
+use crate::runtime::FLUSH_TIMEOUT;
 use crate::storage::{SignError, SigningRecords};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +33,15 @@ fn start_record_refresh(records: &SigningRecords) {
                 _ = tokio::task::spawn_blocking(move || record.refresh_state()).await;
             }
         });
+    }
+}
+
+/// Call it at a stop: if a record was just replaced, only memory has its former entries.
+async fn flush_records(records: &SigningRecords) {
+    let flushes = (records.values().cloned())
+        .map(|record| tokio::task::spawn_blocking(move || record.flush_state()));
+    if tokio::time::timeout(FLUSH_TIMEOUT, join_all(flushes)).await.is_err() {
+        tracing::warn!("a signing record was not flushed within {FLUSH_TIMEOUT:?}");
     }
 }
 
@@ -61,6 +71,7 @@ impl Signer {
 
 pub(crate) struct Signers {
     by_producer: BTreeMap<PublicKey, Signer>,
+    records: SigningRecords,
     client: Option<Arc<SignerClient>>,
 }
 
@@ -73,13 +84,19 @@ impl Signers {
     ) -> Result<Self> {
         start_record_refresh(&records);
         let mut by_producer: BTreeMap<_, _> =
-            records.into_iter().map(|(key, record)| (key, Signer::Local(record))).collect();
-        let Some(remote) = &config.signer else { return Ok(Self { by_producer, client: None }) };
+            records.iter().map(|(key, record)| (*key, Signer::Local(record.clone()))).collect();
+        let Some(remote) = &config.signer else {
+            return Ok(Self { by_producer, records, client: None });
+        };
         let client = Arc::new(SignerClient::new(remote, identity_key, &config.chain_id)?);
         by_producer
             .extend(remote.producers.iter().map(|key| (*key, Signer::Remote(client.clone()))));
         tokio::spawn(client.clone().maintain_connections());
-        Ok(Self { by_producer, client: Some(client) })
+        Ok(Self { by_producer, records, client: Some(client) })
+    }
+
+    pub(crate) async fn flush_records(&self) {
+        flush_records(&self.records).await;
     }
 
     pub(crate) fn list_producers(&self) -> Vec<PublicKey> {

@@ -14,7 +14,7 @@ use witness_commitment::{Commitment, PublicKey};
 use witness_protocol::BlockId;
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
-use super::{Signer, SignerConfig, start_record_refresh};
+use super::{Signer, SignerConfig, flush_records, start_record_refresh};
 use crate::keys::{read_identity_key_file, read_producer_key_files};
 use crate::logging::flush_log;
 use crate::rate_limited_log::warn_about_peer;
@@ -82,8 +82,8 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
     loop {
         let (stream, address) = tokio::select! {
             accepted = accept_stream(&listener) => accepted,
-            _ = terminate.recv() => return Ok(()),
-            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
         };
         let server = server.clone();
         tokio::spawn(async move {
@@ -100,6 +100,9 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
             }
         });
     }
+    drop(listener);
+    flush_records(&server.records).await;
+    Ok(())
 }
 
 impl Server {

@@ -120,6 +120,11 @@ impl SigningRecord {
         }
     }
 
+    /// Like [`Self::refresh_state`], but waits for a commit or a refresh that is in progress.
+    pub(crate) fn flush_state(&self) {
+        _ = self.record_result(self.file.lock().refresh_state(&self.state));
+    }
+
     fn record_result(&self, result: anyhow::Result<()>) -> Result<(), SignError> {
         let result = result.map_err(|error| format!("{error:#}"));
         let last_error = result.clone().err();
@@ -166,13 +171,6 @@ impl SigningRecord {
         result?;
         state.apply_update(update);
         Ok(commitment.sign(&self.chain_id, &self.secret_key))
-    }
-}
-
-impl Drop for SigningRecord {
-    /// If the record was just replaced, only memory has its former entries.
-    fn drop(&mut self) {
-        self.refresh_state();
     }
 }
 
