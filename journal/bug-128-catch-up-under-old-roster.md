@@ -21,4 +21,5 @@ current roster is pending, such a node still accepts commitments on their vote.
 finality has put that roster into effect.
 
 **Tests.** In `crates/protocol/tests/rules/restart.rs`: `catch_up_from_a_removed_node_does_not_outlive_its_roster`,
-`removed_node_permits_no_signature_at_the_heights_of_a_pending_roster`, and the expected failure `wiped_producer_that_has_only_an_old_roster_signs_no_second_witness`.
+`removed_node_permits_no_signature_at_the_heights_of_a_pending_roster`, and the expected failures
+`removed_node_permits_no_acceptance_at_the_heights_of_a_pending_roster` and `wiped_producer_that_has_only_an_old_roster_signs_no_second_witness`.

@@ -13,3 +13,4 @@
 themselves still refuse the removed one, which the older members serve.
 
 **Test.** `joining_nodes_do_not_end_the_previous_roster_at_older_members` in `crates/roster-exchange/tests/exchange/previous_roster.rs`.
+`joining_node_admits_a_removed_node_across_a_gap_in_versions` in `crates/peers/tests/rules/roster_history.rs` is an expected failure.

@@ -85,3 +85,14 @@ fn rosters_are_pending_again_after_a_rollback() {
     host.peers.set_height(host.now, 899);
     assert_eq!(host.get_active_version(), 3);
 }
+
+#[test]
+#[should_panic(expected = "the removed node is refused one version early")]
+fn joining_node_admits_a_removed_node_across_a_gap_in_versions() {
+    let roster = Some(Arc::new(build_roster(20, 4, 0..4)));
+    let mut host = Host::start(PeersConfig { roster, ..build_config(1) });
+    host.apply_roster(build_roster(10, 0, 1..5)).unwrap();
+    assert!(host.is_admitted(4));
+    host.peers.set_height(host.now, 3);
+    assert!(host.is_admitted(4), "the removed node is refused one version early");
+}

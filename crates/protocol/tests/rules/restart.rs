@@ -243,6 +243,19 @@ fn wiped_producer_that_has_only_an_old_roster_signs_no_second_witness() {
 }
 
 #[test]
+#[should_panic(expected = "a second commitment is accepted")]
+fn removed_node_permits_no_acceptance_at_the_heights_of_a_pending_roster() {
+    let (mut network, block, current) = restore_producer_with_an_old_roster();
+    network.crash_node(1);
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, current)).unwrap();
+    let conflict = block.build_conflict();
+    network.inject_message(2, PRODUCER, &conflict.build_announce());
+    network.advance_time(DEADLINE_MS);
+    let accepted = network.get_accepted(PRODUCER, &block);
+    assert_ne!(accepted, Some(conflict.get_commitment()), "a second commitment is accepted");
+}
+
+#[test]
 fn node_delivers_nothing_before_it_has_caught_up() {
     let mut network = Network::start_line(2);
     let block = Block::new(PRODUCER, 1, MIB);
