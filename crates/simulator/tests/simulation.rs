@@ -169,6 +169,13 @@ fn scaled_down_examples_keep_the_promises() {
             || scenario.rosters.iter().any(|roster| !roster.omitted_indexes.is_empty());
         if scenario.get_node_count() > 40 && !has_indexes {
             scenario.groups.iter_mut().for_each(|group| group.node_count = group.node_count.min(8));
+            let node_count = scenario.get_node_count();
+            scenario
+                .chain
+                .producer_indexes
+                .iter_mut()
+                .flatten()
+                .for_each(|index| *index = (*index).min(node_count - 1));
         }
         let history = run_scenario(&Plan::resolve(scenario).unwrap()).unwrap();
         let mut violations = check_history(&history).unwrap().violations;
