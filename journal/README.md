@@ -218,4 +218,11 @@ The [known issues](../README.md#known-issues) are those that are still open. Num
 | [150](bug-150-early-publish-deletes-turns.md) | An early publish makes a full schedule drop future turns |
 | [151](bug-151-throttled-nodes-miss-bound.md) | Nodes throttled to 100 Mbit/s miss the bound for slow links |
 | [152](bug-152-limit-checked-before-catch-up.md) | A publish during catch-up was checked against the wrong witness limit |
+| [153](bug-153-second-restart-signs-again.md) | A second restart let a wiped node sign again |
+| [154](bug-154-forced-backups-confirm-each-other.md) | Forced nodes with backups confirmed each other |
+| [155](bug-155-recall-before-catch-up.md) | A wiped node recalled the side of its first peer |
+| [156](bug-156-publish-ignores-tombstone.md) | A publish ignored the tombstone of its block |
+| [157](bug-157-repeat-timeout-too-short.md) | The repeat timeout was shorter than two round trips |
 | [158](bug-158-joiners-end-admission.md) | Joining nodes made all nodes refuse a removed node one version early |
+| [159](bug-159-rollback-below-roster-change.md) | A rollback below a large roster change stops the network |
+| [160](bug-160-pending-removal-stops-producer.md) | A pending removal stops a running producer |

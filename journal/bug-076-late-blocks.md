@@ -21,3 +21,6 @@
 A limit on a node's padding over all its connections has not been tried.
 
 **Tests.** `.ci/late-scenarios` marks the three files as expected failures. So is `much_longer_paths_do_not_delay_a_validator_after_two_seconds` in `crates/simulator/tests/estimates.rs`.
+
+**Marginal cases.** `attacks/neighbors-withhold` had one node at 1,640 ms at `c4da847`, and at most 1,331 ms at `8be6808`, which changed nothing aimed at it.
+It passes by chance, and so does sweep seed 289. The first was not traced.

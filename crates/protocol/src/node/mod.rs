@@ -46,6 +46,8 @@ pub struct Node<S: ChunkScheme> {
     chain_feed: ChainFeed,
     /// Why the latest schedule of a trusted peer was refused.
     trusted_schedule_error: Option<(PublicKey, ScheduleError)>,
+    /// The peers that confirmed the catch-up were members at the chain's present height.
+    has_current_votes: bool,
     publish_watch: PublishWatch,
     timelines: Timelines,
     counters: Counters,
@@ -103,6 +105,7 @@ impl<S: ChunkScheme> Node<S> {
             topology: Topology::new(),
             chain_feed: ChainFeed::default(),
             trusted_schedule_error: None,
+            has_current_votes: false,
             publish_watch: PublishWatch::default(),
             timelines: Timelines::default(),
             counters: Counters::default(),

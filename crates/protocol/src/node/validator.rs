@@ -33,7 +33,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.chain_feed.queue_header(header);
         self.send_chain_updates();
-        self.peers.set_height(now, header.height);
+        self.set_chain_height(now, header.height);
         self.timelines.record_header(now, header);
         self.transfers.record_header(&header.producer);
         self.transfers.fetch_if_missed(
@@ -49,7 +49,7 @@ impl<S: ChunkScheme> Node<S> {
     pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
         self.store.set_finalized_height(now, height);
         self.send_chain_updates();
-        self.peers.set_height(now, height);
+        self.set_chain_height(now, height);
         self.route_outputs(now);
     }
 

@@ -567,3 +567,50 @@ fn first_block_of_a_new_turn_is_on_time_if_a_fifth_never_started() {
     }
     network.assert_on_time(&block);
 }
+
+fn apply_roster_everywhere(
+    network: &mut Network,
+    version: u64,
+    members: &[usize],
+    effective_height: u64,
+) {
+    let roster = Network::build_roster(version, members.iter().copied());
+    let roster = std::sync::Arc::new(Roster { effective_height, ..(*roster).clone() });
+    for node in network.list_honest_nodes() {
+        network.call_node(node, |core, now| core.update_roster(now, roster.clone())).unwrap();
+    }
+    network.advance_time(2000);
+}
+
+#[test]
+fn planned_removal_of_its_first_peer_does_not_stop_a_running_producer() {
+    let mut network = Network::configure_mesh(4, &[]);
+    (0..2).for_each(|node| network.start_node(node));
+    apply_roster_everywhere(&mut network, 1, &[0, 1], 0);
+    (2..4).for_each(|node| network.start_node(node));
+    apply_roster_everywhere(&mut network, 2, &[0, 1, 2, 3], 0);
+    apply_roster_everywhere(&mut network, 3, &[0, 2, 3], 10);
+    network.call_node(PRODUCER, |core, now| core.set_finalized_height(now, 7));
+    let block = Block::new(PRODUCER, 10, KIB);
+    network.publish_witness(&block);
+    network.submit_header(PRODUCER, &block);
+    assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, None);
+}
+
+#[test]
+#[should_panic(expected = "the node is not ready after the rollback")]
+fn network_starts_after_a_rollback_below_the_removal_of_half_of_its_nodes() {
+    let mut network = Network::start_managed(4);
+    apply_roster_everywhere(&mut network, 2, &[0, 1], 500);
+    (0..4)
+        .for_each(|node| network.call_node(node, |core, now| core.set_finalized_height(now, 600)));
+    (0..4).for_each(|node| network.crash_node(node));
+    for node in 0..2 {
+        network.hosts[node].stored.store.finalized_height = Some(100);
+        network.hosts[node].stored.rosters.lower_height(100);
+        network.start_node(node);
+    }
+    network.advance_time(30_000);
+    let waiting_for = network.get_node(0).get_status().waiting_for;
+    assert_eq!(waiting_for, None, "the node is not ready after the rollback");
+}
