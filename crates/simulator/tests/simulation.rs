@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use witness_checker::{Client, Event, History, Rule, check_history};
 use witness_scenario::{Plan, Scenario, WitnessSizes};
 use witness_simulator::{Options, generate_scenario, run_scenario, run_trial, simulate};
@@ -157,7 +158,7 @@ fn list_scenario_files(directory: &Path) -> Vec<PathBuf> {
 fn scaled_down_examples_keep_the_promises() {
     let paths = list_scenario_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios"));
     assert!(!paths.is_empty());
-    for path in paths {
+    paths.into_par_iter().with_max_len(1).for_each(|path| {
         let mut scenario = Scenario::load(&path).unwrap();
         scenario.chain.witness_kib = WitnessSizes::Cycled(vec![1024]);
         scenario.chain.block_count = scenario.chain.block_count.min(4);
@@ -181,5 +182,5 @@ fn scaled_down_examples_keep_the_promises() {
         let mut violations = check_history(&history).unwrap().violations;
         violations.retain(|violation| violation.rule != Rule::NoDueNode);
         assert_eq!(violations, [], "{}", path.display());
-    }
+    });
 }
