@@ -7,5 +7,5 @@ where the checker's bound is 11,469. The other 699 receivers take at most 1,068,
 
 **Cause.** Not traced, and no fix was tried. One run takes 17 minutes of CPU time. A variant in [bug 77](bug-077-mixed-rates-and-adversaries.md) missed the same bound by 2%.
 
-**Test.** `load/throttled-third` runs in CI. It has passed since the changes to the link estimates, but none of them is shown to be the cure, so it has no
-expected-failure marking.
+**Test.** `load/throttled-third` is an expected failure of `missed_bound` in `.ci/late-scenarios`. It is marginal: it passed at `c4da847` and failed again at `d15ed73`,
+with no change aimed at it.
