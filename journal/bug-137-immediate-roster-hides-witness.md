@@ -10,10 +10,13 @@ witness, although its sentry served it.
 **Fix.** The sentries' limits govern a private node's publishes, and can only raise the limit on what it receives (`get_max_received_len` in
 `crates/peers/src/rosters.rs`). Its sentries forward no oversize witness anyway.
 
-**Open.** A roster member that has such a roster before it catches up refuses the older witness, as in the previous release. Storing the height
-at which the roster arrived was rejected unbuilt: a node that was offline does not know that height.
+A roster member that got such a roster before it caught up also refused the older witness, as in the previous release. A node that was offline
+does not know the height at which a roster was issued, but the next live witness bounds it. So whenever a roster lowers a limit, the node stores the
+replaced one, and applies it to what it receives up to the height of that witness (`ReplacedLimit`). For an empty disk, the replaced limit is
+the configured one, unless the roster has version 1.
 
-**Cost.** A faulty sentry and the producer together can give a private node a witness between the roster's limit and its own.
+**Cost.** A faulty sentry and the producer together can give a private node a witness between the roster's limit and its own. A faulty producer can
+use the replaced limit up to the height of the first witness that it announces after the roster's arrival. A node cannot apply the limit of a
+roster that it never had.
 
-**Tests.** `roster_without_an_effective_height_hides_no_older_block_from_a_private_node` in `crates/protocol/tests/rules/private_nodes.rs`.
-Its counterpart `..._from_a_returning_member` is an expected failure.
+**Tests.** The three `roster_without_an_effective_height_...` tests in `crates/protocol/tests/rules/private_nodes.rs`.

@@ -7,8 +7,13 @@ ready.
 
 **Cause.** Since the fix of bug 68 the old roster is active again, so its stopped nodes count as voters and its addresses are dialed.
 
-**Open.** No fix was built. Dropping the old roster at the reset would make the next pending one apply at once, which is bug 68. That fix
-stays, because bug 68 silently applied the wrong roster after any such rollback, while this refuses retryably, and a new roster cures it.
+**Fix.** The reset stores the version that was active. Until a newer one takes effect, that roster, or the one that cancels it, determines
+neighbors, voters and addresses (`get_deployed` in `crates/peers/src/rosters.rs`). Limits and admission still follow the heights, so a removed
+node that runs again is served.
 
-**Tests.** The expected failure `network_starts_after_a_rollback_below_the_removal_of_half_of_its_nodes` in
+**Rejected.** Dropping the old roster at the reset would make the next pending one apply at once, which is bug 68.
+
+**Cost.** To move hosts back to their old addresses after a rollback takes a new roster.
+
+**Tests.** `network_starts_after_a_rollback_below_the_removal_of_half_of_its_nodes` and `..._below_a_change_of_all_addresses` in
 `crates/protocol/tests/rules/restart.rs`.

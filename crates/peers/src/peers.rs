@@ -65,7 +65,7 @@ impl Peers {
             resumed_at: None,
             is_congested: false,
         };
-        if config.roster.is_some_and(|file| peers.rosters.insert_roster(file) == Ok(true)) {
+        if config.roster.is_some_and(|file| peers.rosters.insert_roster_file(file)) {
             peers.outputs.push_back(Output::Persist(peers.rosters.get_stored().clone()));
         }
         for identity in peers.admission.iter_configured() {
@@ -173,6 +173,14 @@ impl Peers {
     /// follows roster changes by these heights.
     pub fn record_witness_height(&mut self, now: Timestamp, height: u64) {
         if self.rosters.record_witness_height(now, height) {
+            self.apply_rosters();
+        }
+    }
+
+    /// Reports the height of a witness that was published after all known rosters were issued. Above
+    /// it, the limits that those rosters have lowered no longer apply.
+    pub fn end_replaced_limit(&mut self, height: u64) {
+        if self.rosters.end_replaced_limit(height) {
             self.apply_rosters();
         }
     }

@@ -29,6 +29,15 @@ fn is_predecessor(older: &Roster, newer: &Roster) -> bool {
     newer.version - older.version == 1 && !may_cancel(newer, older)
 }
 
+/// A limit that a roster has lowered. The chain may have passed the roster's `effective_height`
+/// before the roster was issued, so the blocks until then may have larger witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct ReplacedLimit {
+    witness_len_max: u64,
+    /// The height of the first live witness after the roster arrived. `None` until there is one.
+    last_height: Option<u64>,
+}
+
 /// Everything that decides which roster applies. It survives a restart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoredRosters {
@@ -42,10 +51,15 @@ pub struct StoredRosters {
     /// The highest `max_witness_mib` of the expired rosters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expired_witness_mib: Option<u64>,
-    /// A roster that was older than all known ones when it came, and may have expired long ago. It
+    /// A roster file that was older than all stored rosters, and may have expired long ago. It
     /// applies until the next one does, and does not become the previous roster.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     provisional_version: Option<u64>,
+    /// The highest version that was active before a rollback.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rolled_back_version: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaced_limit: Option<ReplacedLimit>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     addresses: Option<Arc<StoredAddresses>>,
 }
@@ -70,8 +84,14 @@ impl StoredRosters {
 
     /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
     pub fn lower_height(&mut self, height: u64) -> bool {
-        let next_height = self.next_height.min(height.saturating_add(1));
-        std::mem::replace(&mut self.next_height, next_height) != next_height
+        let next_height = height.saturating_add(1);
+        if next_height >= self.next_height {
+            return false;
+        }
+        let active_version = self.get_roster_at(self.next_height).map(|roster| roster.version);
+        self.rolled_back_version = self.rolled_back_version.max(active_version);
+        self.next_height = next_height;
+        true
     }
 
     /// Returns the index of the newest roster whose `effective_height` is at most `height`.
@@ -120,9 +140,6 @@ impl StoredRosters {
         let is_pending = |it: &&Arc<Roster>| it.effective_height > self.next_height;
         if rosters.iter().filter(is_pending).count() > PENDING_ROSTERS_MAX {
             return Err(RosterError::TooManyPending);
-        }
-        if index == 0 && newer.first().is_some_and(|it| !is_predecessor(&roster, it)) {
-            self.provisional_version = self.provisional_version.max(Some(roster.version));
         }
         self.rosters = rosters;
         self.remove_expired();
@@ -213,7 +230,40 @@ impl Rosters {
 
     /// Returns true if the rosters changed.
     pub(crate) fn insert_roster(&mut self, roster: Arc<Roster>) -> Result<bool, RosterError> {
-        self.stored.insert_roster(roster)
+        // Nothing precedes a first roster with version 1.
+        let has_predecessor = roster.version > 1 || self.get_latest().is_some();
+        let (mut previous_limits, height) = (self.list_own_limits(), roster.effective_height);
+        previous_limits.insert(height, self.get_own_limit(height));
+        let is_changed = self.stored.insert_roster(roster)?;
+        let lowered_limit = (previous_limits.range(height..))
+            .filter(|(height, limit)| self.get_own_limit(**height) < **limit)
+            .map(|(_, limit)| *limit)
+            .max();
+        if let Some(limit) = lowered_limit.filter(|_| has_predecessor) {
+            let earlier_limit = self.stored.replaced_limit.map_or(0, |it| it.witness_len_max);
+            let witness_len_max = limit.max(earlier_limit);
+            self.stored.replaced_limit = Some(ReplacedLimit { witness_len_max, last_height: None });
+        }
+        Ok(is_changed)
+    }
+
+    /// Inserts the roster of the configuration. Returns true if the rosters changed.
+    pub(crate) fn insert_roster_file(&mut self, roster: Arc<Roster>) -> bool {
+        let version = roster.version;
+        let is_provisional = (self.stored.rosters.first())
+            .is_some_and(|oldest| version < oldest.version && !is_predecessor(&roster, oldest));
+        let is_changed = self.insert_roster(roster) == Ok(true);
+        if is_changed && is_provisional {
+            self.stored.provisional_version = self.stored.provisional_version.max(Some(version));
+        }
+        is_changed
+    }
+
+    /// Ends the replaced limit above `height`. Returns false if there is none, or it has an end.
+    pub(crate) fn end_replaced_limit(&mut self, height: u64) -> bool {
+        let last_height = height.max(self.stored.next_height.saturating_sub(1));
+        let limit = self.stored.replaced_limit.as_mut().filter(|it| it.last_height.is_none());
+        limit.map(|it| it.last_height = Some(last_height)).is_some()
     }
 
     /// Returns true if another roster took effect.
@@ -247,6 +297,13 @@ impl Rosters {
     /// Returns the roster that applies to the next block.
     pub fn get_active(&self) -> Option<&Arc<Roster>> {
         self.stored.get_roster_at(self.stored.next_height)
+    }
+
+    /// Returns the roster that determines neighbors and addresses: the active one, or a newer one
+    /// that was active before a rollback. A rollback restarts no removed node and moves no host.
+    pub fn get_deployed(&self) -> Option<&Arc<Roster>> {
+        let version_min = self.stored.rolled_back_version.max(Some(self.get_active()?.version));
+        self.iter_rosters().find(|roster| Some(roster.version) >= version_min)
     }
 
     /// Returns the roster with the highest version, which may be pending.
@@ -287,8 +344,18 @@ impl Rosters {
 
     /// Returns the limit on the `witness_len` of others' blocks. A report never lowers it: a roster
     /// without an `effective_height` also covers the heights of witnesses that preceded it.
-    pub fn get_max_received_len(&self, height: u64) -> u64 {
-        self.get_max_witness_len(height).max(self.get_own_limit(height))
+    fn get_max_received_len(&self, height: u64) -> u64 {
+        let replaced_limit = (self.stored.replaced_limit)
+            .filter(|it| it.last_height.is_none_or(|last_height| height <= last_height))
+            .map_or(0, |it| it.witness_len_max);
+        self.get_max_witness_len(height).max(self.get_own_limit(height)).max(replaced_limit)
+    }
+
+    /// Returns the limits on the `witness_len` of others' blocks.
+    pub fn list_received_limits(&self) -> WitnessLimitMap {
+        let end_height = self.stored.replaced_limit.and_then(|it| it.last_height?.checked_add(1));
+        let heights = self.list_witness_limits().into_keys().chain(end_height);
+        heights.map(|height| (height, self.get_max_received_len(height))).collect()
     }
 
     /// Below the oldest roster the limit is unknown. The highest one that may have applied counts,
@@ -323,9 +390,9 @@ impl Rosters {
         self.get_active().map_or(DEFAULT_DEADLINE_MS, |roster| roster.get_deadline_ms())
     }
 
-    /// Returns the entry of `identity` in the active roster, or else in the newest that lists it.
+    /// Returns the entry of `identity` in the deployed roster, or else in the newest that lists it.
     pub fn find_node(&self, identity: &PublicKey) -> Option<&RosterNode> {
-        let mut rosters = self.get_active().into_iter().chain(self.iter_rosters().rev());
+        let mut rosters = self.get_deployed().into_iter().chain(self.iter_rosters().rev());
         rosters.find_map(|roster| roster.find_node(identity))
     }
 }

@@ -27,7 +27,7 @@ struct Session {
 
 pub(crate) struct Topology {
     strategy: Box<dyn Strategy>,
-    /// The active roster, then all admitted ones, for which `strategy` was chosen.
+    /// The deployed roster, then all admitted ones, for which `strategy` was chosen.
     roster_versions: Vec<u64>,
     sessions: PeerMap<Session>,
     targets: BTreeSet<PublicKey>,
@@ -57,7 +57,7 @@ impl Topology {
         peers: &Peers,
     ) -> TransferConfig {
         let rosters = peers.get_rosters();
-        let admitted = rosters.get_active().into_iter().chain(rosters.iter_rosters());
+        let admitted = rosters.get_deployed().into_iter().chain(rosters.iter_rosters());
         let versions: Vec<_> = admitted.map(|roster| roster.version).collect();
         // A private node stays a `Mesh`: a dial of any other node would reveal its address.
         if !config.roster_exchange.is_private && versions != self.roster_versions {

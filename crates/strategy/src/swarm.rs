@@ -73,7 +73,7 @@ impl Swarm {
         identity: &PublicKey,
         seed: &[u8; 32],
     ) -> Option<Self> {
-        let mut candidates = rosters.get_active().into_iter().chain(rosters.iter_rosters().rev());
+        let mut candidates = rosters.get_deployed().into_iter().chain(rosters.iter_rosters().rev());
         let regions = candidates
             .find_map(|it| Some(Regions::new(it.clone(), it.find_index(identity)?, seed)))?;
         let mut swarm = Self {

@@ -87,7 +87,6 @@ fn rosters_are_pending_again_after_a_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "the removed node is refused one version early")]
 fn joining_node_admits_a_removed_node_across_a_gap_in_versions() {
     let roster = Some(Arc::new(build_roster(20, 4, 0..4)));
     let mut host = Host::start(PeersConfig { roster, ..build_config(1) });

@@ -262,6 +262,10 @@ impl<S: ChunkScheme> Node<S> {
         if is_live {
             self.witness_height = Some(id.height);
             self.peers.record_witness_height(now, id.height);
+            // Before catch-up, a peer could announce an old witness as a new one.
+            if class == FrameClass::Useful && self.store.get_waiting_for().is_none() {
+                self.peers.end_replaced_limit(id.height);
+            }
         }
         self.route_store_outputs(now, is_live.then_some(id));
         Ok(class)

@@ -109,10 +109,10 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {
-        let rosters = self.peers.get_rosters();
-        let mut limits = WitnessLimits::new(rosters.get_max_received_len(0));
-        for first_height in rosters.list_witness_limits().into_keys() {
-            limits.set_limit_from(first_height, rosters.get_max_received_len(first_height));
+        let received_limits = self.peers.get_rosters().list_received_limits();
+        let mut limits = WitnessLimits::new(received_limits[&0]);
+        for (first_height, witness_len_max) in received_limits {
+            limits.set_limit_from(first_height, witness_len_max);
         }
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));

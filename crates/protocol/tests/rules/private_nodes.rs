@@ -82,7 +82,7 @@ fn private_node_takes_a_higher_limit_although_one_sentry_reports_a_lower_one() {
 
 /// While `node` is down, a block of 2 MiB is followed by a roster that has a limit of 1 MiB and no
 /// `effective_height`.
-fn read_block_from_before_an_immediate_roster(node: usize) {
+fn read_block_from_before_an_immediate_roster(node: usize, is_wiped: bool) -> Network {
     let mut network = start_with_limit(2, |_| {});
     network.crash_node(node);
     let block = Block::new(PRODUCER, 1, 2 * MIB);
@@ -95,21 +95,39 @@ fn read_block_from_before_an_immediate_roster(node: usize) {
             network.call_node(member, |core, now| core.update_roster(now, roster.clone())).unwrap();
         }
     }
+    if is_wiped {
+        network.hosts[node].wipe_disk();
+    }
     network.restart_node(node);
     network.submit_header(node, &block);
     network.demand_witness(node, &block);
     network.advance_time(5000);
     assert_eq!(network.get_node(node).get_max_witness_len(2), MIB as u64);
     assert!(network.is_delivered(node, &block), "the older block is not delivered");
+    network
 }
 
 #[test]
 fn roster_without_an_effective_height_hides_no_older_block_from_a_private_node() {
-    read_block_from_before_an_immediate_roster(PRIVATE);
+    read_block_from_before_an_immediate_roster(PRIVATE, false);
 }
 
 #[test]
-#[should_panic(expected = "the older block is not delivered")]
 fn roster_without_an_effective_height_hides_no_older_block_from_a_returning_member() {
-    read_block_from_before_an_immediate_roster(3);
+    for is_wiped in [false, true] {
+        read_block_from_before_an_immediate_roster(3, is_wiped);
+    }
+}
+
+#[test]
+fn roster_without_an_effective_height_limits_the_blocks_after_the_next_live_one() {
+    let mut network = read_block_from_before_an_immediate_roster(3, false);
+    network.assert_on_time(&Block::new(PRODUCER, 2, MIB));
+    let oversize = Block::new(PRODUCER, 3, 2 * MIB);
+    for _ in 0..2 {
+        network.inject_message(PRODUCER, 3, &oversize.build_announce());
+        network.advance_time(100);
+        assert_eq!(network.get_accepted(3, &oversize), None);
+        network.restart_node(3);
+    }
 }

@@ -597,20 +597,50 @@ fn planned_removal_of_its_first_peer_does_not_stop_a_running_producer() {
     assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, None);
 }
 
+/// Finalizes height 600, stops all nodes, and starts those below `node_count` after a reset to 100.
+fn roll_back_finality(network: &mut Network, node_count: usize) {
+    for node in network.list_honest_nodes() {
+        network.call_node(node, |core, now| core.set_finalized_height(now, 600));
+    }
+    network.advance_time(100);
+    for node in network.list_honest_nodes() {
+        network.crash_node(node);
+        network.hosts[node].stored.store.finalized_height = Some(100);
+        assert!(network.hosts[node].stored.rosters.lower_height(100));
+    }
+    (0..node_count).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    let waiting_for = network.get_node(0).get_status().waiting_for;
+    assert_eq!(waiting_for, None, "the node is not ready after the rollback");
+}
+
 #[test]
-#[should_panic(expected = "the node is not ready after the rollback")]
 fn network_starts_after_a_rollback_below_the_removal_of_half_of_its_nodes() {
     let mut network = Network::start_managed(4);
     apply_roster_everywhere(&mut network, 2, &[0, 1], 500);
-    (0..4)
-        .for_each(|node| network.call_node(node, |core, now| core.set_finalized_height(now, 600)));
-    (0..4).for_each(|node| network.crash_node(node));
-    for node in 0..2 {
-        network.hosts[node].stored.store.finalized_height = Some(100);
-        network.hosts[node].stored.rosters.lower_height(100);
+    roll_back_finality(&mut network, 2);
+    network.assert_on_time(&Block::new(PRODUCER, 101, MIB));
+
+    // Version 3 cancels version 2. Node 3 is a member again below height 300.
+    apply_roster_everywhere(&mut network, 3, &[0, 1], 300);
+    (0..2).for_each(|node| network.crash_node(node));
+    (0..2).for_each(|node| network.restart_node(node));
+    network.assert_on_time(&Block::new(PRODUCER, 102, MIB));
+    network.restart_node(3);
+    network.assert_on_time(&Block::new(PRODUCER, 103, MIB));
+}
+
+#[test]
+fn network_starts_after_a_rollback_below_a_change_of_all_addresses() {
+    let mut network = Network::configure_mesh(6, &[]);
+    // Version 1 has the addresses of hosts 3 to 5, which never start.
+    let mut old = Roster::clone(&Network::build_roster(1, 3..6));
+    (0..3).for_each(|node| old.nodes[node].identity = get_identity(node));
+    for node in 0..3 {
+        network.hosts[node].config.roster = Some(old.clone().into());
         network.start_node(node);
     }
-    network.advance_time(30_000);
-    let waiting_for = network.get_node(0).get_status().waiting_for;
-    assert_eq!(waiting_for, None, "the node is not ready after the rollback");
+    apply_roster_everywhere(&mut network, 2, &[0, 1, 2], 500);
+    roll_back_finality(&mut network, 3);
+    network.assert_on_time(&Block::new(PRODUCER, 101, MIB));
 }
