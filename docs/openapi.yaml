@@ -109,7 +109,7 @@ paths:
       summary: End catch-up without waiting for more peers
       description: >-
         For operators. After a lost or restored disk, the relay may then accept another witness for
-        a block than it did before. It signs nothing until a ready peer, or every peer, has replied.
+        a block than it did before. It signs nothing until it has caught up.
       responses:
         "200":
           description: The relay is ready.

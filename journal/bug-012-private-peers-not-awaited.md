@@ -16,22 +16,30 @@ that restarted with the node, and reports nodes 0, 3 and 4 in the old history.
 also reports a wait until it has a quorum itself. Waiting 1 s for an absent private peer at every restart made two of 300 sweep seeds late.
 The wait also held up a producer's repeat of an accepted commitment, which adds no signature. A repeat now needs only the quorum.
 
-**Still open.** A private peer that is cut off for the whole wait is not heard. Two rules without a timeout were built and run in virtual time:
+**Second fix.** A private peer that was cut off for over 3 s was still not heard. Waiting without a timeout had been built and dropped: one dead
+private node kept a new network from starting, and one with intact disks from restarting. That wait is now reserved for nodes that know of their loss:
 
-| Rule, while no public peer is ready | Closes | Breaks |
-|---|---|---|
-| Wait for every private peer, or for `force-ready` | Both expected failures | With one private node of eight nodes down, a new network does not start, and one with intact disks does not restart. All three simulator tests that were run fail too: every simulated node has a private peer, the probe, that is normally absent |
-| The same, only if a peer has the same other peers and neither disk was empty | The full mesh with backups, not the wiped ring | The first start and those three tests pass. A full mesh with intact disks still does not restart while one private node is down |
+| Loss | How a start recognizes it |
+|---|---|
+| A restored copy | `state.redb` stores a hash of its own inode number and birth time. No system call sets either (inode(7)), and each start writes a new file |
+| A removed or damaged store | The damaged file, the lock file, or an empty file beside the identity key shows that there was one |
 
-Both were dropped: one dead or hostile private node would stop a network that has lost nothing, against the promise for 20% of faulty nodes.
-A narrower rule needs a difference that the nodes can see. Empty disks are those of a first start. A backup is the disk of a network that
-stopped when it was taken, and a peer that is cut off sends what a dead one sends. Any rule that starts in the harmless case therefore starts
-in the other. That also holds for waiting only for private peers that have connected before, which was not built.
+The new file gets the record `DataLost` in its first commit, so neither a crash nor `finality reset` hides the loss. Until a public peer is ready,
+such a node waits for every peer that it chose, public ones too, and for the peers of all nodes within eight hops. It reports the highest hop limit
+from its start and counts down, so no reply can precede the news. One public node that has lost nothing times out as before, which releases all others.
 
-**Cost.** A whole network starts one round trip later, and 3 s later if a private peer is down.
+**Rejected.** Headers or finality above the schedule's start do not show a loss: the first relays on a running chain see the same.
 
-**Tests.** In `crates/commitment-store/tests/rules/restored_disks.rs`: `restored_public_nodes_wait_for_a_private_peer` (ring and full mesh, empty
-disks and backups, with and without the other side on offer); the expected failures `restored_public_nodes_wait_for_a_private_peer_that_is_cut_off`
-and `full_mesh_with_backups_waits_for_a_private_peer_that_is_cut_off`; and, for the dropped rules, `network_starts_while_a_private_node_is_down` and
-`network_restarts_with_intact_disks_while_a_private_node_is_down`.
+**What no fix can cover.** Take run A, in which a private node is dead and the public nodes start for the first time, or restart with intact
+disks. In run B it holds a block and is cut off, and they start with new disks, or from snapshots of their block devices. Every file, API call
+and frame of every public node is the same in both runs. A rule that lets A proceed after some time therefore proceeds in B, and any other lets one dead
+node stop a network that has lost nothing. A copy that is written into the very file that it was taken from equals a snapshot, and store format 1
+has no hash. A hostile public peer that claims to be ready likewise sends what an honest one sends that has missed the block.
+
+**Cost.** A whole network starts one round trip later, and 3 s later if a private peer is down. If all of its running public nodes have lost or
+copied their stores, it signs nothing until each missing node is started or removed from the configuration.
+
+**Tests.** In `crates/commitment-store/tests/rules/restored_disks.rs`: the tests `restored_public_nodes_wait_for_` and
+`restored_nodes_wait_for_a_holder_that_is_down_also_after_a_restart_and_when_forced`; for availability, the three tests `_while_a_private_node_is_down`;
+and for run B, the three expected failures `nodes_with_`. On real processes, `crates/relay/tests/node/restored_stores.rs`.
 `wiped_node_may_not_switch_if_a_running_node_is_behind_its_wiped_neighbor` in `crates/checker/tests/promises/integrity.rs`.

@@ -25,8 +25,8 @@ the command says so.
 
 **Cause.** The command confirmed every height, for accepting and for signing alike.
 
-**Fix.** It now waives only the wait before accepting. Catch-up continues, and a signature needs its quorum, or the reply of every chosen
-peer. A forced node with an empty disk does not report itself as ready, or a second restored node would return that claim to it. No rule
+**Fix.** It now waives only the wait before accepting. Catch-up continues, and a signature needs its quorum
+([bug 154](bug-154-forced-backups-confirm-each-other.md)). A forced node with an empty disk does not report itself as ready, or a second restored node would return that claim to it. No rule
 can do more: an empty disk with unreachable peers looks like a first start, so the default refuses.
 
 **Cost.** A producer cannot sign while all of its peers are down, and a new network with half of a producer's peers missing needs a

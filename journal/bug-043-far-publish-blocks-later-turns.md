@@ -17,7 +17,7 @@ reporter again when the turn arrives. A hostile reporter can then stay silent. A
 fewer waits 1 s, which can make the first block of a failover late. A shorter wait there would let one hostile reply outrun the only honest peer.
 A peer that pages slowly can also delay readiness after a start, by up to 10 s.
 
-**Cost.** One new kind of record, in store format 2. Two of three nodes that were both rolled back now start without the third.
+**Cost.** One new kind of record, in store format 2. Two of three nodes that were both rolled back to snapshots now start without the third.
 
 **Tests.** `publish_at_a_far_height_delays_no_other_turn`, `two_of_three_nodes_start_only_if_both_have_their_disks`,
 `false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout` and the expected failure

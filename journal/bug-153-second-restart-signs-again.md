@@ -13,10 +13,15 @@ or reported as lost. The guard applies to these after every start. An intact dis
 **Rejected.** Requiring the record of a completed catch-up does not help: the first process had written it, and store format 1 has none.
 Delaying that record would let a report about one far height keep the guard on all heights.
 
-**Still open.** A backup looks like an intact disk. A producer whose store and signing record are both restored signs again if a ready peer
-missed the block and the others cannot supply it. Guarding every disk would let two lagging peers stop any producer that restarts.
+**Backups.** A producer whose store and signing record were both restored had no guard. A start now [recognizes a copy](bug-012-private-peers-not-awaited.md)
+of the store, and treats it like an empty one.
 
-**Cost.** One new kind of record, in store format 2.
+**Still open.** A snapshot of the block device restores the inodes too. The producer's files and frames then equal those of a producer with an intact
+disk whose two lagging peers have seen another announcement above their schedules: the previous release does not report its height, and any one hostile
+node can cause such a report with a forged announcement. Guarding that disk would bring bug 127 back, in a network that has lost nothing.
 
-**Tests.** `lagging_peers_without_a_report_outvote_an_uninformed_peer`, `lagging_peers_do_not_keep_a_node_with_an_intact_disk_from_signing` and
-the expected failure `lagging_peers_keep_a_node_with_a_backup_from_signing_again` in `crates/commitment-store/tests/rules/lost_choices.rs`.
+**Cost.** Two new kinds of record, in store format 2. Two of three nodes with restored copies do not start without the third.
+
+**Tests.** `lagging_peers_without_a_report_outvote_an_uninformed_peer`, `lagging_peers_keep_a_node_with_a_backup_from_signing_again`,
+`lagging_peers_do_not_keep_a_node_with_an_intact_disk_from_signing` and the expected failure
+`lagging_peers_keep_a_node_with_a_snapshot_from_signing_again` in `crates/commitment-store/tests/rules/lost_choices.rs`.

@@ -59,8 +59,8 @@ impl Client {
     }
 
     /// Ends catch-up without waiting for more peers. After a lost or restored disk, the relay may
-    /// then accept another witness for a block than it did before. Signing still needs the reply of
-    /// a ready peer, or of every peer.
+    /// then accept another witness for a block than it did before. It signs nothing until it has
+    /// caught up.
     pub async fn force_readiness(&self) -> Result<()> {
         self.send_json(Method::POST, "/v1/ready", &()).await
     }

@@ -88,6 +88,8 @@ pub enum StoreRecord {
     UnscheduledHeights(Vec<RangeInclusive<u64>>),
     /// The node has completed a catch-up with this store.
     CaughtUp,
+    /// The store is a copy, or replaces one that was lost. It and `CaughtUp` replace each other.
+    DataLost,
     /// The heights at which the node may have signed before its disk was emptied, and for which its
     /// peers have yet to supply all that they have seen.
     UnrecoveredHeights(Vec<RangeInclusive<u64>>),
@@ -111,6 +113,7 @@ pub struct Restored {
     pub expired_heights: BTreeMap<PublicKey, u64>,
     pub unscheduled_heights: Vec<RangeInclusive<u64>>,
     pub has_caught_up: bool,
+    pub has_lost_data: bool,
     pub unrecovered_heights: Vec<RangeInclusive<u64>>,
 }
 
@@ -133,7 +136,8 @@ impl Restored {
             }
             StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
             StoreRecord::UnrecoveredHeights(heights) => self.unrecovered_heights = heights,
-            StoreRecord::CaughtUp => self.has_caught_up = true,
+            StoreRecord::CaughtUp => (self.has_caught_up, self.has_lost_data) = (true, false),
+            StoreRecord::DataLost => (self.has_caught_up, self.has_lost_data) = (false, true),
             StoreRecord::Schedule(schedule) => self.schedule = schedule,
             StoreRecord::Finalized(height) => self.finalized_height = Some(height),
             StoreRecord::PeerFinalized { identity, height } => {

@@ -135,7 +135,8 @@ pub struct CatchUpReport {
     pub unlisted_heights: Vec<RangeInclusive<u64>>,
     /// Where it cannot supply such a commitment until its schedule changes.
     pub lost_heights: Vec<RangeInclusive<u64>>,
-    /// Above 0 while it, or a node near it, waits for a private peer. Each hop subtracts 1.
+    /// Above 0 while it, or a node near it, waits for a private peer, or after a loss of data for any
+    /// peer. Each hop subtracts 1.
     pub private_wait_hop_limit: u8,
     /// A hash of the peers that it chose, other than the requester. `None` if its disk was empty.
     pub peers_digest: Option<Hash>,

@@ -19,7 +19,7 @@ use crate::evidence_log::EvidenceLog;
 use crate::heights::Heights;
 use crate::lookups::Lookups;
 use crate::quota::Quota;
-use crate::sync::{CatchUp, HeightSet, Queries, SyncClient, SyncServer};
+use crate::sync::{CatchUp, DiskState, HeightSet, Queries, SyncClient, SyncServer};
 use crate::table::{Acceptance, Table};
 use crate::tombstones::Tombstones;
 use crate::unscheduled::Unscheduled;
@@ -93,11 +93,16 @@ impl CommitmentStore {
         // Store format 1 has entries, and neither record.
         let has_history =
             restored.has_caught_up || (table.count_entries() > 0 && unrecovered_heights.is_empty());
+        let disk_state = match (restored.has_lost_data, has_history) {
+            (true, _) => DiskState::Lost,
+            (false, true) => DiskState::Intact,
+            (false, false) => DiskState::Empty,
+        };
         let catch_up = CatchUp::new(
             now,
             &private_peers,
             &restored.schedule,
-            has_history,
+            disk_state,
             unrecovered_heights.clone(),
         );
         Self {

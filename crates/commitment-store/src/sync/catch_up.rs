@@ -35,13 +35,22 @@ const REPORT_FORWARDING_US: u64 = 600 * SECOND_US;
 const TRACKED_RANGES_MAX: usize = 256;
 const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
 
+/// What a node knows about its store when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskState {
+    /// It has completed a catch-up. A snapshot of the block device also has this state.
+    Intact,
+    /// A first start, or a loss that has left no trace.
+    Empty,
+    /// It is a copy, or replaces a store that was removed or damaged.
+    Lost,
+}
+
 #[derive(Debug)]
 pub(crate) struct CatchUp {
     unconfirmed_heights: HeightSet,
     /// The unconfirmed heights at which its operator, or that of a peer, lets the node accept.
     forced_heights: HeightSet,
-    /// This node's own operator has given the command.
-    is_forced_locally: bool,
     scheduled_heights: HeightSet,
     /// Of each identity that is known or private, or was ever connected. Observers have none.
     votes: BTreeMap<PublicKey, Vote>,
@@ -51,8 +60,10 @@ pub(crate) struct CatchUp {
     first_shared_height: u64,
     quorum_at: Option<Timestamp>,
     is_ready: bool,
-    /// False if the disk has no trace of an earlier catch-up.
+    /// The node has started with [`DiskState::Intact`].
     has_history: bool,
+    /// It has started with [`DiskState::Lost`], and has yet to complete a catch-up.
+    is_recovering: bool,
     /// The heights that the node had yet to recover from an empty disk when it started.
     unrecovered_heights: HeightSet,
     /// Covers every item that this node itself has dropped or skipped.
@@ -68,14 +79,14 @@ impl CatchUp {
         now: Timestamp,
         private_peers: &BTreeSet<PublicKey>,
         schedule: &Schedule,
-        has_history: bool,
+        disk_state: DiskState,
         unrecovered_heights: HeightSet,
     ) -> Self {
+        let has_history = disk_state == DiskState::Intact;
         let build_vote = |it: &PublicKey| (*it, Vote { role: Role::Private, ..Vote::default() });
         let mut catch_up = Self {
             unconfirmed_heights: Heights::ALL.into(),
             forced_heights: HeightSet::default(),
-            is_forced_locally: false,
             scheduled_heights: HeightSet::default(),
             votes: private_peers.iter().map(build_vote).collect(),
             voter_role: None,
@@ -83,6 +94,7 @@ impl CatchUp {
             quorum_at: None,
             is_ready: false,
             has_history,
+            is_recovering: disk_state == DiskState::Lost,
             unrecovered_heights: if has_history {
                 unrecovered_heights
             } else {
@@ -162,6 +174,10 @@ impl CatchUp {
         self.is_ready
     }
 
+    pub(super) fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
     /// Returns true if enough peers have replied for some height, even if others are still awaited.
     pub fn has_had_quorum(&self) -> bool {
         self.quorum_at.is_some()
@@ -177,23 +193,11 @@ impl CatchUp {
         !self.unconfirmed_heights.contains(height) || self.forced_heights.contains(height)
     }
 
-    /// Returns true if the node may sign at `height`. The operator's command replaces the quorum
-    /// only if every peer that the node chose has sent all that it has seen there.
+    /// Returns true if the node may sign at `height`. The operator's command does not permit that.
     pub fn may_sign(&self, height: u64) -> bool {
-        let is_heard = |vote: &Vote| {
-            vote.role == Role::Unsolicited
-                || (vote.heard_heights.contains(height) && !vote.lost_heights.contains(height))
-        };
-        if self.unrecovered_heights.contains(height)
-            && self.build_tally(height).is_announcement_lost()
-        {
-            return false;
-        }
-        !self.unconfirmed_heights.contains(height)
-            || (self.forced_heights.contains(height)
-                && self.is_forced_locally
-                && self.voter_role.is_some()
-                && self.votes.values().all(is_heard))
+        let may_have_signed = self.unrecovered_heights.contains(height)
+            && self.build_tally(height).is_announcement_lost();
+        !self.unconfirmed_heights.contains(height) && !may_have_signed
     }
 
     /// Returns the heights that the next start must still treat as those of an empty disk.
@@ -257,7 +261,9 @@ impl CatchUp {
 
     pub(super) fn get_private_wait_hop_limit(&self, chain: &Chain) -> u8 {
         let tally = self.build_tally(self.get_first_open_height(chain));
-        if self.is_ready {
+        if self.is_recovering {
+            return tally.get_recovery_hop_limit().saturating_sub(1);
+        } else if self.is_ready {
             return 0;
         }
         // The replies that form its quorum may still report such a wait.
@@ -402,7 +408,13 @@ impl CatchUp {
         let is_scheduled = self.scheduled_heights.contains(height);
         let voter_role =
             if height < self.first_shared_height { Some(Role::Private) } else { self.voter_role };
-        Tally { votes: &self.votes, voter_role, height, is_scheduled }
+        Tally {
+            votes: &self.votes,
+            voter_role,
+            height,
+            is_scheduled,
+            is_recovering: self.is_recovering,
+        }
     }
 
     /// Splits the unconfirmed heights into ascending ranges, each of which has one tally.
@@ -458,10 +470,17 @@ impl CatchUp {
             || (self.is_confirmed(first_open_height) && !self.has_pages_pending(chain));
         if let Some(finalized_height) = chain.get_finalized_height().filter(|_| self.is_ready) {
             let finalized = Heights::new(0, finalized_height);
-            confirmed = confirmed.union(&self.unconfirmed_heights.intersect_range(finalized));
-            self.unconfirmed_heights.remove(finalized);
-            self.forced_heights.remove(finalized);
+            let unconfirmed = self.unconfirmed_heights.intersect_range(finalized);
+            confirmed = confirmed.union(&unconfirmed.difference(&self.forced_heights));
+            if self.unconfirmed_heights.contains(first_open_height) {
+                // A peer with a lower finality would take confirmed heights for a quorum.
+                self.forced_heights = self.forced_heights.union(&unconfirmed);
+            } else {
+                self.unconfirmed_heights.remove(finalized);
+                self.forced_heights.remove(finalized);
+            }
         }
+        self.is_recovering &= !self.has_completed();
         confirmed
     }
 
@@ -484,7 +503,7 @@ impl CatchUp {
 
     /// Lets the node accept commitments at all heights. Returns those that are unconfirmed.
     pub fn force_confirmation(&mut self) -> HeightSet {
-        (self.is_ready, self.is_forced_locally) = (true, true);
+        self.is_ready = true;
         self.forced_heights = self.unconfirmed_heights.clone();
         self.forced_heights.clone()
     }

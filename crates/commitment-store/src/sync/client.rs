@@ -311,7 +311,14 @@ impl SyncClient {
                 false if request.is_urgent && session.pass.is_some() => Progress::KnownEntries,
                 false => Progress::None,
             };
+            let previous_hop_limit = catch_up.get_vote(&identity).private_wait_hop_limit;
             catch_up.record_page(identity, &pass.build_page(chain, reply, next_block, progress));
+            // The end of a wait takes one poll for each hop.
+            if catch_up.is_recovering()
+                && catch_up.get_vote(&identity).private_wait_hop_limit < previous_hop_limit
+            {
+                session.backoff_started_at = now;
+            }
             let needed = catch_up.get_needed_heights(&identity);
             if next_block.is_none() && !request.is_urgent && pass.has_requested(&needed) {
                 session.poll_at =

@@ -15,7 +15,7 @@ mod report;
 mod server;
 mod vote;
 
-pub(crate) use catch_up::CatchUp;
+pub(crate) use catch_up::{CatchUp, DiskState};
 pub(crate) use client::SyncClient;
 pub(crate) use height_set::HeightSet;
 pub(crate) use queries::Queries;

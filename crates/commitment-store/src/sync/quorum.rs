@@ -15,6 +15,10 @@
 //! Each known, private or connected peer is awaited until it has sent what it holds for the height.
 //! With fewer than three ready peers and no majority, it is awaited until it is ready. Every wait
 //! has a timeout, so that no single peer can stop the node.
+//!
+//! The exception is a node that knows that it has lost data, while no public peer is ready. Any peer
+//! may then be the last holder, so it waits for each chosen one, and for those of its peers. A node
+//! that has lost nothing times out as usual, and its readiness ends that wait for all others.
 
 use std::collections::BTreeMap;
 
@@ -43,6 +47,8 @@ const PRIVATE_DIAL_US: u64 = 600 * MILLISECOND_US;
 const PAGING_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
 const PRIVATE_WAIT_HOPS_MAX: u8 = 3;
+/// How far a wait spreads among nodes that have lost data: a mesh of six hops, with a margin.
+const RECOVERY_HOPS_MAX: u8 = 8;
 
 /// The votes, as they apply to one height.
 pub(super) struct Tally<'a> {
@@ -52,6 +58,8 @@ pub(super) struct Tally<'a> {
     pub height: u64,
     /// This node's schedule has the height.
     pub is_scheduled: bool,
+    /// This node knows that it has lost data, and has not caught up since.
+    pub is_recovering: bool,
 }
 
 /// The clock of catch-up, and its value at the first quorum. No timeout starts before that.
@@ -121,9 +129,9 @@ impl Tally<'_> {
 
     pub fn has_quorum(&self) -> bool {
         let has_no_peers = self.voter_role.is_some() && self.list_voters().next().is_none();
-        has_no_peers
-            || self.count_ready_peers(self.votes.values()) > 0
-            || self.has_majority(|vote| &vote.majority_heights)
+        let has_votes = self.count_ready_peers(self.votes.values()) > 0
+            || self.has_majority(|vote| &vote.majority_heights);
+        has_no_peers || (has_votes && self.get_recovery_hop_limit() == 0)
     }
 
     pub fn has_forced_peer(&self) -> bool {
@@ -144,6 +152,23 @@ impl Tally<'_> {
             Role::Private | Role::Unsolicited => 0,
         };
         self.votes.values().map(get_hop_limit).max().unwrap_or(0)
+    }
+
+    /// Returns a value above 0 until a public peer is ready, or every node within `RECOVERY_HOPS_MAX`
+    /// has heard all of its chosen peers. It starts at its maximum, so no reply can precede the wait.
+    pub fn get_recovery_hop_limit(&self) -> u8 {
+        let is_voter = |vote: &Vote| Some(vote.role) == self.voter_role;
+        let sources = self.votes.values().filter(|it| it.role != Role::Private || is_voter(it));
+        if !self.is_recovering || self.count_ready_peers(sources) > 0 {
+            return 0;
+        }
+        let get_hop_limit = |vote: &Vote| match vote.heard_heights.contains(self.height) {
+            true if vote.role == Role::Private => 0,
+            true if vote.is_connected => vote.private_wait_hop_limit.min(RECOVERY_HOPS_MAX),
+            _ => RECOVERY_HOPS_MAX + 1,
+        };
+        let awaited = self.votes.values().filter(|it| it.role == Role::Private || is_voter(it));
+        awaited.map(get_hop_limit).max().unwrap_or(0)
     }
 
     pub fn is_any_peer_awaited(&self, timer: Timer) -> bool {

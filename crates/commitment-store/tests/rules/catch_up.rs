@@ -91,10 +91,13 @@ fn operator_ends_catch_up_once_there_is_a_schedule() {
     assert_eq!(network.get_store(0).get_waiting_for(), Some(WaitingFor::Peers));
     network.call_store(0, |store, _| store.force_readiness()).unwrap();
     assert!(network.is_ready(0) && !can_publish(&network, 0, 1));
-    // A peer without a schedule is never ready, but it replies.
+    // A peer without a schedule replies, but it may have lost its disk too.
     network.hosts[1].disk = Restored::default();
     network.start_node(1);
-    assert!(network.wait_until(|network| can_publish(network, 0, 1)) <= 20);
+    network.advance_time(60_000);
+    assert!(!can_publish(&network, 0, 1));
+    network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+    assert!(network.wait_until(|network| can_publish(network, 0, 1)) <= 1100);
 }
 
 #[test]

@@ -212,6 +212,13 @@ impl Network {
         self.hosts[node].disk = build_empty_disk();
     }
 
+    /// Crashes `node`, and gives it a copy of `backup`, which the daemon recognizes as one.
+    pub fn restore_node(&mut self, node: usize, backup: Restored) {
+        self.crash_node(node);
+        self.hosts[node].disk = backup;
+        self.hosts[node].disk.apply_record(StoreRecord::DataLost);
+    }
+
     /// Returns the time until `node` is ready again, in milliseconds.
     pub fn restart_node(&mut self, node: usize) -> u64 {
         self.crash_node(node);

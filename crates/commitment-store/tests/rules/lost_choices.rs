@@ -317,12 +317,25 @@ fn lagging_peers_do_not_keep_a_node_with_an_intact_disk_from_signing() {
 }
 
 #[test]
-#[should_panic(expected = "signs a second witness: the disk is a backup")]
 fn lagging_peers_keep_a_node_with_a_backup_from_signing_again() {
     let (mut network, backup) = publish_among_lagging_peers();
-    network.hosts[0].disk = backup;
+    network.restore_node(0, backup);
+    for _ in 0..3 {
+        network.restart_node(0);
+        assert_invariant(&mut network, 3000, "the disk is a backup");
+    }
+    (1..3).for_each(|node| _ = network.update_schedule(node, &build_update(1, 1, 100, PRODUCER)));
+    assert_invariant(&mut network, 3000, "the peers have the turn");
+    assert!(network.is_accepted(0, &sign_block(HEIGHT)) && can_publish(&network, 0, HEIGHT + 1));
+}
+
+#[test]
+#[should_panic(expected = "signs a second witness: the disk is a snapshot")]
+fn lagging_peers_keep_a_node_with_a_snapshot_from_signing_again() {
+    let (mut network, snapshot) = publish_among_lagging_peers();
+    network.hosts[0].disk = snapshot;
     network.restart_node(0);
-    assert_invariant(&mut network, 3000, "the disk is a backup");
+    assert_invariant(&mut network, 3000, "the disk is a snapshot");
 }
 
 #[test]

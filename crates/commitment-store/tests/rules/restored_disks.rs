@@ -20,7 +20,12 @@ enum Topology {
 
 #[derive(Clone, Copy)]
 enum DiskState {
+    /// Like that of a first start.
     Empty,
+    /// Empty, but the node knows that it had a store.
+    Removed,
+    /// An earlier state that the node cannot tell from `Intact`.
+    Snapshot,
     Backup,
     Intact,
 }
@@ -33,7 +38,14 @@ fn publish_and_restart(network: &mut Network, node_count: usize, disk_state: Dis
         network.crash_node(node);
         match disk_state {
             DiskState::Empty => network.wipe_node(node),
-            DiskState::Backup => network.hosts[node].disk = backup,
+            DiskState::Removed => {
+                network.restore_node(
+                    node,
+                    Restored { schedule: backup.schedule, ..Restored::default() },
+                );
+            }
+            DiskState::Snapshot => network.hosts[node].disk = backup,
+            DiskState::Backup => network.restore_node(node, backup),
             DiskState::Intact => {}
         }
     }
@@ -53,28 +65,31 @@ fn configure_with_private_nodes(topology: Topology) -> Network {
     network
 }
 
-/// All public nodes lose the block. `EQUIVOCATOR` offers the other side at once, and
+/// All public nodes lose the block. With `has_conflict`, `EQUIVOCATOR` offers the other side at once.
 /// `PRIVATE_HOLDER` connects after `delay_ms`.
-fn restore_public_nodes(topology: Topology, disk_state: DiskState, delay_ms: u64) {
+fn restore_public_nodes(
+    topology: Topology,
+    disk_state: DiskState,
+    has_conflict: bool,
+    delay_ms: u64,
+) {
     let (block, conflict) = (sign_block(HEIGHT), sign_short_conflict());
-    for has_conflict in [true, false] {
-        let mut network = configure_with_private_nodes(topology).start();
-        network.hosts[EQUIVOCATOR].reply_filter =
-            Some(Box::new(|reply| *reply = SyncReply::build_empty()));
-        network.disconnect_nodes(0, EQUIVOCATOR);
-        publish_and_restart(&mut network, PUBLIC_COUNT, disk_state);
-        network.disconnect_nodes(SENTRY, PRIVATE_HOLDER);
-        if has_conflict {
-            assert_eq!(network.inject_announcement(EQUIVOCATOR, 0, conflict), FrameClass::Useful);
-        }
-        assert_invariant(&mut network, delay_ms, "the private peer is not connected");
-        network.connect_nodes(SENTRY, PRIVATE_HOLDER);
-        assert_invariant(&mut network, 3000, "the private peer is connected");
-        for node in 0..PUBLIC_COUNT {
-            match has_conflict {
-                true => assert_eq!(network.get_state(node, &block), WitnessState::Equivocated),
-                false => assert!(network.is_accepted(node, &block), "node is {node}"),
-            }
+    let mut network = configure_with_private_nodes(topology).start();
+    network.hosts[EQUIVOCATOR].reply_filter =
+        Some(Box::new(|reply| *reply = SyncReply::build_empty()));
+    network.disconnect_nodes(0, EQUIVOCATOR);
+    publish_and_restart(&mut network, PUBLIC_COUNT, disk_state);
+    network.disconnect_nodes(SENTRY, PRIVATE_HOLDER);
+    if has_conflict {
+        assert_eq!(network.inject_announcement(EQUIVOCATOR, 0, conflict), FrameClass::Useful);
+    }
+    assert_invariant(&mut network, delay_ms, "the private peer is not connected");
+    network.connect_nodes(SENTRY, PRIVATE_HOLDER);
+    assert_invariant(&mut network, 3000, "the private peer is connected");
+    for node in 0..PUBLIC_COUNT {
+        match has_conflict {
+            true => assert_eq!(network.get_state(node, &block), WitnessState::Equivocated),
+            false => assert!(network.is_accepted(node, &block), "node is {node}"),
         }
     }
 }
@@ -82,24 +97,81 @@ fn restore_public_nodes(topology: Topology, disk_state: DiskState, delay_ms: u64
 #[test]
 fn restored_public_nodes_wait_for_a_private_peer() {
     for topology in [Topology::Ring, Topology::FullMesh] {
-        for disk_state in [DiskState::Empty, DiskState::Backup] {
+        for disk_state in
+            [DiskState::Empty, DiskState::Removed, DiskState::Snapshot, DiskState::Backup]
+        {
             for delay_ms in [100, 1000, 2500] {
-                restore_public_nodes(topology, disk_state, delay_ms);
+                restore_public_nodes(topology, disk_state, true, delay_ms);
+                restore_public_nodes(topology, disk_state, false, delay_ms);
             }
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "accepts a second witness: the private peer is not connected")]
 fn restored_public_nodes_wait_for_a_private_peer_that_is_cut_off() {
-    restore_public_nodes(Topology::Ring, DiskState::Empty, 10_000);
+    for topology in [Topology::Ring, Topology::FullMesh] {
+        for disk_state in [DiskState::Removed, DiskState::Backup] {
+            restore_public_nodes(topology, disk_state, true, 60_000);
+            restore_public_nodes(topology, disk_state, false, 60_000);
+        }
+    }
 }
 
 #[test]
 #[should_panic(expected = "accepts a second witness: the private peer is not connected")]
-fn full_mesh_with_backups_waits_for_a_private_peer_that_is_cut_off() {
-    restore_public_nodes(Topology::FullMesh, DiskState::Backup, 10_000);
+fn nodes_with_new_disks_accept_nothing_while_a_private_peer_is_cut_off() {
+    restore_public_nodes(Topology::Ring, DiskState::Empty, true, 10_000);
+}
+
+#[test]
+#[should_panic(expected = "signs a second witness: the private peer is not connected")]
+fn nodes_with_new_disks_sign_nothing_while_a_private_peer_is_cut_off() {
+    restore_public_nodes(Topology::Ring, DiskState::Empty, false, 10_000);
+}
+
+#[test]
+#[should_panic(expected = "accepts a second witness: the private peer is not connected")]
+fn nodes_with_snapshots_accept_nothing_while_a_private_peer_is_cut_off() {
+    restore_public_nodes(Topology::FullMesh, DiskState::Snapshot, true, 10_000);
+}
+
+#[test]
+fn restored_nodes_wait_for_a_holder_that_is_down_also_after_a_restart_and_when_forced() {
+    let mut line = Network::configure_line(9);
+    line.hosts[7].config.private_peers = [get_identity(8)].into();
+    for network in [line, Network::configure_full_mesh(6)] {
+        let mut network = network.start();
+        let holder = network.hosts.len() - 1;
+        publish_and_restart(&mut network, holder, DiskState::Backup);
+        network.crash_node(holder);
+        assert_invariant(&mut network, 10_000, "the holder is down");
+        (0..holder).for_each(|node| network.crash_node(node));
+        (0..holder).for_each(|node| network.start_node(node));
+        assert_invariant(&mut network, 10_000, "after a restart");
+        for node in 0..holder {
+            network.call_store(node, |store, _| store.force_readiness()).unwrap();
+        }
+        assert_invariant(&mut network, 20_000, "all nodes are forced");
+        network.start_node(holder);
+        assert_invariant(&mut network, 10_000, "the holder has started");
+        assert!(
+            network.is_accepted(0, &sign_block(HEIGHT)) && can_publish(&network, 0, HEIGHT + 1)
+        );
+    }
+}
+
+#[test]
+fn one_intact_public_node_lets_restored_nodes_start_while_a_private_node_is_down() {
+    for topology in [Topology::Ring, Topology::FullMesh] {
+        let mut network = configure_with_private_nodes(topology).start();
+        network.crash_node(PRIVATE_HOLDER);
+        publish_and_restart(&mut network, PUBLIC_COUNT - 1, DiskState::Backup);
+        network.crash_node(PUBLIC_COUNT - 1);
+        network.start_node(PUBLIC_COUNT - 1);
+        assert_invariant(&mut network, 8000, "one node has its disk");
+        assert!((0..PUBLIC_COUNT).all(|node| can_publish(&network, node, HEIGHT + 1)));
+    }
 }
 
 #[test]
@@ -117,11 +189,11 @@ fn network_restarts_with_intact_disks_while_a_private_node_is_down() {
     network.wait_until(|it| (0..PUBLIC_COUNT).all(|node| can_publish(it, node, HEIGHT + 1)));
 }
 
-/// Nodes 0 and 1 are restored from backups and forced, while all other nodes are down.
-fn force_two_restored_nodes(network: Network) {
+/// Nodes 0 and 1 restart with `disk_state` and are forced, while all other nodes are down.
+fn force_two_restored_nodes(network: Network, disk_state: DiskState) {
     let mut network = network.start();
     let informed_nodes = 2..network.hosts.len();
-    publish_and_restart(&mut network, 2, DiskState::Backup);
+    publish_and_restart(&mut network, 2, disk_state);
     informed_nodes.clone().for_each(|node| network.crash_node(node));
     (0..2).for_each(|node| network.call_store(node, |store, _| store.force_readiness()).unwrap());
     assert_invariant(&mut network, 10_000, "the informed nodes are down");
@@ -132,14 +204,16 @@ fn force_two_restored_nodes(network: Network) {
 
 #[test]
 fn forced_nodes_with_backups_do_not_confirm_each_other() {
-    force_two_restored_nodes(Network::configure_full_mesh(5));
+    for disk_state in [DiskState::Snapshot, DiskState::Backup] {
+        force_two_restored_nodes(Network::configure_full_mesh(5), disk_state);
+    }
 }
 
 #[test]
 fn peers_of_a_forced_node_accept_blocks_and_permit_no_signature() {
     let links = [(0, 1), (1, 2), (0, 3), (0, 4), (1, 3), (1, 4)];
     let mut network = Network::configure(5, &links).start();
-    publish_and_restart(&mut network, 1, DiskState::Backup);
+    publish_and_restart(&mut network, 1, DiskState::Snapshot);
     (3..5).for_each(|node| network.crash_node(node));
     (1..3).for_each(|node| network.wipe_node(node));
     (1..3).for_each(|node| network.start_node(node));
@@ -151,9 +225,24 @@ fn peers_of_a_forced_node_accept_blocks_and_permit_no_signature() {
 }
 
 #[test]
-#[should_panic(expected = "signs a second witness: the informed nodes are down")]
 fn forced_node_does_not_sign_on_the_reply_of_its_only_peer_with_a_backup() {
-    force_two_restored_nodes(Network::configure_line(3));
+    for disk_state in [DiskState::Empty, DiskState::Snapshot, DiskState::Backup] {
+        force_two_restored_nodes(Network::configure_line(3), disk_state);
+    }
+}
+
+#[test]
+fn forced_node_is_no_ready_peer_at_its_final_heights() {
+    let mut network = Network::configure_full_mesh(5).start();
+    publish_and_restart(&mut network, 2, DiskState::Empty);
+    (2..5).for_each(|node| network.crash_node(node));
+    network.call_store(1, |store, now| store.set_finalized_height(now, HEIGHT + 1));
+    network.call_store(1, |store, _| store.force_readiness()).unwrap();
+    assert_invariant(&mut network, 10_000, "the informed nodes are down");
+    (2..5).for_each(|node| network.start_node(node));
+    assert_invariant(&mut network, 3000, "the informed nodes have started");
+    assert!((0..2).all(|node| can_publish(&network, node, HEIGHT + 2)));
+    assert!(network.hosts[1].disk.has_caught_up);
 }
 
 #[test]

@@ -51,8 +51,9 @@ impl ApiError {
             WaitingFor::Peers => {
                 "the relay has not caught up: it needs a reply from a ready peer that has this turn, \
                  or from a majority of its peers; see `witness-relay peers`. Without peers it needs \
-                 a roster, or network.standalone. After `witness-relay force-ready` it still signs \
-                 nothing until a ready peer or all peers have replied"
+                 a roster, or network.standalone. If its data_directory was emptied or restored, and no \
+                 public peer is ready, all of its peers and theirs must reply. `witness-relay \
+                 force-ready` lets it accept witnesses, but not sign"
             }
         };
         let mut error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message);

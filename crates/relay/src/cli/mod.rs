@@ -58,8 +58,8 @@ enum Command {
     /// Show the relay's state and its warnings
     Status(ConnectionArguments),
     /// End catch-up without waiting for more peers. After a lost or restored disk, the relay may
-    /// then accept another witness for a block than it did before. Signing still needs the reply of
-    /// a ready peer, or of every peer
+    /// then accept another witness for a block than it did before. It signs nothing until it has
+    /// caught up
     ForceReady(ConnectionArguments),
     /// List the relay's peers
     Peers(ConnectionArguments),

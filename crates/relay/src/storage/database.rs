@@ -11,6 +11,8 @@
 //!
 //! redb does not verify a page that it reads from an open file, and gives it a new checksum if it
 //! writes it again. So each commit also stores a checksum of all rows, which is kept in memory.
+//!
+//! Each file stores a hash of its own inode number and birth time, which no copy of it has.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -31,7 +33,7 @@ use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_
 /// field of a record, so that earlier releases refuse the store.
 const FORMAT_VERSION: u64 = 2;
 
-/// It has no `row_checksum`, and is converted when it is opened.
+/// It has neither `row_checksum` nor `inode_hash`, and is converted when it is opened.
 const FIRST_FORMAT_VERSION: u64 = 1;
 
 /// redb's default cache of 1 GiB would count against the relay's memory.
@@ -121,6 +123,9 @@ pub(crate) struct Database {
     /// Whether each new file gets an `overwrite_guard`.
     is_guarded: bool,
     overwrite_guard: Option<Arc<OverwriteGuard>>,
+    /// A load adds this row if the file is a copy, or is missing although it `has_existed`.
+    loss_row: Option<(String, String)>,
+    has_existed: bool,
 }
 
 /// Changes if a file is replaced or written.
@@ -154,12 +159,28 @@ impl Database {
             written_stamp: None,
             is_guarded: false,
             overwrite_guard: None,
+            loss_row: None,
+            has_existed: false,
         })
     }
 
     /// Like [`Self::lock`], but nothing is written to a file that another program has overwritten.
     pub(super) fn lock_guarded(path: PathBuf) -> Result<Self, DatabaseError> {
         Ok(Self { is_guarded: true, ..Self::lock(path)? })
+    }
+
+    /// Like [`Self::lock`], but a load that finds a copy or a removal adds `loss_row` to the new
+    /// file. `has_existed` says that there is evidence of the database outside its directory.
+    pub(super) fn lock_with_loss_row(
+        path: PathBuf,
+        loss_row: (String, String),
+        has_existed: bool,
+    ) -> Result<Self, DatabaseError> {
+        let database = Self::lock(path)?;
+        let has_existed = has_existed
+            || database.path.exists()
+            || read_confirmed_sequence(&database.lock_file) > 0;
+        Ok(Self { loss_row: Some(loss_row), has_existed, ..database })
     }
 
     pub(crate) fn get_path(&self) -> &Path {
@@ -177,8 +198,8 @@ impl Database {
         &mut self,
         decode: impl FnOnce(&Rows) -> Result<T, DatabaseError>,
     ) -> Result<T, DatabaseError> {
-        let rows;
-        (self.sequence, rows) = match open_if_exists(&self.path)? {
+        let FileContent { sequence, mut rows, may_be_outdated } = match open_if_exists(&self.path)?
+        {
             // redb's own lock reveals a process whose lock file was removed.
             Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
                 return Err(DatabaseError::Locked);
@@ -188,9 +209,11 @@ impl Database {
                 // The sequence number of a removed database must not outlive it.
                 self.lock_file.set_len(0)?;
                 self.lock_file.sync_data()?;
-                (0, Rows::new())
+                FileContent { sequence: 0, rows: Rows::new(), may_be_outdated: self.has_existed }
             }
         };
+        self.sequence = sequence;
+        rows.extend(self.loss_row.clone().filter(|_| may_be_outdated));
         let decoded = decode(&rows)?;
         self.write_new_file(&rows)?;
         Ok(decoded)
@@ -233,7 +256,7 @@ impl Database {
 
     /// Returns the rows of whatever file is now at the path. Its sequence number may be lower.
     pub(super) fn read_external_rows(&self) -> Result<Rows, DatabaseError> {
-        open_if_exists(&self.path)?.map_or(Ok(Rows::new()), |file| Ok(read_file(&file, 0)?.1))
+        open_if_exists(&self.path)?.map_or(Ok(Rows::new()), |file| Ok(read_file(&file, 0)?.rows))
     }
 
     /// Continues in a new file with exactly these `rows`.
@@ -263,9 +286,9 @@ impl Database {
         let handle =
             self.handle.take().ok_or_else(|| io::Error::other("its latest commit failed"))?;
         let changes = changes.iter().map(|(key, value)| (key, value.as_ref()));
-        let (sequence, previous_checksum) = (self.sequence + 1, self.row_checksum);
+        let (metadata, previous_checksum) = ([("sequence", self.sequence + 1)], self.row_checksum);
         self.row_checksum = run_commit(|| {
-            write_changes(&handle, sequence, previous_checksum, changes, &mut self.undo_changes)
+            write_changes(&handle, &metadata, previous_checksum, changes, &mut self.undo_changes)
         })?;
         let undo_changes = std::mem::take(&mut self.undo_changes);
         let result = match self.is_linked().unwrap_or(false) {
@@ -291,7 +314,7 @@ impl Database {
         let Some(source_file) = &self.source_file else { return self.load_rows().map(drop) };
         // While the disk is full, this fails before the whole file is read.
         fs::write(self.path.with_added_extension("partial"), [0])?;
-        let (_, mut rows) = read_file(source_file, self.sequence)?;
+        let mut rows = read_file(source_file, self.sequence)?.rows;
         for (key, value) in &self.undo_changes {
             match value {
                 Some(value) => rows.insert(key.clone(), value.clone()),
@@ -348,7 +371,7 @@ pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
         match read_file(&file, sequence) {
             // Another process committed while the file was read.
             Err(DatabaseError::Damaged(_)) if read_sequence()? != sequence => {}
-            result => return result.map(|(_, rows)| rows),
+            result => return result.map(|content| content.rows),
         }
     }
 }
@@ -368,6 +391,7 @@ fn write_database(
     sequence: u64,
     rows: &Rows,
 ) -> Result<(redb::Database, u64), DatabaseError> {
+    let metadata = [("sequence", sequence), ("inode_hash", hash_inode(&file)?)];
     let backend = FileBackend::new(file);
     let mut builder = redb::Builder::new();
     builder.set_cache_size(CACHE_BYTES);
@@ -377,7 +401,7 @@ fn write_database(
     };
     let handle = handle.map_err(redb::Error::from)?;
     let changes = rows.iter().map(|(key, value)| (key, Some(value)));
-    let row_checksum = write_changes(&handle, sequence, 0, changes, &mut Changes::new())?;
+    let row_checksum = write_changes(&handle, &metadata, 0, changes, &mut Changes::new())?;
     Ok((handle, row_checksum))
 }
 
@@ -463,9 +487,27 @@ fn read_confirmed_sequence(lock_file: &File) -> u64 {
     if is_read && sequence == !complement { sequence } else { 0 }
 }
 
-/// Verifies `file`, which must have reached `confirmed_sequence`, and returns its sequence number
-/// and its rows. redb writes to a file that it opens, so it gets a copy in memory.
-fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), DatabaseError> {
+/// Hashes the inode number and, if the file system has one, the birth time. Neither can be set by a
+/// program that copies files. The device number is left out, because a reboot can change it.
+fn hash_inode(file: &File) -> io::Result<u64> {
+    let metadata = file.metadata()?;
+    let created_at = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(hash_row(
+        &metadata.ino().to_string(),
+        &created_at.unwrap_or_default().as_nanos().to_string(),
+    ))
+}
+
+struct FileContent {
+    sequence: u64,
+    rows: Rows,
+    /// The rows were not read from the inode that they were written to, which may have had more.
+    may_be_outdated: bool,
+}
+
+/// Verifies `file`, which must have reached `confirmed_sequence`, and returns its content. redb
+/// writes to a file that it opens, so it gets a copy in memory.
+fn read_file(file: &File, confirmed_sequence: u64) -> Result<FileContent, DatabaseError> {
     let (backend, file_len) = (InMemoryBackend::new(), file.metadata()?.len());
     if file_len == 0 {
         return Err(DatabaseError::Damaged("it is empty".to_owned()));
@@ -484,7 +526,7 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), Databa
         .set_check_integrity_on_open(true)
         .create_with_backend(backend)
         .map_err(redb::Error::from)?;
-    let (format_version, sequence, row_checksum) = read_metadata(&handle)?;
+    let [format_version, sequence, row_checksum, inode_hash] = read_metadata(&handle)?;
     if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
         return Err(DatabaseError::UnsupportedVersion(format_version));
     }
@@ -497,17 +539,23 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<(u64, Rows), Databa
     if format_version != FIRST_FORMAT_VERSION {
         verify_row_checksum(&rows, row_checksum)?;
     }
-    Ok((sequence, rows))
+    let may_be_outdated = inode_hash != 0 && inode_hash != hash_inode(file)?;
+    Ok(FileContent { sequence, rows, may_be_outdated })
 }
 
-/// Returns `format_version`, `sequence` and `row_checksum`. `sequence` is 0 before the first commit.
-fn read_metadata(handle: &redb::Database) -> Result<(u64, u64, u64), redb::Error> {
+/// Returns `format_version`, `sequence`, `row_checksum` and `inode_hash`. A missing value is 0.
+fn read_metadata(handle: &redb::Database) -> Result<[u64; 4], redb::Error> {
     let metadata = match handle.begin_read()?.open_table(METADATA) {
-        Err(redb::TableError::TableDoesNotExist(_)) => return Ok((FORMAT_VERSION, 0, 0)),
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok([FORMAT_VERSION, 0, 0, 0]),
         metadata => metadata?,
     };
     let get_value = |key| metadata.get(key).map(|value| value.map_or(0, |value| value.value()));
-    Ok((get_value("format_version")?, get_value("sequence")?, get_value("row_checksum")?))
+    Ok([
+        get_value("format_version")?,
+        get_value("sequence")?,
+        get_value("row_checksum")?,
+        get_value("inode_hash")?,
+    ])
 }
 
 fn read_rows(handle: &redb::Database) -> Result<Rows, redb::Error> {
@@ -523,7 +571,7 @@ fn read_rows(handle: &redb::Database) -> Result<Rows, redb::Error> {
 /// `row_checksum`. If a previous value was damaged, it no longer matches the rows.
 fn write_changes<'a>(
     handle: &redb::Database,
-    sequence: u64,
+    metadata_values: &[(&str, u64)],
     mut row_checksum: u64,
     changes: impl Iterator<Item = (&'a String, Option<&'a String>)>,
     undo_changes: &mut Changes,
@@ -532,7 +580,9 @@ fn write_changes<'a>(
     {
         let mut metadata = transaction.open_table(METADATA)?;
         metadata.insert("format_version", FORMAT_VERSION)?;
-        metadata.insert("sequence", sequence)?;
+        for (key, value) in metadata_values {
+            metadata.insert(key, value)?;
+        }
         let mut records = transaction.open_table(RECORDS)?;
         for (key, value) in changes {
             let previous = match value {

@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use witness_commitment::ChainId;
+use witness_commitment::{ChainId, PublicKey};
 use witness_protocol::{Record, StoreRecord};
 
-use super::database::{Changes, Database, Rows, inspect_rows};
-use super::record_store::decode_row;
+use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
+use super::record_queue::format_peer_finalized_key;
+use super::record_store::{decode_row, decode_rows};
 use super::signed_state::{SignedState, Summary};
 use super::{RecordPaths, record_store};
 use crate::Config;
@@ -34,11 +35,11 @@ impl Config {
             "{} does not exist: expected the data_directory of a relay that has run",
             path.display()
         );
-        let plan = || plan_store_reset(&inspect_rows(&path)?, height);
+        let plan = || plan_store_reset(&inspect_rows(&path)?, height, &self.network.trusted_peers);
         let changes = plan().with_context(|| describe_failure(&path))?;
         self.record_reopened_bodies(&path, height).with_context(|| describe_failure(&path))?;
         let mut report = ResetReport::default();
-        report.commit_changes(path, &changes)?;
+        report.commit_changes(path, |path| record_store::lock_database(path, true), &changes)?;
         let directory = self.signing_record_directory.as_deref();
         report.reset_keys(&self.producer_key_files, directory, &self.chain_id, height)?;
         Ok(report)
@@ -56,8 +57,15 @@ impl SignerConfig {
 }
 
 /// Returns the changes that lower the commitment store with these `rows` to `height`.
-fn plan_store_reset(rows: &Rows, height: u64) -> Result<Changes> {
+fn plan_store_reset(rows: &Rows, height: u64, trusted_peers: &[PublicKey]) -> Result<Changes> {
     let mut changes = Changes::new();
+    // A trusted peer may be above `height`, also if this node has not received that finality.
+    let peer_heights = decode_rows(rows)?.store.peer_finalized_heights;
+    for &identity in trusted_peers.iter().filter(|it| peer_heights.get(it) <= Some(&height)) {
+        let record = StoreRecord::PeerFinalized { identity, height: height.saturating_add(1) };
+        let value = serde_json::to_string(&Record::Store(record))?;
+        changes.insert(format_peer_finalized_key(&identity), Some(value));
+    }
     for (key, value) in rows {
         let lowered = match decode_row(key, value)? {
             Record::Store(StoreRecord::Finalized(stored_height)) if stored_height > height => {
@@ -89,7 +97,7 @@ impl ResetReport {
             let (SignedState { summary, .. }, path) = SignedState::inspect_files(&paths)?;
             if summary.finalized_height > Some(height) {
                 let lowered = Summary { finalized_height: Some(height), ..summary };
-                self.commit_changes(path, &[lowered.encode_row(producer)].into())?;
+                self.commit_changes(path, Database::lock, &[lowered.encode_row(producer)].into())?;
             }
             if let Some(pruned_height) = summary.pruned_height.filter(|pruned| *pruned > height) {
                 self.warnings.push(format!(
@@ -102,11 +110,15 @@ impl ResetReport {
         Ok(())
     }
 
-    fn commit_changes(&mut self, path: PathBuf, changes: &Changes) -> Result<()> {
+    fn commit_changes(
+        &mut self,
+        path: PathBuf,
+        lock_database: fn(PathBuf) -> Result<Database, DatabaseError>,
+        changes: &Changes,
+    ) -> Result<()> {
         if !changes.is_empty() {
-            (Database::lock(path.clone())
-                .and_then(|mut database| database.commit_changes(changes)))
-            .with_context(|| describe_failure(&path))?;
+            (lock_database(path.clone()).and_then(|mut database| database.commit_changes(changes)))
+                .with_context(|| describe_failure(&path))?;
             self.changed_paths.push(path);
         }
         Ok(())

@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
+use witness_commitment::PublicKey;
 use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
+
+pub(super) const CATCH_UP_KEY: &str = "caught_up";
 
 /// Receives the result of the next commit.
 pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
@@ -75,12 +78,12 @@ impl RecordQueue {
                     vec![format!("tombstones/{sequence:020}")]
                 }
                 StoreRecord::PeerFinalized { identity, .. } => {
-                    vec![format!("peer_finalized/{identity}")]
+                    vec![format_peer_finalized_key(identity)]
                 }
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
                 StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
                 StoreRecord::UnrecoveredHeights(_) => vec!["unrecovered_heights".to_owned()],
-                StoreRecord::CaughtUp => vec!["caught_up".to_owned()],
+                StoreRecord::CaughtUp | StoreRecord::DataLost => vec![CATCH_UP_KEY.to_owned()],
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },
         };
@@ -135,6 +138,10 @@ impl RecordQueue {
     }
 }
 
+pub(super) fn format_peer_finalized_key(identity: &PublicKey) -> String {
+    format!("peer_finalized/{identity}")
+}
+
 /// An evidence item is written once, so its removal cancels a write that has not happened. Peers could
 /// otherwise make `records` grow for as long as the disk is full.
 pub(super) fn merge_records(
@@ -154,7 +161,6 @@ pub(super) fn merge_records(
 
 #[cfg(test)]
 mod tests {
-    use witness_commitment::PublicKey;
     use witness_protocol::Offense;
 
     use super::*;

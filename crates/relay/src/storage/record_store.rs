@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tracing::{error, info};
 use witness_commitment::ChainId;
-use witness_protocol::{Record, StoredState};
+use witness_protocol::{Record, StoreRecord, StoredState};
 
 use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
-use super::record_queue::{RecordQueue, Records, merge_records};
+use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory};
 use crate::metrics::Metrics;
@@ -29,15 +29,17 @@ pub(crate) struct RecordStore {
 
 impl RecordStore {
     /// Locks `data_directory` and loads the records. A damaged store is quarantined and replaced.
-    /// One that this release cannot decode is an error, and stays unchanged.
+    /// One that this release cannot decode is an error, and stays unchanged. `has_existed` says that
+    /// this node has had a store, so that a missing one was lost.
     pub(crate) fn open(
         data_directory: &Path,
         chain_id: &ChainId,
+        has_existed: bool,
     ) -> anyhow::Result<(Self, StoredState)> {
         let describe_directory =
             || format!("cannot use data_directory {}", data_directory.display());
-        let mut database =
-            Database::lock(data_directory.join(FILE_NAME)).with_context(describe_directory)?;
+        let mut database = lock_database(data_directory.join(FILE_NAME), has_existed)
+            .with_context(describe_directory)?;
         let mut damaged_path = None;
         let mut stored = load_state(&mut database);
         if let Err(cause @ (DatabaseError::Damaged(_) | DatabaseError::Unreadable(_))) = &stored {
@@ -121,10 +123,9 @@ impl RecordStore {
     ) -> Result<(), DatabaseError> {
         let needs_rewrite = self.database.needs_rewrite();
         if !records.is_empty() || needs_rewrite {
-            let encode = |record: &Record| serde_json::to_string(record).expect("a record is JSON");
             let changes: Changes = records
                 .iter()
-                .map(|(key, record)| (key.clone(), record.as_ref().map(encode)))
+                .map(|(key, record)| (key.clone(), record.as_ref().map(encode_record)))
                 .collect();
             let started_at = Instant::now();
             self.database.commit_changes(&changes)?;
@@ -138,6 +139,17 @@ impl RecordStore {
         }
         Ok(())
     }
+}
+
+/// Locks the commitment store at `path`. Every writer must use it: a load replaces a copied file, and
+/// only [`StoreRecord::DataLost`] then shows that it was one.
+pub(super) fn lock_database(path: PathBuf, has_existed: bool) -> Result<Database, DatabaseError> {
+    let loss_row = (CATCH_UP_KEY.to_owned(), encode_record(&Record::Store(StoreRecord::DataLost)));
+    Database::lock_with_loss_row(path, loss_row, has_existed)
+}
+
+fn encode_record(record: &Record) -> String {
+    serde_json::to_string(record).expect("a record is JSON")
 }
 
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {

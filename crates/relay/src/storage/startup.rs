@@ -1,9 +1,11 @@
 //! Opening everything that a relay has on disk, and checking beforehand that this will succeed.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use tracing::warn;
 use witness_protocol::{Roster, StoredState};
 
 use super::database::check_space;
@@ -12,7 +14,7 @@ use super::recovery::{list_missing_own_ids, restore_own_commitments};
 use super::signing_record::check_signing_records;
 use super::{BodyCache, RecordQueue, RecordStore, SigningRecords, open_signing_records};
 use crate::config::{Config, ConfigFiles};
-use crate::data_directory::write_chain_marker;
+use crate::data_directory::{format_chain_digest, write_chain_marker};
 use crate::files::check_writable_directory;
 
 pub(crate) struct Storage {
@@ -29,8 +31,17 @@ impl Storage {
         let record_directory = config.signing_record_directory.as_deref();
         // A refusal must precede the conversion of any store, so that the earlier release still starts.
         check_signing_records(keys.clone(), record_directory, &config.chain_id)?;
+        let start_marker = config.get_start_marker();
         let (record_store, mut stored) =
-            RecordStore::open(&config.data_directory, &config.chain_id)?;
+            RecordStore::open(&config.data_directory, &config.chain_id, start_marker.exists())?;
+        // The key's directory may be read-only.
+        _ = File::create_new(start_marker);
+        if stored.store.has_lost_data {
+            warn!(
+                "the commitment store is a copy or was lost: catch-up needs a ready public peer, or \
+                 else every peer"
+            );
+        }
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
         let body_directory = config.get_body_directory();
@@ -72,6 +83,12 @@ impl Config {
             check_copy(&paths.record)?;
         }
         Ok(stored.rosters.get_latest().cloned())
+    }
+
+    /// Returns the empty file that tells an emptied `data_directory` from a first start.
+    fn get_start_marker(&self) -> PathBuf {
+        let extension = format!("started-{}", format_chain_digest(&self.chain_id));
+        self.identity_key_file.with_added_extension(extension)
     }
 
     pub(super) fn get_body_directory(&self) -> PathBuf {

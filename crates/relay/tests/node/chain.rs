@@ -64,6 +64,30 @@ async fn sentry_takes_the_schedule_headers_and_finality_from_its_trusted_peer() 
 }
 
 #[tokio::test]
+async fn reset_sentry_ignores_an_abandoned_finality_that_it_has_never_received() {
+    let mut network = create_with_sentry();
+    network[1].config.network.trusted_peers = vec![network[0].identity];
+    network.start_all().await;
+    network[1].stop().await;
+    network[0].client.put_finalized(100).await.unwrap();
+    crate::durability::run_command(&network[1], "finality reset --height 50").unwrap();
+    // The sentry gets this schedule and the finality in one frame.
+    let update = ScheduleUpdate { version: 2, ..build_schedule() };
+    network[0].client.put_schedule(&update).await.unwrap();
+    network[1].start().await;
+    let sentry = network[1].client.clone();
+    let has_update = async || sentry.get_schedule().await.unwrap().turns[0].version == 2;
+    wait_until("the sentry has the update", has_update).await;
+    let get_finality = async || sentry.get_status().await.unwrap().finalized_height;
+    assert_eq!(get_finality().await, None);
+
+    network[0].stop().await;
+    crate::durability::run_command(&network[0], "finality reset --height 50").unwrap();
+    network[0].start().await;
+    wait_until("the sentry follows again", async || get_finality().await == Some(50)).await;
+}
+
+#[tokio::test]
 async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arrives() {
     let mut network = create_with_sentry();
     for node in &mut network.nodes {
@@ -75,6 +99,17 @@ async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arriv
     assert_eq!(run_command(&network[0], "force-ready").0, 0);
 
     let block = Block::generate(1, 200_000);
+    assert_eq!(
+        try_publish(&network[0], &block).await.1,
+        "not_ready",
+        "the command permits no signature"
+    );
+    // With an earlier turn, the other nodes become ready and can confirm that they have seen no block.
+    let mut earlier = build_schedule();
+    (earlier.turns[0].first_height, earlier.turns[0].last_height) = (0, 0);
+    for index in [1, 2] {
+        network[index].client.put_schedule(&earlier).await.unwrap();
+    }
     wait_until("the reply of the sentry", async || {
         let (status, code, _) = try_publish(&network[0], &block).await;
         assert!(status == 200 || code == "not_ready", "status is {status}, code is {code}");
@@ -86,7 +121,7 @@ async fn publish_behind_a_sentry_without_the_schedule_is_reported_until_it_arriv
     assert!(has_warning(&network[0], "height 1 has reached no peer").await);
     assert_eq!(
         network[1].client.get_schedule().await.unwrap().turns,
-        [],
+        earlier.list_versioned_turns(),
         "the peer is not trusted"
     );
 

@@ -16,6 +16,7 @@ mod panics;
 mod promises;
 mod readers;
 mod requests;
+mod restored_stores;
 mod rosters;
 mod session;
 mod session_faults;

@@ -4,8 +4,8 @@ use anyhow::Result;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use witness_checker::{PROBE_TIMEOUT_MS, Probe, ProbeTask, derive_probe_key};
-use witness_protocol::Blake3Chunks;
 use witness_protocol::wire::PROTOCOL_VERSION;
+use witness_protocol::{Blake3Chunks, Message};
 use witness_relay::transport::Endpoint;
 use witness_scenario::{CHAIN_ID, Plan};
 
@@ -73,7 +73,12 @@ impl Prober<'_> {
         let mut session = endpoint.dial(&address, testnet.keys.identities[node]).await?;
         session.send_message(&probe.build_sync_request()).await?;
         while !probe.is_complete() {
-            for reply in probe.handle_message(session.receive_message().await?) {
+            let message = session.receive_message().await?;
+            // If all public relays have lost their disks, each waits for all of its private peers.
+            if matches!(&message, Message::SyncRequest(request) if request.catch_up.is_some()) {
+                session.send_message(&Message::SyncReply(Box::default())).await?;
+            }
+            for reply in probe.handle_message(message) {
                 session.send_message(&reply).await?;
             }
         }

@@ -1,0 +1,89 @@
+//! A relay recognizes a restored or removed commitment store, and then waits for the last holder.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::durability::{list_signing_records, run_command};
+use crate::signer::try_publish;
+use crate::support::*;
+
+const LOSS_WARNING: &str = "the commitment store is a copy or was lost";
+
+fn create_backup(node: &TestNode) {
+    let paths = [node.get_data_directory(), node.directory.join("backup")];
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
+fn restore_backup(node: &TestNode) {
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    fs::rename(node.directory.join("backup"), node.get_data_directory()).unwrap();
+}
+
+/// Runs `node` until it has caught up, and returns whether its start has reported a loss.
+async fn is_loss_reported(node: &mut TestNode) -> bool {
+    let previous_count = node.read_log().matches(LOSS_WARNING).count();
+    node.start_ready().await;
+    node.stop().await;
+    node.read_log().matches(LOSS_WARNING).count() > previous_count
+}
+
+#[tokio::test]
+async fn recognizes_a_copied_removed_or_damaged_store_and_no_other() {
+    let node = &mut Network::create(1).nodes.remove(0);
+    assert!(!is_loss_reported(node).await, "at the first start");
+    fs::rename(node.get_data_directory(), node.directory.join("renamed")).unwrap();
+    node.config.data_directory = "renamed".into();
+    create_backup(node);
+    assert!(!is_loss_reported(node).await, "after a rename");
+
+    restore_backup(node);
+    assert!(is_loss_reported(node).await, "after a restore");
+    assert!(!is_loss_reported(node).await, "after catch-up");
+    fs::write(node.get_data_directory().join("state.redb"), "damaged").unwrap();
+    assert!(is_loss_reported(node).await, "after damage");
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    assert!(is_loss_reported(node).await, "after a removal");
+
+    node.start_ready().await;
+    node.client.put_finalized(5).await.unwrap();
+    node.stop().await;
+    create_backup(node);
+    restore_backup(node);
+    run_command(node, "finality reset --height 0").unwrap();
+    assert!(is_loss_reported(node).await, "after a reset has rewritten the copy");
+}
+
+#[tokio::test]
+async fn restored_public_nodes_sign_nothing_until_their_private_peer_returns() {
+    let (mut network, block) = (Network::create(3), Block::generate(1, 10));
+    network.link_nodes(0, 1);
+    let (sentry, holder) = (network[1].get_peer_address(), network[2].identity);
+    network[2].config.network.listen_address = None;
+    network[2].config.network.peers.push(sentry);
+    network[1].config.network.private_peers.push(holder);
+    network.start_all().await;
+    for node in &mut network.nodes[..2] {
+        node.stop().await;
+        create_backup(node);
+        node.start_ready().await;
+    }
+    network[0].publish_witness(&block).await.unwrap();
+    network[2].assert_delivers(&block).await;
+    for node in &mut network.nodes {
+        node.kill().await;
+    }
+    for path in list_signing_records(&network[0].directory) {
+        fs::remove_file(path).unwrap();
+    }
+    for node in &mut network.nodes[..2] {
+        restore_backup(node);
+        node.start().await;
+    }
+    // Nodes with intact disks wait 3 s for a private peer.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(try_publish(&network[0], &block.with_other_witness()).await.1, "not_ready");
+    network[2].start().await;
+    network[0].wait_until_ready().await;
+    assert_eq!(try_publish(&network[0], &block.with_other_witness()).await.1, "witness_conflict");
+}
