@@ -3,7 +3,9 @@
 import random
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from relay import TIMEOUT_S, Relay, build_header, format_block, wait_until
@@ -105,12 +107,21 @@ class Chain:
             assert time.monotonic() <= relay.start_time + RETURN_GRACE_S, "a due block was not read"
 
     def remove_validator(self, relay: Relay) -> None:
-        """Return when the validator of `relay` has finished the reads that it has begun."""
+        """Return when the reads at `relay`, and the publishes that have begun, are finished."""
         with self._lock:
             self.validators.remove(relay)
             pending_reads = [read for read in self.reads if read.relay is relay]
+            publishes = list(self._publishes)
+        for publish in publishes:
+            publish.result()
         for read in pending_reads:
             read.latency_s.result()
+
+    @contextmanager
+    def hold_height(self) -> Iterator[int]:
+        """Yield the current height, and delay the next block until the context ends."""
+        with self._lock:
+            yield self.height
 
     def wait_for_height(self, height: int) -> None:
         while (current_height := self.height) < height:

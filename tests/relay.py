@@ -20,7 +20,8 @@ RELEASE_DIRECTORY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / 
 TIMEOUT_S = 60
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a port before its relay does.
-_candidate_ports = iter(random.sample(range(10_000, 32_000), 22_000))
+# `witness-testnet` and its tests use the ports from 10,000 on.
+_candidate_ports = iter(random.sample(range(8000, 10_000), 2000))
 
 
 def allocate_address(host: str = "127.0.0.1") -> str:

@@ -26,10 +26,12 @@ LINK_PAYLOAD_FRACTION = 1448 / 1514
 
 def schedule_turn(network: Network, chain: Chain, relay: Relay, producer: str) -> int:
     """Schedule the key `producer`, held by `relay`, from a few blocks ahead. Return that height."""
-    first_height = chain.height + max(3, round(2 / chain.scale.block_interval_s))
-    for node in network.relays:
-        node.call("PUT", "/v1/schedule", build_schedule(producer, first_height, first_height))
-    chain.turns = {**chain.turns, first_height: (relay, producer)}
+    # However long the calls take, the turn must not begin before they end.
+    with chain.hold_height() as height:
+        first_height = height + max(3, round(2 / chain.scale.block_interval_s))
+        for node in network.relays:
+            node.call("PUT", "/v1/schedule", build_schedule(producer, first_height, first_height))
+        chain.turns = {**chain.turns, first_height: (relay, producer)}
     return first_height
 
 

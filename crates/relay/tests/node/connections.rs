@@ -1,10 +1,10 @@
 //! Handshakes, admission and unusual connections.
 
-use std::net::TcpListener;
+use std::net::Ipv6Addr;
 use std::time::Duration;
 
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use witness_commitment::{PublicKey, SecretKey};
 use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_relay::transport::{Endpoint, HandshakeError};
@@ -134,8 +134,14 @@ async fn accepts_a_peer_despite_idle_sockets_and_invalid_handshakes() {
 #[tokio::test]
 async fn connects_by_host_name_and_over_ipv6() {
     let mut network = Network::create(3);
+    let mut reserved_sockets = Vec::new();
     for (index, host) in [(0, "localhost"), (2, "[::1]")] {
-        let port = TcpListener::bind(format!("{host}:0")).unwrap().local_addr().unwrap().port();
+        // The kernel assigns a bound port to no other socket, and the relay can still listen on it.
+        let socket = TcpSocket::new_v6().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
+        let port = socket.local_addr().unwrap().port();
+        reserved_sockets.push(socket);
         network[index].config.network.listen_address =
             Some(format!("{host}:{port}").parse().unwrap());
         // Only node 1 dials, so both addresses are used.

@@ -141,10 +141,15 @@ async fn download_histogram_counts_a_witness_once_although_it_is_fetched_again()
         network[0].publish_witness(block).await.unwrap();
         network[1].assert_delivers(block).await;
     }
-    network[1].assert_delivers(&blocks[0]).await;
-    wait_for_metric(&network[1], "witnesses_completed_total 4").await;
+    // The cache holds two witnesses, and timing decides which one it has evicted.
+    for block in &blocks {
+        network[1].assert_delivers(block).await;
+    }
     // The driver has executed the completion's action before it answers this call.
     network[1].client.put_finalized(0).await.unwrap();
     let metrics = network[1].client.get_metrics().await.unwrap();
+    let prefix = "witness_relay_witnesses_completed_total ";
+    let completed_count = metrics.lines().find_map(|line| line.strip_prefix(prefix)).unwrap();
+    assert!(completed_count.parse::<u64>().unwrap() >= 4, "{metrics}");
     assert!(metrics.contains("witness_download_seconds_count 3\n"), "{metrics}");
 }

@@ -96,7 +96,7 @@ async fn restores_a_removed_data_directory_before_it_confirms_a_repeated_call() 
     node.start_ready().await;
     let mut expected_paths = list_files(&node.get_data_directory());
     expected_paths.retain(|path| path.is_file());
-    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    remove_directory_atomically(&node.get_data_directory());
     node.client.put_schedule(&build_schedule()).await.unwrap();
     expected_paths.iter().for_each(|path| assert!(path.exists(), "{} is missing", path.display()));
     node.publish_witness(&Block::generate(2, 600 << 10)).await.unwrap();

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use rustix::process::Signal;
+
 use crate::support::*;
 
 /// The smallest roster whose members take turns: each stores every second height.
@@ -47,12 +49,20 @@ async fn stores_its_share_and_unread_bodies_and_catches_up_from_the_holders() {
         let expected = (*heights.first().unwrap()..=12).step_by(2).collect();
         assert_eq!(heights, expected, "directory is {}", node.directory.display());
     }
-    for block in &blocks[..blocks.len() - CACHED_BLOCK_COUNT] {
-        network[LAGGING_INDEX].wait_for_body_file(block).await;
-    }
+    // A stored body is evicted before an unread one, so timing decides which bodies are in memory.
+    // The node must have all the others on disk, and so deliver every block without a peer.
+    let lagging = &network[LAGGING_INDEX];
+    wait_until("the lagging node has stored its evicted bodies", async || {
+        list_stored_heights(lagging).len() >= blocks.len() - CACHED_BLOCK_COUNT
+    })
+    .await;
+    let signal_peers =
+        |signal| readers.iter().chain([&network[0]]).for_each(|node| node.send_signal(signal));
+    signal_peers(Signal::STOP);
     for block in &blocks {
-        network[LAGGING_INDEX].assert_delivers(block).await;
+        lagging.assert_delivers(block).await;
     }
+    signal_peers(Signal::CONT);
 
     // Without the producer and region "us", no running node has every body.
     for index in (1..RELAY_COUNT).step_by(2).chain([0]) {

@@ -325,8 +325,8 @@ async fn writes_its_stores_again_after_their_directories_are_removed() {
     node.config.signing_record_directory = Some("signed".into());
     node.start_ready().await;
     let first = node.publish_witness(&blocks[0]).await.unwrap().announcement;
-    fs::remove_dir_all(node.get_data_directory()).unwrap();
-    fs::remove_dir_all(node.directory.join("signed")).unwrap();
+    remove_directory_atomically(&node.get_data_directory());
+    remove_directory_atomically(&node.directory.join("signed"));
     node.publish_witness(&blocks[1]).await.unwrap();
     node.kill().await;
 

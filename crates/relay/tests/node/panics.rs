@@ -52,6 +52,8 @@ async fn assert_child_exits() {
     let child = Command::new(std::env::current_exe().unwrap())
         .args(["--exact", "panics::exits_after_a_panic_in_an_api_call", "--nocapture"])
         .env(CONFIG_VARIABLE, config_path)
+        // Resolving a backtrace can exceed the 2 s after which the relay ends with SIGALRM.
+        .env("RUST_BACKTRACE", "0")
         .kill_on_drop(true)
         .output();
     let client = Client::new(config.api.listen_address.as_str(), TOKEN).unwrap();

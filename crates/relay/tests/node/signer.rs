@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use witness_client::types::Header;
 use witness_commitment::{PublicKey, SecretKey};
 use witness_relay::config::{PeerAddress, RemoteSignerConfig};
@@ -70,7 +70,7 @@ impl TestSigner {
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
+        signal_child(Pid::from_child(self.process.as_ref().unwrap()), signal);
     }
 
     fn kill_process(&mut self) {

@@ -15,7 +15,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, prlimit, waitid,
+};
 use tempfile::TempDir;
 use witness_client::Client;
 use witness_client::types::{CommitmentBody, Header, ScheduleUpdate, Turn, WitnessState};
@@ -168,7 +170,7 @@ impl TestNode {
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(self.get_pid(), signal).unwrap();
+        signal_child(self.get_pid(), signal);
     }
 
     pub async fn wait_for_exit(&mut self) -> ExitStatus {
@@ -267,6 +269,22 @@ impl Drop for TestNode {
             eprintln!("log of {}:\n{}", self.directory.display(), self.read_log());
         }
     }
+}
+
+/// Sends `signal` to a child process. After SIGSTOP, returns when all of its threads have stopped.
+pub fn signal_child(pid: Pid, signal: Signal) {
+    kill_process(pid, signal).unwrap();
+    if signal == Signal::STOP {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(pid), options).unwrap();
+    }
+}
+
+/// Removes a directory of a running relay, which would otherwise restore files during the removal.
+pub fn remove_directory_atomically(directory: &Path) {
+    let removed_directory = directory.with_added_extension("removed");
+    fs::rename(directory, &removed_directory).unwrap();
+    fs::remove_dir_all(removed_directory).unwrap();
 }
 
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
