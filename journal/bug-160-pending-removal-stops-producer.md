@@ -7,9 +7,9 @@ height, or with headers, one read stalled for 1 s.
 
 **Cause.** The fix of bug 128 took every such roster for a sign that the node had caught up under an expired one.
 
-**Fix.** That check ends once the validator has reported a height at which the confirming peers are members and a newer roster is still
-pending.
+**Fix.** When the roster arrives, the node asks its present peers for that roster's heights, and keeps the lower ones
+([bug 128](bug-128-catch-up-under-old-roster.md)).
 
-**Cost.** A restored node that is given an expired roster and a future one, but not the current one, keeps trusting the expired one's nodes.
+**Failed attempt.** Ending the check at the first header below the pending roster caused bug 164.
 
 **Tests.** `planned_removal_of_its_first_peer_does_not_stop_a_running_producer` in `crates/protocol/tests/rules/restart.rs`.

@@ -311,10 +311,17 @@ impl Rosters {
         self.stored.get_latest()
     }
 
-    /// Returns the roster that applies at `height`, if it is newer than the active one.
-    pub fn find_pending_at(&self, height: u64) -> Option<&Arc<Roster>> {
-        let active_version = self.get_active()?.version;
-        self.stored.get_roster_at(height).filter(|roster| roster.version > active_version)
+    /// Returns the height from which `identity` is no member, or `None` if there is no roster or the
+    /// latest one lists it. It is 0 for a past removal that an unknown roster may have made.
+    pub fn find_removal_height(&self, identity: &PublicKey) -> Option<u64> {
+        let StoredRosters { rosters, next_height, .. } = &self.stored;
+        let Some(index) = rosters.iter().rposition(|it| it.find_node(identity).is_some()) else {
+            return rosters.last().map(|_| 0);
+        };
+        let next = rosters.get(index + 1)?;
+        let is_height_known =
+            next.effective_height > *next_height || is_predecessor(&rosters[index], next);
+        Some(if is_height_known { next.effective_height } else { 0 })
     }
 
     pub fn is_active_or_pending(&self, version: u64) -> bool {

@@ -29,16 +29,15 @@ impl CommitmentStore {
         self.catch_up.set_first_shared_height(height);
     }
 
-    /// Repeats a catch-up that only former members of the network have confirmed. Call it after
-    /// `set_known_peers`.
-    pub fn check_membership(&mut self, now: Timestamp, is_member: impl Fn(&PublicKey) -> bool) {
-        self.catch_up.check_membership(is_member);
-        self.confirm_heights(now);
-    }
-
-    /// Returns true if public peers have confirmed the catch-up, and none of them `is_member`.
-    pub fn lacks_member_vote(&self, is_member: impl Fn(&PublicKey) -> bool) -> bool {
-        self.catch_up.lacks_member_vote(is_member)
+    /// Sets the height from which each public peer's vote does not count, because a roster removes the
+    /// peer there. Call it before `set_known_peers`, and after `add_peer`.
+    pub fn set_removal_heights(
+        &mut self,
+        now: Timestamp,
+        find_removal_height: impl Fn(&PublicKey) -> Option<u64>,
+    ) {
+        self.catch_up.advance_clock(now);
+        self.catch_up.set_removal_heights(&self.chain, find_removal_height);
     }
 
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {

@@ -4,7 +4,7 @@
 //! honest peer holds for it could have been withheld or dropped, for any reason. A peer is
 //! *reachable* if it replies within the timeouts of [`super::quorum`].
 //!
-//! A node accepts and signs only at *confirmed* heights, and every height starts unconfirmed. Three
+//! A node accepts and signs only at *confirmed* heights, and every height starts unconfirmed. Four
 //! rules keep the invariant:
 //!
 //! 1. A height is confirmed only after every reachable peer has covered it.
@@ -12,6 +12,8 @@
 //!    schedule, whatever its own schedule says, and by reporting whether it knows of anything else.
 //! 3. What a peer has only reported, or this node could not record, marks the height as *dropped*.
 //!    When the reason ends, the height is unconfirmed again until that peer has covered it anew.
+//! 4. A peer counts toward a quorum only below the height at which a roster removes it, whether that
+//!    roster is pending or active. A height that thereby loses its last public vote is unconfirmed again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -141,21 +143,30 @@ impl CatchUp {
         }
     }
 
-    /// Restarts catch-up if none of the public peers that have confirmed a height `is_member` now.
-    pub fn check_membership(&mut self, is_member: impl Fn(&PublicKey) -> bool) {
-        if self.lacks_member_vote(|it| self.votes[it].role == Role::Known || is_member(it)) {
-            (self.is_ready, self.quorum_at) = (false, None);
-            self.start_round(Heights::ALL);
+    /// Applies rule 4. `find_removal_height` returns `None` for a peer that no roster removes.
+    pub fn set_removal_heights(
+        &mut self,
+        chain: &Chain,
+        find_removal_height: impl Fn(&PublicKey) -> Option<u64>,
+    ) {
+        let mut reopened = HeightSet::default();
+        for (identity, vote) in self.votes.iter_mut().filter(|(_, it)| it.role != Role::Private) {
+            vote.removal_height = find_removal_height(identity);
+            vote.truncate_heights().list_ranges().for_each(|heights| reopened.insert(heights));
         }
-    }
-
-    /// Returns true if public peers have confirmed a height, and none of them `is_member`.
-    pub fn lacks_member_vote(&self, is_member: impl Fn(&PublicKey) -> bool) -> bool {
-        let has_member = (self.votes.iter())
-            .filter(|(_, vote)| vote.role != Role::Private && !vote.majority_heights.is_empty())
-            .map(|(identity, _)| is_member(identity))
-            .max();
-        has_member == Some(false)
+        if reopened.is_empty() {
+            return;
+        }
+        for vote in self.votes.values().filter(|vote| vote.role != Role::Private) {
+            reopened = reopened.difference(&vote.majority_heights);
+        }
+        reopened = reopened.intersect_range(chain.get_open_heights());
+        reopened = reopened.difference(&self.unconfirmed_heights);
+        if reopened.contains(self.get_first_open_height(chain)) && reopened.contains(u64::MAX) {
+            (self.is_ready, self.quorum_at) = (false, None);
+            reopened = Heights::ALL.into();
+        }
+        reopened.list_ranges().for_each(|heights| self.start_round(heights));
     }
 
     pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {
@@ -495,8 +506,11 @@ impl CatchUp {
                 && !self.build_tally(height).has_quorum()
         };
         let mut blocked = self.get_blocked_heights(chain);
-        if self.first_shared_height > self.get_first_open_height(chain) {
-            blocked.remove(Heights::new(self.first_shared_height, u64::MAX));
+        let first_open_height = self.get_first_open_height(chain);
+        let change_heights = (self.votes.values().filter_map(|vote| vote.removal_height))
+            .chain([self.first_shared_height]);
+        if let Some(height) = change_heights.filter(|height| *height > first_open_height).min() {
+            blocked.remove(Heights::new(height, u64::MAX));
         }
         !blocked.list_ranges().all(is_deferred)
     }

@@ -48,6 +48,9 @@ pub(super) struct Page<'a> {
 #[derive(Debug, Default)]
 pub(super) struct Vote {
     pub role: Role,
+    /// From this height on, the peer is no member of the network, and may have missed any block.
+    /// `majority_heights`, `ready_heights` and `forced_heights` end below it.
+    pub removal_height: Option<u64>,
     /// Where the peer has sent all that it holds of the producer in this node's schedule.
     pub heard_heights: HeightSet,
     /// Where it did so at `HeardMajority` or above.
@@ -101,6 +104,17 @@ impl Vote {
             .chain([&self.forced_heights])
             .flat_map(HeightSet::list_ranges)
             .chain([Heights::new(0, self.last_scheduled_height)])
+    }
+
+    /// Applies `removal_height`, and returns the heights that `majority_heights` has lost.
+    pub fn truncate_heights(&mut self) -> HeightSet {
+        let Some(first_height) = self.removal_height else { return HeightSet::default() };
+        let heights = Heights::new(first_height, u64::MAX);
+        let removed = self.majority_heights.intersect_range(heights);
+        for set in [&mut self.majority_heights, &mut self.ready_heights, &mut self.forced_heights] {
+            set.remove(heights);
+        }
+        removed
     }
 
     /// Requires a new reply for `heights`.
@@ -165,6 +179,7 @@ impl Vote {
             let forced = parse_ranges(&report.forced_heights).intersection(&self.heard_heights);
             add_covered_heights(&mut self.forced_heights, &forced);
         }
+        self.truncate_heights();
 
         self.last_scheduled_height = self.last_scheduled_height.max(reply.last_scheduled_height);
         self.private_wait_hop_limit =

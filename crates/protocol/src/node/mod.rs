@@ -46,8 +46,6 @@ pub struct Node<S: ChunkScheme> {
     chain_feed: ChainFeed,
     /// Why the latest schedule of a trusted peer was refused.
     trusted_schedule_error: Option<(PublicKey, ScheduleError)>,
-    /// The peers that confirmed the catch-up were members at the chain's present height.
-    has_current_votes: bool,
     publish_watch: PublishWatch,
     timelines: Timelines,
     counters: Counters,
@@ -105,7 +103,6 @@ impl<S: ChunkScheme> Node<S> {
             topology: Topology::new(),
             chain_feed: ChainFeed::default(),
             trusted_schedule_error: None,
-            has_current_votes: false,
             publish_watch: PublishWatch::default(),
             timelines: Timelines::default(),
             counters: Counters::default(),
@@ -150,6 +147,9 @@ impl<S: ChunkScheme> Node<S> {
         match self.peers.get_role(peer) {
             PeerRole::Observer => self.store.add_observer(peer, identity),
             _ => self.store.add_peer(now, peer, identity),
+        }
+        if self.peers.get_rosters().find_removal_height(&identity).is_some() {
+            self.apply_removal_heights(now);
         }
     }
 

@@ -81,31 +81,12 @@ impl<S: ChunkScheme> Node<S> {
         heights.min().filter(|_| !own.is_empty() && self.config.peers.is_empty()).unwrap_or(0)
     }
 
-    /// Applies a height that the validator has reported. A roster that is still pending then is a
-    /// future change, and does not show that this node caught up under an expired one.
-    pub(super) fn set_chain_height(&mut self, now: Timestamp, height: u64) {
-        self.peers.set_height(now, height);
-        let rosters = self.peers.get_rosters();
-        self.has_current_votes |= self.store.get_waiting_for().is_none()
-            && rosters.find_pending_at(u64::MAX).is_some()
-            && rosters.get_active().is_some_and(|roster| !self.lacks_roster_vote(roster));
-    }
-
-    fn lacks_roster_vote(&self, roster: &Roster) -> bool {
-        !self.has_current_votes
-            && self.store.lacks_member_vote(|identity| {
-                roster.find_node(identity).is_some()
-                    || self.config.peers.iter().any(|peer| peer.identity == *identity)
-            })
-    }
-
-    /// Returns true if a pending roster applies at `height`, and omits all peers that have confirmed
-    /// the catch-up. After a disk loss, such a roster may have been in effect for long.
-    pub(super) fn lacks_pending_roster_vote(&self, height: u64) -> bool {
-        self.peers
-            .get_rosters()
-            .find_pending_at(height)
-            .is_some_and(|it| self.lacks_roster_vote(it))
+    /// No roster removes a configured peer.
+    pub(super) fn apply_removal_heights(&mut self, now: Timestamp) {
+        self.store.set_removal_heights(now, |identity| {
+            let height = self.peers.get_rosters().find_removal_height(identity);
+            height.filter(|_| self.config.peers.iter().all(|peer| peer.identity != *identity))
+        });
     }
 
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {
@@ -117,6 +98,7 @@ impl<S: ChunkScheme> Node<S> {
         self.store.set_witness_limits(now, limits);
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
         self.store.set_first_shared_height(self.find_first_shared_height());
+        self.apply_removal_heights(now);
         let mut known_peers = self.topology.list_neighbors(&self.config);
         // A node that its roster omits has no neighbors, but must not count as a network of its own.
         if let Some(roster) = self.get_roster().filter(|_| known_peers.is_empty()) {
@@ -126,13 +108,6 @@ impl<S: ChunkScheme> Node<S> {
         // An empty disk has also lost the roster, whose nodes know what this one has signed.
         if !known_peers.is_empty() || self.get_roster().is_some() || self.config.is_standalone {
             self.store.set_known_peers(now, &known_peers);
-        }
-        let rosters = self.peers.get_rosters();
-        if let Some(active) = rosters.get_active().filter(|_| !self.has_current_votes) {
-            self.store.check_membership(now, |identity| {
-                let mut current = rosters.iter_rosters().filter(|it| it.version >= active.version);
-                current.any(|roster| roster.find_node(identity).is_some())
-            });
         }
     }
 }

@@ -33,7 +33,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.chain_feed.queue_header(header);
         self.send_chain_updates();
-        self.set_chain_height(now, header.height);
+        self.peers.set_height(now, header.height);
         self.timelines.record_header(now, header);
         self.transfers.record_header(&header.producer);
         self.transfers.fetch_if_missed(
@@ -49,7 +49,7 @@ impl<S: ChunkScheme> Node<S> {
     pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
         self.store.set_finalized_height(now, height);
         self.send_chain_updates();
-        self.set_chain_height(now, height);
+        self.peers.set_height(now, height);
         self.route_outputs(now);
     }
 
@@ -104,11 +104,7 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns who must sign `block`, and what it has signed. Call it before the upload and again
     /// before signing.
     pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {
-        let target = self.store.check_publish(block)?;
-        if target.existing.is_none() && self.lacks_pending_roster_vote(block.height) {
-            return Err(PublishError::NotReady);
-        }
-        Ok(target)
+        self.store.check_publish(block)
     }
 
     /// Notifies the node that a client is reading `block`, so that a missing body is fetched. Call it

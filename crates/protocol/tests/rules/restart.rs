@@ -234,6 +234,38 @@ fn removed_node_permits_no_signature_at_the_heights_of_a_pending_roster() {
     network.assert_on_time(&Block::new(PRODUCER, 6, MIB));
 }
 
+/// Tries every sequence of three calls and faults, while the only other member is down.
+#[test]
+fn removed_node_permits_no_second_witness_after_any_calls_and_restarts() {
+    const STEP_COUNT: usize = 6;
+    for sequence in 0..STEP_COUNT.pow(3) {
+        let (mut network, block, current) = restore_producer_with_an_old_roster();
+        network.crash_node(1);
+        network.call_node(PRODUCER, |node, now| node.update_roster(now, current)).unwrap();
+        network.advance_time(100);
+        let steps = [0, 1, 2].map(|index| sequence / STEP_COUNT.pow(index) % STEP_COUNT);
+        for step in steps {
+            match step {
+                0 => network.submit_header(PRODUCER, &Block::new(PRODUCER, 1, 1)),
+                1 => network.submit_header(PRODUCER, &Block::new(PRODUCER, 4, 1)),
+                2 => network.call_node(PRODUCER, |node, now| node.set_finalized_height(now, 1)),
+                3 => network.restart_node(PRODUCER),
+                4 => network.restart_node(2),
+                _ => network.crash_node(2),
+            }
+            network.advance_time(2000);
+            let target = network.get_node(PRODUCER).check_publish(block.get_block_id());
+            assert_eq!(target.err(), Some(PublishError::NotReady), "steps are {steps:?}");
+        }
+        network.submit_header(PRODUCER, &block);
+        network.restart_node(1);
+        network.advance_time(3000);
+        let target = network.get_node(PRODUCER).check_publish(block.get_block_id());
+        let existing = target.map(|target| target.existing);
+        assert_eq!(existing, Ok(Some(block.announcement)), "steps are {steps:?}");
+    }
+}
+
 /// Neither its files nor a reachable peer tell the producer of version 2.
 #[test]
 #[should_panic(expected = "the producer would sign again")]
@@ -243,16 +275,27 @@ fn wiped_producer_that_has_only_an_old_roster_signs_no_second_witness() {
 }
 
 #[test]
-#[should_panic(expected = "a second commitment is accepted")]
 fn removed_node_permits_no_acceptance_at_the_heights_of_a_pending_roster() {
-    let (mut network, block, current) = restore_producer_with_an_old_roster();
-    network.crash_node(1);
-    network.call_node(PRODUCER, |node, now| node.update_roster(now, current)).unwrap();
-    let conflict = block.build_conflict();
-    network.inject_message(2, PRODUCER, &conflict.build_announce());
-    network.advance_time(DEADLINE_MS);
-    let accepted = network.get_accepted(PRODUCER, &block);
-    assert_ne!(accepted, Some(conflict.get_commitment()), "a second commitment is accepted");
+    for is_restarted in [false, true] {
+        let (mut network, block, current) = restore_producer_with_an_old_roster();
+        network.crash_node(1);
+        network.call_node(PRODUCER, |node, now| node.update_roster(now, current)).unwrap();
+        if is_restarted {
+            network.advance_time(100);
+            network.restart_node(PRODUCER);
+        }
+        let conflict = block.build_conflict();
+        network.inject_message(2, PRODUCER, &conflict.build_announce());
+        network.advance_time(DEADLINE_MS);
+        let accepted = network.get_accepted(PRODUCER, &block);
+        assert_ne!(accepted, Some(conflict.get_commitment()), "a second commitment is accepted");
+
+        network.submit_header(PRODUCER, &block);
+        network.advance_time(DEADLINE_MS);
+        assert_eq!(network.get_accepted(PRODUCER, &block), None);
+        network.restart_node(1);
+        assert_eq!(network.get_state(PRODUCER, &block), WitnessState::Equivocated);
+    }
 }
 
 #[test]
@@ -595,6 +638,32 @@ fn planned_removal_of_its_first_peer_does_not_stop_a_running_producer() {
     network.publish_witness(&block);
     network.submit_header(PRODUCER, &block);
     assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, None);
+}
+
+#[test]
+fn pending_roster_that_replaces_all_peers_does_not_stop_a_restarted_node() {
+    let mut network = Network::configure_mesh(3, &[]);
+    (0..2).for_each(|node| network.start_node(node));
+    apply_roster_everywhere(&mut network, 1, &[0, 1], 0);
+    apply_roster_everywhere(&mut network, 2, &[0, 2], 10);
+    network.restart_node(PRODUCER);
+    assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, None);
+    network.assert_on_time(&Block::new(PRODUCER, 8, KIB));
+    network.hosts[2].config.roster = network.get_node(PRODUCER).get_roster().cloned();
+    network.restart_node(2);
+    (9..=10).for_each(|height| network.assert_on_time(&Block::new(PRODUCER, height, KIB)));
+}
+
+#[test]
+fn network_that_starts_before_the_removal_of_most_nodes_passes_that_height_on_time() {
+    let mut network = Network::start_managed(6);
+    apply_roster_everywhere(&mut network, 20, &[0, 1], 10);
+    (0..6).for_each(|node| network.crash_node(node));
+    let mut network = network.start();
+    network.advance_time(60_000);
+    network.assert_on_time(&Block::new(PRODUCER, 9, KIB));
+    (2..6).for_each(|node| network.crash_node(node));
+    network.assert_on_time(&Block::new(PRODUCER, 10, KIB));
 }
 
 /// Finalizes height 600, stops all nodes, and starts those below `node_count` after a reset to 100.
