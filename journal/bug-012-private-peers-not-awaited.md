@@ -28,6 +28,8 @@ The new file gets the record `DataLost` in its first commit, so neither a crash 
 such a node waits for every peer that it chose, public ones too, and for the peers of all nodes within eight hops. It reports the highest hop limit
 from its start and counts down, so no reply can precede the news. One public node that has lost nothing times out as before, which releases all others.
 
+A reconnect at first cleared the wait that the peer had reported. The seeded test of [bug 161](bug-161-forced-relay-confirms-final-heights.md) found that.
+
 **Rejected.** Headers or finality above the schedule's start do not show a loss: the first relays on a running chain see the same.
 
 **What no fix can cover.** Take run A, in which a private node is dead and the public nodes start for the first time, or restart with intact

@@ -9,9 +9,16 @@ producer, at finality 10 and not forced, signed a second witness for height 11.
 
 **Fix.** Final heights are confirmed only together with the first open height. Until then they count as forced.
 
-**Limit.** Catch-up fetches no final commitments. After a real quorum, a wiped peer is therefore like one that was down during those blocks
-([bug 15](bug-015-signing-record-tied-to-path.md)).
+Catch-up also fetches no final commitments, so after a real quorum a wiped node still vouched for choices that it had lost. A node that knows of
+its loss now stores the heights that it has skipped, and reports them as forced. The rule for both cases is one: a node reports a height as ready
+only if it has caught up there, and anything less lets a peer accept but not sign.
 
-**Cost.** None.
+**Limit.** Only direct peers learn of skipped heights. A producer without its signing record, behind two wiped nodes in a row, has no reachable peer
+that remembers the block ([bug 15](bug-015-signing-record-tied-to-path.md)). Passing the heights on was not built: nodes would repeat them to each
+other after a `finality reset`, and never sign there.
 
-**Test.** `forced_node_is_no_ready_peer_at_its_final_heights` in `crates/commitment-store/tests/rules/restored_disks.rs`.
+**Cost.** A node whose only peers have skipped its lowest open heights polls them once a second, until its finality passes those.
+
+**Tests.** `forced_node_is_no_ready_peer_at_its_final_heights` in `crates/commitment-store/tests/rules/restored_disks.rs`. In `recovery.rs`,
+`node_behind_a_wiped_peer_accepts_but_does_not_sign_at_the_final_heights_of_that_peer`, and a seeded test of forcing, restarts, finality and resets:
+`no_sequence_of_commands_lets_nodes_that_know_of_their_loss_sign_again`.

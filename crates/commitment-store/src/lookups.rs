@@ -24,6 +24,8 @@ pub(crate) struct Lookup {
     pub requesters: BTreeSet<PeerKey>,
     /// The different commitments that this round has found for a final height.
     pub sides: Vec<VerifiedAnnouncement>,
+    /// Up to two different digests of choices that peers have removed.
+    pub tombstone_digests: BTreeSet<[u8; 24]>,
     /// The height is final at a peer.
     pub is_final_at_peer: bool,
     /// The last round began after catch-up, so it has asked every reachable peer.
@@ -69,6 +71,10 @@ impl Lookups {
             lookup.requesters.remove(&peer);
             lookup.round.iter_mut().for_each(|(_, awaited)| _ = awaited.remove(&peer));
         }
+    }
+
+    pub fn has_peer(&self, peer: PeerKey) -> bool {
+        self.peers.contains_key(peer)
     }
 
     pub fn get_lookup_mut(&mut self, key: &CommitmentKey) -> Option<&mut Lookup> {

@@ -27,6 +27,8 @@ pub struct LookupReply {
     pub is_final: bool,
     pub equivocation: Option<Equivocation>,
     pub announcement: Option<Announcement>,
+    /// The digest in the ID of the sender's choice, if it has removed the commitment.
+    pub tombstone_digest: Option<[u8; 24]>,
 }
 
-impl_field!(LookupReply { header, is_final, equivocation, announcement });
+impl_field!(LookupReply { header, is_final, equivocation, announcement, tombstone_digest });

@@ -140,7 +140,8 @@ pub struct CatchUpReport {
     pub private_wait_hop_limit: u8,
     /// A hash of the peers that it chose, other than the requester. `None` if its disk was empty.
     pub peers_digest: Option<Hash>,
-    /// Where it accepts commitments only on an operator's command. That permits no signature.
+    /// Where it accepts commitments only on an operator's command, or has lost its final choices.
+    /// That permits no signature.
     pub forced_heights: Vec<RangeInclusive<u64>>,
 }
 

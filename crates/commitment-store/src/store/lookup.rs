@@ -3,7 +3,8 @@
 //! A node relays a witness only under its own commitment. For a peer that is behind, it therefore
 //! *recalls* the commitment of a height that is final here: it admits the one that it had before, or
 //! without a tombstone the only one that its peers have once it has caught up. Its own validator does
-//! not see that commitment.
+//! not see that commitment. A node that has lost its choice also needs every peer to support lookups,
+//! and their tombstones to agree.
 
 use witness_commitment::{Announcement, VerifiedAnnouncement};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
@@ -78,6 +79,9 @@ impl CommitmentStore {
             return Ok(FrameClass::Control);
         };
         lookup.is_final_at_peer |= reply.is_final;
+        if lookup.tombstone_digests.len() < 2 {
+            lookup.tombstone_digests.extend(reply.tombstone_digest);
+        }
         if self.chain.is_finalized(key.height) && self.table.get_entry(&key).is_none() {
             let sides = reply.equivocation.iter().flat_map(|proof| [&proof.first, &proof.second]);
             sides.chain(&reply.announcement).try_for_each(|it| self.add_side(key, it))?;
@@ -131,7 +135,14 @@ impl CommitmentStore {
         let Some(lookup) = self.lookups.get_lookup_mut(&key) else { return };
         let (sides, is_final_at_peer) =
             (std::mem::take(&mut lookup.sides), lookup.is_final_at_peer);
-        if lookup.has_asked_all_peers || self.tombstones.contains_key(&key) {
+        let is_choice_lost = self.catch_up.get_skipped_heights().contains(key.height);
+        let is_disputed = is_choice_lost
+            && sides.len() == 1
+            && lookup
+                .tombstone_digests
+                .iter()
+                .any(|it| *it != sides[0].commitment.compute_id().digest);
+        if (lookup.has_asked_all_peers && !is_disputed) || self.tombstones.contains_key(&key) {
             self.recall_commitment(now, key, &sides);
         }
         self.notify_requesters(key);
@@ -139,8 +150,10 @@ impl CommitmentStore {
             self.outputs.push_back(Output::CommitmentPruned(key));
         }
         if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
+            let is_peer_omitted =
+                is_choice_lost && !self.client.list_peers().all(|it| self.lookups.has_peer(it));
             if let Some(lookup) = self.lookups.get_lookup_mut(&key) {
-                lookup.has_asked_all_peers = self.catch_up.is_ready();
+                lookup.has_asked_all_peers = self.catch_up.is_ready() && !is_peer_omitted;
             }
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
             let message = StoreMessage::LookupRequest(Box::new(LookupRequest {
@@ -189,6 +202,7 @@ impl CommitmentStore {
             is_final: self.chain.is_finalized(key.height),
             equivocation: entry.and_then(|it| Some(it.conflict.as_ref()?.proof)),
             announcement: entry.and_then(|it| Some(*it.choice?.announcement)),
+            tombstone_digest: self.tombstones.get_digest(&key),
         };
         self.outputs.push_back(Output::Send(peer, StoreMessage::LookupReply(Box::new(reply))));
     }

@@ -104,6 +104,7 @@ impl CommitmentStore {
             &restored.schedule,
             disk_state,
             unrecovered_heights.clone(),
+            restored.finalized_height,
         );
         Self {
             chain: Chain::new(

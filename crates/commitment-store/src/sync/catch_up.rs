@@ -68,6 +68,8 @@ pub(crate) struct CatchUp {
     is_recovering: bool,
     /// The heights that the node had yet to recover from an empty disk when it started.
     unrecovered_heights: HeightSet,
+    /// The heights that were final during a recovery, so that the lost choices were not fetched.
+    skipped_heights: HeightSet,
     /// Covers every item that this node itself has dropped or skipped.
     dropped_heights: HeightSet,
     /// The heights at which it dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
@@ -83,7 +85,9 @@ impl CatchUp {
         schedule: &Schedule,
         disk_state: DiskState,
         unrecovered_heights: HeightSet,
+        finalized_height: Option<u64>,
     ) -> Self {
+        let final_heights = HeightSet::from_iter(finalized_height.map(|it| 0..=it));
         let has_history = disk_state == DiskState::Intact;
         let build_vote = |it: &PublicKey| (*it, Vote { role: Role::Private, ..Vote::default() });
         let mut catch_up = Self {
@@ -97,6 +101,11 @@ impl CatchUp {
             is_ready: false,
             has_history,
             is_recovering: disk_state == DiskState::Lost,
+            skipped_heights: match disk_state {
+                DiskState::Intact => unrecovered_heights.intersection(&final_heights),
+                DiskState::Empty => HeightSet::default(),
+                DiskState::Lost => final_heights,
+            },
             unrecovered_heights: if has_history {
                 unrecovered_heights
             } else {
@@ -174,7 +183,9 @@ impl CatchUp {
         let vote = self.votes.entry(identity).or_default();
         vote.is_connected = is_connected;
         if !is_connected {
-            (vote.disconnected_at, vote.private_wait_hop_limit) = (Some(self.clock.0), 0);
+            // A recovery needs a reply on the next connection: the peer may restart and wait anew.
+            let hop_limit = if self.is_recovering { u8::MAX } else { 0 };
+            (vote.disconnected_at, vote.private_wait_hop_limit) = (Some(self.clock.0), hop_limit);
         } else if is_late && vote.disconnected_at.is_none() && vote.role != Role::Unsolicited {
             // Heights that have had no quorum so far also wait for a peer that connects only now.
             vote.wait_started_at = self.clock.0;
@@ -216,13 +227,17 @@ impl CatchUp {
         if !self.is_ready || self.unrecovered_heights.is_empty() {
             return self.unrecovered_heights.clone();
         }
-        let mut heights = self.unconfirmed_heights.clone();
+        let mut heights = self.unconfirmed_heights.union(&self.skipped_heights);
         if self.count_lost_reports() > 1 {
             self.votes.values().for_each(|vote| heights.insert_bounded(&vote.lost_heights));
         }
         heights = heights.intersection(&self.unrecovered_heights);
         heights.merge_ranges(TRACKED_RANGES_MAX);
         heights
+    }
+
+    pub fn get_skipped_heights(&self) -> &HeightSet {
+        &self.skipped_heights
     }
 
     pub(super) fn get_scheduled_heights(&self) -> &HeightSet {
@@ -253,13 +268,15 @@ impl CatchUp {
         HeightSet::from(Heights::ALL).difference(&self.unconfirmed_heights)
     }
 
-    /// The operator's command cannot make an empty disk a source for other nodes.
+    /// Returns where a peer may accept on this node's reply, but not sign. The operator's command
+    /// cannot make an empty disk a source for other nodes.
     pub(super) fn compute_reported_forced_heights(&self) -> HeightSet {
+        let skipped = self.skipped_heights.difference(&self.unconfirmed_heights);
         if self.has_history {
-            return self.forced_heights.clone();
+            return self.forced_heights.union(&skipped);
         }
         let ranges = self.votes.values().flat_map(|vote| vote.forced_heights.to_ranges());
-        self.forced_heights.intersection(&ranges.collect())
+        self.forced_heights.intersection(&ranges.collect()).union(&skipped)
     }
 
     /// Returns the heights at which this node's stage is `HeardMajority`.
@@ -491,7 +508,11 @@ impl CatchUp {
                 self.forced_heights.remove(finalized);
             }
         }
-        self.is_recovering &= !self.has_completed();
+        if self.is_recovering {
+            self.skipped_heights =
+                HeightSet::from_iter(chain.get_finalized_height().map(|it| 0..=it));
+            self.is_recovering = !self.has_completed();
+        }
         confirmed
     }
 

@@ -164,8 +164,8 @@ impl Tally<'_> {
         }
         let get_hop_limit = |vote: &Vote| match vote.heard_heights.contains(self.height) {
             true if vote.role == Role::Private => 0,
-            true if vote.is_connected => vote.private_wait_hop_limit.min(RECOVERY_HOPS_MAX),
-            _ => RECOVERY_HOPS_MAX + 1,
+            true => vote.private_wait_hop_limit.min(RECOVERY_HOPS_MAX),
+            false => RECOVERY_HOPS_MAX + 1,
         };
         let awaited = self.votes.values().filter(|it| it.role == Role::Private || is_voter(it));
         awaited.map(get_hop_limit).max().unwrap_or(0)

@@ -49,8 +49,8 @@ pub(super) fn add_report(
     };
     reply.catch_up = Some(CatchUpReport {
         is_ready: catch_up.is_ready(),
-        ready_heights: encode_subset(ready),
-        majority_heights: encode_subset(majority),
+        ready_heights: encode_subset(ready.difference(catch_up.get_skipped_heights())),
+        majority_heights: encode_subset(majority.difference(catch_up.get_skipped_heights())),
         unlisted_heights: encode_superset(seen.union(&reported)),
         lost_heights: encode_superset(lost),
         private_wait_hop_limit: catch_up.get_private_wait_hop_limit(chain),

@@ -186,8 +186,8 @@ fn false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout() {
     }
 }
 
-#[test]
-fn peer_that_sends_one_height_per_page_delays_no_live_block() {
+/// Restarts node 1, to which node 2 then sends one height per page.
+fn restart_beside_slow_pages() -> Network {
     let mut network = start_filled_line(3, 2000);
     let next_height = Cell::new(1999);
     network.hosts[2].reply_filter = Some(Box::new(move |reply| {
@@ -195,7 +195,19 @@ fn peer_that_sends_one_height_per_page_delays_no_live_block() {
     }));
     network.crash_node(1);
     network.start_node(1);
-    let block = sign_sibling(10, 0);
+    network
+}
+
+#[test]
+#[should_panic(expected = "readiness takes 10 s")]
+fn peer_that_sends_one_height_per_page_delays_readiness_no_longer_than_a_silent_one() {
+    let elapsed_ms = restart_beside_slow_pages().wait_until_ready(1);
+    assert!(elapsed_ms <= 1100, "readiness takes {} s", elapsed_ms / 1000);
+}
+
+#[test]
+fn peer_that_sends_one_height_per_page_delays_no_live_block() {
+    let (mut network, block) = (restart_beside_slow_pages(), sign_sibling(10, 0));
     network.publish_block(block);
     assert!(network.wait_until(|network| network.is_accepted(1, &block)) <= 1100);
     assert!(network.wait_until_ready(1) <= 10_100);

@@ -180,6 +180,14 @@ impl Network {
         }
     }
 
+    /// Enables lookups on one connection.
+    pub fn enable_link_lookups(&mut self, first: usize, second: usize) {
+        for (node, peer) in [(first, second), (second, first)] {
+            let key = self.find_key(node, peer).unwrap();
+            self.call_store(node, |store, _| store.enable_lookups(key));
+        }
+    }
+
     /// Connects `observer`, which needs no running store, to `node`.
     pub fn add_observer(&mut self, node: usize, observer: usize) {
         self.hosts[observer].peers.insert(node);

@@ -7,6 +7,7 @@ mod harness;
 mod lagging_peers;
 mod lost_choices;
 mod reconciliation;
+mod recovery;
 mod restored_disks;
 mod retention;
 mod start_duration;

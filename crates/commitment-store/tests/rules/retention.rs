@@ -127,14 +127,18 @@ fn full_schedule_drops_its_oldest_turns_without_commitments() {
     network.update_schedule(0, &build_turns(1..last_height));
     [1, 1001].into_iter().for_each(|height| network.publish_block(sign_block(height)));
     let next_turns = build_turns(last_height..last_height + 10);
-    let result = network.call_store(0, |store, now| store.update_schedule(now, &next_turns));
-    assert!(
-        matches!(result, Err(ScheduleError::TooManyTurns { .. })),
-        "one early commitment does not show that the turns before it have passed"
-    );
-
-    network.publish_block(sign_block(last_height - 1));
+    // The turns at heights 2 to 11 are in excess, and the last of them needs a commitment at 11 + 32,768.
+    for next_block in [sign_edited(OTHER_PRODUCER, 10 + 32_768, |_| {}), sign_block(11 + 32_768)] {
+        let result = network.call_store(0, |store, now| store.update_schedule(now, &next_turns));
+        assert!(
+            matches!(result, Err(ScheduleError::TooManyTurns { .. })),
+            "one early commitment does not show that the turns before it have passed"
+        );
+        network.publish_block(next_block);
+    }
     network.update_schedule(0, &next_turns);
+    let has_turn = |height| network.get_store(0).get_schedule().get_producer(height).is_some();
+    assert_eq!([1, 2, 11, 12].map(has_turn), [true, false, false, true]);
     assert_eq!(network.get_store(0).get_schedule().get_turns().len(), limits::SCHEDULE_TURNS_MAX);
     assert!(network.is_accepted(0, &sign_block(1)));
 }

@@ -1,0 +1,132 @@
+//! Nodes that know of their loss vouch for no height at which they have not recovered their choices.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use witness_wire::LookupRequest;
+
+use crate::catch_up::{build_schedule, can_publish};
+use crate::harness::*;
+use crate::lost_choices::{HEIGHT, assert_invariant};
+
+const SEED_COUNT: u64 = 300;
+
+/// Every node has the block. Those below `lost_count` lose it, and are forced, restarted, finalized
+/// and reset at random while the others are down. The topology is a random connected graph.
+fn check_random_recovery(seed: u64) {
+    let (mut random, context) = (ChaCha8Rng::seed_from_u64(seed), format!("seed {seed}"));
+    let node_count = random.random_range(2..=8);
+    let mut links = Vec::new();
+    for node in 1..node_count {
+        let parent = random.random_range(0..node);
+        let peers = (0..node).filter(|peer| *peer == parent || random.random_bool(0.3));
+        links.extend(peers.map(|peer| (peer, node)));
+    }
+    let mut network = Network::configure(node_count, &links).start();
+    network.publish_block(sign_block(HEIGHT));
+    (0..node_count).for_each(|node| network.crash_node(node));
+    let lost_count = random.random_range(1..node_count);
+    for node in 0..lost_count {
+        let schedule = build_schedule(if random.random() { HEIGHT - 1 } else { 100 });
+        network.restore_node(node, Restored { schedule, ..Restored::default() });
+        network.start_node(node);
+    }
+    let update = build_update(1, 1, 100, PRODUCER);
+    for _ in 0..12 {
+        let node = random.random_range(0..lost_count);
+        match random.random_range(0..5) {
+            0 => network.call_store(node, |store, _| store.force_readiness()).unwrap(),
+            1 => _ = network.update_schedule(node, &update),
+            2 => {
+                let height = random.random_range(HEIGHT - 2..=HEIGHT + 2);
+                network.call_store(node, |store, now| store.set_finalized_height(now, height));
+            }
+            action => {
+                network.crash_node(node);
+                network.hosts[node].disk.finalized_height.take_if(|_| action == 3);
+                network.start_node(node);
+            }
+        }
+        assert_invariant(&mut network, random.random_range(0..4000), &context);
+    }
+    // A node passes on no final or unscheduled commitment, and only its direct peers wait for that.
+    let is_holder_near = lost_count <= 2 || links.iter().any(|it| it.0 == 0 && it.1 >= lost_count);
+    let advance_time = |network: &mut Network, duration_ms| match is_holder_near {
+        true => assert_invariant(network, duration_ms, &context),
+        false => network.advance_time(duration_ms),
+    };
+    (lost_count..node_count).for_each(|node| network.start_node(node));
+    for node in 0..lost_count {
+        network.update_schedule(node, &update);
+        advance_time(&mut network, random.random_range(0..2000));
+    }
+    for _ in 0..2 {
+        advance_time(&mut network, 10_000);
+        for node in 0..node_count {
+            let is_working = network.is_ready(node) && can_publish(&network, node, HEIGHT + 3);
+            assert!(is_working, "node {node} has not recovered: {context}");
+        }
+        (0..lost_count).for_each(|node| network.crash_node(node));
+        (0..lost_count).for_each(|node| network.start_node(node));
+    }
+}
+
+#[test]
+fn no_sequence_of_commands_lets_nodes_that_know_of_their_loss_sign_again() {
+    (0..SEED_COUNT).for_each(check_random_recovery);
+}
+
+#[test]
+fn node_behind_a_wiped_peer_accepts_but_does_not_sign_at_the_final_heights_of_that_peer() {
+    let mut network = Network::configure_line(3).start();
+    let backups = [0, 1].map(|node| network.hosts[node].disk.clone());
+    network.publish_block(sign_block(HEIGHT));
+    backups.into_iter().enumerate().for_each(|(node, backup)| network.restore_node(node, backup));
+    network.hosts[1].disk.finalized_height = Some(HEIGHT);
+    for _ in 0..2 {
+        network.restart_node(1);
+        network.start_node(0);
+        assert_invariant(&mut network, 10_000, "the block is final at node 1");
+        network.inject_announcement(1, 0, sign_block(1));
+        assert!(network.is_accepted(0, &sign_block(1)) && can_publish(&network, 0, HEIGHT + 1));
+        network.crash_node(0);
+    }
+}
+
+/// Node 1 has lost its store, and `HEIGHT` is final. Node 0 offers the other side than node 2 chose.
+fn assert_no_recall(has_honest_peer_lookups: bool) {
+    let (block, conflict) = (sign_block(HEIGHT), sign_conflict(HEIGHT));
+    let key = CommitmentKey::from(&block.commitment);
+    let mut network = Network::configure_line(3);
+    network.hosts[0].disk.commitments.insert(key, *conflict);
+    network.hosts[1].disk.finalized_height = Some(HEIGHT);
+    network.hosts[1].disk.apply_record(StoreRecord::DataLost);
+    network.hosts[2].disk.commitments.insert(key, *block);
+    let mut network = network.start();
+    if has_honest_peer_lookups {
+        network.call_store(2, |store, now| store.set_finalized_height(now, 2000));
+        assert_eq!(network.get_store(2).count_commitments(), 0);
+    }
+    let request =
+        LookupRequest { header: key.into(), hop_limit: 1, pinned_root: None, pinned_len: None };
+    for _ in 0..2 {
+        network.enable_link_lookups(0, 1);
+        if has_honest_peer_lookups {
+            network.enable_link_lookups(1, 2);
+        }
+        let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
+        network.inject_frame(0, 1, frame).unwrap();
+        network.advance_time(2000);
+        assert_eq!(network.get_store(1).get_servable(&conflict.commitment.compute_id()), None);
+        network.restart_node(1);
+    }
+}
+
+#[test]
+fn wiped_node_recalls_no_commitment_against_the_tombstone_of_a_peer() {
+    assert_no_recall(true);
+}
+
+#[test]
+fn wiped_node_recalls_no_commitment_without_asking_a_peer_of_the_previous_release() {
+    assert_no_recall(false);
+}
