@@ -224,7 +224,7 @@ paths:
       parameters:
         - name: after
           in: query
-          description: Return only items with a higher ID. IDs start at 1.
+          description: Return only items with a higher ID. IDs are positive, and not consecutive.
           schema: { $ref: "#/components/schemas/Unsigned" }
         - name: limit
           in: query
@@ -392,7 +392,7 @@ components:
         signed:
           type: boolean
           description: >-
-            False only if the scheduled key is known to have signed nothing for the block. If true,
+            False only if the relay has caught up, and knows of no signature for the block. If true,
             publish only the same bytes.
         waiting_for: { enum: [schedule, peers] }
 

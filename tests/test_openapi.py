@@ -151,7 +151,8 @@ def test_server_follows_the_document(network: Network) -> None:
         )
     evidence = api.call(first, "listEvidence", 200, after=0, limit=10)
     assert [item["kind"] for item in evidence] == ["invalid_witness", "equivocation"]
-    assert json.loads(first.run_cli("evidence", "list", "--json", "--after", 1)) == evidence[1:]
+    later_items = first.run_cli("evidence", "list", "--json", "--after", evidence[0]["id"])
+    assert json.loads(later_items) == evidence[1:]
     assert "Proven" in first.run_cli(
         "evidence", "verify", "/dev/stdin", input=json.dumps(evidence[1])
     )

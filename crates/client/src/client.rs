@@ -186,7 +186,7 @@ impl Client {
         self.send_json(Method::POST, &path, &verdict).await
     }
 
-    /// Returns up to `limit` evidence items, with IDs above `after_id`. IDs start at 1.
+    /// Returns up to `limit` evidence items, with IDs above `after_id`. 0 is below every ID.
     pub async fn list_evidence(&self, after_id: u64, limit: usize) -> Result<Vec<Evidence>> {
         self.get_json(&format!("/v1/evidence?after={after_id}&limit={limit}")).await
     }

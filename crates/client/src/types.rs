@@ -23,7 +23,7 @@ pub struct ErrorBody {
     /// Why a witness or a commitment is not available.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<WitnessState>,
-    /// After a failed publish: false only if the scheduled key is known to have signed nothing for
+    /// After a failed publish: false only if the relay has caught up, and knows of no signature for
     /// the block. If true, publish only the same bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signed: Option<bool>,
@@ -165,7 +165,7 @@ pub enum RelayEvent {
     Commitment(Box<CommitmentBody>),
     State(StateChange),
     Evidence(Box<Evidence>),
-    /// Events were lost: query the blocks and the evidence of interest.
+    /// Events were lost, or evidence was withdrawn: query the blocks and the evidence of interest.
     Gap {},
 }
 

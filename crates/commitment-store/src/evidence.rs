@@ -7,7 +7,7 @@ use crate::{CommitmentKey, Equivocation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
-    /// Increases from 1, also across restarts.
+    /// Positive and increasing, also across restarts, but not consecutive.
     pub id: u64,
     pub chain_id: ChainId,
     /// A producer key for `invalid_witness` and `equivocation`; otherwise a peer's identity.

@@ -1,11 +1,12 @@
 //! Binds a data directory to one chain, because its schedule and finality are wrong for any other.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use witness_commitment::ChainId;
+
+use crate::files::is_out_of_space;
 
 /// An empty file's name holds the chain, so that damaged file content cannot prevent a start.
 const MARKER_PREFIX: &str = "chain-";
@@ -33,7 +34,7 @@ pub(crate) fn check_chain_marker(directory: &Path, chain_id: &ChainId) -> Result
 pub(crate) fn write_chain_marker(directory: &Path, chain_id: &ChainId) -> Result<()> {
     let path = directory.join(format_marker_name(chain_id));
     match File::create(&path) {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        Err(error) if is_out_of_space(&error) => Ok(()),
         result => result.map(drop).with_context(|| format!("cannot create {}", path.display())),
     }
 }

@@ -80,6 +80,11 @@ pub fn is_unsupported(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EOPNOTSUPP | libc::ENOSYS))
 }
 
+/// Returns whether `error` says that the file system or a disk quota is full.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Durably creates the directory `path` and its missing ancestors. If `path` exists, its parent is
 /// not accessed, and so may be unreadable or immutable.
 pub fn create_directory(path: &Path) -> io::Result<()> {

@@ -179,7 +179,7 @@ impl Snapshot {
         vec![
             ("ready", "1 once the relay has caught up.", Some(status.waiting_for.is_none().into())),
             ("warnings", "Warnings in the status.", Some(self.warning_count as u64)),
-            ("connected_peers", "Connected peers.", Some(status.connected_peer_count as u64)),
+            ("connected_peers", "Connected peers other than observers.", Some(status.connected_peer_count as u64)),
             ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),
             ("header_height", "Height of the latest new header.", status.header_height),
             ("tip_height", "Height of the chain, from headers or, after 10 s without one, from the latest live witness.", status.tip_height),

@@ -169,7 +169,12 @@ fn start_threads(
     let mut workers = Workers::new(relay.clone());
     workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
     workers.spawn_thread("records", |relay| {
-        record_store.run(&relay.records, &relay.metrics, |record| report_durable(relay, record))
+        record_store.run(
+            &relay.records,
+            &relay.metrics,
+            |record| report_durable(relay, record),
+            || relay.body_queue.release_quota(),
+        )
     })?;
     workers.spawn_thread("body-writer", |relay| {
         relay.body_queue.run_writer();

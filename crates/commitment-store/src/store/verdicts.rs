@@ -54,6 +54,10 @@ impl CommitmentStore {
         Ok(())
     }
 
+    pub fn count_evidence(&self) -> usize {
+        self.evidence.list_items(0).count()
+    }
+
     /// Lists the commitments of `block` that a verdict can mean. Evidence outlives its commitment,
     /// and a node that has lost its disk may have the side that it delivered only in a proof.
     fn list_verdict_subjects(

@@ -199,7 +199,9 @@ impl<S: ChunkScheme> Node<S> {
                 .max(self.store.get_finalized_height()),
             schedule_last_height: self.get_schedule().get_last_height(),
             roster_version: self.get_roster().map(|roster| roster.version),
-            connected_peer_count: self.peers.count_connections(),
+            connected_peer_count: (self.peers.iter_peers())
+                .filter(|peer| self.peers.get_role(*peer) != PeerRole::Observer)
+                .count(),
             commitment_count: self.store.count_commitments(),
             memory_cache_bytes: self.transfers.get_memory_bytes(),
             uplink_estimate_mbit: self.transfers.get_uplink_mbit(),
@@ -237,6 +239,10 @@ impl<S: ChunkScheme> Node<S> {
             }
         };
         self.peers.list_peers().into_iter().map(describe).collect()
+    }
+
+    pub fn count_evidence(&self) -> usize {
+        self.store.count_evidence()
     }
 
     pub fn list_evidence(&self, after_id: u64, count_max: usize) -> Vec<Evidence> {

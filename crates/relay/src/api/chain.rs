@@ -112,6 +112,7 @@ pub(super) async fn force_readiness(
         .engine
         .update_node(|node, now| node.force_readiness(now))
         .map_err(ApiError::not_ready)?;
+    api.is_readiness_forced.store(true, std::sync::atomic::Ordering::Relaxed);
     tracing::warn!("catch-up was ended by POST /v1/ready");
     api.sync_records().await?;
     Ok(Json(json!({ "ready": true })))

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use witness_client::types::RelayEvent;
 
 use super::ApiState;
+use super::half_close::cancel_on_eof;
 
 /// About half an hour of blocks. A client that is further behind gets `gap`.
 const EVENTS_MAX: usize = 4096;
@@ -78,7 +79,7 @@ pub(super) async fn get_events(
                     let event = encode_event(&event).id(format!("{id_prefix}{sequence}"));
                     return Some((Ok(event), (receiver, sequence, id_prefix)));
                 }
-                receiver.changed().await.ok()?;
+                cancel_on_eof(receiver.changed()).await.ok()?;
             }
         });
     Sse::new(futures_util::stream::iter(initial_id).chain(events)).keep_alive(KeepAlive::default())

@@ -7,6 +7,7 @@ mod disk_stalls;
 mod error;
 mod events;
 mod extract;
+mod half_close;
 mod monitoring;
 mod pauses;
 mod publish;
@@ -69,6 +70,7 @@ struct Api {
     pauses: Pauses,
     disk_available_bytes: Mutex<Option<u64>>,
     is_disk_stalled: AtomicBool,
+    is_readiness_forced: AtomicBool,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -104,6 +106,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         pauses: Pauses::default(),
         disk_available_bytes: Mutex::default(),
         is_disk_stalled: AtomicBool::default(),
+        is_readiness_forced: AtomicBool::default(),
     });
     tokio::spawn(disk_stalls::detect_stalls(api.clone()));
     tokio::spawn(monitoring::sample_disk_space(api.clone()));

@@ -1,6 +1,7 @@
 //! The calls through which an operator observes the node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,9 +10,11 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use witness_client::types::{Status, TimelineBody};
+use witness_client::types::{Hash, Status, TimelineBody};
 use witness_protocol::limits::COMMITMENTS_MAX;
-use witness_protocol::{Evidence, NodeStatus, PeerInfo, RosterReport};
+use witness_protocol::{
+    BlockId, Evidence, NodeStatus, PeerInfo, PublishError, RosterReport, WaitingFor,
+};
 
 use super::extract::{Path, Query};
 use super::{Api, ApiError, ApiState, run_blocking};
@@ -24,6 +27,9 @@ const EVIDENCE_PER_PAGE_MAX: usize = 1000;
 
 /// A minute of blocks.
 const SCHEDULE_LEAD_MIN: u64 = 30;
+
+/// The turns from the next height on in which `status` looks for one of this relay's keys.
+const CHECKED_TURN_COUNT: usize = 1024;
 
 const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -38,6 +44,29 @@ pub(super) async fn sample_disk_space(api: Arc<Api>) {
     }
 }
 
+/// Returns the next height that is scheduled for one of this relay's keys, if its publish would get
+/// `not_ready`, and whether it is the next height of the chain.
+fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64, bool)> {
+    let next_height = status.tip_height.map_or(0, |height| height.saturating_add(1));
+    let turns = node.get_schedule().list_turns_from(next_height).take(CHECKED_TURN_COUNT);
+    let (index, turn) =
+        turns.enumerate().find(|(_, turn)| node.get_config().producers.contains(&turn.producer))?;
+    let block = BlockId { height: turn.first_height.max(next_height), block_hash: Hash([0; 32]) };
+    matches!(node.check_publish(block), Err(PublishError::NotReady))
+        .then_some((block.height, index == 0))
+}
+
+/// The core is ready when it accepts the next block. That block's producer must also be able to sign it.
+fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
+    let mut status = node.get_status();
+    if !api.is_readiness_forced.load(Ordering::Relaxed)
+        && find_unsignable_height(node, &status).is_some_and(|(_, is_next)| is_next)
+    {
+        status.waiting_for.get_or_insert(WaitingFor::Peers);
+    }
+    status
+}
+
 pub(super) async fn get_health() -> Json<Value> {
     Json(json!({ "healthy": true }))
 }
@@ -46,7 +75,7 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, A
     if api.relay.driver.is_stopped() {
         return Err(ApiError::stopping());
     }
-    match api.relay.engine.query_node(|node| node.get_status().waiting_for) {
+    match api.relay.engine.query_node(|node| get_node_status(&api, node).waiting_for) {
         Some(waiting_for) => Err(ApiError::not_ready(waiting_for)),
         None => Ok(Json(json!({ "ready": true }))),
     }
@@ -54,7 +83,7 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, A
 
 pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
     let (status, counters) =
-        api.relay.engine.query_node(|node| (node.get_status(), node.get_counters()));
+        api.relay.engine.query_node(|node| (get_node_status(&api, node), node.get_counters()));
     let cache = &api.relay.body_queue.cache;
     let snapshot = Snapshot {
         warning_count: list_warnings(&api, &status).len(),
@@ -69,7 +98,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
 pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
     let (status, counters, chain_id, identity) = api.relay.engine.query_node(|node| {
         let config = node.get_config();
-        (node.get_status(), node.get_counters(), config.chain_id.clone(), config.identity)
+        (get_node_status(&api, node), node.get_counters(), config.chain_id.clone(), config.identity)
     });
     let rosters = api.relay.engine.query_node(|node| node.describe_rosters());
     Json(Status {
@@ -120,6 +149,13 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
 
 fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
     let mut warnings = Vec::new();
+    let unsignable = find_unsignable_height(node, status).filter(|_| status.waiting_for.is_none());
+    warnings.extend(unsignable.map(|(height, _)| {
+        format!(
+            "the relay cannot sign at height {height} until more peers have replied: see \
+             `witness-relay peers`"
+        )
+    }));
     warnings.extend(node.get_unreached_height().map(|height| format!(
         "the witness that was published at height {height} has reached no peer: check that the \
          peers are connected and have the schedule; a sentry can take it through network.trusted_peers"

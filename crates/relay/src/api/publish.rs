@@ -188,15 +188,16 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
     let (scheduled, is_known) = api.relay.engine.query_node(|node| {
         let is_known = match node.check_publish(block) {
             Ok(target) => target.existing.is_some() || target.tombstone_digest.is_some(),
-            Err(PublishError::Equivocated) => true,
+            // Until catch-up ends, a peer may have a signature that the signing record has lost.
+            Err(PublishError::Equivocated | PublishError::NotReady) => true,
             Err(_) => node.get_commitment(block).is_some(),
         };
         (node.get_schedule().get_producer(block.height), is_known)
     });
+    if is_known {
+        return true;
+    }
     if let Some(scheduled) = scheduled.filter(|producer| producers.contains(producer)) {
-        if is_known {
-            return true;
-        }
         producers = vec![scheduled];
     }
     api.relay.signers.may_have_signed(&producers, block).await

@@ -9,13 +9,16 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tokio::time::{Instant, timeout_at};
-use witness_client::types::{CommitmentBody, PinBody, VerdictBody, WITNESS_ROOT_HEADER};
+use witness_client::types::{
+    CommitmentBody, PinBody, RelayEvent, VerdictBody, WITNESS_ROOT_HEADER,
+};
 use witness_commitment::Commitment;
 use witness_protocol::{
     BlockId, PinError, ReadResult, Verdict, VerdictError, WaitingFor, WitnessState,
 };
 
 use super::extract::{JsonBody, Path, Query, ReadQuery, WaitQuery};
+use super::half_close::cancel_on_eof;
 use super::read_priority::is_newest_block;
 use super::response_slots::{RESPONSES_MAX, ResponseSlot};
 use super::server::ConnectionCloser;
@@ -46,7 +49,7 @@ pub(super) async fn get_witness(
         if let Ok((commitment, is_stored)) = found
             && (query.stream
                 || !is_stored
-                || is_stored_body_intact(&api, commitment, deadline).await?)
+                || cancel_on_eof(is_stored_body_intact(&api, commitment, deadline)).await?)
         {
             break (commitment, slot);
         }
@@ -103,7 +106,7 @@ async fn acquire_response_slot(
     deadline: Instant,
 ) -> Result<Arc<ResponseSlot>, ApiError> {
     let is_newest = api.relay.engine.query_node(|node| is_newest_block(node, block));
-    let slot = api.response_slots.acquire_slot(block, is_newest, closer);
+    let slot = cancel_on_eof(api.response_slots.acquire_slot(block, is_newest, closer));
     timeout_at(deadline.max(Instant::now() + SLOT_WAIT_MIN), slot).await.map_err(|_| {
         let message = format!("{RESPONSES_MAX} other witness responses are in progress");
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_reads", message)
@@ -130,7 +133,11 @@ async fn wait_for_commitment(
         None => Err(node.get_state(block)),
     };
     let result = api.wait_for_block(block, Interest::State, deadline, query, || ()).await;
-    result.map_err(|state| ApiError::not_available("commitment", state))
+    result.map_err(|state| {
+        // Unlike its witness, the commitment of the scheduled producer needs no new header.
+        let is_pending = !matches!(state, WitnessState::Equivocated | WitnessState::Pruned);
+        ApiError::not_available("commitment", state).with_retryable(is_pending)
+    })
 }
 
 pub(super) async fn pin_commitment(
@@ -162,9 +169,11 @@ pub(super) async fn post_verdict(
 ) -> Result<Json<VerdictBody>, ApiError> {
     api.wait_until_ready(block, query.compute_deadline()).await?;
     let result = api.relay.engine.update_node(|node, now| {
+        let evidence_count = node.count_evidence();
         node.submit_verdict(now, block, verdict.witness_root, verdict.result)
+            .map(|()| node.count_evidence() < evidence_count)
     });
-    result.map_err(|error| match error {
+    let is_withdrawal = result.map_err(|error| match error {
         VerdictError::NotRead { state } => {
             // A verdict that blames nobody needs no read, only an available witness.
             let is_pending = verdict.result != Verdict::Invalid && !state.is_terminal();
@@ -181,7 +190,16 @@ pub(super) async fn post_verdict(
         }
         VerdictError::AmbiguousRoot { .. } => ApiError::conflict("ambiguous_verdict", error),
     })?;
-    api.sync_records().await?;
+    // The event must follow that of the withdrawn item, which waits for the disk, and must not depend
+    // on this client's connection.
+    let sync = tokio::spawn(async move {
+        let result = api.sync_records().await;
+        if is_withdrawal {
+            api.relay.events.push_event(RelayEvent::Gap {});
+        }
+        result
+    });
+    sync.await.map_err(|_| ApiError::stopping())??;
     Ok(Json(verdict))
 }
 

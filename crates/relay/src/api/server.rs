@@ -20,6 +20,7 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, Semaphore, watch};
 
+use super::half_close::SharedStream;
 use crate::socket_pool::{SocketPool, Source};
 use crate::sockets::{accept_stream, get_pool_capacity};
 
@@ -112,12 +113,15 @@ pub(super) async fn serve_http(
             request.extensions_mut().insert(request_signal.clone());
             router.call(request.map(|body| DrainingBody(Some(body))))
         });
+        let stream = SharedStream(Arc::new(stream));
         let connection = http1::Builder::new()
+            .half_close(true)
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_header_size(HEAD_BYTES_MAX)
             .max_buf_size(buffer_bytes)
-            .serve_connection(TokioIo::new(stream), service);
+            .serve_connection(TokioIo::new(stream.clone()), service);
+        let connection = stream.run_connection(closer.clone(), connection);
         tokio::spawn(async move {
             let wait_for_token = token_signal.notify.notified();
             tokio::select! {

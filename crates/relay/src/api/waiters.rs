@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use witness_protocol::{BlockId, WaitingFor, WitnessState};
 
+use super::half_close::cancel_on_eof;
 use super::{Api, ApiError};
 use crate::engine_handle::RelayNode;
 
@@ -84,7 +85,7 @@ impl Api {
                 return Err(ApiError::not_ready(waiting_for));
             }
             let recheck_at = deadline.min(Instant::now() + CATCH_UP_RECHECK_INTERVAL);
-            let _ = timeout_at(recheck_at, subscription.receiver.changed()).await;
+            let _ = timeout_at(recheck_at, cancel_on_eof(subscription.receiver.changed())).await;
         }
         Ok(())
     }
@@ -106,7 +107,8 @@ impl Api {
                 Err(state) if !state.is_terminal() && Instant::now() < deadline => {}
                 result => return result,
             }
-            if timeout_at(deadline.min(renew_at), subscription.receiver.changed()).await.is_err() {
+            let change = cancel_on_eof(subscription.receiver.changed());
+            if timeout_at(deadline.min(renew_at), change).await.is_err() {
                 renew();
                 renew_at = Instant::now() + RECHECK_INTERVAL;
             }

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,12 +15,12 @@ use parking_lot::Mutex;
 use tracing::warn;
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 
-use super::body_file::{BodyReader, append_announcement, write_body};
+use super::body_file::{BodyReader, append_announcement, get_file_len, write_body};
 use super::body_index::{Entry, Index, get_disk_len};
-use super::disk_space::{DiskSpace, SpaceProbe, probe_space};
+use super::disk_space::{DiskSpace, SpaceProbe, compute_reserved_bytes, probe_space};
 use super::reopened_bodies::ReopenedIds;
 use crate::config::StorageConfig;
-use crate::files::{create_directory, sync_parent_directory};
+use crate::files::{create_directory, is_out_of_space, sync_parent_directory};
 
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
@@ -27,6 +28,9 @@ const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 /// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// After this time, bodies may again exceed a limit that a failed write revealed. It may have been raised.
+const OBSERVED_LIMIT_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// For this long the write of a body from peers pauses for commits. No client waits for it.
 const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
@@ -85,6 +89,8 @@ pub(crate) struct BodyCache {
     space_probe: SpaceProbe,
     /// What all bodies together may occupy of the file system, as last measured.
     disk_limit_bytes: AtomicU64,
+    /// A limit on all bodies that `statvfs` does not report, such as a quota, and when it expires.
+    observed_limit: Mutex<Option<(u64, Instant)>>,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub(super) missing_own_ids: Vec<CommitmentId>,
     /// The commitments that were final before a `finality reset`.
@@ -106,6 +112,7 @@ impl BodyCache {
             index: Arc::default(),
             space_probe: Box::new(probe_space),
             disk_limit_bytes: 0.into(),
+            observed_limit: Mutex::default(),
             missing_own_ids: Vec::new(),
             reopened_ids: ReopenedIds::open(directory),
         };
@@ -155,6 +162,57 @@ impl BodyCache {
         entries.iter().filter_map(|entry| Some(index.remove_entry(entry.id)?.id)).collect()
     }
 
+    /// Returns the pinned bodies that are served, although their files are missing or too short.
+    pub(super) fn list_incomplete_pinned_ids(&self) -> Vec<CommitmentId> {
+        let get_entry = |id| self.index.lock().get_entry(id);
+        let is_incomplete = |entry: &Entry| match fs::metadata(self.get_path(entry)) {
+            Ok(metadata) => metadata.len() < get_file_len(entry.witness_len),
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        (self.list_pinned_ids().into_iter().filter_map(get_entry))
+            // A publish may have replaced the file during the check.
+            .filter(|it| self.has_body(it.id) && is_incomplete(it) && get_entry(it.id) == Some(*it))
+            .map(|entry| entry.id)
+            .collect()
+    }
+
+    /// Returns true if the bodies share a file system with the commitment store.
+    pub(super) fn is_on_parent_device(&self) -> bool {
+        let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+        get_device(&self.directory) == self.directory.parent().and_then(get_device)
+    }
+
+    /// Takes the present size of all bodies for a limit that a write has hit, and evicts bodies until
+    /// `new_entry` and a reserve fit. Returns false if none can be evicted.
+    pub(super) fn lower_observed_limit(
+        &self,
+        new_entry: Option<&Entry>,
+        mut handle_eviction: impl FnMut(CommitmentId),
+    ) -> bool {
+        let mut index = self.index.lock();
+        let limit_bytes = index.get_total_bytes() - compute_reserved_bytes(index.get_total_bytes());
+        let mut evicted = Vec::new();
+        while index.get_total_bytes() + new_entry.map_or(0, Entry::get_disk_len) > limit_bytes
+            && let Some(entry) = index.evict_oldest(new_entry.map(|entry| entry.id))
+        {
+            evicted.push(entry);
+        }
+        drop(index);
+        if evicted.is_empty() {
+            return false;
+        }
+        *self.observed_limit.lock() = Some((limit_bytes, Instant::now() + OBSERVED_LIMIT_LIFETIME));
+        warn!(
+            limit_bytes,
+            "evicting witnesses after a write found no space: check for a disk quota"
+        );
+        for entry in &evicted {
+            handle_eviction(entry.id);
+            self.remove_file(entry);
+        }
+        true
+    }
+
     /// Creates the directory if it was removed since the start, and then returns true.
     pub(super) fn restore_directory(&self) -> io::Result<bool> {
         match self.directory.try_exists()? {
@@ -164,8 +222,14 @@ impl BodyCache {
     }
 
     /// Fails if the file system rejects writes, unless an eviction can make room.
-    pub(super) fn probe_write(&self) -> io::Result<()> {
+    pub(super) fn probe_write(&self, handle_eviction: impl FnMut(CommitmentId)) -> io::Result<()> {
         match tempfile::tempfile_in(&self.directory).and_then(|mut file| file.write_all(&[0])) {
+            Err(error)
+                if error.kind() == ErrorKind::QuotaExceeded
+                    && self.lower_observed_limit(None, handle_eviction) =>
+            {
+                Ok(())
+            }
             Err(error)
                 if error.kind() == ErrorKind::StorageFull && self.index.lock().can_evict() =>
             {
@@ -340,18 +404,27 @@ impl BodyCache {
         if source == BodySource::Publish {
             self.reopened_ids.remove_id(id)?;
         }
-        let result = write_body(&partial_path, chunks, yield_until).and_then(|file| {
+        let write_file = || {
+            let file = write_body(&partial_path, chunks, yield_until)?;
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
                 file.sync_data()?;
             }
             fs::rename(&partial_path, &path)?;
             if is_own { sync_parent_directory(&path) } else { Ok(()) }
-        });
-        if result.is_err() {
+        };
+        let mut retry_delay = Duration::ZERO;
+        while let Err(error) = write_file() {
             // At most one of the two exists.
             let _ = fs::remove_file(&partial_path).or_else(|_| fs::remove_file(&path));
-            return result;
+            if !is_out_of_space(&error)
+                || retry_delay > RECLAIM_TIMEOUT
+                || !self.lower_observed_limit(Some(&entry), &mut handle_eviction)
+            {
+                return Err(error);
+            }
+            std::thread::sleep(retry_delay);
+            retry_delay += RECLAIM_TIMEOUT / 2;
         }
         self.insert_entry(entry);
         Ok(())
@@ -384,13 +457,18 @@ impl BodyCache {
         let mut index = self.index.lock();
         let is_disk_low = lacks_inodes
             || index.get_total_bytes() + new_bytes > self.disk_limit_bytes.load(Ordering::Relaxed);
-        if !is_disk_low && index.get_total_bytes() + new_bytes <= self.get_eviction_threshold() {
+        let is_cache_full = index.get_total_bytes() + new_bytes > self.get_eviction_threshold();
+        let exceeds_observed_limit =
+            self.observed_limit.lock().is_some_and(|(limit_bytes, expires_at)| {
+                Instant::now() < expires_at && index.get_total_bytes() + new_bytes > limit_bytes
+            });
+        if !is_disk_low && !is_cache_full && !exceeds_observed_limit {
             return Ok(None);
         }
         match index.evict_oldest(Some(new_entry.id)) {
             None if new_entry.is_own => Ok(None),
             None if is_disk_low => Err(ErrorKind::StorageFull.into()),
-            None => Err(io::Error::other(PinnedCacheError)),
+            None if is_cache_full => Err(io::Error::other(PinnedCacheError)),
             evicted => Ok(evicted),
         }
     }

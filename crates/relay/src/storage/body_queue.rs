@@ -25,6 +25,9 @@ const WRITE_DELAY: Duration = Duration::from_millis(400);
 /// The waiting bodies that have left the memory cache. Beyond this the oldest of them is not stored.
 const QUEUED_BYTES_MAX: u64 = 128 << 20;
 
+/// How often the writer looks for pinned bodies whose files were removed or truncated.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
 struct Write {
     commitment: Commitment,
     chunks: Vec<VerifiedChunk>,
@@ -176,7 +179,8 @@ impl BodyQueue {
         source: BodySource,
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
-        (self.restore_directory().and_then(|()| self.cache.probe_write()))
+        let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
+        (self.restore_directory().and_then(|()| self.cache.probe_write(report_loss)))
             .map_err(|error| self.record_write_error(commitment, &error))?;
         let mut reservation = self.cache.reserve_space(commitment).or_else(|_| {
             self.report_missing_files();
@@ -211,6 +215,15 @@ impl BodyQueue {
         let ids = self.cache.remove_missing_entries();
         ids.iter().for_each(|id| self.engine.submit_event(Event::BodyLost(*id)));
         self.queue_repairs(ids, Duration::ZERO);
+    }
+
+    /// Evicts bodies after a write to the commitment store has exceeded a disk quota.
+    pub(crate) fn release_quota(&self) {
+        if self.cache.is_on_parent_device() {
+            self.update_finality();
+            let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
+            self.cache.lower_observed_limit(None, report_loss);
+        }
     }
 
     /// Logs and counts `error`, and returns the warning that `status` now shows.
@@ -278,6 +291,7 @@ impl BodyQueue {
     }
 
     pub(crate) fn run_writer(&self) {
+        let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
             let write_at = jobs.writes.front().map(|write| write.due_at);
@@ -299,11 +313,16 @@ impl BodyQueue {
                 if !self.repair_body(id) {
                     self.jobs.lock().repairs.schedule_retry(id, delay);
                 }
+            } else if check_at <= now {
+                drop(jobs);
+                self.cache
+                    .list_incomplete_pinned_ids()
+                    .into_iter()
+                    .for_each(|id| self.discard_body(id));
+                check_at = Instant::now() + FILE_CHECK_INTERVAL;
             } else {
-                match write_at.into_iter().chain(jobs.repairs.get_due_time()).min() {
-                    Some(wake_at) => _ = self.writer_has_work.wait_until(&mut jobs, wake_at),
-                    None => self.writer_has_work.wait(&mut jobs),
-                }
+                let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());
+                self.writer_has_work.wait_until(&mut jobs, due_times.fold(check_at, Instant::min));
             }
         }
     }

@@ -17,6 +17,10 @@ pub(super) struct DiskSpace {
     pub excess_file_count: u64,
 }
 
+pub(super) fn compute_reserved_bytes(total_bytes: u64) -> u64 {
+    RESERVED_BYTES.min(total_bytes / 10)
+}
+
 pub(super) fn probe_space(directory: &Path) -> Option<DiskSpace> {
     let stats = rustix::fs::statvfs(directory).ok().filter(|stats| stats.f_blocks > 0)?;
     let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
@@ -27,7 +31,7 @@ pub(super) fn probe_space(directory: &Path) -> Option<DiskSpace> {
     };
     Some(DiskSpace {
         available_bytes: to_bytes(stats.f_bavail),
-        reserved_bytes: RESERVED_BYTES.min(to_bytes(stats.f_blocks) / 10),
+        reserved_bytes: compute_reserved_bytes(to_bytes(stats.f_blocks)),
         excess_file_count: needed_count.saturating_sub(stats.f_favail),
     })
 }

@@ -3,6 +3,7 @@
 //! The driver queues records without waiting. The store's thread commits all that are queued with
 //! one fsync, and after a failure keeps the latest record of each key and retries.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -66,12 +67,14 @@ impl RecordStore {
     }
 
     /// Commits batches until `queue` is closed. Fails only if the store is damaged while in use.
-    /// `handle_durable` gets each record when it is on disk.
+    /// `handle_durable` gets each record when it is on disk. `handle_quota_error` runs before a commit
+    /// that exceeded a disk quota is retried.
     pub(crate) fn run(
         mut self,
         queue: &RecordQueue,
         metrics: &Metrics,
         handle_durable: impl Fn(Record),
+        handle_quota_error: impl Fn(),
     ) -> anyhow::Result<()> {
         let mut records = Records::new();
         loop {
@@ -86,6 +89,9 @@ impl RecordStore {
                     Ok(())
                 }
                 Err(DatabaseError::Io(error)) => {
+                    if error.kind() == ErrorKind::QuotaExceeded {
+                        handle_quota_error();
+                    }
                     metrics.record_storage_error();
                     Err(format!("cannot write {}: {error}", self.database.get_path().display()))
                 }

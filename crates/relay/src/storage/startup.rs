@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use tracing::warn;
@@ -51,6 +52,9 @@ impl Storage {
         let records = RecordQueue::new(
             stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
         );
+        // A lost or restored store has forgotten evidence IDs that clients still use as cursors.
+        let unix_time_us = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+        stored.store.last_evidence_id = stored.store.last_evidence_id.max(unix_time_us);
         // A crash before these are written is harmless: the next start restores the same ones.
         for record in
             restore_own_commitments(&mut stored, &body_cache, &config.chain_id, &signing_records)

@@ -138,7 +138,7 @@ async fn lone_relay_signs_only_if_it_is_standalone() {
     node.config.network.standalone = false;
     node.start().await;
     node.client.put_schedule(&build_schedule()).await.unwrap();
-    assert_eq!(try_publish(&node, &block).await, (503, "not_ready".to_owned(), Some(false)));
+    assert_eq!(try_publish(&node, &block).await, (503, "not_ready".to_owned(), Some(true)));
     assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
 
     node.stop().await;

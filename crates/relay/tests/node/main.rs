@@ -15,6 +15,7 @@ mod own_bodies;
 mod panics;
 mod promises;
 mod readers;
+mod reports;
 mod requests;
 mod restored_stores;
 mod rosters;

@@ -298,3 +298,39 @@ async fn a_cached_witness_becomes_own_when_the_relay_gets_its_key() {
     node.start().await;
     wait_for_own_file(node, &blocks[0]).await;
 }
+
+#[tokio::test]
+async fn restores_files_that_are_removed_or_truncated_while_it_runs() {
+    let mut network = Network::start_line(2).await;
+    let blocks = [1, 2, 3].map(|height| Block::generate(height, WITNESS_LEN));
+    // After the restart, only the peer has a second copy of the first witness.
+    publish_and_kill(&mut network, &blocks[..1]).await;
+    let node = &mut network[0];
+    node.start_ready().await;
+    for block in &blocks[1..] {
+        node.publish_witness(block).await.unwrap();
+    }
+    let paths = blocks.each_ref().map(|block| list_own_files(node, block).remove(0));
+    paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::write(&paths[2], "").unwrap();
+    for block in &blocks {
+        wait_for_own_file(node, block).await;
+        assert!(list_own_files(node, block)[0].to_string_lossy().ends_with(".published.own"));
+    }
+}
+
+#[tokio::test]
+async fn evicts_for_a_publish_that_exceeds_an_unreported_limit() {
+    let node = &Network::start_line(1).await.nodes.remove(0);
+    let [blocks @ .., next_block] = [1, 2, 3].map(|height| Block::generate(height, 100));
+    for block in &blocks {
+        node.publish_witness(block).await.unwrap();
+    }
+    node.client.put_finalized(1).await.unwrap();
+    // As under a quota, the write fails although `statvfs` reports free space.
+    let id = next_block.sign(&get_producer_key()).0.commitment.compute_id();
+    let path = node.get_data_directory().join(format!("bodies/{id}-100-2.published.partial"));
+    std::os::unix::fs::symlink("/dev/full", path).unwrap();
+    node.publish_witness(&next_block).await.unwrap();
+    assert_eq!(blocks.map(|block| list_own_files(node, &block).len()), [0, 1]);
+}

@@ -225,3 +225,32 @@ async fn client_stops_an_upload_that_is_refused() {
         assert_ne!(received_len.ok(), Some(witness_len));
     }
 }
+
+#[tokio::test]
+async fn answers_a_client_that_half_closes_after_its_request() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 8 << 20));
+    let (path, witness_len) = (block.get_witness_path(), block.witness.len());
+    let headers = format!("Content-Length: {witness_len}\r\n");
+    let mut stream = node.send_head(&format!("PUT {path}"), &headers).await;
+    stream.write_all(&block.witness).await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert_eq!(read_response(&mut stream).await.status, 200);
+
+    node.assert_delivers(&block).await;
+    let mut stream = node.send_head(&format!("GET {path}"), "").await;
+    stream.shutdown().await.unwrap();
+    read_head(&mut stream).await;
+    let mut body = Vec::new();
+    timeout(TIMEOUT, stream.read_to_end(&mut body)).await.unwrap().unwrap();
+    assert!(body == block.witness, "the body has {} of {witness_len} bytes", body.len());
+}
+
+#[tokio::test]
+async fn closed_connection_cancels_a_waiting_read() {
+    let network = Network::start_line(1).await;
+    let request_line = format!("GET {}?timeout_ms=20000", Block::generate(1, 1).get_witness_path());
+    let mut stream = network[0].send_head(&request_line, "").await;
+    stream.shutdown().await.unwrap();
+    assert_eq!(timeout(TIMEOUT, copy(&mut stream, &mut sink())).await.unwrap().unwrap(), 0);
+}

@@ -37,7 +37,7 @@ struct NodeSamples {
     process: ProcessSamples,
 }
 
-/// The part that starts again with each process. A wiped relay also reuses evidence IDs.
+/// The part that starts again with each process.
 #[derive(Default)]
 struct ProcessSamples {
     start_count: u32,

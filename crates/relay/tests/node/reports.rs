@@ -1,0 +1,134 @@
+//! What the API reports about evidence, readiness, peers and signatures after faults.
+
+use std::fs;
+
+use futures_util::StreamExt;
+use tokio::time::timeout;
+use witness_client::types::{RelayEvent, Verdict, WitnessState};
+use witness_commitment::SecretKey;
+
+use crate::signer::try_publish;
+use crate::support::*;
+
+async fn record_invalid_witness(node: &TestNode, height: u64) -> Block {
+    let block = Block::generate(height, 100);
+    node.publish_witness(&block).await.unwrap();
+    node.assert_delivers(&block).await;
+    node.client.post_verdict(height, block.hash, Verdict::Invalid).await.unwrap();
+    block
+}
+
+#[tokio::test]
+async fn evidence_cursor_skips_nothing_after_a_lost_store() {
+    let node = &mut Network::start_line(1).await.nodes.remove(0);
+    record_invalid_witness(node, 1).await;
+    let cursor = node.client.list_evidence(0, 10).await.unwrap()[0].id;
+    node.kill().await;
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    node.start_ready().await;
+    for height in [2, 3] {
+        record_invalid_witness(node, height).await;
+    }
+    assert_eq!(node.client.list_evidence(cursor, 10).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn withdrawn_verdict_sends_one_gap_event() {
+    let node = &Network::start_line(1).await.nodes.remove(0);
+    let events = node.client.open_events(None).await.unwrap();
+    let block = record_invalid_witness(node, 1).await;
+    for verdict in [Verdict::Invalid, Verdict::Valid, Verdict::Error, Verdict::Invalid] {
+        node.client.post_verdict(1, block.hash, verdict).await.unwrap();
+    }
+    record_invalid_witness(node, 2).await;
+    let names = events.filter_map(async |event| match event.unwrap().1 {
+        RelayEvent::Evidence(_) => Some("evidence"),
+        RelayEvent::Gap {} => Some("gap"),
+        _ => None,
+    });
+    let names: Vec<_> = timeout(TIMEOUT, names.take(3).collect()).await.unwrap();
+    assert_eq!(names, ["evidence", "gap", "evidence"]);
+}
+
+#[tokio::test]
+async fn observer_does_not_hide_that_no_peer_is_connected() {
+    let mut network = Network::create(2);
+    network[0].config.network.observer_slots = 1;
+    network[1].config.network.peers = vec![network[0].get_peer_address()];
+    network.start_all().await;
+    let client = &network[0].client;
+    let has_observer = async || client.list_peers().await.unwrap().iter().any(|it| it.connected);
+    wait_until("the observer is connected", has_observer).await;
+    let status = client.get_status().await.unwrap();
+    assert_eq!(status.connected_peer_count, 0);
+    assert!(status.warnings.iter().any(|it| it.contains("no peer is connected")));
+}
+
+#[tokio::test]
+async fn missing_commitment_of_a_successor_is_retryable() {
+    let node = &Network::start_line(1).await.nodes.remove(0);
+    let block = Block::generate(1, 100);
+    node.publish_witness(&block).await.unwrap();
+    let mut failover = build_schedule();
+    failover.version = 2;
+    failover.turns[0].producer = SecretKey::from_bytes([0xbb; 32]).get_public_key();
+    node.client.put_schedule(&failover).await.unwrap();
+    let error = node.client.get_commitment(1, block.hash).await.unwrap_err();
+    assert_eq!((error.state(), error.is_retryable()), (Some(WitnessState::Descheduled), true));
+
+    let block = Block::generate(2, 100);
+    node.post_header(&block).await;
+    let error = node.client.get_commitment(2, block.hash).await.unwrap_err();
+    assert_eq!((error.state(), error.is_retryable()), (Some(WitnessState::HeaderMismatch), true));
+}
+
+#[tokio::test]
+async fn signed_is_true_without_the_key_and_before_catch_up() {
+    let (mut network, block) = (Network::start_line(2).await, Block::generate(1, 100));
+    network[0].publish_witness(&block).await.unwrap();
+    network[1].assert_delivers(&block).await;
+    let without_key = try_publish(&network[1], &block).await;
+    for node in &mut network.nodes {
+        node.kill().await;
+    }
+    // The key moves to a new volume, without its signing record.
+    let node = &mut network[0];
+    fs::create_dir(node.directory.join("new")).unwrap();
+    fs::copy(node.directory.join("producer.key"), node.directory.join("new/producer.key")).unwrap();
+    node.config.producer_key_files = vec!["new/producer.key".into()];
+    node.config.data_directory = "new/data".into();
+    node.start().await;
+    let without_schedule = try_publish(node, &block).await;
+    node.client.put_schedule(&build_schedule()).await.unwrap();
+    let results = [without_key, without_schedule, try_publish(node, &block).await];
+    let expected = [403, 503, 503].map(|status| (status, Some(true)));
+    assert_eq!(results.map(|(status, _, signed)| (status, signed)), expected);
+}
+
+#[tokio::test]
+async fn producer_that_cannot_sign_its_next_block_is_not_ready() {
+    let mut network = Network::create(5);
+    (1..5).for_each(|index| network.link_nodes(0, index));
+    (2..5).for_each(|index| network.link_nodes(1, index));
+    network.start_all().await;
+    for node in &mut network.nodes {
+        node.client.put_finalized(0).await.unwrap();
+        node.kill().await;
+    }
+    for node in &mut network.nodes[..2] {
+        node.start().await;
+    }
+    // The peer of a forced relay accepts blocks, but does not sign.
+    network[1].client.force_readiness().await.unwrap();
+    let node = &network[0];
+    let block = Block::generate(1, 100);
+    wait_until("the relay accepts blocks", async || node.get_state(&block).await.is_some()).await;
+    assert_eq!(try_publish(node, &block).await.1, "not_ready");
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+
+    node.client.force_readiness().await.unwrap();
+    let status = node.client.get_status().await.unwrap();
+    assert!(
+        status.ready && status.warnings.iter().any(|it| it.contains("cannot sign at height 1"))
+    );
+}
