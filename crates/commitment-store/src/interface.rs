@@ -86,7 +86,7 @@ pub enum Output {
 /// What this node does for the lookups of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LookupService {
-    /// It replies with what it has.
+    /// It replies with what it has. For a final height, it also asks the peers that only it can reach.
     Reply,
     /// It also asks its own peers unless it has the body.
     Forward,

@@ -67,10 +67,16 @@ pub const OWN_LOOKUPS_PER_S: u64 = 16;
 /// Lookups that are forwarded for one peer, and for all. Further ones are only answered.
 pub const PEER_LOOKUPS_PER_S: u64 = 16;
 pub const FORWARDED_LOOKUPS_PER_S: u64 = 40;
+/// The part of `PEER_LOOKUPS_PER_S` that may be for blocks of which this node has no trace.
+pub const UNKNOWN_LOOKUPS_PER_S: u64 = 8;
+/// Lookups of all roster nodes that are forwarded to the peers that they cannot dial.
+pub const ROSTER_LOOKUPS_PER_S: u64 = 7;
 /// Lookups that are answered on one connection. Further ones are useless frames.
 pub const LOOKUP_REPLIES_PER_S: u64 = 64;
 
-const _: () = assert!(OWN_LOOKUPS_PER_S + FORWARDED_LOOKUPS_PER_S < LOOKUP_REPLIES_PER_S);
+const _: () = assert!(
+    OWN_LOOKUPS_PER_S + FORWARDED_LOOKUPS_PER_S + ROSTER_LOOKUPS_PER_S < LOOKUP_REPLIES_PER_S
+);
 const _: () = assert!(
     (2 * SYNC_PAGE_SIGNATURES_MAX + 3) * (Announcement::ENCODED_LEN + 3) + 64 < FRAME_LEN_MAX
 );

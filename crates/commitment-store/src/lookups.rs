@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use witness_commitment::VerifiedAnnouncement;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
 
-use crate::CommitmentKey;
 use crate::limits::*;
+use crate::{CommitmentKey, LookupService};
 
 /// An announcement normally follows its header within this time.
 const FIRST_DELAY_US: u64 = 200 * MILLISECOND_US;
@@ -17,6 +17,10 @@ const FIRST_DELAY_US: u64 = 200 * MILLISECOND_US;
 const ROUND_US: u64 = SECOND_US;
 /// A lookup ends after this time without a new demand or request.
 const LIFETIME_US: u64 = 3 * SECOND_US;
+/// The same for a verdict, whose next attempt takes the result.
+const VERDICT_LIFETIME_US: u64 = 60 * SECOND_US;
+/// What a forwarded lookup of a roster node takes from `PEER_LOOKUPS_PER_S`.
+const ROSTER_PEER_COST: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Lookup {
@@ -24,6 +28,10 @@ pub(crate) struct Lookup {
     pub requesters: BTreeSet<PeerKey>,
     /// The different commitments that this round has found for a final height.
     pub sides: Vec<VerifiedAnnouncement>,
+    /// The signer is descheduled, and `sides` is kept only as the subject of a verdict.
+    pub is_for_verdict: bool,
+    /// The latest round was requested by a roster node.
+    pub is_for_roster_peer: bool,
     /// Up to two different digests of choices that peers have removed.
     pub tombstone_digests: BTreeSet<[u8; 24]>,
     /// The height is final at a peer.
@@ -44,8 +52,10 @@ pub(crate) struct Lookup {
 #[derive(Debug)]
 struct Peer {
     is_observer: bool,
+    service: LookupService,
     reply_budget: TokenBucket<{ 4 * LOOKUP_REPLIES_PER_S }, LOOKUP_REPLIES_PER_S>,
     forward_budget: TokenBucket<{ 4 * PEER_LOOKUPS_PER_S }, PEER_LOOKUPS_PER_S>,
+    unknown_budget: TokenBucket<{ 4 * UNKNOWN_LOOKUPS_PER_S }, UNKNOWN_LOOKUPS_PER_S>,
 }
 
 #[derive(Debug, Default)]
@@ -55,13 +65,17 @@ pub(crate) struct Lookups {
     peers: PeerMap<Peer>,
     own_budget: TokenBucket<{ 4 * OWN_LOOKUPS_PER_S }, OWN_LOOKUPS_PER_S>,
     forward_budget: TokenBucket<{ 4 * FORWARDED_LOOKUPS_PER_S }, FORWARDED_LOOKUPS_PER_S>,
+    roster_budget: TokenBucket<{ 4 * ROSTER_LOOKUPS_PER_S }, ROSTER_LOOKUPS_PER_S>,
 }
 
 impl Lookups {
-    pub fn add_peer(&mut self, peer: PeerKey, is_observer: bool) {
+    pub fn add_peer(&mut self, peer: PeerKey, is_observer: bool, service: LookupService) {
         if !self.peers.contains_key(peer) {
-            let (reply_budget, forward_budget) = Default::default();
-            self.peers.insert(peer, Peer { is_observer, reply_budget, forward_budget });
+            let (reply_budget, forward_budget, unknown_budget) = Default::default();
+            self.peers.insert(
+                peer,
+                Peer { is_observer, service, reply_budget, forward_budget, unknown_budget },
+            );
         }
     }
 
@@ -75,6 +89,28 @@ impl Lookups {
 
     pub fn has_peer(&self, peer: PeerKey) -> bool {
         self.peers.contains_key(peer)
+    }
+
+    pub fn is_roster_peer(&self, peer: PeerKey) -> bool {
+        self.peers.get(peer).is_some_and(|it| it.service == LookupService::Reply && !it.is_observer)
+    }
+
+    /// Returns true if a private or configured peer, which a roster node cannot dial, has lookups.
+    pub fn has_non_roster_peer(&self) -> bool {
+        self.peers.values().any(|it| it.service != LookupService::Reply)
+    }
+
+    /// Returns the commitments that [`Self::add_verdict_demand`] has found.
+    pub fn get_verdict_subjects(&self, key: &CommitmentKey) -> &[VerifiedAnnouncement] {
+        self.open.get(key).filter(|it| it.is_for_verdict).map_or(&[], |it| &it.sides)
+    }
+
+    /// Opens or renews a lookup for the commitment of a descheduled signer.
+    pub fn add_verdict_demand(&mut self, now: Timestamp, key: CommitmentKey) {
+        self.add_demand(now, key);
+        if let Some(lookup) = self.open.get_mut(&key) {
+            (lookup.is_for_verdict, lookup.expires_at) = (true, now + VERDICT_LIFETIME_US);
+        }
     }
 
     pub fn get_lookup_mut(&mut self, key: &CommitmentKey) -> Option<&mut Lookup> {
@@ -97,6 +133,7 @@ impl Lookups {
         if self.open.len() < LOOKUPS_MAX || self.is_open(&key) {
             let lookup = self.open.entry(key).or_default();
             (lookup.repeat_until, lookup.expires_at) = (now + LIFETIME_US, now + LIFETIME_US);
+            lookup.is_for_roster_peer = false;
             lookup.next_round.get_or_insert((now + FIRST_DELAY_US, LOOKUP_HOP_LIMIT));
         }
     }
@@ -106,23 +143,34 @@ impl Lookups {
         self.peers.get_mut(peer).is_some_and(|it| it.reply_budget.try_charge(now, 1))
     }
 
-    /// Schedules one round for a request of `peer`, unless one has just begun.
+    /// Schedules one round for a request of `peer`, unless one has just begun. `is_known` says that
+    /// this node has an entry or a tombstone for `key`.
     pub fn add_request(
         &mut self,
         now: Timestamp,
         key: CommitmentKey,
         peer: PeerKey,
         hop_limit: u8,
+        is_known: bool,
     ) {
         let is_due = (self.open.get(&key))
             .is_none_or(|lookup| lookup.next_round.is_none() && now >= lookup.next_forward_at);
+        let is_roster_peer = self.is_roster_peer(peer);
+        // One roster node must not exhaust `roster_budget`.
+        let peer_cost = if is_roster_peer { ROSTER_PEER_COST } else { 1 };
         if is_due
             && let Some(hop_limit) = hop_limit.min(LOOKUP_HOP_LIMIT).checked_sub(1)
-            && self.peers[peer].forward_budget.try_charge(now, 1)
-            && self.forward_budget.try_charge(now, 1)
+            && (is_known || self.peers[peer].unknown_budget.try_charge(now, 1))
+            && self.peers[peer].forward_budget.try_charge(now, peer_cost)
+            && match is_roster_peer {
+                true => self.roster_budget.try_charge(now, 1),
+                false => self.forward_budget.try_charge(now, 1),
+            }
         {
             let lookup = self.open.entry(key).or_default();
-            (lookup.next_round, lookup.expires_at) = (Some((now, hop_limit)), now + LIFETIME_US);
+            (lookup.next_round, lookup.is_for_roster_peer) =
+                (Some((now, hop_limit)), is_roster_peer);
+            lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
         }
     }
 

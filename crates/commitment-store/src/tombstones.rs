@@ -127,6 +127,18 @@ impl Tombstones {
         self.first_unsaved_sequence.get_or_insert(batch.sequence);
     }
 
+    /// Returns the record of the changed batch, if `key` had a tombstone.
+    pub fn remove_tombstone(&mut self, key: &CommitmentKey) -> Option<StoreRecord> {
+        let index_key = compute_index_key(key);
+        self.index.remove(&index_key)?;
+        self.batches.iter_mut().rev().find_map(|batch| {
+            let index =
+                batch.tombstones.iter().position(|it| split_tombstone(it).0 == index_key)?;
+            batch.tombstones.remove(index);
+            Some(StoreRecord::Tombstones(batch.clone()))
+        })
+    }
+
     /// Drops the excess batches, and returns the records of all changes. They include a
     /// [`StoreRecord::Expired`] for each signer's open heights that have lost their tombstones.
     pub fn take_records(&mut self) -> Vec<StoreRecord> {

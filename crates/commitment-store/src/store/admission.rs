@@ -88,7 +88,12 @@ impl CommitmentStore {
             add_class(self.receive_equivocation(now, Some(peer), proof, channel)?);
         }
         for announcement in &reply.announcements {
-            add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
+            let key = CommitmentKey::from(&announcement.commitment);
+            if channel == Channel::Reconciliation && self.is_collecting_sides(&key) {
+                self.add_side(key, announcement)?;
+            } else {
+                add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
+            }
         }
         self.catch_up.advance_clock(now);
         self.client.complete_request(
@@ -130,11 +135,15 @@ impl CommitmentStore {
         peer: Option<PeerKey>,
         key: &CommitmentKey,
         channel: Channel,
+        is_proof: bool,
     ) -> bool {
         if self.table.get_entry(key).is_some() {
             return true;
         }
-        if self.chain.is_finalized(key.height) || self.is_closed(key) {
+        let is_skipped_proof = is_proof
+            && key.height >= self.get_first_retained_height()
+            && self.catch_up.get_skipped_heights().contains(key.height);
+        if (self.chain.is_finalized(key.height) && !is_skipped_proof) || self.is_closed(key) {
             return false;
         }
         let is_catch_up = channel == Channel::CatchUp;
@@ -201,7 +210,7 @@ impl CommitmentStore {
         {
             return Ok(FrameClass::Useless);
         }
-        if !self.is_admissible(now, peer, &key, channel) {
+        if !self.is_admissible(now, peer, &key, channel, false) {
             let is_scheduled = self.chain.is_scheduled(&key);
             return Ok(if is_scheduled { FrameClass::Surplus } else { FrameClass::Useless });
         }
@@ -249,7 +258,7 @@ impl CommitmentStore {
         if self.table.get_entry(&key).is_none() && self.tombstones.contains_key(&key) {
             return Ok(FrameClass::Surplus);
         }
-        if !self.is_admissible(now, peer, &key, channel) {
+        if !self.is_admissible(now, peer, &key, channel, true) {
             return Ok(FrameClass::Useless);
         }
         verify_equivocation(proof, &self.chain_id).map_err(|error| Offense::MalformedFrame {

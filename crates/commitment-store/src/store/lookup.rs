@@ -11,12 +11,13 @@ use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{LookupReply, LookupRequest};
 
 use super::admission::Channel;
+use crate::table::Acceptance;
 use crate::*;
 
 impl CommitmentStore {
     /// Call it for a peer or an observer that has the extension for lookups.
-    pub fn enable_lookups(&mut self, peer: PeerKey) {
-        self.lookups.add_peer(peer, self.observers.contains_key(peer));
+    pub fn enable_lookups(&mut self, peer: PeerKey, service: LookupService) {
+        self.lookups.add_peer(peer, self.observers.contains_key(peer), service);
     }
 
     /// A client waits for the witness of `block`, whose body is in the state `body`. Repeat the call
@@ -54,8 +55,20 @@ impl CommitmentStore {
             // The way to a holder may pass further nodes that lack the commitment.
             let is_missing = self.is_missing(&key);
             let lacks_body = self.table.get_choice(&key).is_some_and(|it| !it.is_body_held);
-            if service != LookupService::Reply && (is_missing || lacks_body) {
-                self.lookups.add_request(now, key, peer, request.hop_limit);
+            let should_forward = match service {
+                // Reconciliation covers the other heights.
+                LookupService::Reply => {
+                    is_missing
+                        && self.chain.is_finalized(key.height)
+                        && self.lookups.is_roster_peer(peer)
+                        && self.lookups.has_non_roster_peer()
+                }
+                LookupService::Forward | LookupService::Follow => is_missing || lacks_body,
+            };
+            if should_forward {
+                let is_known =
+                    self.table.get_entry(&key).is_some() || self.tombstones.contains_key(&key);
+                self.lookups.add_request(now, key, peer, request.hop_limit, is_known);
                 let lookup = self.lookups.get_lookup_mut(&key).filter(|_| is_missing);
                 lookup.into_iter().for_each(|it| _ = it.requesters.insert(peer));
             }
@@ -82,7 +95,11 @@ impl CommitmentStore {
         if lookup.tombstone_digests.len() < 2 {
             lookup.tombstone_digests.extend(reply.tombstone_digest);
         }
-        if self.chain.is_finalized(key.height) && self.table.get_entry(&key).is_none() {
+        // Catch-up has not returned a lost choice that the peers had removed.
+        let may_replace_choice = self.has_lost_data && reply.is_final;
+        if (lookup.is_for_verdict || may_replace_choice || self.chain.is_finalized(key.height))
+            && self.table.get_entry(&key).is_none()
+        {
             let sides = reply.equivocation.iter().flat_map(|proof| [&proof.first, &proof.second]);
             sides.chain(&reply.announcement).try_for_each(|it| self.add_side(key, it))?;
         } else {
@@ -111,8 +128,19 @@ impl CommitmentStore {
         }
     }
 
+    /// Returns true if a lookup must choose for `key`, because peers may have removed the lost choice.
+    pub(super) fn is_collecting_sides(&mut self, key: &CommitmentKey) -> bool {
+        self.has_lost_data
+            && self.table.get_entry(key).is_none()
+            && self.lookups.get_lookup_mut(key).is_some_and(|lookup| lookup.is_final_at_peer)
+    }
+
     /// Collects a candidate for the recall of `key`. Two of them prove an equivocation.
-    fn add_side(&mut self, key: CommitmentKey, side: &Announcement) -> Result<(), Box<Offense>> {
+    pub(super) fn add_side(
+        &mut self,
+        key: CommitmentKey,
+        side: &Announcement,
+    ) -> Result<(), Box<Offense>> {
         let is_candidate = CommitmentKey::from(&side.commitment) == key
             && self.has_valid_len(&side.commitment)
             && !self.tombstones.excludes_commitment(&side.commitment);
@@ -133,10 +161,15 @@ impl CommitmentStore {
             return self.notify_requesters(key);
         };
         let Some(lookup) = self.lookups.get_lookup_mut(&key) else { return };
-        let (sides, is_final_at_peer) =
-            (std::mem::take(&mut lookup.sides), lookup.is_final_at_peer);
+        if lookup.is_for_verdict && self.chain.is_scheduled(&key) {
+            (lookup.is_for_verdict, lookup.sides) = (false, Vec::new());
+        }
+        let sides =
+            if lookup.is_for_verdict { Vec::new() } else { std::mem::take(&mut lookup.sides) };
+        let is_final_at_peer = lookup.is_final_at_peer;
         let is_choice_lost = self.catch_up.get_skipped_heights().contains(key.height);
-        let is_disputed = is_choice_lost
+        let is_disputed = (is_choice_lost
+            || (self.has_lost_data && !self.chain.is_finalized(key.height)))
             && sides.len() == 1
             && lookup
                 .tombstone_digests
@@ -156,13 +189,26 @@ impl CommitmentStore {
                 lookup.has_asked_all_peers = self.catch_up.is_ready() && !is_peer_omitted;
             }
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
-            let message = StoreMessage::LookupRequest(Box::new(LookupRequest {
+            // A validator pins nothing if its node has accepted a side, but its sentry may need that side.
+            let choice =
+                self.table.get_choice(&key).filter(|it| it.acceptance == Acceptance::Accepted);
+            let accepted_root = choice.map(|it| it.announcement.commitment.witness_root);
+            let request = LookupRequest {
                 header: key.into(),
                 hop_limit,
-                pinned_root: pin.map(|pin| pin.witness_root),
+                pinned_root: pin.map(|pin| pin.witness_root).or(accepted_root),
                 pinned_len: pin.and_then(|pin| pin.witness_len),
-            }));
-            self.outputs.extend(peers.into_iter().map(|peer| Output::Send(peer, message.clone())));
+            };
+            let is_for_roster_peer =
+                self.lookups.get_lookup_mut(&key).is_some_and(|it| it.is_for_roster_peer);
+            for peer in peers {
+                // A roster node asks the other roster nodes itself.
+                let is_last_hop = is_for_roster_peer && self.lookups.is_roster_peer(peer);
+                let request =
+                    LookupRequest { hop_limit: if is_last_hop { 0 } else { hop_limit }, ..request };
+                self.outputs
+                    .push_back(Output::Send(peer, StoreMessage::LookupRequest(Box::new(request))));
+            }
         }
     }
 
@@ -178,6 +224,9 @@ impl CommitmentStore {
             return;
         }
         match *sides {
+            [side] if !self.chain.is_finalized(key.height) => {
+                _ = self.receive_announcement(now, None, &side, Channel::Reconciliation);
+            }
             [first, second] => {
                 self.add_proof(now, None, Equivocation { first: *first, second: *second })
             }

@@ -53,6 +53,8 @@ pub struct CommitmentStore {
     catch_up: CatchUp,
     /// [`StoreRecord::CaughtUp`] was written.
     has_caught_up: bool,
+    /// This process has started with [`StoreRecord::DataLost`].
+    has_lost_data: bool,
     /// The last [`StoreRecord::UnrecoveredHeights`].
     unrecovered_heights: HeightSet,
     client: SyncClient,
@@ -127,6 +129,7 @@ impl CommitmentStore {
             observers: PeerMap::new(),
             catch_up,
             has_caught_up: restored.has_caught_up,
+            has_lost_data: restored.has_lost_data,
             unrecovered_heights,
             client: SyncClient::default(),
             server: SyncServer::default(),
@@ -183,14 +186,23 @@ impl CommitmentStore {
             identity,
             heights.or(self.catch_up.get_confirmed_heights()),
         );
-        // Both ends may have finalized a block, with different sides, while they were apart.
-        let retained = Heights::new(self.get_first_retained_height(), u64::MAX);
-        if let Some((key, _)) = self.table.list_entries(retained.to_blocks()).next()
-            && let Some(height) = self.get_finalized_height().filter(|it| key.height <= *it)
-        {
-            self.client.queue_comparison(peer, Heights::new(key.height, height));
-        }
+        self.compare_final_heights(peer);
         self.send_request(now, peer);
+    }
+
+    /// Both ends may have finalized a block, with different sides, while they were apart. At skipped
+    /// heights, this node fetches the proofs for its other peers.
+    fn compare_final_heights(&mut self, peer: PeerKey) {
+        let retained = Heights::new(self.get_first_retained_height(), u64::MAX);
+        let first_height = match self.catch_up.get_skipped_heights().overlaps(retained) {
+            true => Some(retained.first),
+            false => self.table.list_entries(retained.to_blocks()).next().map(|it| it.0.height),
+        };
+        if let Some(first_height) = first_height
+            && let Some(height) = self.get_finalized_height().filter(|it| first_height <= *it)
+        {
+            self.client.queue_comparison(peer, Heights::new(first_height, height));
+        }
     }
 
     /// Adds a peer whose identity costs nothing. It is served, and never asked: it has no vote.

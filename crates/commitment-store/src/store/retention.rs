@@ -73,11 +73,20 @@ impl CommitmentStore {
         self.quota.is_expired(key) && !self.tombstones.contains_key(key)
     }
 
-    /// Returns true if the unfinalized `key` can get no new entry. An expired choice returns only on
-    /// demand, because reconciliation would otherwise fill the store again.
+    /// Returns true if the unfinalized `key` can get no new entry. While the store is over half full,
+    /// a removed choice returns only on demand, because reconciliation would otherwise fill it again.
     pub(super) fn is_closed(&self, key: &CommitmentKey) -> bool {
         let is_demanded = self.chain.has_header(key) || self.lookups.is_open(key);
-        self.has_lost_tombstone(key) || (self.tombstones.contains_key(key) && !is_demanded)
+        let has_room = self.table.count_entries() < self.retention.count_max / 2;
+        self.has_lost_tombstone(key)
+            || (self.tombstones.contains_key(key) && !is_demanded && !has_room)
+    }
+
+    /// Returns true if `key` has no choice, and a proof that was recorded when its height was final.
+    pub(super) fn is_late_conflict(&self, key: &CommitmentKey) -> bool {
+        self.table.get_entry(key).is_some_and(|entry| entry.choice.is_none())
+            && (self.retention.recalled_until.contains_key(key)
+                || self.catch_up.get_skipped_heights().contains(key.height))
     }
 
     /// Marks the entry of `key` as recalled, if its height is final.

@@ -145,6 +145,10 @@ impl CommitmentStore {
         keys.extend(self.table.list_keys(heights));
         for key in keys {
             self.discard_tentative(key);
+            // A final choice with a tombstone would count as recalled.
+            if self.table.get_choice(&key).is_some() {
+                self.outputs.extend(self.tombstones.remove_tombstone(&key).map(Output::Persist));
+            }
             self.outputs.push_back(Output::BlockChanged(key.get_block()));
         }
         self.catch_up.remove_marks_below(self.chain.get_open_heights());
@@ -172,6 +176,14 @@ impl CommitmentStore {
         pin: Pin,
     ) -> Result<(), PinError> {
         let finalized_height = self.get_finalized_height().filter(|it| block.height <= *it);
+        // The validator could not pin a conflict that arrived after finality. That choice serves only peers.
+        if let Some(key) =
+            self.chain.get_scheduled_key(block).filter(|it| self.is_late_conflict(it))
+        {
+            self.apply_pin(now, block, pin, None)?;
+            self.retain_recalled(now, key);
+            return Ok(());
+        }
         self.apply_pin(now, block, pin, finalized_height)
     }
 

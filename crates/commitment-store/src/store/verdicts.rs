@@ -24,7 +24,18 @@ impl CommitmentStore {
         verdict: Verdict,
     ) -> Result<(), VerdictError> {
         let subjects = self.list_verdict_subjects(block, witness_root);
-        let state = self.get_known_state(block);
+        let mut state = self.get_known_state(block);
+        // After a disk loss, catch-up does not return the commitment of a descheduled signer.
+        if let Some(key) = self.find_header_key(block).filter(|key| !self.chain.is_scheduled(key))
+            && witness_root.is_some()
+            && subjects.is_empty()
+            && state != WitnessState::AwaitingSchedule
+            && !self.chain.is_finalized(block.height)
+            && self.table.get_entry(&key).is_none()
+        {
+            self.lookups.add_verdict_demand(self.catch_up.get_time(), key);
+            state = WitnessState::AwaitingCommitment;
+        }
         let is_invalid = verdict == Verdict::Invalid;
         let get_root = |announcement: &Announcement| announcement.commitment.witness_root;
         let Some(first_root) = subjects.first().map(get_root) else {
@@ -67,15 +78,18 @@ impl CommitmentStore {
     ) -> Vec<Announcement> {
         let mut subjects: Vec<_> = self.list_invalid_witnesses(block).map(|(_, it)| it).collect();
         for (_, entry) in self.table.list_entries(block..=block) {
-            match (entry.choice, &entry.conflict) {
-                (Some(choice), _) if witness_root.is_some() || choice.may_be_executed() => {
-                    subjects.push(*choice.announcement)
-                }
-                (None, Some(conflict)) if witness_root.is_some() => {
-                    subjects.extend([conflict.proof.first, conflict.proof.second])
-                }
-                _ => {}
+            let choice = entry.choice.filter(|it| witness_root.is_some() || it.may_be_executed());
+            subjects.extend(choice.map(|it| *it.announcement));
+            // The other side may have the same root with another length, and was then not executed.
+            let chosen_root = choice.map(|it| it.announcement.commitment.witness_root);
+            if let Some(conflict) = &entry.conflict
+                && witness_root.is_some_and(|root| Some(root) != chosen_root)
+            {
+                subjects.extend([conflict.proof.first, conflict.proof.second]);
             }
+        }
+        if let Some(key) = self.find_header_key(block).filter(|_| witness_root.is_some()) {
+            subjects.extend(self.lookups.get_verdict_subjects(&key).iter().map(|it| **it));
         }
         // The scheduled producer's witness may be meant too, if its read is in progress, or if no
         // other read is certain.
@@ -90,6 +104,10 @@ impl CommitmentStore {
         }
         subjects.retain(|it| witness_root.is_none_or(|root| it.commitment.witness_root == root));
         subjects
+    }
+
+    fn find_header_key(&self, block: BlockId) -> Option<CommitmentKey> {
+        Some(CommitmentKey::new(block, self.chain.get_header_producer(block)?))
     }
 
     /// Iterates over the evidence IDs and commitments of the `invalid` verdicts on `block`.

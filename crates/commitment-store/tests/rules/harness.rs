@@ -176,7 +176,9 @@ impl Network {
     /// Enables lookups on all open connections.
     pub fn enable_lookups(&mut self) {
         for Host { store, peers, .. } in &mut self.hosts {
-            peers.keys().for_each(|key| store.as_mut().unwrap().enable_lookups(key));
+            peers.keys().for_each(|key| {
+                store.as_mut().unwrap().enable_lookups(key, LookupService::Forward)
+            });
         }
     }
 
@@ -184,7 +186,7 @@ impl Network {
     pub fn enable_link_lookups(&mut self, first: usize, second: usize) {
         for (node, peer) in [(first, second), (second, first)] {
             let key = self.find_key(node, peer).unwrap();
-            self.call_store(node, |store, _| store.enable_lookups(key));
+            self.call_store(node, |store, _| store.enable_lookups(key, LookupService::Forward));
         }
     }
 

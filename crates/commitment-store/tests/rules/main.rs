@@ -5,6 +5,7 @@ mod catch_up_delays;
 mod choices;
 mod harness;
 mod lagging_peers;
+mod lookup_floods;
 mod lost_choices;
 mod reconciliation;
 mod recovery;

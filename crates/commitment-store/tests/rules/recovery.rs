@@ -130,3 +130,62 @@ fn wiped_node_recalls_no_commitment_against_the_tombstone_of_a_peer() {
 fn wiped_node_recalls_no_commitment_without_asking_a_peer_of_the_previous_release() {
     assert_no_recall(false);
 }
+
+/// Node 2 has lost its store and is far behind. Its peers have removed different sides, which the
+/// ends of the line still have. Its own was that of nodes 0 and 1.
+fn start_between_tombstones() -> Network {
+    let mut network = Network::configure_line(5);
+    for (node, side) in [(0, sign_block(HEIGHT)), (3, sign_conflict(HEIGHT))] {
+        for host in &mut network.hosts[node..node + 2] {
+            host.disk.commitments.insert((&side.commitment).into(), *side);
+        }
+    }
+    for node in [1, 3] {
+        network.start_node(node);
+        network.call_store(node, |store, now| store.set_finalized_height(now, 2000));
+        network.crash_node(node);
+    }
+    network.hosts[2].disk.apply_record(StoreRecord::DataLost);
+    network.hosts[1].delay_ms = 50;
+    let mut network = network.start();
+    network.enable_lookups();
+    network
+}
+
+#[test]
+fn wiped_node_far_behind_does_not_take_the_side_that_is_recalled_first() {
+    let (mut network, block) = (start_between_tombstones(), sign_block(HEIGHT));
+    network.add_header(2, &block);
+    network.call_store(2, |store, now| {
+        store.demand_commitment(now, get_block(&block), BodyState::Downloading)
+    });
+    network.advance_time(3000);
+    assert_eq!(network.get_state(2, &block), WitnessState::Equivocated);
+}
+
+#[test]
+#[should_panic(expected = "node 2 accepts a second witness")]
+fn wiped_node_far_behind_does_not_take_an_announced_side_against_a_tombstone() {
+    let (mut network, conflict) = (start_between_tombstones(), sign_conflict(HEIGHT));
+    network.inject_announcement(3, 2, conflict);
+    assert!(!network.is_accepted(2, &conflict), "node 2 accepts a second witness");
+}
+
+#[test]
+fn proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_for_its_peers() {
+    let (mut network, block) = (Network::configure_line(3).start(), sign_block(HEIGHT));
+    let backup = network.hosts[1].disk.clone();
+    network.publish_block(block);
+    network.call_store(2, |store, now| store.set_finalized_height(now, HEIGHT));
+    network.crash_node(2);
+    network.inject_announcement(1, 0, sign_conflict(HEIGHT));
+    network.restore_node(1, Restored { finalized_height: Some(HEIGHT), ..backup });
+    (1..3).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    assert_eq!(network.get_store(2).list_evidence(0, 9).len(), 1);
+
+    let pin = Pin { witness_root: block.commitment.witness_root, witness_len: None };
+    network.call_store(1, |store, now| store.pin_commitment(now, get_block(&block), pin)).unwrap();
+    assert!(network.get_store(1).get_servable(&block.commitment.compute_id()).is_some());
+    assert_eq!(network.get_accepted(1, &block), None);
+}

@@ -142,3 +142,18 @@ fn full_schedule_drops_its_oldest_turns_without_commitments() {
     assert_eq!(network.get_store(0).get_schedule().get_turns().len(), limits::SCHEDULE_TURNS_MAX);
     assert!(network.is_accepted(0, &sign_block(1)));
 }
+
+#[test]
+fn commitment_that_returns_after_a_reset_is_like_any_other() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(1));
+    network.inject_announcement(0, 1, block);
+    network.call_store(1, |store, now| store.set_finalized_height(now, 2000));
+    network.hosts[1].disk.finalized_height = Some(0);
+    network.restart_node(1);
+    network.inject_announcement(0, 1, sign_conflict(1));
+    network.inject_announcement(0, 1, block);
+    assert!(network.is_accepted(1, &block), "it needs no header");
+    network.call_store(1, |store, now| store.set_finalized_height(now, 1));
+    network.restart_node(1);
+    assert!(network.is_accepted(1, &block), "it is not pruned");
+}

@@ -127,3 +127,41 @@ fn verdict_that_may_mean_the_successor_does_not_blame_the_replaced_producer() {
         assert_eq!(list_offenders(&network), []);
     }
 }
+
+#[test]
+fn verdict_with_a_root_is_recorded_after_a_disk_loss_and_a_failover() {
+    let mut network = start_after_read();
+    replace_producer(&mut network);
+    network.wipe_node(READER);
+    network.hosts[READER].disk.schedule = network.hosts[0].disk.schedule.clone();
+    network.restart_node(READER);
+    network.enable_lookups();
+    let block = sign_block(1);
+    network.add_header(READER, &block);
+    let (witness_root, state) = (block.commitment.witness_root, WitnessState::AwaitingCommitment);
+    let result = submit_verdict(&mut network, Some(block), Verdict::Invalid);
+    assert_eq!(result, Err(VerdictError::UnknownRoot { witness_root, state }));
+    network.advance_time(20_000);
+    submit_verdict(&mut network, Some(sign_conflict(1)), Verdict::Invalid).unwrap_err();
+    submit_verdict(&mut network, Some(block), Verdict::Invalid).unwrap();
+    assert_eq!(list_offenders(&network), [block.commitment.producer]);
+    assert_eq!(network.get_store(READER).count_commitments(), 0);
+}
+
+#[test]
+fn verdict_on_the_side_that_was_read_before_a_disk_loss_is_recorded_after_a_pin_of_the_other() {
+    let (mut network, conflict) = (start_after_read(), sign_conflict(1));
+    network.inject_announcement(READER, 0, conflict);
+    network.wipe_node(READER);
+    network.restart_node(READER);
+    let pin = Pin { witness_root: conflict.commitment.witness_root, witness_len: None };
+    network
+        .call_store(READER, |store, now| store.pin_commitment(now, get_block(&conflict), pin))
+        .unwrap();
+    submit_verdict(&mut network, Some(sign_block(1)), Verdict::Invalid).unwrap();
+    let evidence = network.get_store(READER).list_evidence(0, 9);
+    assert_eq!(
+        evidence.last().unwrap().offense,
+        Offense::InvalidWitness { commitment: *sign_block(1) }
+    );
+}

@@ -157,7 +157,7 @@ impl<S: ChunkScheme> Node<S> {
         let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
         self.transfers.set_extensions(peer, extensions);
         if extensions.contains(Extensions::LOOKUP) {
-            self.store.enable_lookups(peer);
+            self.store.enable_lookups(peer, self.get_lookup_service(peer));
         }
         if extensions.contains(Extensions::ROSTER) {
             self.roster_exchange.add_peer(&self.peers, peer);

@@ -160,6 +160,44 @@ fn sentry_follows_the_pin_of_a_trusted_peer_only() {
 }
 
 #[test]
+fn sentry_without_a_choice_follows_the_accepted_side_of_a_trusted_peer() {
+    let mut network = Network::configure_mesh(3, &[(0, 1)]);
+    attach_private_node(&mut network, 1, 2);
+    network.hosts[2].has_disk_cache = false;
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
+    network.assert_on_time(&block);
+    network.inject_message(1, 0, &block.build_conflict().build_announce());
+    network.advance_time(10_000);
+    (1..3).for_each(|node| network.crash_node(node));
+    network.hosts[1].wipe_disk();
+    (1..3).for_each(|node| network.restart_node(node));
+    assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
+    assert!(read_witness(&mut network, 2, &block));
+}
+
+#[test]
+fn roster_node_reads_from_a_private_holder_below_the_finality_of_its_sentry() {
+    for has_tombstone in [true, false] {
+        let mut network = Network::configure_managed(3);
+        network
+            .hosts
+            .iter_mut()
+            .for_each(|it| it.config.roster = Some(Network::build_roster(1, 1..3)));
+        attach_private_node(&mut network, 1, 0);
+        network.hosts[1].has_disk_cache = false;
+        let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
+        publish_missed_block(&mut network, 2, &block);
+        network.crash_node(1);
+        network.hosts[1].stored.store.commitments.retain(|_, _| has_tombstone);
+        network.hosts[1].stored.store.finalized_height = Some(1);
+        network.start_node(1);
+        finalize_height(&mut network, [1], FINALIZED_HEIGHT);
+        network.restart_node(2);
+        assert!(read_witness(&mut network, 2, &block), "has_tombstone is {has_tombstone}");
+    }
+}
+
+#[test]
 fn lookup_of_an_unknown_block_ends_in_a_ring() {
     let mut network = Network::configure_mesh(4, &[(0, 1), (1, 2), (2, 3), (3, 0)]).start();
     (0..4).for_each(|node| network.record_messages(node));
