@@ -11,7 +11,7 @@ A language model wrote scenarios of both kinds. Figures are simulated, the worst
 | Three regions with mostly 500 Mbit/s | 1,458 |
 | Also uplinks of 250 Mbit/s, and nodes of 100 | **1,528**; one slow node also missed its bound of 7,541, at 7,715 |
 | Uplinks from 100 Mbit/s and downlinks from 450, one block | **1,509** |
-| The same with 430 and two blocks: `load/mixed-link-rates` | **1,577**, at 2 of 599 nodes |
+| The same with 430 and two blocks: `load/slow-uplinks` | **1,577**, at 2 of 599 nodes |
 
 **Cause.** The late nodes have the slowest downlinks in the region of a 10 Gbit/s producer. The same rate an ocean away takes 1,436. The scatter gives each recipient equal turns, whatever its uplink, until its chunks
 have proved to spread slowly. One traced node got 11 scattered chunks and made 337 pushes of them, which filled its uplink from about 170 to 540 ms. Meanwhile it received
@@ -20,7 +20,7 @@ full too, was not separated.
 
 **Failed attempt.** With no pushes from nodes below 640 Mbit/s, the case of 1,509 took 1,640. Turns in proportion to the recipient's uplink remain to be tried.
 
-**Test.** `load/mixed-link-rates` is an expected failure in `.ci/late-scenarios`.
+**Test.** `load/slow-uplinks` is an expected failure in `.ci/late-scenarios`.
 
 ## Several adversaries: not reproduced
 
