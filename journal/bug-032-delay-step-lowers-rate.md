@@ -25,8 +25,6 @@ The simulator has the new faults `delay_paths` and `pause_clock`, and its TCP fo
 | 150 ms at the producer | 34,968; 27,058 | 5,535; 6,000 | 1,692; 901 |
 | 150 ms at a validator | 25,475; 26,848 | 9,937; 10,189 | 4,070; 2,801 |
 
-The block at the step can still be late. After a step of 150 ms, so can the following ones: see [bug 76](bug-076-late-blocks.md).
-
 **Failed attempts.** Requiring the same delay in consecutive periods left a validator with CUBIC at 14,197, because its small windows add a round trip to some frames.
 Counting only the steps of one period never gave a majority where connections detected the step at different times.
 The first version took the full queue of a link of 10 Mbit/s for a step, at that node and at its peers. Blocks of 256 KiB then took up to 3,684 instead of 520.
@@ -38,3 +36,28 @@ family's median by more than 4%. The lowest goodput under overload went from 0.8
 
 **Tests.** `pause_that_stops_the_clock_does_not_throttle_the_producer`, `longer_paths_do_not_throttle_the_producer` and `longer_paths_do_not_throttle_a_validator` in
 `crates/simulator/tests/estimates.rs`, and `crates/transfer/src/link/tests.rs`.
+
+## Second fix
+
+A trace of the validator showed three more causes.
+
+| Cause | Rule |
+|---|---|
+| The step itself stopped the traffic, so the load could not fall any further, and the step took over a second to detect | A link with a standing queue delivers at a constant rate. An inbound delay that recurs while the throughput varies by half is a step |
+| While TCP's window suits the shorter path, no chunk has the delay of the small frames. The outbound step then waited for the downlink's estimate | A recurring inbound delay that the idle outbound direction has too is a step in both. A step confirms an equal one in the other direction at once |
+| A path below 8 ms got CUBIC for the life of the connection, with a window that had left slow start | Once the round trip has grown by 40 ms, the core tells the driver to select or restart BBR. CUBIC returns with the short path. A configured algorithm stays |
+
+The block at the step and the next one, in ms: the worst of at least three seeds (simulated: 10 nodes of 1 Gbit/s, 60 MiB, default settings).
+
+| A validator's round trips | Before | After |
+|---|---|---|
+| 2 to 62 ms | 7,417; 10,350 | 1,444; 753 |
+| 2 to 92 ms | 4,926; 3,122 | **2,061**; 809 |
+| 2 to 162 ms | 8,360; 7,368 | **3,785**; **2,769** |
+| 10 to 310 ms | 4,622; 3,213 | **3,203**; **1,809** |
+
+**Still open.** The windows open only as fast as slow start allows, and a sender needs up to a second to detect the step of a peer that sends it little.
+With 310 ms from the start, blocks take 1,273 to 1,549. With `congestion_control = "cubic"`, recovery from a large step still takes many blocks.
+
+**Tests.** `short_paths_that_lengthen_do_not_delay_the_next_block` in `estimates.rs`, two tests of steps in `link/tests.rs`, and
+`lengthened_path_gets_the_congestion_control_of_a_long_one` in `crates/relay/src/transport/socket.rs`. Two expected failures in `estimates.rs` show the rest.

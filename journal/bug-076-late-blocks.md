@@ -11,8 +11,7 @@
 | `mesh/packet-loss` | about 1,550 | A long hop with loss takes three times its delay, and a chunk from Tokyo needs two of them |
 | `hosts/1000/mesh-faults` | about 1,600 | A restarted node has six connections of over 210 ms, all in slow start |
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
-| A validator whose round trips all rise from 10 to 310 ms | 2,801 for the block after the step, and about 1,600 for the next two | TCP's windows and the estimates adapt slowly. Without a step, its first block takes 1,589 with BBR and 4,812 with CUBIC |
-| The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced. In sweep seed 289, padding for six new connections shared such a link |
+| The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 
 [Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
@@ -20,7 +19,21 @@
 **Fixed so far.** [Bug 132](bug-132-slow-link-requests-twice.md) was one cause of late blocks at throttled nodes. The fixes of bugs 31 to 33 and 48 did not cure `mesh/packet-loss` (1,553 to 1,540).
 A limit on a node's padding over all its connections has not been tried.
 
-**Tests.** `.ci/late-scenarios` marks the three files as expected failures. So is `much_longer_paths_do_not_delay_a_validator_after_two_seconds` in `crates/simulator/tests/estimates.rs`.
+**Tests.** `.ci/late-scenarios` marks the three files as expected failures.
 
-**Marginal cases.** `attacks/neighbors-withhold` had one node at 1,640 ms at `c4da847`, and at most 1,331 ms at `8be6808`, which changed nothing aimed at it.
-It passes by chance, and so does sweep seed 289. The first was not traced.
+## Fixed: cases that passed by chance
+
+| Case | Cause | Rule |
+|---|---|---|
+| `attacks/neighbors-withhold`, `attacks/neighbors-trickle-late` | The faulty nodes are half of the producer's region, and took their share of every honest uplink there. A traced node sent at its full rate for 700 ms, and received at a third of it | A peer whose request has expired, and that has served none for an eighth of the deadline, gets only an idle uplink. One reply or 3 s end that |
+| The same, at the last node | Without duplicate budget, each request waits 375 ms before a second peer is asked, and at the end no useful chunks refill the budget. The one miss of 1,640 fits that, but was not reproduced in four seeds | The last thirty-second of the only live download keeps its short timeout, unless the downlink has a queue |
+| Sweep seed 289 | Padding for restarted peers filled an uplink of 10 Mbit/s, ahead of that node's own requests: 1,703, now 1,271 | A node sends no large padding during its own live download |
+
+The first block of `neighbors-withhold` with 333 nodes took 1,125 to 1,190 with three seeds, and 1,009 to 1,054 with the first two rules. With 20 tricklers among 100 nodes of 700 Mbit/s,
+written after the rules, four blocks took 1,576 to 1,621 before and 1,295 to 1,410 after.
+
+**Not kept.** Rejecting a request for a chunk that the same peer offers gained another 40 ms, but only against an adversary that makes that claim.
+
+**Cost.** An honest node whose uplink is too slow to answer is served last by the peers that it has failed.
+
+**Tests.** `tricklers-in-one-region` and `padding-beside-own-download` in `crates/simulator/tests/promises/regressions`, and the test in `crates/transfer/src/scheduler.rs`.

@@ -15,12 +15,19 @@ A language model wrote scenarios of both kinds. Figures are simulated, the worst
 
 **Cause.** The late nodes have the slowest downlinks in the region of a 10 Gbit/s producer. The same rate an ocean away takes 1,436. The scatter gives each recipient equal turns, whatever its uplink, until its chunks
 have proved to spread slowly. One traced node got 11 scattered chunks and made 337 pushes of them, which filled its uplink from about 170 to 540 ms. Meanwhile it received
-about 40 chunks in 100 ms, where its link carries 77. From 600 ms its downlink was full, so it could not make up for that. Whether its requests waited behind its own pushes, or its neighbors' uplinks were
-full too, was not separated.
+about 40 chunks in 100 ms, where its link carries 77. From 600 ms its downlink was full, so it could not make up for that. Its requests waited up to 400 ms at neighbors whose slow uplinks were full of pushes too.
+The underused downlink widened its request window fourfold. That later overflowed the link's buffer, and each loss cost a distant reply a round trip.
 
-**Failed attempt.** With no pushes from nodes below 640 Mbit/s, the case of 1,509 took 1,640. Turns in proportion to the recipient's uplink remain to be tried.
+**Fix.** A recipient whose uplink in the roster is below the median skips turns in proportion. The window halves in each period with a queue that the wait for a core does not explain.
+With a third of the nodes, seeds 1 to 3 took 1,543 to 1,599 before and 1,433 to 1,485 after. At full size, seeds 1 to 4 take 1,437 to 1,472, where the announcement and the bytes need about 1,400.
 
-**Test.** `load/slow-uplinks` is an expected failure in `.ci/late-scenarios`.
+**Cost.** Typical nodes make the pushes that slow ones no longer do.
+
+**Still open.** In `load/uneven-links` and `load/uneven-links-rotations`, a distant node of 400 Mbit/s gets the announcement at 147 and needs 1,334 for the bytes. With a full downlink throughout, it holds them at about 1,510.
+
+**Failed attempt.** With no pushes from nodes below 640 Mbit/s, the case of 1,509 took 1,640.
+
+**Tests.** `load/slow-uplinks` and `load/mixed-link-rates`, which has the first row's rates. The two open files are expected failures in `.ci/late-scenarios`.
 
 ## Several adversaries: not reproduced
 

@@ -149,6 +149,12 @@ pub enum Action<S: ChunkScheme> {
         connection: ConnectionId,
         until: Timestamp,
     },
+    /// With `is_lengthened`, use the congestion control of long paths, and restart it. Otherwise
+    /// return to the one that the connection began with.
+    SelectCongestionControl {
+        connection: ConnectionId,
+        is_lengthened: bool,
+    },
     /// Write this record durably, in order. After a failure the driver keeps the latest record of
     /// each key and retries.
     Persist(Record),

@@ -100,11 +100,44 @@ fn false_forecasts_do_not_delay_a_mesh() {
     }
 }
 
-/// An expected failure: TCP's windows and the estimates adapt too slowly to a round trip of 310 ms.
+/// Returns each block's latency if node 1's round trips of 2 ms, which select CUBIC, rise before block 1.
+fn measure_step_on_short_paths(seed: u64, delay_ms: u32) -> Vec<f64> {
+    let report = simulate_scenario(&format!(
+        "
+        seed = {seed}
+        {CHAIN}
+        groups = [{{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+        links = [{{ between = ['eu', 'eu'], rtt_ms = 2 }}]
+        faults = [{{ kind = 'delay_paths', delay_ms = {delay_ms}, at_ms = 1990, nodes.indexes = [1] }}]
+        "
+    ));
+    report.blocks.iter().map(|block| block.last_node_ms.unwrap()).collect()
+}
+
 #[test]
-#[should_panic(expected = "block 2 is late after the step")]
-fn much_longer_paths_do_not_delay_a_validator_after_two_seconds() {
+fn short_paths_that_lengthen_do_not_delay_the_next_block() {
+    for seed in 5..8 {
+        let latencies_ms = measure_step_on_short_paths(seed, 45);
+        assert!(latencies_ms[2] <= 1500.0, "seed {seed}: {latencies_ms:?}");
+    }
+}
+
+/// An expected failure: TCP needs several round trips of 162 ms to open windows that suited 2 ms.
+#[test]
+#[should_panic(expected = "the block at the step is late")]
+fn short_paths_that_lengthen_do_not_delay_the_block_in_flight() {
+    let latencies_ms = measure_step_on_short_paths(1, 80);
+    assert!(latencies_ms[1] <= 1500.0, "the block at the step is late: {latencies_ms:?}");
+}
+
+/// An expected failure: TCP's windows adapt too slowly to a round trip of 310 ms. Block 2 alone
+/// is on time with about half of the seeds.
+#[test]
+#[should_panic(expected = "is late after the step")]
+fn much_longer_paths_do_not_delay_a_validator() {
     let fault = "{ kind = 'delay_paths', delay_ms = 150, at_ms = 1990, nodes.indexes = [1] }";
-    let last_node_ms = simulate_faults(CHAIN, fault).blocks[2].last_node_ms.unwrap();
-    assert!(last_node_ms <= 1500.0, "block 2 is late after the step: {last_node_ms} ms");
+    for block in &simulate_faults(CHAIN, fault).blocks[1..] {
+        let (index, last_node_ms) = (block.index, block.last_node_ms.unwrap());
+        assert!(last_node_ms <= 1500.0, "block {index} is late after the step: {last_node_ms} ms");
+    }
 }

@@ -67,6 +67,10 @@ impl Regions {
         self.roster.find_index(identity).map(|index| self.region_indexes[index])
     }
 
+    pub fn find_uplink_mbit(&self, identity: &PublicKey) -> Option<u32> {
+        self.roster.find_index(identity).map(|index| self.roster.nodes[index].uplink_mbit)
+    }
+
     /// Iterates over the other nodes of a region in the private order.
     pub fn list_candidates(
         &self,

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use witness_commitment::PublicKey;
+use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_peers::{PeerRole, Rosters};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
 use witness_transfer::{LinkPolicy, PushGroup};
@@ -309,6 +309,10 @@ impl Strategy for Swarm {
         let push_count = (self.get_sample_len() as f64 * PUSH_UPLINK_SHARE
             / self.regions.count_regions() as f64)
             .max(PUSH_COUNT_MIN) as usize;
+        let get_chunk_us = |mbit: Option<u32>| {
+            mbit.map_or(0, |mbit| 8 * CHUNK_LEN as u64 / u64::from(mbit.max(1)))
+        };
+        let typical_chunk_us = get_chunk_us(self.get_typical_mbit());
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
@@ -327,6 +331,8 @@ impl Strategy for Swarm {
                 is_neighbor: is_neighbor || is_searched,
                 is_unsolicited: !is_own && !self.sample.contains(&link.identity),
                 is_scatter_target: is_expected || self.sample.contains(&link.identity),
+                excess_chunk_us: get_chunk_us(self.regions.find_uplink_mbit(&link.identity))
+                    .saturating_sub(typical_chunk_us),
                 push_group: is_expected.then_some(PushGroup { index: region, push_count }),
                 is_fallback: !is_near,
                 downlink_share: match is_neighbor || link.remote_use.is_origin {

@@ -6,11 +6,15 @@ use witness_primitives::Timestamp;
 use witness_wire::ChunkScheme;
 
 use crate::lifecycle::Class;
+use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Download, Scheduler};
 use crate::table::Table;
 use crate::timing::Timing;
 use crate::transfer::Transfer;
+
+/// A download is finishing once it lacks at most one chunk in this many.
+const FINISHING_DIVISOR: u32 = 32;
 
 pub(crate) fn request_chunks<S: ChunkScheme>(
     now: Timestamp,
@@ -22,7 +26,11 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     let is_live_download = |it: &&Transfer| it.is_downloading() && it.lifecycle.is_live();
     let live_ids: Vec<_> =
         table.list_transfers().iter().filter(is_live_download).map(|it| it.id).collect();
-    for (peer, id) in scheduler.expire_requests(now, &live_ids, &outbox.links, &outbox.timing) {
+    let is_finishing =
+        live_ids.len() == 1 && table.find_transfer(&live_ids[0]).is_some_and(lacks_few_chunks);
+    for (peer, id) in
+        scheduler.expire_requests(now, &live_ids, is_finishing, &outbox.links, &outbox.timing)
+    {
         outbox.push_output(Output::PeerOverdue(peer, id));
     }
     let ids: Vec<_> =
@@ -51,6 +59,11 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         }
         // On a slow link, the replies may wait behind the chunks of another witness.
         let is_queued = outbox.links.is_downlink_congested() && scheduler.is_window_full();
+        // A stall would put the last chunks behind every later witness.
+        let is_queued = is_queued
+            || (outbox.links.has_inbound_queue()
+                && lacks_few_chunks(transfer)
+                && scheduler.has_unexpired_request(id));
         let is_waiting = (needs_memory && !has_memory)
             || is_queued
             || is_behind_another(now, table, &id, &outbox.timing);
@@ -62,6 +75,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     }
     let (transfers, bodies) = table.list_transfers_mut();
     for transfer in transfers {
+        defer_withholders(now, transfer, scheduler, outbox);
         transfer.exchange_forecasts(
             now,
             bodies.find_body(&transfer.id).is_some(),
@@ -73,6 +87,28 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         outbox.links.record_full_window();
     } else if scheduler.has_deferred_requests() {
         outbox.links.record_deferred_requests();
+    }
+}
+
+fn lacks_few_chunks(transfer: &Transfer) -> bool {
+    transfer.availability.get_missing_count() <= transfer.get_chunk_count() / FINISHING_DIVISOR
+}
+
+/// Serves those peers last that pass nothing on. Where they are half of a region, they would take
+/// half of the other nodes' uplinks. Forecasts have their own rule for that.
+fn defer_withholders<S: ChunkScheme>(
+    now: Timestamp,
+    transfer: &mut Transfer,
+    scheduler: &Scheduler,
+    outbox: &Outbox<S>,
+) {
+    for peer in transfer.queue.list_clients() {
+        let link = &outbox.links[peer];
+        if !link.exchanges_forecasts() && link.get_policy().service_class == ServiceClass::Normal {
+            transfer
+                .queue
+                .set_deferred(peer, scheduler.is_withholding(now, peer, link, &outbox.timing));
+        }
     }
 }
 

@@ -34,6 +34,11 @@ pub enum Output<S: ChunkScheme> {
     BodyChanged(CommitmentId),
     /// The peer has let a request for this witness become overdue. That is no offense.
     PeerOverdue(PeerKey, CommitmentId),
+    /// The path to the peer has become much longer than it once was, or is short again.
+    PathChanged {
+        peer: PeerKey,
+        is_lengthened: bool,
+    },
     /// No connected peer supplies the witness.
     DownloadStalled(Commitment),
     /// Follows `DownloadStalled` for an old witness that a client waits for.

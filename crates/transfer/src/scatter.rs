@@ -112,6 +112,13 @@ impl ScatterContext<'_> {
         (complete_count.min(exchanges().count() / 2) + CONFIRMATION_COUNT) as u16
     }
 
+    /// Returns the duration of the turns that `link` skips after each chunk, so that its pushes take
+    /// the same part of its uplink as those of a typical peer.
+    fn compute_skipped_us(&self, link: &Link) -> u64 {
+        (link.get_policy().excess_chunk_us * self.list_targets().count() as u64)
+            .min(self.timing.deadline_us / 2)
+    }
+
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
         !exchange.has_chunk(index) && !self.queue.is_assigned(peer, index)
     }
@@ -509,7 +516,8 @@ impl Scatter {
                 let turn_us = TURN_BYTES_MAX / context.links.get_uplink_bytes_per_us();
                 let turn_at = &mut recipients.get_record(peer).0;
                 *turn_at = ((*turn_at).max(now) + context.timing.queue_us.min(turn_us as u64))
-                    .min(now + context.timing.deadline_us / 4);
+                    .min(now + context.timing.deadline_us / 4)
+                    + context.compute_skipped_us(link);
                 // A chunk that has spread is missing only around this peer.
                 let delivery = if is_first_pass || is_lost(index) {
                     Delivery::Scatter

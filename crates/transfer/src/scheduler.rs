@@ -87,6 +87,10 @@ struct Server {
     is_failing: bool,
     /// The peer has served a chunk, and has refused none since.
     is_proven: bool,
+    /// When the peer last served a request.
+    served_at: Timestamp,
+    /// When the first and the latest request were sent that have expired since then.
+    unserved_period: Option<(Timestamp, Timestamp)>,
     /// The requests for live chunks, if the peer exchanges forecasts.
     source: Source,
 }
@@ -149,6 +153,20 @@ impl Scheduler {
         self.servers[peer].requests.front().is_some_and(|request| request.is_expired)
     }
 
+    /// Returns true if `peer` has recently let requests expire, and has served none since.
+    pub fn is_withholding(
+        &self,
+        now: Timestamp,
+        peer: PeerKey,
+        link: &Link,
+        timing: &Timing,
+    ) -> bool {
+        self.servers[peer].unserved_period.is_some_and(|(first_at, latest_at)| {
+            now > first_at + link.get_rtt_us() + timing.deadline_us / 8
+                && now < latest_at + 2 * timing.deadline_us
+        })
+    }
+
     /// Lets overdue peers be asked for other witnesses. Otherwise a peer that withholds one witness
     /// could never supply another, of which it may be the only holder.
     pub fn abandon_expired_requests(&mut self) {
@@ -201,6 +219,13 @@ impl Scheduler {
             || self.servers[peer].source.list_indexes(id).next().is_some()
     }
 
+    pub fn has_unexpired_request(&self, id: CommitmentId) -> bool {
+        self.servers
+            .values()
+            .flat_map(|server| &server.requests)
+            .any(|it| it.id == id && it.is_live && !it.is_expired)
+    }
+
     /// Ends one request. Returns false if it was not open.
     pub fn finish_request(
         &mut self,
@@ -212,6 +237,9 @@ impl Scheduler {
         timing: &Timing,
     ) -> bool {
         let server = &mut self.servers[peer];
+        if matches!(ending, Ending::Served) {
+            (server.served_at, server.unserved_period) = (now, None);
+        }
         if server.abandoned.extract_if(.., |it| it.index == index && it.id == id).next().is_some() {
             return true;
         }
@@ -308,10 +336,12 @@ impl Scheduler {
     }
 
     /// Starts a round. Returns the peers whose oldest request has just become overdue.
+    /// With `is_finishing`, the only live download lacks just a few chunks.
     pub fn expire_requests(
         &mut self,
         now: Timestamp,
         live_ids: &[CommitmentId],
+        is_finishing: bool,
         links: &Links,
         timing: &Timing,
     ) -> Vec<(PeerKey, CommitmentId)> {
@@ -324,7 +354,9 @@ impl Scheduler {
         if open_count == 0 && !has_live_download {
             self.reply_count = 0;
         }
-        self.can_hedge = self.has_duplicate_budget()
+        // Duplicates of the last chunks delay nothing, and no useful chunks remain to pay for them.
+        self.can_hedge = (self.has_duplicate_budget()
+            || (is_finishing && !links.has_inbound_queue()))
             && open_count.min(PROVING_REPLY_COUNT) <= self.reply_count + 2
             && !links.is_downlink_congested();
         let mut overdue_peers = Vec::new();
@@ -363,6 +395,10 @@ impl Scheduler {
                 server.abandoned.push(request);
             }
             let Some(&oldest) = server.requests.front() else { continue };
+            if oldest.is_expired && oldest.is_live && !links.has_inbound_queue() {
+                let sent_at = oldest.sent_at.max(server.served_at);
+                server.unserved_period.get_or_insert((sent_at, sent_at)).1 = sent_at;
+            }
             let is_failing = oldest.is_expired
                 && !links.is_downlink_congested()
                 && links.get_reply_clock()
@@ -607,4 +643,32 @@ fn get_load_max(service_us: f64, links: &Links) -> f64 {
         return f64::INFINITY;
     }
     PEER_RATE_MARGIN * links.get_download_chunk_us() / service_us
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use witness_commitment::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn only_the_last_chunks_keep_their_short_timeout_without_duplicate_budget() {
+        let peer = slotmap::SlotMap::<PeerKey, ()>::with_key().insert(());
+        let (mut links, timing) = (Links::new(), Timing::new(1_500_000, 1000));
+        links.add_link(0, peer, SecretKey::from_bytes([1; 32]).get_public_key());
+        let now = links[peer].get_rtt_us() + timing.deadline_us / 8;
+        links.adjust_rates(now, true, &timing);
+        let id = CommitmentId { height: 1, digest: Default::default() };
+        for is_finishing in [false, true] {
+            let mut scheduler = Scheduler::new(ChaCha8Rng::seed_from_u64(1));
+            scheduler.add_peer(peer);
+            while scheduler.has_duplicate_budget() {
+                scheduler.record_chunk(false);
+            }
+            scheduler.add_parked_request(0, peer, id);
+            scheduler.expire_requests(now, &[id], is_finishing, &links, &timing);
+            assert_eq!(scheduler.has_unexpired_request(id), !is_finishing);
+        }
+    }
 }

@@ -560,6 +560,9 @@ impl<S: ChunkScheme> Transfers<S> {
             self.outbox.send_heartbeat(now, peer);
         }
         for peer in self.outbox.links.list_links().map(|(peer, _)| peer).collect::<Vec<_>>() {
+            if let Some(is_lengthened) = self.outbox.links[peer].take_path_change() {
+                self.outbox.push_output(Output::PathChanged { peer, is_lengthened });
+            }
             self.request_padding(now, peer);
         }
     }

@@ -119,11 +119,13 @@ impl Uplink {
                 }
             }
         }
-        // Padding would compete with a live witness for the peer's downlink.
+        // Padding would compete with a live witness for the peer's downlink, and on a slow uplink
+        // with this node's own requests.
+        let has_download = transfers[..live_count].iter().any(Transfer::is_downloading);
         let is_downloading = |peer| {
             let mut exchanges =
                 transfers[..live_count].iter().filter_map(|it| it.availability.find_exchange(peer));
-            exchanges.any(|exchange| !exchange.is_complete())
+            has_download || exchanges.any(|exchange| !exchange.is_complete())
         };
         if let Some((peer, len)) = outbox.links.take_padding_frame(is_downloading) {
             outbox.send_message(now, peer, Message::Padding { len });

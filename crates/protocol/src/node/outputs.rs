@@ -171,6 +171,11 @@ impl<S: ChunkScheme> Node<S> {
                     self.timelines.record_stall(now, &id, identity);
                     self.topology.report_shortfall(now, Shortfall::Peer(identity));
                 }
+                TransferOutput::PathChanged { peer, is_lengthened } => {
+                    let connection = self.peers.get_connection(peer);
+                    self.actions
+                        .push_back(Action::SelectCongestionControl { connection, is_lengthened });
+                }
                 TransferOutput::DemandStalled(commitment) => {
                     self.store.demand_commitment(now, (&commitment).into(), BodyState::Stalled)
                 }

@@ -51,6 +51,11 @@ impl Driver {
                     peer.read_len_max = READ_BYTES_AFTER_PAUSE;
                 }
             }
+            Action::SelectCongestionControl { connection, is_lengthened } => {
+                if let Some(peer) = self.peers.get_mut(&connection) {
+                    peer.connection.select_congestion_control(is_lengthened);
+                }
+            }
             Action::Persist(record) => relay.records.queue_record(record),
             Action::StoreBody { commitment, chunks } => {
                 relay.body_queue.queue_write(commitment, chunks);

@@ -59,7 +59,7 @@ impl Connection {
         let takeover = take_over_stream(session.stream)?;
         let socket = takeover.socket;
         Ok(Self {
-            bbr_restarter: BbrRestarter::new((&socket).into(), session.bbr_restart_interval),
+            bbr_restarter: session.bbr_restarter,
             receive_buffer: session.receive_buffer,
             socket: TcpStream::from_std(socket.into_std()?),
             records: takeover.records,
@@ -102,6 +102,11 @@ impl Connection {
     /// Stops the kernel from accepting much more, until reads have emptied the socket.
     pub(crate) fn reduce_receive_buffer(&mut self) {
         self.receive_buffer.set_reduced((&self.socket).into(), true);
+    }
+
+    /// Follows a path that has become much longer than at the handshake, or is short again.
+    pub(crate) fn select_congestion_control(&mut self, is_lengthened: bool) {
+        self.bbr_restarter.handle_path_change((&self.socket).into(), is_lengthened);
     }
 
     /// Reads up to `read_len_max` bytes in one call, and passes on each frame that is now complete.

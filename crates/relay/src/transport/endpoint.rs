@@ -19,7 +19,7 @@ use witness_commitment::{ChainId, PublicKey, SecretKey};
 use super::dial_hint::{DialHint, HintKey};
 use super::limited_stream::{LimitedStream, limit_stream, remove_limit};
 use super::resolver::{RETRY_INTERVAL, Resolver};
-use super::socket::{SocketOptions, get_rtt};
+use super::socket::{BbrRestarter, SocketOptions, get_rtt};
 use super::takeover::{TlsAcceptor, TlsConnector};
 use super::{Session, tls};
 
@@ -221,17 +221,9 @@ impl Endpoint {
             options.use_mesh_bbr();
         }
         options.set_congestion_control(socket, rtt);
-        let bbr_restart_interval = options.bbr_restart_interval;
+        let bbr_restarter = BbrRestarter::new(socket.into(), &options, rtt);
         let receive_buffer = options.get_receive_buffer();
-        Ok(Session {
-            stream,
-            identity,
-            address,
-            rtt,
-            excess_len,
-            bbr_restart_interval,
-            receive_buffer,
-        })
+        Ok(Session { stream, identity, address, rtt, excess_len, bbr_restarter, receive_buffer })
     }
 }
 

@@ -27,7 +27,7 @@ pub struct Session {
     pub rtt: Duration,
     /// What the handshake read beyond its usual length. Frames may account for it.
     pub(super) excess_len: usize,
-    pub(super) bbr_restart_interval: Duration,
+    pub(super) bbr_restarter: super::socket::BbrRestarter,
     pub(super) receive_buffer: super::socket::ReceiveBuffer,
 }
 

@@ -43,7 +43,7 @@ pub(super) struct SocketOptions {
     has_explicit_send_buffer: bool,
     buffer_bytes: usize,
     bbr_rtt_min: Duration,
-    pub(super) bbr_restart_interval: Duration,
+    bbr_restart_interval: Duration,
     congestion_control: Option<String>,
     pub(super) warnings: Vec<String>,
 }
@@ -193,17 +193,41 @@ impl ReceiveBuffer {
 /// last achieved, which is a small share of the link. Neither is needed here: every path drains
 /// between blocks, and the core paces the whole uplink by queueing delay. Selecting the algorithm
 /// anew resets both and keeps the window (`tcp_reinit_congestion_control`, `bbr_init`).
+#[derive(Debug)]
 pub(super) struct BbrRestarter {
     /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
     restart_at: Option<Instant>,
     interval: Duration,
+    /// The connection began with CUBIC only because its path was short.
+    has_short_path_default: bool,
 }
 
 impl BbrRestarter {
-    pub(super) fn new(socket: SockRef, interval: Duration) -> Self {
+    pub(super) fn new(socket: SockRef, options: &SocketOptions, rtt: Duration) -> Self {
+        let interval = options.bbr_restart_interval;
         // The name is padded with zeros. A variant such as `bbr2` must not be replaced.
         let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
-        Self { restart_at: uses_bbr.then(|| Instant::now() + interval), interval }
+        Self {
+            restart_at: uses_bbr.then(|| Instant::now() + interval),
+            interval,
+            has_short_path_default: options.congestion_control.is_none()
+                && rtt < options.bbr_rtt_min,
+        }
+    }
+
+    /// CUBIC leaves slow start for good at the window of a short path, and would need many seconds
+    /// to fill a longer one. BBR keeps the old round trip until its restart.
+    pub(super) fn handle_path_change(&mut self, socket: SockRef, is_lengthened: bool) {
+        if is_lengthened && (self.has_short_path_default || self.restart_at.is_some()) {
+            self.restart_at = Some(Instant::now());
+            self.restart_if_due(SockRef::from(&*socket));
+        }
+        // A refused restart may have left Reno selected.
+        if self.has_short_path_default && (!is_lengthened || self.restart_at.is_none()) {
+            self.restart_at = None;
+            // `SocketOptions::probe` has already reported a refusal.
+            let _ = socket.set_tcp_congestion(b"cubic");
+        }
     }
 
     /// A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
@@ -255,11 +279,34 @@ mod tests {
     }
 
     #[test]
+    fn lengthened_path_gets_the_congestion_control_of_a_long_one() {
+        for configured in [None, Some("reno".to_owned())] {
+            let options = SocketOptions::probe(configured).unwrap();
+            let [short, long] = [Duration::ZERO, BBR_RTT_MIN].map(|rtt| {
+                let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
+                options.set_congestion_control(&socket, rtt);
+                socket
+            });
+            let get_algorithm = |socket| SockRef::from(socket).tcp_congestion().unwrap();
+            let expected = [get_algorithm(&long), get_algorithm(&short)];
+            let mut restarter = BbrRestarter::new((&short).into(), &options, Duration::ZERO);
+            let actual = [true, false].map(|is_lengthened| {
+                restarter.handle_path_change((&short).into(), is_lengthened);
+                get_algorithm(&short)
+            });
+            assert_eq!((actual, restarter.restart_at), (expected, None));
+        }
+    }
+
+    #[test]
     fn stops_restarting_bbr_after_a_refusal() {
         // A UDP socket refuses every TCP option, whatever the privileges of this process.
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let mut restarter =
-            BbrRestarter { restart_at: Some(Instant::now()), interval: BBR_RESTART_INTERVAL };
+        let mut restarter = BbrRestarter {
+            restart_at: Some(Instant::now()),
+            interval: BBR_RESTART_INTERVAL,
+            has_short_path_default: false,
+        };
         restarter.restart_if_due((&socket).into());
         assert_eq!(restarter.restart_at, None);
     }

@@ -282,6 +282,15 @@ impl Host {
             Action::PauseReads { connection, until } => {
                 self.pause_reads(connection, until, context)
             }
+            Action::SelectCongestionControl { connection, is_lengthened } => {
+                if !relay.prober.has_connection(connection) {
+                    self.stack.select_congestion_control(
+                        SocketId(connection.0),
+                        now,
+                        is_lengthened,
+                    );
+                }
+            }
             Action::Persist(record) => self.persist_record(record, context),
             Action::StoreBody { commitment, .. } => {
                 if commitment.witness_len <= self.setup.get_disk_cache_bytes() {

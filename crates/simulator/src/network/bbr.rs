@@ -74,6 +74,17 @@ impl Bbr {
         }
     }
 
+    /// Continues a stream that another instance or algorithm has begun.
+    pub fn resume_stream(&mut self, now: Nanos, window_bytes: u64, acknowledged_offset: u64) {
+        (self.window_bytes, self.restart_window_bytes) = (window_bytes, window_bytes as f64);
+        self.delivery = DeliveryState {
+            acknowledged_offset,
+            acknowledged_at: now,
+            sent_at: now,
+            is_application_limited: false,
+        };
+    }
+
     /// Returns the window, after the daemon's periodic restart if it is due. A restart keeps the
     /// window and resets the estimate.
     pub fn get_window_bytes(&mut self, now: Nanos) -> u64 {

@@ -28,6 +28,14 @@ impl TcpSettings {
         }
         self
     }
+
+    pub(super) fn uses_bbr(&self, rtt: Nanos) -> bool {
+        match self.congestion_control {
+            CongestionControl::Auto => rtt >= self.bbr_rtt_min,
+            CongestionControl::Cubic => false,
+            CongestionControl::Bbr => true,
+        }
+    }
 }
 
 pub struct Acknowledgment {
@@ -46,12 +54,7 @@ pub enum Controller {
 
 impl Controller {
     pub fn new(settings: TcpSettings, now: Nanos, base_rtt: Nanos) -> Self {
-        let uses_bbr = match settings.congestion_control {
-            CongestionControl::Auto => base_rtt >= settings.bbr_rtt_min,
-            CongestionControl::Cubic => false,
-            CongestionControl::Bbr => true,
-        };
-        if uses_bbr {
+        if settings.uses_bbr(base_rtt) {
             Self::Bbr(Bbr::new(now, base_rtt, settings.bbr_restart_interval))
         } else {
             Self::Cubic(Cubic::new(now, settings.slow_start_after_idle))

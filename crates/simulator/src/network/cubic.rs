@@ -70,6 +70,10 @@ impl Cubic {
         (self.window * f64::from(MSS_BYTES)) as u64
     }
 
+    pub fn set_window_bytes(&mut self, window_bytes: u64) {
+        self.window = to_segments(window_bytes);
+    }
+
     /// Halves the window for each retransmission timeout that the connection was idle.
     pub fn restart_after_idle(&mut self, now: Nanos, retransmission_timeout: Nanos) {
         let idle_time = now - self.last_send_at;

@@ -5,6 +5,7 @@
 
 use super::bbr::Bbr;
 use super::congestion::{Acknowledgment, Controller, TcpSettings};
+use super::cubic::Cubic;
 use super::packet::{Ack, Payload};
 use super::queue::InlineQueue;
 use crate::calibration::{
@@ -57,6 +58,8 @@ pub struct Sender<M> {
     base_rtt: Nanos,
     timeout_count: u32,
     controller: Controller,
+    settings: TcpSettings,
+    handshake_rtt: Nanos,
 }
 
 impl<M> Sender<M> {
@@ -75,6 +78,25 @@ impl<M> Sender<M> {
             base_rtt,
             timeout_count: 0,
             controller: Controller::new(settings, now, base_rtt),
+            settings,
+            handshake_rtt: base_rtt,
+        }
+    }
+
+    /// Selects the algorithm anew, as the daemon does when a path changes. The window is kept.
+    pub fn select_controller(&mut self, now: Nanos, is_lengthened: bool) {
+        let window_bytes = self.controller.get_window_bytes(now);
+        let TcpSettings { bbr_restart_interval, slow_start_after_idle, .. } = self.settings;
+        let uses_bbr =
+            self.settings.uses_bbr(if is_lengthened { Nanos::MAX } else { self.handshake_rtt });
+        if uses_bbr && is_lengthened {
+            let mut bbr = Bbr::new(now, self.base_rtt, bbr_restart_interval);
+            bbr.resume_stream(now, window_bytes, self.acknowledged_offset);
+            self.controller = Controller::Bbr(bbr);
+        } else if !uses_bbr && matches!(self.controller, Controller::Bbr(_)) {
+            let mut cubic = Cubic::new(now, slow_start_after_idle);
+            cubic.set_window_bytes(window_bytes);
+            self.controller = Controller::Cubic(cubic);
         }
     }
 

@@ -17,6 +17,7 @@ use crate::calibration::{
 };
 use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
+use crate::time::Nanos;
 
 /// After the TCP handshake: ClientHello, ServerHello, Finished with the dialer's hello, and the
 /// acceptor's hello. The acceptor is connected after 2.5 round trips, and the dialer after 3.
@@ -189,6 +190,12 @@ impl<M> Stack<M> {
         if let Some(connection) = self.connections.get_mut(socket) {
             connection.receiver.set_paused(is_paused);
             self.check_readable(socket, context);
+        }
+    }
+
+    pub fn select_congestion_control(&mut self, socket: SocketId, now: Nanos, is_lengthened: bool) {
+        if let Some(connection) = self.connections.get_mut(socket) {
+            connection.sender.select_controller(now, is_lengthened);
         }
     }
 

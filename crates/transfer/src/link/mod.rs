@@ -28,6 +28,10 @@ const SLOW_RATE_SHARE: f64 = 0.4;
 const REPLY_DELAY_FACTOR: f64 = 4.0;
 /// Bounds the queue that a wider request window can build.
 const WINDOW_FACTOR_MAX: f64 = 4.0;
+/// A frame waits for a core in both event loops, each time up to twice as long as a timer on average.
+const LOOP_DELAY_FACTOR: u64 = 4;
+/// A lowered downlink estimate rises to at most this multiple of the measured throughput.
+const RECOVERY_FACTOR: f64 = 2.0;
 /// A node declines pushes while its downlink is below this part of the configured rate.
 const PUSH_RATE_SHARE_MIN: f64 = 0.15;
 
@@ -219,7 +223,12 @@ impl Links {
         if (transit_us as f64) < self.get_download_chunk_us() / 2.0
             && self.inbound_delay_us < timing.queue_us
         {
-            self.restore_rates();
+            let bytes_per_us = CHUNK_LEN as f64 / transit_us.max(1) as f64;
+            self.downlink.raise_rate(bytes_per_us);
+            self.uplink.raise_rate(bytes_per_us);
+            if !self.is_downlink_congested() {
+                self.restore_rates();
+            }
         }
     }
 
@@ -262,7 +271,7 @@ impl Links {
             votes.extend(is_step.filter(|_| link.has_vote()));
         }
         if has_majority(votes.into_iter()) {
-            self.links.values_mut().for_each(|link| link.apply_delay_step(direction, timing));
+            self.links.values_mut().for_each(|link| link.apply_delay_step(now, direction, timing));
             estimate.undo_reductions();
             // The uplink has followed the downlink's estimate.
             if was_congested && !self.is_downlink_congested() {
@@ -312,6 +321,9 @@ impl Links {
             (self.uplink.has_carried_chunk(), now >= self.downlink_expires_at);
         // Padding and duplicates also fill the downlink.
         let is_receiving = is_downloading || self.downlink.has_carried_chunk();
+        if !is_uploading {
+            self.links.values_mut().for_each(|link| link.apply_symmetric_step(now, timing));
+        }
         self.apply_delay_steps(now, INBOUND, !is_receiving || is_expired, timing);
         // A full downlink delays TCP's acknowledgements, and with them the outbound frames.
         if !self.is_downlink_congested() {
@@ -322,11 +334,16 @@ impl Links {
                 .values()
                 .any(|it| it.has_vote() && it.has_unqueued_sample(direction, period_us / 2))
         });
+        let load = self.downlink.measure_load(now, !is_receiving);
+        let is_overestimated =
+            load.measured_bytes_per_us < SLOW_RATE_SHARE * load.estimated_bytes_per_us;
         let mut votes: Vec<_> = self
             .links
             .values_mut()
             .filter(|link| link.has_vote())
-            .map(|link| link.take_queue_votes(period_us / 2, self.configured_bytes_per_us))
+            .map(|link| {
+                link.take_queue_votes(period_us / 2, self.configured_bytes_per_us, is_overestimated)
+            })
             .collect();
         // A queue toward the only active peer may be in that peer's downlink, so it has no majority.
         if votes.len() > 1 && votes.iter().filter(|vote| vote[OUTBOUND].is_some()).count() == 1 {
@@ -349,7 +366,14 @@ impl Links {
         // An idle link says nothing about its rate. A small reduction fades, and a large one stays until it expires.
         let is_slow = self.is_downlink_congested();
         // Replies that wait for a core, here or at the peers, need a larger window to fill the link.
-        let step = if self.downlink.is_underused(now) && !is_slow { 1.5 } else { 0.9 };
+        // A queue that the wait for a core does not explain is in the link, and a larger window lengthens it.
+        let has_link_queue =
+            self.inbound_delay_us > timing.queue_us / 2 + LOOP_DELAY_FACTOR * self.loop_delay_us;
+        let step = match self.downlink.is_underused(now) && !is_slow {
+            _ if has_link_queue => 0.5,
+            true => 1.5,
+            false => 0.9,
+        };
         self.window_factor = (self.window_factor * if is_downloading { step } else { 1.0 })
             .clamp(1.0, WINDOW_FACTOR_MAX);
         self.downlink.adjust_rate(
@@ -358,6 +382,11 @@ impl Links {
             can_lower_downlink,
             votes.iter().filter_map(|[inbound, _]| inbound.map(|it| it && is_downloading)),
         );
+        // A full window shows no spare capacity while the link delivers far less than the estimate.
+        if is_downloading && (is_slow || self.inbound_delay_us > 0) {
+            let recovered_bytes_per_us = RECOVERY_FACTOR * load.measured_bytes_per_us;
+            self.downlink.limit_rate(load.estimated_bytes_per_us.max(recovered_bytes_per_us));
+        }
         self.uplink.adjust_rate(
             now,
             is_slow && is_downloading,

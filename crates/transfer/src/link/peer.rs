@@ -16,6 +16,8 @@ const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
 const EVENT_LOOP_BYTES_PER_US: f64 = 470.0;
 /// The rate up to which a window is opened beside a live download.
 const BUSY_PADDING_BYTES_PER_US: u64 = 5;
+/// A round trip that has grown by this much is a longer path, and no standing queue of a busy link.
+const LENGTHENED_RTT_US: u64 = 40 * MILLISECOND_US;
 /// Keepalive forecasts that the peer counts as control frames. They use at most half of its budget.
 const KEEPALIVE_BURST_FRAMES: u64 = 1024;
 const KEEPALIVE_FRAMES_PER_S: u64 = 50;
@@ -48,6 +50,8 @@ pub struct LinkPolicy {
     pub is_unsolicited: bool,
     /// The peer gets a share of the witnesses that this node scatters.
     pub is_scatter_target: bool,
+    /// How much longer the peer's uplink takes for one chunk than a typical node's.
+    pub excess_chunk_us: u64,
     /// The group in which the peer takes turns to get the chunks that are scattered to this node.
     pub push_group: Option<PushGroup>,
     /// The peer's offers count only after a wait, in which nearer peers may supply the same chunks.
@@ -70,6 +74,9 @@ pub(crate) struct Link {
     unblocked_at: Timestamp,
     is_in_good_standing: bool,
     delay: DelayMeter,
+    /// The lowest round trip since the connection opened.
+    lowest_rtt_us: u64,
+    is_path_lengthened: bool,
     /// The lowest inbound and outbound queueing delay of the current period.
     queue_delays_us: [Option<u64>; 2],
     /// The latest inbound and outbound queueing delay.
@@ -116,6 +123,8 @@ impl Link {
             unblocked_at: 0,
             is_in_good_standing: true,
             delay: DelayMeter::default(),
+            lowest_rtt_us: u64::MAX,
+            is_path_lengthened: false,
             queue_delays_us: [None; 2],
             latest_delays_us: [0; 2],
             chunk_delay_us: None,
@@ -229,6 +238,15 @@ impl Link {
         self.delay.get_rtt_us().unwrap_or(DEFAULT_RTT_US)
     }
 
+    /// Returns whether the path is much longer than it once was, if that has changed since the last call.
+    pub fn take_path_change(&mut self) -> Option<bool> {
+        let rtt_us = self.get_measured_rtt_us()?;
+        self.lowest_rtt_us = self.lowest_rtt_us.min(rtt_us);
+        let is_lengthened = rtt_us >= self.lowest_rtt_us + LENGTHENED_RTT_US;
+        (std::mem::replace(&mut self.is_path_lengthened, is_lengthened) != is_lengthened)
+            .then_some(is_lengthened)
+    }
+
     /// Returns how long a frame with `sent_at_us` has waited on its way here.
     pub fn get_wait_us(&self, now: Timestamp, sent_at_us: u32) -> u64 {
         self.delay.get_wait_us(now, sent_at_us)
@@ -286,6 +304,7 @@ impl Link {
         &mut self,
         queue_us_max: u64,
         link_bytes_per_us: f64,
+        is_downlink_overestimated: bool,
     ) -> [Option<bool>; 2] {
         // Up to one round trip is spent in the connection's own congestion window.
         let threshold_us = queue_us_max + self.get_rtt_us() / 2;
@@ -294,7 +313,13 @@ impl Link {
         [INBOUND, OUTBOUND].map(|direction| {
             let delay_us = delays_us[direction]
                 .filter(|_| self.carried_bytes[direction] + INITIAL_WINDOW_BYTES >= window_bytes);
-            self.latest_votes[direction] = Some(delay_us? > threshold_us);
+            let is_queued = delay_us? > threshold_us;
+            // A full buffer can be shorter than a distant peer's threshold, so that peer abstains.
+            let abstains = direction == INBOUND
+                && is_downlink_overestimated
+                && !is_queued
+                && delay_us? > queue_us_max;
+            self.latest_votes[direction] = Some(is_queued).filter(|_| !abstains);
             self.latest_votes[direction]
         })
     }
@@ -334,8 +359,8 @@ impl Link {
             + super::get_period_us(timing);
         if self.plateaus[direction].add_sample(now, sample, load, duration_us_min, timing) {
             // A delay toward one peer alone may be the full queue of that peer's downlink.
-            if is_inbound || self.plateaus[direction].matches_reverse_step {
-                self.apply_delay_step(direction, timing);
+            if is_inbound || self.plateaus[direction].matches_reverse_step(now, timing) {
+                self.apply_delay_step(now, direction, timing);
             }
             self.step_expiry_times[direction] = now + timing.deadline_us / 2;
         }
@@ -343,10 +368,31 @@ impl Link {
     }
 
     /// Counts the recurring delay in `direction` as the path's own.
-    pub(super) fn apply_delay_step(&mut self, direction: usize, timing: &Timing) {
+    pub(super) fn apply_delay_step(&mut self, now: Timestamp, direction: usize, timing: &Timing) {
         self.step_expiry_times[direction] = 0;
+        let follows_reverse_step = self.plateaus[direction].matches_reverse_step(now, timing);
         let Some(step_us) = self.plateaus[direction].take_delay_us() else { return };
-        self.plateaus[INBOUND + OUTBOUND - direction].record_reverse_step(step_us, timing);
+        if !follows_reverse_step {
+            self.plateaus[INBOUND + OUTBOUND - direction].record_reverse_step(now, step_us, timing);
+        }
+        self.raise_base_delay(direction, step_us);
+    }
+
+    /// Applies a recurring inbound delay to both directions, if the idle outbound one has it too.
+    /// No chunk can confirm it while TCP's window still suits the shorter path.
+    pub(super) fn apply_symmetric_step(&mut self, now: Timestamp, timing: &Timing) {
+        if let Some(outbound_us) = self.queue_delays_us[OUTBOUND]
+            && self.plateaus[INBOUND].has_recurring_delay(outbound_us, timing)
+            && let Some(inbound_us) = self.plateaus[INBOUND].take_delay_us()
+        {
+            self.raise_base_delay(INBOUND, inbound_us);
+            self.raise_base_delay(OUTBOUND, outbound_us);
+            self.plateaus[OUTBOUND] = DelayPlateau::default();
+            self.step_expiry_times = [now + timing.deadline_us / 2; 2];
+        }
+    }
+
+    fn raise_base_delay(&mut self, direction: usize, step_us: u64) {
         self.queue_delays_us[direction] =
             self.queue_delays_us[direction].map(|it| it.saturating_sub(step_us));
         self.delay.raise_base_delay(direction, step_us);

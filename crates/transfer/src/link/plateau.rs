@@ -9,6 +9,8 @@ use crate::timing::Timing;
 
 /// A queue drains measurably once its load has fallen to this part.
 const REDUCED_LOAD_SHARE: f64 = 0.7;
+/// A link with a standing queue delivers at a constant rate, which never varies down to this part.
+const VARIED_THROUGHPUT_SHARE: f64 = 0.5;
 /// Two delays are equal within this part of the deadline, plus this part of the first one.
 const TOLERANCE_DEADLINE_SHARE: f64 = 1.0 / 300.0;
 const TOLERANCE_DELAY_SHARE: f64 = 1.0 / 16.0;
@@ -45,8 +47,11 @@ pub(super) struct DelayPlateau {
     /// The kinds of frame that have had this delay.
     matches_small_frame: bool,
     matches_chunk: bool,
-    pub matches_reverse_step: bool,
     peak_bytes_per_us: f64,
+    /// The lowest and the highest throughput of the periods that had this delay.
+    throughput_range: Option<(f64, f64)>,
+    /// The latest step in the opposite direction, and when it stops counting.
+    reverse_step: Option<(u64, Timestamp)>,
 }
 
 impl DelayPlateau {
@@ -56,9 +61,19 @@ impl DelayPlateau {
     }
 
     /// Notes a step of `step_us` in the opposite direction. A new route often lengthens both equally.
-    pub fn record_reverse_step(&mut self, step_us: u64, timing: &Timing) {
-        self.matches_reverse_step |=
-            step_us.abs_diff(self.delay_us) <= self.get_tolerance_us(timing);
+    pub fn record_reverse_step(&mut self, now: Timestamp, step_us: u64, timing: &Timing) {
+        self.reverse_step = Some((step_us, now + timing.deadline_us));
+    }
+
+    pub fn matches_reverse_step(&self, now: Timestamp, timing: &Timing) -> bool {
+        self.reverse_step.is_some_and(|(step_us, expires_at)| {
+            now < expires_at && step_us.abs_diff(self.delay_us) <= self.get_tolerance_us(timing)
+        })
+    }
+
+    /// Returns true if a delay has recurred, and `delay_us` equals it.
+    pub fn has_recurring_delay(&self, delay_us: u64, timing: &Timing) -> bool {
+        self.match_count > 1 && delay_us.abs_diff(self.delay_us) <= self.get_tolerance_us(timing)
     }
 
     /// Ends the plateau, and returns its delay if that is large enough for a step.
@@ -83,7 +98,8 @@ impl DelayPlateau {
             return false;
         }
         if self.match_count == 0 || sample.frame_us.abs_diff(self.delay_us) > tolerance_us {
-            *self = Self { delay_us: sample.frame_us, started_at: now, ..Self::default() };
+            let (delay_us, reverse_step) = (sample.frame_us, self.reverse_step);
+            *self = Self { delay_us, started_at: now, reverse_step, ..Self::default() };
         }
         if (self.delay_us as f64) < STEP_DEADLINE_SHARE_MIN * timing.deadline_us as f64 {
             return false;
@@ -106,7 +122,15 @@ impl DelayPlateau {
         self.matches_chunk |= sample.chunk_us.is_some_and(|it| it <= self.delay_us + tolerance_us);
         let is_size_independent =
             !sample.is_inbound || (self.matches_small_frame && self.matches_chunk);
-        let is_load_independent = is_reduced || is_underestimated || self.matches_reverse_step;
+        if is_size_independent && self.matches_reverse_step(now, timing) {
+            return true;
+        }
+        // Only the receiver measures what the link has delivered.
+        let (lowest, highest) = self.throughput_range.get_or_insert((f64::INFINITY, 0.0));
+        (*lowest, *highest) =
+            (lowest.min(measured_bytes_per_us), highest.max(measured_bytes_per_us));
+        let is_varied = sample.is_inbound && *lowest < VARIED_THROUGHPUT_SHARE * *highest;
+        let is_load_independent = is_reduced || is_underestimated || is_varied;
         self.match_count >= MATCH_COUNT_MIN
             && now >= self.started_at + duration_us_min
             && (self.was_idle || (is_size_independent && is_load_independent))

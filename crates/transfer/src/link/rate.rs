@@ -67,6 +67,11 @@ impl RateEstimate {
         self.bytes_per_us = self.bytes_per_us.max(self.configured_bytes_per_us);
     }
 
+    /// Raises a lowered estimate to `bytes_per_us`, or to the configured rate if that is lower.
+    pub fn raise_rate(&mut self, bytes_per_us: f64) {
+        self.bytes_per_us = self.bytes_per_us.max(bytes_per_us.min(self.configured_bytes_per_us));
+    }
+
     /// Undoes the reductions since most peers last saw no queue.
     pub fn undo_reductions(&mut self) {
         self.bytes_per_us = self.bytes_per_us.max(self.unqueued_bytes_per_us);

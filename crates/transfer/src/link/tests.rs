@@ -79,6 +79,19 @@ impl Fixture {
         assert!(self.links.is_downlink_congested() && self.get_uplink_mbit() < 10);
     }
 
+    /// Receives 100 Mbit/s with a full window for one period, behind a queue of `queue_us`.
+    fn run_slow_download(&mut self, queue_us: i32) {
+        let len = (convert_rate(100) * PERIOD_US as f64) as usize;
+        self.links.record_receive(self.now, self.peers[0], len, &self.timing);
+        self.links.record_full_window();
+        self.receive_reports(self.peers.len(), [queue_us, 0]);
+        self.finish_period(true);
+    }
+
+    fn get_downlink_mbit(&self) -> u32 {
+        (self.links.downlink.get_bytes_per_us() / convert_rate(1)).round() as u32
+    }
+
     fn get_uplink_mbit(&self) -> u32 {
         (self.links.get_uplink_bytes_per_us() / convert_rate(1)).round() as u32
     }
@@ -194,5 +207,83 @@ fn constant_transit_of_chunks_on_a_slow_link_is_no_step() {
         fixture.record_chunks();
         fixture.finish_period(true);
         assert!(fixture.links.is_downlink_congested());
+    }
+}
+
+#[test]
+fn delay_that_recurs_while_the_throughput_rises_is_a_step() {
+    let mut fixture = Fixture::new();
+    for chunk_count in [0, 0, 40] {
+        fixture.links.downlink.record_bytes(chunk_count * CHUNK_LEN);
+        fixture.receive_reports(PEER_COUNT, [45_000, 0]);
+        if chunk_count > 0 {
+            fixture.record_chunks();
+        }
+        fixture.finish_period(true);
+    }
+    assert_eq!(fixture.links[fixture.peers[0]].get_rtt_us(), 55_000);
+    assert_eq!(fixture.get_downlink_mbit(), 1000);
+}
+
+#[test]
+fn symmetric_step_is_detected_without_chunks_and_reported_until_it_ends() {
+    let mut fixture = Fixture::new();
+    let peer = fixture.peers[0];
+    assert_eq!(fixture.links[peer].take_path_change(), None);
+    for (delay_us, is_lengthened) in [(80_000, true), (0, false)] {
+        for _ in 0..3 {
+            fixture.receive_reports(PEER_COUNT, [delay_us; 2]);
+            fixture.finish_period(true);
+        }
+        assert_eq!(fixture.get_downlink_mbit(), 1000);
+        assert_eq!(fixture.links[peer].take_path_change(), Some(is_lengthened));
+        assert_eq!(fixture.links[peer].take_path_change(), None);
+    }
+}
+
+#[test]
+fn distant_peers_do_not_hide_the_queue_of_a_slow_downlink() {
+    let mut fixture = Fixture::new();
+    let identity = fixture.links[fixture.peers[0]].get_identity();
+    let distant_peers = fixture.peers.split_off(PEER_COUNT / 2);
+    for &peer in &distant_peers {
+        fixture.links.add_link(0, peer, identity);
+        open_windows(&mut fixture.links[peer]);
+    }
+    for queue_us in [0, 50_000, 50_000, 50_000, 50_000] {
+        let sent_at_us = fixture.now as u32 - 80_000 - queue_us;
+        let report = LinkReport { sent_at_us, delay_us: Some(80_000), push_limit: 0 };
+        distant_peers.iter().for_each(|it| fixture.links[*it].receive_report(fixture.now, &report));
+        fixture.run_slow_download(queue_us as i32);
+    }
+    assert!(fixture.links.is_downlink_congested());
+}
+
+#[test]
+fn queue_in_the_downlink_does_not_widen_the_window() {
+    let mut fixture = Fixture::new();
+    (0..5).for_each(|_| fixture.run_slow_download(0));
+    assert_eq!(fixture.links.get_window_factor(), WINDOW_FACTOR_MAX);
+    (0..2).for_each(|_| fixture.run_slow_download(30_000));
+    assert_eq!(fixture.links.get_window_factor(), 1.0);
+}
+
+#[test]
+fn lowered_estimate_recovers_only_as_far_as_the_throughput_shows() {
+    let mut fixture = Fixture::new();
+    fixture.congest_downlink();
+    (0..40).for_each(|_| fixture.run_slow_download(0));
+    assert_eq!(fixture.get_downlink_mbit(), 200);
+}
+
+#[test]
+fn fast_chunk_raises_the_estimate_to_the_rate_of_its_transit() {
+    let mut fixture = Fixture::new();
+    fixture.congest_downlink();
+    for (transit_us, expected_mbit) in [(5557, 100), (500, 1000)] {
+        fixture.receive_reports(PEER_COUNT, [transit_us, 0]);
+        fixture.finish_period(true);
+        fixture.record_chunks();
+        assert_eq!(fixture.get_downlink_mbit(), expected_mbit);
     }
 }
