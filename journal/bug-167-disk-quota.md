@@ -12,3 +12,4 @@ EDQUOT from the commitment store, or from the probe before a signature, evicts t
 **Cost.** Under a quota, one write an hour fails and is repeated. A spurious error evicts cached witnesses. A failed write of the signing record evicts nothing by itself.
 
 **Tests.** `evicts_for_a_publish_that_exceeds_an_unreported_limit` in `crates/relay/tests/node/own_bodies.rs`. It uses ENOSPC from `/dev/full`.
+With a preloaded library that returns EDQUOT above 100 MiB, 12 of 30 publishes of 8 MiB succeeded before the fix, and all after it. No kernel quota was tried.

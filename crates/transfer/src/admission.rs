@@ -114,11 +114,11 @@ impl Admission {
         self.demands.contains_key(&commitment.into())
     }
 
-    /// Returns the blocks that are read or among the latest, and then the others, each by height.
+    /// Returns the blocks that are read or among the latest, by height.
     pub fn list_demands(&self, header_height: u64) -> Vec<BlockId> {
         let mut blocks: Vec<_> = self.demands.keys().copied().collect();
-        blocks.sort_by_key(|it| {
-            header_height.saturating_sub(it.height) >= LATEST_COUNT as u64 && !self.demands[it].1
+        blocks.retain(|it| {
+            header_height.saturating_sub(it.height) < LATEST_COUNT as u64 || self.demands[it].1
         });
         blocks
     }

@@ -93,7 +93,6 @@ fn list_of_missed_headers_fetches_the_latest_four_witnesses_over_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "an older witness was fetched without a read")]
 fn list_of_missed_headers_fetches_older_witnesses_only_for_a_read() {
     let (mut network, blocks) = submit_missed_headers();
     network.advance_time(15_000);
