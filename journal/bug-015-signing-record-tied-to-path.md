@@ -15,6 +15,8 @@ a record after a change of that setting, or with a hard link to the key. A new k
   reads that record too, and refuses if no file has reached the generation: the record is lost, left behind, or an earlier copy.
 - An extended attribute of the key file has the same content, for a hard link or a rename into another directory. It only finds a
   record. A refusal because of it could not be lifted by deleting a file.
+- A commitment of the key that its record lacks proves that the record is incomplete. If the nearest known commitment is such a one, the key
+  refuses a block that the headers have passed.
 
 **What no fix can cover.** A bare copy of a key is byte for byte a key that has never signed. The same holds for a read-only key whose
 record directory is lost. With no record, no `.location` file and no peer that remembers the block, every input of the node is equal in
@@ -28,10 +30,15 @@ peers have reported the height. Each place for a marker fails:
   key never gets it. It would catch only later copies, and the relay would rewrite a secret that cannot be replaced, in a documented format.
 - An extended attribute. `cp`, `scp` and secret stores drop it.
 
+Nor can a new record refuse every height up to the chain's tip. A new producer whose relay starts late has the same headers, and its
+blocks would never get a witness. A key with an incomplete record must sign at the tip, or it would never sign again.
+
 Only state outside the key's host can decide: the peers, or one separate signer.
 
 **Cost.** To give up a lost or damaged record, the operator deletes the `.location` file too. A start reads the neighboring records.
+A key that has lost its record cannot publish late the blocks that precede its next signature.
 
 **Tests.** `crates/relay/tests/node/signing_records.rs`: the two `finds_` tests,
 `a_renamed_key_keeps_its_entries_and_its_successor_gets_none` and `refuses_to_start_with_a_missing_or_earlier_record`.
+`a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_has_passed` and `a_new_key_signs_blocks_that_the_chain_has_passed`.
 `a_bare_copy_of_a_key_refuses_other_bytes` is expected to fail, and shows the case that remains.

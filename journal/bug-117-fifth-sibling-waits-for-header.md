@@ -6,6 +6,9 @@
 fifth only when the header comes, which took 28 ms for 1 MiB in the simulator. So the block is late by its header's delay. None of the sweep's runs of eight siblings among
 seeds 1 to 1,499 shows this, because their headers are at most 3 s late.
 
+The same limit applies at each node on the way, other than a sentry without headers. With a private producer and a private reader, the fifth block
+took at most 0.6 s in virtual time once those nodes had its header, and had not arrived after 30 s while one lacked it.
+
 **Cause.** `BLOCKS_PER_HEIGHT_MAX` admits four commitments without a header for each height and signer. It bounds what a flooding producer can make every node store and download.
 
 **Not fixed.** No change was built. Displacing an older sibling would forget an accepted commitment, which P1 forbids. A higher limit only moves the failure.

@@ -49,6 +49,20 @@ impl CommitmentStore {
         (!self.is_oversize(choice)).then_some((choice.id, choice.announcement))
     }
 
+    /// If the chain has passed `block` and no commitment for it is known, returns the nearest block
+    /// that its producer is known to have signed: the last one before it, or else the first after it.
+    pub fn find_nearest_signed_block(&self, block: BlockId) -> Option<BlockId> {
+        let key = self.chain.get_scheduled_key(block).filter(|key| {
+            self.chain.has_header(key)
+                && self.get_header_height() > Some(block.height)
+                && self.table.get_entry(key).is_none()
+                && !self.tombstones.contains_key(key)
+        })?;
+        let before = self.table.list_entries(BlockId::build_first(0)..=block).rev();
+        let after = self.table.list_entries(block..=BlockId::build_last(u64::MAX));
+        Some(before.chain(after).find(|(it, _)| it.producer == key.producer)?.0.get_block())
+    }
+
     /// `body` describes the body of [`Self::find_choice`], and is ignored if there is none.
     pub fn get_state(&self, block: BlockId, body: BodyState) -> WitnessState {
         if body == BodyState::Held && self.get_deliverable(block).is_some() {

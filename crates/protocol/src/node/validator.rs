@@ -107,6 +107,12 @@ impl<S: ChunkScheme> Node<S> {
         self.store.check_publish(block)
     }
 
+    /// If the chain has passed `block` and no commitment for it is known, returns the nearest block
+    /// that its producer is known to have signed.
+    pub fn find_nearest_signed_block(&self, block: BlockId) -> Option<BlockId> {
+        self.store.find_nearest_signed_block(block)
+    }
+
     /// Notifies the node that a client is reading `block`, so that a missing body is fetched. Call it
     /// at the start of each read, and every few seconds while waiting.
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId) {

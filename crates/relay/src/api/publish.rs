@@ -8,7 +8,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::StatusCode;
 use witness_client::types::CommitmentBody;
-use witness_commitment::{Commitment, Hash, VerifiedAnnouncement};
+use witness_commitment::{Commitment, Hash, PublicKey, VerifiedAnnouncement};
 use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
 
 use super::extract::{Path, Query, WaitQuery};
@@ -80,6 +80,7 @@ async fn publish_upload(
         producer: target.producer,
     };
     check_target(&target, &commitment)?;
+    check_record_coverage(&api, target.producer, block).await?;
 
     let relay = api.relay.clone();
     let reservation =
@@ -130,6 +131,26 @@ async fn publish_upload(
     record_result?;
     tracing::info!(block.height, %block.block_hash, commitment.witness_len, "witness published");
     Ok(announcement)
+}
+
+/// Fails if `producer` may have signed `block` with another signing record than its present one.
+async fn check_record_coverage(
+    api: &Api,
+    producer: PublicKey,
+    block: BlockId,
+) -> Result<(), ApiError> {
+    let is_recorded = async |block| api.relay.signers.may_have_signed(&[producer], block).await;
+    let nearest = api.relay.engine.query_node(|node| node.find_nearest_signed_block(block));
+    let Some(nearest) = nearest else { return Ok(()) };
+    if is_recorded(nearest).await || is_recorded(block).await {
+        return Ok(());
+    }
+    let message = format!(
+        "the key {producer} has signed height {} without its present signing record, and may have \
+         signed height {} too: move the former record here, or start a peer that has the commitment",
+        nearest.height, block.height
+    );
+    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message))
 }
 
 fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), ApiError> {
@@ -198,6 +219,9 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
         return true;
     }
     if let Some(scheduled) = scheduled.filter(|producer| producers.contains(producer)) {
+        if check_record_coverage(api, scheduled, block).await.is_err() {
+            return true;
+        }
         producers = vec![scheduled];
     }
     api.relay.signers.may_have_signed(&producers, block).await

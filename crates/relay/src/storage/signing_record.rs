@@ -116,13 +116,13 @@ impl SigningRecord {
     /// Merges a record that was moved here, and clears the error of a failed write if it can.
     pub(crate) fn refresh_state(&self) {
         if let Some(mut file) = self.file.try_lock() {
-            _ = self.record_result(file.refresh_state(&self.state));
+            _ = self.record_result(file.refresh_state(&self.state, None));
         }
     }
 
     /// Like [`Self::refresh_state`], but waits for a commit or a refresh that is in progress.
     pub(crate) fn flush_state(&self) {
-        _ = self.record_result(self.file.lock().refresh_state(&self.state));
+        _ = self.record_result(self.file.lock().refresh_state(&self.state, None));
     }
 
     fn record_result(&self, result: anyhow::Result<()>) -> Result<(), SignError> {
@@ -146,7 +146,7 @@ impl SigningRecord {
     ) -> Result<VerifiedAnnouncement, SignError> {
         let block = BlockId::from(&commitment);
         let mut file = self.file.lock();
-        self.record_result(file.refresh_state(&self.state))?;
+        self.record_result(file.refresh_state(&self.state, Some(block.height)))?;
         let state = self.state.lock();
         let Summary { finalized_height: recorded_height, pruned_height, .. } = state.summary;
         let closed_height = finalized_height.max(recorded_height).max(pruned_height);
@@ -170,6 +170,7 @@ impl SigningRecord {
         self.health.lock().pending = None;
         result?;
         state.apply_update(update);
+        file.last_signed_height = file.last_signed_height.max(Some(block.height));
         Ok(commitment.sign(&self.chain_id, &self.secret_key))
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use tracing::warn;
 use witness_commitment::PublicKey;
 
 use super::RecordPaths;
@@ -41,6 +42,10 @@ pub(super) struct RecordFile {
     is_behind: bool,
     /// The generation that the location gets with the first entry. Any file may replace an empty record.
     deferred_generation: Option<u64>,
+    /// The highest height for which this process has made a new signature.
+    pub last_signed_height: Option<u64>,
+    /// The unreadable files that the latest merge has skipped.
+    skipped_paths: BTreeSet<PathBuf>,
     _locked_key_file: File,
 }
 
@@ -58,7 +63,7 @@ impl RecordFile {
             .load_decoded(|rows| state.merge_rows(rows, true))
             .with_context(describe_record)?;
         let merged_stamps = read_stamps(&paths.other_records);
-        state.merge_other_files(&paths)?;
+        state.merge_other_files(&paths, None)?;
         let mut file = Self {
             database,
             paths: paths.clone(),
@@ -67,6 +72,8 @@ impl RecordFile {
             watched_stamps: None,
             is_behind: false,
             deferred_generation: None,
+            last_signed_height: None,
+            skipped_paths: BTreeSet::new(),
             _locked_key_file,
         };
         file.write_state(&mut state).with_context(describe_record)?;
@@ -75,7 +82,16 @@ impl RecordFile {
 
     /// Merges the files that have changed into `state`, and writes a new file if one has, or after
     /// a failed commit. A file that cannot be read, as during a copy, is an error and stays unchanged.
-    pub fn refresh_state(&mut self, state: &Mutex<SignedState>) -> anyhow::Result<()> {
+    ///
+    /// `height` is about to be signed. From `last_signed_height`, an unreadable file with another name
+    /// is skipped: the key was already signing there without that file.
+    pub fn refresh_state(
+        &mut self,
+        state: &Mutex<SignedState>,
+        height: Option<u64>,
+    ) -> anyhow::Result<()> {
+        let may_skip =
+            self.last_signed_height.is_some_and(|last| height.is_none_or(|it| it >= last));
         let is_changed = self.database.is_changed_externally();
         let needs_write = is_changed || self.is_behind || self.database.needs_rewrite();
         let is_unchanged = |stamps: &Stamps| *stamps == read_stamps(stamps.keys());
@@ -92,7 +108,10 @@ impl RecordFile {
         self.paths.update_other_records()?;
         let stamps = read_stamps(&self.paths.other_records);
         if needs_write || !stamps.iter().all(|(path, stamp)| self.is_merged(path, stamp)) {
-            self.merge_files(state, is_changed, needs_write)?;
+            self.merge_files(state, is_changed, needs_write, may_skip)?;
+            if !self.skipped_paths.is_empty() {
+                return Ok(());
+            }
             self.merged_stamps = stamps.clone();
         }
         watched_stamps.extend(stamps.into_iter().filter(|(path, _)| !is_open(path)));
@@ -106,13 +125,23 @@ impl RecordFile {
         state: &Mutex<SignedState>,
         is_changed: bool,
         needs_write: bool,
+        may_skip: bool,
     ) -> anyhow::Result<()> {
         let mut merged = state.lock().clone();
         let finalized_height = merged.summary.finalized_height;
         if is_changed {
             self.other_rows.extend(merged.merge_rows(&self.database.read_external_rows()?, true)?);
         }
-        merged.merge_other_files(&self.paths)?;
+        let mut skipped_paths = BTreeSet::new();
+        merged.merge_other_files(&self.paths, may_skip.then_some(&mut skipped_paths))?;
+        for path in skipped_paths.difference(&self.skipped_paths) {
+            warn!(
+                path = %path.display(),
+                "an unreadable signing record will prevent the next start: make it readable, or move \
+                 it to another directory if it belongs to another key"
+            );
+        }
+        self.skipped_paths = skipped_paths;
         merged.summary.finalized_height = merged.summary.finalized_height.max(finalized_height);
         // Without this condition, two keys in one directory would cause each other's rewrites.
         let is_current = !needs_write && merged == *state.lock();
@@ -177,7 +206,12 @@ fn inspect_rows_for(path: &Path, producer: PublicKey) -> Result<Rows, DatabaseEr
 impl SignedState {
     /// Adds the key's rows from every file other than `paths.record` that may have some. Returns the
     /// file with the highest generation. Fails if that is not the record that the key used last.
-    fn merge_other_files(&mut self, paths: &RecordPaths) -> anyhow::Result<PathBuf> {
+    /// With `skipped_paths`, an unreadable file that is not named after this key is added to it.
+    fn merge_other_files(
+        &mut self,
+        paths: &RecordPaths,
+        mut skipped_paths: Option<&mut BTreeSet<PathBuf>>,
+    ) -> anyhow::Result<PathBuf> {
         let mut latest_path = paths.record.clone();
         let mut merge_file = |state: &mut Self, path: &Path| {
             let generation = state.summary.generation;
@@ -192,6 +226,12 @@ impl SignedState {
             if let Err(error) = merge_file(self, path)
                 && !paths.is_named_for_other_key(path)
             {
+                if let Some(skipped_paths) =
+                    skipped_paths.as_mut().filter(|_| !paths.is_named_for_own_key(path))
+                {
+                    skipped_paths.insert(path.clone());
+                    continue;
+                }
                 return Err(error.context(format!(
                     "a file may have entries of the key {}: make it readable, or move it to \
                      another directory if it belongs to another key",
@@ -229,7 +269,7 @@ impl SignedState {
         let mut state = Self::new(paths.producer);
         (inspect_rows(&paths.record).and_then(|rows| state.merge_rows(&rows, true)))
             .with_context(|| describe_file(&paths.record))?;
-        let latest_path = state.merge_other_files(paths)?;
+        let latest_path = state.merge_other_files(paths, None)?;
         Ok((state, latest_path))
     }
 }

@@ -77,6 +77,12 @@ impl RecordPaths {
         path == resolve_links(self.record.clone())
     }
 
+    /// Returns whether `record` is named after this public key, or after its key file.
+    pub(super) fn is_named_for_own_key(&self, record: &Path) -> bool {
+        record.with_extension("").with_extension("").ends_with(self.producer.to_string())
+            || self.candidates.iter().any(|candidate| candidate.file_name() == record.file_name())
+    }
+
     /// Returns whether `record` is named after another public key, or after the file of another key.
     pub(super) fn is_named_for_other_key(&self, record: &Path) -> bool {
         let key_file = record.with_extension("").with_extension("");

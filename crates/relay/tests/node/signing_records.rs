@@ -257,6 +257,39 @@ async fn a_bare_copy_of_a_key_refuses_other_bytes() {
 }
 
 #[tokio::test]
+async fn a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_has_passed() {
+    let mut network = Network::start_line(2).await;
+    let blocks = [1, 2, 3, 4, 5].map(|height| Block::generate(height, 10));
+    network[0].publish_witness(&blocks[0]).await.unwrap();
+    network[1].assert_delivers(&blocks[0]).await;
+    network[1].stop().await;
+    network[0].publish_witness(&blocks[1]).await.unwrap();
+    network[0].kill().await;
+    fs::remove_dir_all(network[0].get_data_directory()).unwrap();
+    list_signing_records(&network[0].directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    network.start_all().await;
+    let node = &network[0];
+    node.client.post_headers(&[1, 2].map(|index| blocks[index].get_header())).await.unwrap();
+    let expected = (503, "not_ready".to_owned(), Some(true));
+    assert_eq!(try_publish(node, &blocks[1].with_other_witness()).await, expected);
+
+    node.publish_witness(&blocks[2]).await.unwrap();
+    node.client.post_headers(&[3, 4].map(|index| blocks[index].get_header())).await.unwrap();
+    node.publish_witness(&blocks[3]).await.unwrap();
+    assert_eq!(try_publish(node, &blocks[1].with_other_witness()).await, expected);
+}
+
+#[tokio::test]
+async fn a_new_key_signs_blocks_that_the_chain_has_passed() {
+    let network = Network::start_line(1).await;
+    let blocks = [1, 2, 3].map(|height| Block::generate(height, 10));
+    network[0].client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
+    for index in [1, 0, 2] {
+        network[0].publish_witness(&blocks[index]).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_hard_link_to_the_key_finds_its_record() {
     let (mut node, block) = sign_block(None).await;
     let key_path = node.directory.join("producer.key");
@@ -359,6 +392,20 @@ async fn a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy()
     assert!(node.read_log().contains("move it to another directory"));
     fs::remove_file(other_path).unwrap();
     assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn a_key_in_use_keeps_signing_beside_an_unreadable_record_and_merges_it_after_a_repair() {
+    let (old_node, old_block) = sign_block(None).await;
+    let network = Network::start_line(1).await;
+    let node = &network[0];
+    node.publish_witness(&Block::generate(2, 10)).await.unwrap();
+    let path = find_record(&node.directory).to_string_lossy().replace("producer.key", "second.key");
+    fs::write(&path, "unreadable").unwrap();
+    node.publish_witness(&Block::generate(3, 10)).await.unwrap();
+    assert_eq!(try_publish(node, &old_block.with_other_witness()).await.0, 507);
+    fs::rename(find_record(&old_node.directory), path).unwrap();
+    assert_eq!(try_publish(node, &old_block.with_other_witness()).await.0, 409);
 }
 
 /// Without its content or its key file, that record may be this key's under a former name.
