@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use tracing::{debug, info};
-use witness_client::types::{RelayEvent, StateChange};
+use witness_client::types::{RelayEvent, StateChange, WitnessState};
 use witness_commitment::{Commitment, RawChunk};
 use witness_protocol::{Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Message};
 
@@ -73,7 +73,10 @@ impl Driver {
                     relay.engine.query_node(|node| describe_commitment(node, &announcement));
                 let block = BlockId::from(&announcement.commitment);
                 relay.waiters.wake_block(block, Interest::State);
-                relay.events.push_event(RelayEvent::Commitment(commitment.into()));
+                // A commitment that is recalled at a final height serves only peers.
+                if commitment.state != WitnessState::Pruned {
+                    relay.events.push_event(RelayEvent::Commitment(commitment.into()));
+                }
             }
             Action::StateChanged { block, state } => {
                 debug!(height = block.height, block_hash = %block.block_hash, %state, "state changed");

@@ -132,3 +132,20 @@ async fn producer_that_cannot_sign_its_next_block_is_not_ready() {
         status.ready && status.warnings.iter().any(|it| it.contains("cannot sign at height 1"))
     );
 }
+
+#[tokio::test]
+async fn commitment_that_only_serves_a_peer_sends_no_event() {
+    let network = Network::start_line(3).await;
+    network[1].client.put_finalized(10).await.unwrap();
+    let events = network[1].client.open_events(None).await.unwrap();
+    for block in [1, 11].map(|height| Block::generate(height, 100)) {
+        network[0].publish_witness(&block).await.unwrap();
+        network[2].assert_delivers(&block).await;
+    }
+    let heights = events.filter_map(async |event| match event.unwrap().1 {
+        RelayEvent::Commitment(body) => Some(body.announcement.commitment.height),
+        _ => None,
+    });
+    let heights: Vec<_> = timeout(TIMEOUT, heights.take(1).collect()).await.unwrap();
+    assert_eq!(heights, [11]);
+}
