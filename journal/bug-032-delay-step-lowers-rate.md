@@ -56,6 +56,9 @@ The block at the step and the next one, in ms: the worst of at least three seeds
 | 2 to 162 ms | 8,360; 7,368 | **3,785**; **2,769** |
 | 10 to 310 ms | 4,622; 3,213 | **3,203**; **1,809** |
 
+With real processes on a machine with a load of 120 on 20 cores, a step of 45 ms at the producer left every block on time. At a validator, three of ten blocks took 1.6 to 2.3 s, and at most 1.44 s
+with the long path from the start. In a traced run the estimates stayed at the full rate after the step. That case has not been repeated on an idle machine.
+
 **Still open.** The windows open only as fast as slow start allows, and a sender needs up to a second to detect the step of a peer that sends it little.
 With 310 ms from the start, blocks take 1,273 to 1,549. With `congestion_control = "cubic"`, recovery from a large step still takes many blocks.
 

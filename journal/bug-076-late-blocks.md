@@ -17,6 +17,9 @@
 [Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
 
 **Fixed so far.** [Bug 132](bug-132-slow-link-requests-twice.md) was one cause of late blocks at throttled nodes. The fixes of bugs 31 to 33 and 48 did not cure `mesh/packet-loss` (1,553 to 1,540).
+In that file, a traced node waited 170 ms for nine last chunks from one distant peer, which is one retransmission. Two rules failed, over 12 blocks of seeds 1, 2 and 4 with a mean of 1,488:
+a second request for each last chunk before any loss shows (1,465, and still three late blocks), and ignoring the duplicate budget for those chunks (1,506).
+**The file's own seed is within a few ms of the deadline, so any change to the core can flip it.**
 A limit on a node's padding over all its connections has not been tried.
 
 **Tests.** `.ci/late-scenarios` marks the three files as expected failures.
