@@ -113,6 +113,20 @@ impl Account {
         count == BACKLOG_ANNOUNCEMENT_COUNT
     }
 
+    /// Counts `len` wasted bytes that another identity was charged for.
+    pub fn count_wasted(&mut self, len: u64) {
+        self.counters.wasted_bytes_received += len;
+    }
+
+    /// Charges `len` wasted bytes and returns true, unless that would cause a debt.
+    pub fn try_charge_wasted(&mut self, now: Timestamp, len: u64) -> bool {
+        let has_balance = self.wasted.get_balance(now) + self.earned_bytes >= len;
+        if has_balance {
+            self.charge_wasted(now, len);
+        }
+        has_balance
+    }
+
     fn charge_wasted(&mut self, now: Timestamp, len: u64) {
         if self.get_budget_credit_bytes(now) < CHUNK_LEN as u64 && self.has_probe_credit(now) {
             self.probes.charge(now, CHUNK_LEN as u64);

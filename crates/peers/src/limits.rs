@@ -54,7 +54,7 @@ pub const SHARED_USELESS_BURST_BYTES: u64 = 4 * MIB;
 pub const SHARED_USELESS_BYTES_PER_S: u64 = MIB;
 /// Late, duplicate and invalid chunks within credit. At zero, the peer gets only probe credit.
 pub const WASTED_BURST_BYTES: u64 = 10 * MIB;
-pub const WASTED_BYTES_PER_S: u64 = 24 * KIB;
+pub const WASTED_BYTES_PER_S: u64 = 20 * KIB;
 /// Credit for one chunk while the wasted budget is exhausted, so that the peer can earn more. A
 /// wasted probe is charged to both budgets. At zero, the peer gets no new credit.
 pub const PROBE_BURST_BYTES: u64 = 2 * CHUNK_LEN as u64;
@@ -71,7 +71,7 @@ pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
 
 // Promise P5: at most 16 MiB in the first minute, and then 64 KiB/s.
 const _: () = {
-    let rate = CONTROL_BYTES_PER_S + USELESS_BYTES_PER_S + WASTED_BYTES_PER_S;
+    let rate = CONTROL_BYTES_PER_S + USELESS_BYTES_PER_S + WASTED_BYTES_PER_S + PADDING_BYTES_PER_S;
     assert!(rate <= 64 * KIB);
     // One probe can cover two requests: one for a live witness, and one for another.
     assert!(2 * PROBE_BYTES_PER_S < WASTED_BYTES_PER_S);

@@ -24,6 +24,10 @@ const LINK_SHARE_DIVISOR: f64 = 2.0;
 /// private peers take half of each neighbor's budget. A further query is ignored.
 const PRIVATE_SEARCH_INTERVAL_US: u64 = 25 * MILLISECOND_US;
 const PRIVATE_SEARCH_BURST_COUNT: u64 = 512;
+/// A speculative witness costs up to 1,600 bytes of control frames on every link. At this interval,
+/// those of all signers take at most half of each neighbor's budget. A further one is not live.
+const SPECULATIVE_INTERVAL_US: u64 = 250 * MILLISECOND_US;
+const SPECULATIVE_BURST_COUNT: u64 = 64;
 /// One peer's queries for unknown commitments. Beyond it, the highest is forgotten.
 const DEFERRED_QUERIES_MAX: usize = 64;
 
@@ -47,6 +51,8 @@ pub(crate) struct Admission {
     answerable_queries: Vec<(PeerKey, CommitmentId)>,
     /// Any peer can claim that a witness was published again.
     repeat_clock: FairClock,
+    /// For the speculative witnesses of all signers.
+    speculative_clock: FairClock,
 }
 
 /// The limit keeps a moment of a slow link from being charged long after its end.
@@ -150,6 +156,12 @@ impl Admission {
         if let Some(clock) = self.signer_clocks.get_mut(producer) {
             *clock = clock.saturating_sub(get_speculative_cost_us(timing));
         }
+    }
+
+    /// Returns true if the sum over all signers permits one more speculative witness of `producer`.
+    pub fn admit_speculative(&mut self, now: Timestamp, producer: PublicKey) -> bool {
+        let burst_us = SPECULATIVE_BURST_COUNT * SPECULATIVE_INTERVAL_US;
+        self.speculative_clock.try_charge(now, producer, SPECULATIVE_INTERVAL_US, burst_us)
     }
 
     /// Returns true if a missed witness may be fetched. Such downloads leave half of their signer's

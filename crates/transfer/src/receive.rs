@@ -98,6 +98,9 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     transfer.availability.add_held(index);
     scheduler.get_source(peer).earned_count += 1.5;
 
+    if delivery != Delivery::Reply && scheduler.list_servers(id, index).any(|it| it != peer) {
+        transfer.overtaking_pushers.insert(index, outbox.links[peer].get_identity());
+    }
     // The next offer cancels the other requests for this chunk.
     scheduler
         .list_servers(id, index)

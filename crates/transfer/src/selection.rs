@@ -81,7 +81,9 @@ impl<S: ChunkScheme> Selection<'_, S> {
                 });
             let bytes_per_us = outbox.links.get_uplink_bytes_per_us();
             order = admission.admit_live(now, commitment, is_speculative, bytes_per_us, &timing);
-            if order.is_none() {
+            if order.is_none()
+                || (is_speculative && !admission.admit_speculative(now, commitment.producer))
+            {
                 return false;
             }
             admission.missed.require_witness(now, id);

@@ -254,7 +254,7 @@ impl SendQueue {
                 && !exchange.is_excluded()
                 && !exchange.is_origin()
                 && link.is_in_good_standing()
-                && link.has_push_credit();
+                && link.has_forwarding_credit();
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
                 let silent_us = now - link.get_heard_time();
                 let is_behind = link.is_blocked()
@@ -299,7 +299,7 @@ impl SendQueue {
             let position = self.pushes.iter().position(|(peer, _)| !links[*peer].is_blocked())?;
             let (peer, index) = self.pushes.remove(position)?;
             let is_needed = availability.find_exchange(peer).is_some_and(|it| !it.has_chunk(index));
-            if is_needed && links[peer].has_push_credit() && self.assign_chunk(peer, index) {
+            if is_needed && links[peer].has_forwarding_credit() && self.assign_chunk(peer, index) {
                 return Some((peer, index));
             }
         }

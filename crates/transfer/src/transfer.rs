@@ -1,6 +1,6 @@
 //! The exchange of one witness with all peers: its frames in both directions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::Servable;
@@ -39,6 +39,8 @@ pub(crate) struct Transfer {
     /// Present at an origin of a repeated publish. A peer that has had the witness ignores its
     /// chunks, so an exchange starts only with the peer's answer to a query.
     pub queried_peers: Option<BTreeSet<PeerKey>>,
+    /// By chunk index, the identity that pushed the chunk while another peer had a request for it.
+    pub overtaking_pushers: BTreeMap<u32, PublicKey>,
 }
 
 pub(crate) fn build_announce<R>(
@@ -434,7 +436,8 @@ impl Transfer {
 
     /// Passes on a chunk that an origin has scattered to this node. A sentry scatters what its
     /// private peer gives it, and any other node pushes it. An origin has no uplink to spare for
-    /// pushes, so it scatters the chunk if that `is_new`.
+    /// pushes, so it scatters the chunk if that `is_new`. Peers have no transfer for a witness that was
+    /// never live.
     pub fn forward_chunk<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
@@ -447,7 +450,7 @@ impl Transfer {
         let is_private = links[source].get_policy().service_class == ServiceClass::Preferred;
         if is_private || (is_new && self.scatter.is_some()) {
             self.start_scatter(now, index..index + 1, outbox);
-        } else if self.scatter.is_none() {
+        } else if self.scatter.is_none() && self.lifecycle.has_been_live() {
             self.queue.add_pushes(now, source, index, &self.availability, links, timing);
         }
     }

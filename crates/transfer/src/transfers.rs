@@ -308,6 +308,11 @@ impl<S: ChunkScheme> Transfers<S> {
         if is_expected { FrameClass::Useful } else { FrameClass::Useless }
     }
 
+    /// Returns the identity that pushed chunk `index` while another peer had a request for it.
+    pub fn find_overtaking_pusher(&self, id: &CommitmentId, index: u32) -> Option<PublicKey> {
+        self.table.find_transfer(id)?.overtaking_pushers.get(&index).copied()
+    }
+
     /// Notes a commitment that the store has just reserved. Only such a one can become live.
     pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
         self.admission.add_commitment(now, id);

@@ -78,12 +78,18 @@ fn honest_control_traffic_is_free() {
 fn flooder_that_uses_every_budget_and_reconnects_stays_within_p5() {
     let (mut host, mut peer) = start_connected();
     let (mut paused_until, mut bytes_per_minute) = (0, [0; 5]);
+    // Only the rate of padding counts here. `padding_counts_toward_the_cap_on_useless_bytes` has its burst.
+    host.peers.charge_padding(host.now, peer, 24 * MIB);
     for tick_index in 0..5 * 1200 {
         let byte_count = &mut bytes_per_minute[tick_index / 1200];
         if tick_index % 100 == 99 {
             host.disconnect_peer(peer);
             peer = host.accept_node(1).unwrap();
             paused_until = host.take_pause_end().unwrap_or(0);
+        }
+        while host.peers.has_padding_budget(host.now, peer) {
+            *byte_count += KIB;
+            host.peers.charge_padding(host.now, peer, KIB);
         }
         while host.now >= paused_until {
             *byte_count += waste_credit(&mut host, peer) + KIB;

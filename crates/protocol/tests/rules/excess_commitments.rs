@@ -233,3 +233,24 @@ fn commitments_of_many_future_signers_exhaust_no_budget_between_honest_nodes() {
     assert_useless_bytes_within(&network, 0);
     network.assert_on_time(&Block::new(PRODUCER, 2, 16 * MIB));
 }
+
+#[test]
+fn live_witnesses_of_many_future_signers_exhaust_no_budget_between_honest_nodes() {
+    let mut network = start_with_later_signer();
+    let mut lists = Vec::new();
+    for signer in 10..170 {
+        let heights = 100 * signer as u64..=100 * signer as u64 + 89;
+        network.schedule_producer(0..6, 3, heights.clone(), signer);
+        lists.push(sign_announcements(signer, heights));
+    }
+    for index in 0..90 {
+        for announcement in lists.iter().map(|list| list[index]) {
+            let sent_at_us = network.call_node(SIGNER, |_, now| now as u32);
+            let announce = wire::Announce { announcement, sent_at_us, age_us: 0 };
+            network.inject_message(SIGNER, index % 3, &Message::Announce(Box::new(announce)));
+        }
+        network.advance_time(400);
+    }
+    assert_useless_bytes_within(&network, 0);
+    network.assert_on_time(&Block::new(PRODUCER, 2, 16 * MIB));
+}

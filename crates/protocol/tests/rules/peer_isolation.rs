@@ -177,6 +177,107 @@ fn faulty_first_announcer_leaves_the_pushes_for_the_origin() {
     assert!(push_count.get() >= 20, "{} pushes", push_count.get());
 }
 
+fn build_delivery(block: &Block, index: usize, kind: Delivery) -> RawMessage {
+    let mut message = block.build_chunk_message(index);
+    if let Message::Chunk { delivery, .. } = &mut message {
+        *delivery = kind;
+    }
+    message
+}
+
+/// Returns three nodes, of which node 2 is faulty, and offers nothing by itself.
+fn start_with_faulty_pusher() -> Network {
+    let mut network = Network::start_managed(3);
+    network.hosts[2].is_faulty = true;
+    network
+        .set_filter(2, |_, message| matches!(message, Message::Hello(_) | Message::Heartbeat(_)));
+    network
+}
+
+/// Requires that node 1 gets the next block without a slow start of its credit, which takes 245 ms.
+fn assert_credit_remains(network: &mut Network) {
+    let duplicate_bytes = network.get_node(1).get_counters().duplicate_bytes_received;
+    assert!(duplicate_bytes > 4 * MIB as u64, "duplicate_bytes is {duplicate_bytes}");
+    network.crash_node(2);
+    let block = Block::new(PRODUCER, 51, 8 * MIB);
+    network.publish_block(&block);
+    network.advance_time(150);
+    network.assert_delivered(&block);
+}
+
+#[test]
+fn scattering_each_chunk_to_all_nodes_leaves_them_credit_for_the_next_block() {
+    let mut network = start_with_faulty_pusher();
+    network.schedule_producer(0..3, 2, 8..=8, 2);
+    let block = Block::new(2, 8, 24 * MIB);
+    network.publish_block(&block);
+    (0..2).for_each(|node| network.inject_message(2, node, &block.build_announce()));
+    network.advance_time(50);
+    for index in 0..block.chunks.len() {
+        let message = build_delivery(&block, index, Delivery::Scatter);
+        (0..2).for_each(|node| network.inject_message(2, node, &message));
+        network.advance_time(2);
+    }
+    assert_credit_remains(&mut network);
+}
+
+#[test]
+fn pushes_of_a_witness_that_the_peer_lacks_use_at_most_half_of_its_budget() {
+    let mut network = start_with_faulty_pusher();
+    network.schedule_producer(0..3, 2, 8..=8, 2);
+    let block = Block::new(2, 8, 16 * MIB);
+    network.publish_block(&block);
+    network.inject_message(2, PRODUCER, &block.build_announce());
+    network.inject_message(2, 1, &block.build_conflict().build_announce());
+    network.advance_time(50);
+    for index in 0..block.chunks.len() {
+        network.inject_message(2, PRODUCER, &build_delivery(&block, index, Delivery::Scatter));
+        network.advance_time(2);
+    }
+    let byte_count = network.get_peer(1, PRODUCER).chunk_bytes_received;
+    assert!((MIB as u64..=5 * MIB as u64).contains(&byte_count), "byte_count is {byte_count}");
+}
+
+#[test]
+fn pushes_that_overtake_replies_leave_the_server_its_credit() {
+    let mut network = start_with_faulty_pusher();
+    let requested = Rc::new(RefCell::new(Vec::new()));
+    let (push_limit, mut push_count) = (Rc::new(Cell::new(0)), 0);
+    let (queue, limit) = (requested.clone(), push_limit.clone());
+    network.set_filter(1, move |target, message| {
+        match (target, message) {
+            (_, Message::Request(it)) => queue.borrow_mut().extend_from_slice(&it.indexes),
+            (2, Message::Heartbeat(link)) => limit.set(link.push_limit),
+            (2, Message::Offer(offer)) => limit.set(offer.progress.link.push_limit),
+            _ => {}
+        }
+        true
+    });
+    // Node 1 reads old witnesses of 4 chunks, whose replies leave before it can cancel them.
+    network.crash_node(1);
+    let blocks = publish_old_blocks(&mut network, 50, 256 * KIB);
+    network.restart_node(1);
+    requested.take();
+    for block in &blocks {
+        network.demand_witness(1, block);
+        for _ in 0..200 {
+            let request_count = requested.borrow().len();
+            assert!([0, 4].contains(&request_count), "the credit is {request_count} chunks");
+            let credit_count = u32::saturating_sub(push_limit.get(), push_count) as usize;
+            for index in requested.take().into_iter().take(credit_count) {
+                push_count += 1;
+                network.inject_message(
+                    2,
+                    1,
+                    &build_delivery(block, index as usize, Delivery::Push),
+                );
+            }
+            network.advance_time(1);
+        }
+    }
+    assert_credit_remains(&mut network);
+}
+
 /// Adds 500 ms to the round trip that the receiver of `message` measures.
 fn claim_long_path(message: &mut RawMessage) {
     if let Message::Heartbeat(link)
@@ -233,7 +334,8 @@ fn padding_counts_toward_the_cap_on_useless_bytes() {
     });
     let mut network = network.start();
     let duplicate = Block::new(PRODUCER, 1, MIB).build_chunk_message(0);
-    for _ in 0..150 {
+    // Nearly all of the push credit. A chunk beyond it would be an offense.
+    for _ in 0..125 {
         network.inject_message(1, 0, &duplicate);
         network.advance_time(300);
     }

@@ -18,6 +18,11 @@ const EVENT_LOOP_BYTES_PER_US: f64 = 470.0;
 const BUSY_PADDING_BYTES_PER_US: u64 = 5;
 /// A round trip that has grown by this much is a longer path, and no standing queue of a busy link.
 const LENGTHENED_RTT_US: u64 = 40 * MILLISECOND_US;
+/// The allowance, in chunks, that is never push credit. Any peer that scatters can turn the pushes of
+/// an honest one into duplicates, again and again.
+const REQUEST_RESERVE_COUNT: u32 = 32;
+/// The push credit, in chunks, that this node keeps for what it scatters itself, for the same reason.
+const SCATTER_RESERVE_COUNT: i32 = 40;
 /// Keepalive forecasts that the peer counts as control frames. They use at most half of its budget.
 const KEEPALIVE_BURST_FRAMES: u64 = 1024;
 const KEEPALIVE_FRAMES_PER_S: u64 = 50;
@@ -268,7 +273,8 @@ impl Link {
     pub fn build_report(&mut self, now: Timestamp) -> LinkReport {
         self.reported_at = now;
         // A quarter of the allowance remains for requests, whatever becomes of the pushes.
-        let credit_count = self.allowance_count * 3 / 4;
+        let credit_count = (self.allowance_count * 3 / 4)
+            .min(self.allowance_count.saturating_sub(REQUEST_RESERVE_COUNT));
         let open_count = self.received_push_limit.wrapping_sub(self.received_push_count);
         if self.extensions.contains(Extensions::PUSH) && credit_count > open_count {
             self.received_push_limit = self.received_push_count.wrapping_add(credit_count);
@@ -432,6 +438,12 @@ impl Link {
 
     pub fn has_push_credit(&self) -> bool {
         self.sent_push_limit.wrapping_sub(self.sent_push_count).cast_signed() > 0
+    }
+
+    /// Returns true if this node may push a chunk that another one has scattered.
+    pub fn has_forwarding_credit(&self) -> bool {
+        self.sent_push_limit.wrapping_sub(self.sent_push_count).cast_signed()
+            > SCATTER_RESERVE_COUNT
     }
 
     pub fn record_push(&mut self) {

@@ -1,0 +1,22 @@
+# Bug 183: a faulty node left honest relays without credit at each other
+
+**Found by** a language model testing faulty peers on real processes.
+
+**How it showed.** A producer scattered each valid chunk to every relay, and in its last block pushed each chunk just after a relay had requested it
+elsewhere. The next, honest block took 5 s or more. A peer that scattered an old witness, or one side of an equivocation that the other relays
+lacked, made the present producer late in the same way.
+
+**Cause.** A relay pushes on what any peer scatters, and the receiver charges each duplicate to that relay. Pushes could use up its whole wasted
+budget, and overtaken replies then its probe credit.
+
+**Fix.**
+
+- The last 2 MiB of a peer's credit are only for requests (`crates/transfer/src/link/peer.rs`).
+- A relay pushes on only while over 40 chunks of push credit are left, and only chunks of a witness that was live.
+- A reply that a push has overtaken is charged to the pusher, as far as its budget reaches (`try_charge_pusher` in `crates/peers/src/peers.rs`).
+
+**Cost.** Two colluding identities can shift wasted bytes from one to the other, within the sum of their budgets. After such an attack the next block starts
+with less credit: 20 MiB took 0.85 s instead of 0.5 s, with round trips of 80 ms.
+
+**Tests.** `scattering_each_chunk_to_all_nodes_leaves_them_credit_for_the_next_block` and `pushes_that_overtake_replies_leave_the_server_its_credit` in
+`crates/protocol/tests/rules/peer_isolation.rs`.
