@@ -23,7 +23,9 @@
 ## Padding (open)
 
 A peer that claims a long round trip is asked for up to 14 MiB of padding, from a budget of its own. With duplicates, a node read 21 MiB from it in
-the first minute. No fix was built. The other budgets leave no room under 16 MiB, so padding would take the credit that the first witness needs.
+the first minute. The other budgets leave no room under 16 MiB, so padding would take the credit that the first witness needs. One attempt
+charged requested padding to the wasted budget, up to 5 MiB, and let useful chunks repay it. It was undone: a mesh's first block then took 1,876 ms in
+`first_block_with_trickling_nodes_near_the_producer_is_on_time`, and `one_long_connection_carries_the_first_witness` failed too.
 `padding_counts_toward_the_cap_on_useless_bytes` is expected to fail.
 
 ## Searches (open)

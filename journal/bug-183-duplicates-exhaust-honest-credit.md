@@ -16,7 +16,9 @@ budget, and overtaken replies then its probe credit.
 - A reply that a push has overtaken is charged to the pusher, as far as its budget reaches (`try_charge_pusher` in `crates/peers/src/peers.rs`).
 
 **Cost.** Two colluding identities can shift wasted bytes from one to the other, within the sum of their budgets. After such an attack the next block starts
-with less credit: 20 MiB took 0.85 s instead of 0.5 s, with round trips of 80 ms.
+with less credit: 20 MiB took up to 1.1 s with round trips of 200 ms, against 0.7 s without the attack. Late replies that overtake
+others are still charged to the second server.
 
-**Tests.** `scattering_each_chunk_to_all_nodes_leaves_them_credit_for_the_next_block` and `pushes_that_overtake_replies_leave_the_server_its_credit` in
+**Tests.** `scattering_each_chunk_to_all_nodes_leaves_them_credit_for_the_next_block`,
+`pushes_of_a_witness_that_the_peer_lacks_use_at_most_half_of_its_budget` and `pushes_that_overtake_replies_leave_the_server_its_credit` in
 `crates/protocol/tests/rules/peer_isolation.rs`.
