@@ -36,7 +36,7 @@ known issues. A language model judged each row by reading; a document has no tes
 | X2 | Held or read | The promise is "held"; the checker says that it is stricter |
 | X3 | Private nodes due or not | Due in both pages |
 | X4 | Observers and slow links | Not due; the checker adds looser bounds |
-| X5 | Budgets of 72 KiB/s against a cap of 64 | Open |
+| X5 | Budgets of 72 KiB/s against a cap of 64 | See below |
 | X6 | Simulated times for 1,000 nodes | The README puts the measured miss beside them |
 | X7 | A mesh with 0.1% loss | It misses only in the simulator |
 | X8 | Stalled finality | Delivery continues up to the limits in `docs/storage.md` (N15) |
@@ -44,4 +44,6 @@ known issues. A language model judged each row by reading; a document has no tes
 | X10 | `tip_height` | Headers, or after 10 s the latest live witness |
 | X11 | The Python example | Called minimal. It finalizes each block, so it has nothing else to resend |
 
-**Open.** The rates of the budgets add up to 72 KiB/s without offenses, where the cap is 64 KiB/s; no flood has been shown to use all at once.
+**The rates.** Probes and offenses are also charged to the other budgets, and add nothing. Padding did: a flooder that used every budget got 68 KiB/s in
+`flooder_that_uses_every_budget_and_reconnects_stays_within_p5` (`crates/peers/tests/rules/budgets.rs`). The wasted budget now refills at 20 KiB/s
+instead of 24. The burst of padding is bug 49.
