@@ -10,6 +10,7 @@ Each cause is an assumption of the test. The relay kept its promises in every ru
 | `download_histogram_counts_a_witness_once_although_it_is_fetched_again` | No fourth download, in 1 of 150 runs | It expected block 3 to evict block 1. A read that has waited counts as a use up to 50 ms later, so block 2 can be the older one | It reads all three blocks again |
 | `stores_its_share_and_unread_bodies_and_catches_up_from_the_holders` | A file never appeared, in 11 of 15 runs with delays | It expected the latest four bodies in memory. Once a body is no longer live, a stored one is evicted before an unread one | The node must deliver every block while all its peers are paused |
 | `exits_after_a_panic_in_an_api_call` | SIGALRM instead of exit code 101, under load | With `RUST_BACKTRACE=1` inherited, printing the panic took over 2 s | The child prints no backtrace |
+| Any test of the relay | "Address already in use", once in about 150 runs of the suite | Two networks drew the same random loopback address | A process assigns consecutive addresses |
 
 These races were found by reading, and not seen to fail:
 

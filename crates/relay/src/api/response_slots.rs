@@ -62,6 +62,13 @@ impl ResponseSlot {
     pub(super) fn mark_idle(&self, cause: IdleCause) {
         *self.idle_since.lock() = Some((Instant::now(), cause));
     }
+
+    /// Takes `pause`, in which the relay sent nothing, off the idle time.
+    fn deduct_pause(&self, pause: Duration) {
+        if let Some((idle_since, _)) = &mut *self.idle_since.lock() {
+            *idle_since = Instant::now().min(*idle_since + pause);
+        }
+    }
 }
 
 impl ResponseSlots {
@@ -75,9 +82,15 @@ impl ResponseSlots {
         let pool = if is_newest_block { &self.newest_block } else { &self.older_blocks };
         let mut slots = pool.slots.lock().await;
         let _permit = loop {
+            let started_at = Instant::now();
             match timeout(IDLE_CHECK_INTERVAL, pool.permits.clone().acquire_owned()).await {
                 Ok(permit) => break permit.expect("the semaphore is never closed"),
-                Err(_) => close_longest_idle_response(&slots, block),
+                Err(_) => {
+                    // A timer that is late by more than its interval shows that the relay did not run.
+                    let pause = started_at.elapsed().saturating_sub(2 * IDLE_CHECK_INTERVAL);
+                    slots.iter().filter_map(Weak::upgrade).for_each(|it| it.deduct_pause(pause));
+                    close_longest_idle_response(&slots, block);
+                }
             }
         };
         let slot = Arc::new(ResponseSlot { block, idle_since: Mutex::new(None), closer, _permit });
@@ -128,6 +141,23 @@ mod tests {
         held[0].mark_idle(IdleCause::Download);
         for (height, expected) in [(1, None), (2, Some(()))] {
             assert!(acquire_slot(height).await.is_err());
+            assert_eq!(held[0].closer.wait_for_close().now_or_never(), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_of_the_relay_does_not_count_as_idle_time() {
+        let (slots, mut held) = (ResponseSlots::default(), Vec::new());
+        let acquire_slot = || slots.acquire_slot(build_block(1), true, ConnectionCloser::default());
+        for _ in 0..RESPONSES_MAX {
+            held.push(acquire_slot().await);
+        }
+        held[0].mark_idle(IdleCause::Client);
+        let mut request = std::pin::pin!(acquire_slot());
+        assert!(timeout(IDLE_CHECK_INTERVAL / 2, request.as_mut()).await.is_err());
+        tokio::time::advance(10 * IDLE_DURATION_MAX).await;
+        for expected in [None, Some(())] {
+            assert!(timeout(IDLE_DURATION_MAX * 3 / 4, request.as_mut()).await.is_err());
             assert_eq!(held[0].closer.wait_for_close().now_or_never(), expected);
         }
     }

@@ -10,7 +10,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -291,6 +292,16 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
+/// Returns a loopback address that no other network of this process has. The random first one
+/// separates concurrent processes.
+fn allocate_host() -> Ipv4Addr {
+    static NEXT_HOST: LazyLock<AtomicU32> = LazyLock::new(|| {
+        let host = Ipv4Addr::new(127, rand::random_range(1..254), rand::random(), rand::random());
+        host.to_bits().into()
+    });
+    NEXT_HOST.fetch_add(1, Ordering::Relaxed).into()
+}
+
 pub struct Network {
     pub nodes: Vec<TestNode>,
 }
@@ -300,7 +311,7 @@ impl Network {
     pub fn create(node_count: usize) -> Self {
         let root = Arc::new(tempfile::tempdir().unwrap());
         // A loopback address of its own lets each network keep fixed ports across restarts.
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
+        let host = allocate_host();
         let create_node = |index: usize| {
             let directory = root.path().join(format!("node{index}"));
             fs::create_dir(&directory).unwrap();
