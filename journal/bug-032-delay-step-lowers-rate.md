@@ -48,6 +48,7 @@ A trace of the validator showed three more causes.
 | A path below 8 ms got CUBIC for the life of the connection, with a window that had left slow start | Once the round trip has grown by 40 ms, the core tells the driver to select or restart BBR. CUBIC returns with the short path. A configured algorithm stays |
 
 The block at the step and the next one, in ms: the worst of at least three seeds (simulated: 10 nodes of 1 Gbit/s, 60 MiB, default settings).
+The runs after the fix skipped the catch-up at the start to save CPU time, as did most runs of reduced copies for bugs 76, 77 and 151.
 
 | A validator's round trips | Before | After |
 |---|---|---|

@@ -12,6 +12,7 @@
 | `hosts/1000/mesh-faults` | about 1,600 | A restarted node has six connections of over 210 ms, all in slow start |
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
 | The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
+| A producer crashes 650 ms after one block and publishes the next, with a tenth of the nodes paused | 1,550 with 200 nodes | Its announcement leaves 700 ms late, probably because its catch-up waits for paused peers. No test shows it |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 
 [Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
@@ -33,7 +34,7 @@ A limit on a node's padding over all its connections has not been tried.
 | Sweep seed 289 | Padding for restarted peers filled an uplink of 10 Mbit/s, ahead of that node's own requests: 1,703, now 1,271 | A node sends no large padding during its own live download |
 
 The first block of `neighbors-withhold` with 333 nodes took 1,125 to 1,190 with three seeds, and 1,009 to 1,054 with the first two rules. With 20 tricklers among 100 nodes of 700 Mbit/s,
-written after the rules, four blocks took 1,576 to 1,621 before and 1,295 to 1,410 after.
+written after the rules, four blocks took 1,576 to 1,621 before and 1,295 to 1,410 after. At full size with the unseen seed 77, the two attack files take 1,172 and 1,282.
 
 **Not kept.** Rejecting a request for a chunk that the same peer offers gained another 40 ms, but only against an adversary that makes that claim.
 

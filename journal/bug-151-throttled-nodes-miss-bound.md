@@ -15,7 +15,7 @@ where the checker's bound is 11,469. The other 699 receivers take at most 1,068,
 | After a reduction to 26 Mbit/s, one chunk at 100 restored 1 Gbit/s, and 377 requests followed at once | A chunk raises the estimate only to the rate of its own transit |
 | The last chunk waited at a slow peer, so the download stalled and went behind the next witness | With a queue in the downlink, a download does not stall while a request for one of its last chunks is in time |
 
-With 333 nodes, the last throttled node held that block after 8,636 ms before, and 7,147 with the first four rules. With 1,000 it took 9,461.
+With 333 nodes, the last throttled node held that block after 8,636 ms before, and 7,147 with the first four rules. With 1,000 and all five it takes 9,485.
 
 **Cost.** A link that recovers only in part may need a few more periods of 60 ms to reach its rate.
 
