@@ -1,6 +1,7 @@
 //! Which producer may sign at each height.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
@@ -68,6 +69,9 @@ pub enum ScheduleError {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
     turns: Vec<VersionedTurn>,
+    /// Covers the turns to which a reset has given version 0. There, version 0 also replaces itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reset_heights: Option<RangeInclusive<u64>>,
 }
 
 impl Schedule {
@@ -102,6 +106,33 @@ impl Schedule {
         self.merge_schedule(&Self::from_turns(update.list_versioned_turns())?, retained_height)
     }
 
+    /// Lets an update of any version replace the turns from `first_height`, because their versions
+    /// may be those of an abandoned branch. The producers stay. Returns true if anything has changed.
+    pub fn reset_versions(&mut self, first_height: u64) -> bool {
+        let Some(last_height) = self.get_last_height().filter(|it| *it >= first_height) else {
+            return false;
+        };
+        let lowest_height =
+            self.reset_heights.as_ref().map_or(first_height, |it| first_height.min(*it.start()));
+        let mut reset =
+            Self { turns: Vec::new(), reset_heights: Some(lowest_height..=last_height) };
+        for &turn in &self.turns {
+            let lower_part = (turn.first_height < first_height).then(|| VersionedTurn {
+                last_height: turn.last_height.min(first_height - 1),
+                ..turn
+            });
+            let upper_part = (turn.last_height >= first_height).then(|| VersionedTurn {
+                first_height: turn.first_height.max(first_height),
+                version: 0,
+                ..turn
+            });
+            for part in lower_part.into_iter().chain(upper_part) {
+                reset.append_turn(part).expect("the turns are disjoint");
+            }
+        }
+        std::mem::replace(self, reset) != *self
+    }
+
     pub(crate) fn merge_schedule(
         &self,
         added: &Self,
@@ -114,12 +145,14 @@ impl Schedule {
             .collect();
         boundaries.sort_unstable();
         boundaries.dedup();
-        let mut merged = Self::default();
+        let mut merged = Self { turns: Vec::new(), reset_heights: self.reset_heights.clone() };
         for (index, &first_height) in boundaries.iter().enumerate() {
             let candidates = [self.find_turn(first_height), added.find_turn(first_height)];
             if let [Some(old), Some(new)] = candidates
                 && old.version == new.version
                 && old.producer != new.producer
+                && !(old.version == 0
+                    && self.reset_heights.as_ref().is_some_and(|it| it.contains(&first_height)))
             {
                 return Err(ScheduleError::Conflict { version: new.version, height: first_height });
             }

@@ -236,7 +236,9 @@ impl CommitmentStore {
                 let should_forward = (channel == Channel::Flood
                     || self.quota.try_charge_forward(now, &self.chain, &key))
                     && self.quota.try_charge_shared_forward(now, &self.chain, &key, 1);
-                let is_final = self.catch_up.is_confirmed(key.height);
+                // A tombstone shows that this was the choice, so a conflict must not discard it.
+                let is_final =
+                    self.catch_up.is_confirmed(key.height) || self.tombstones.contains_key(&key);
                 self.add_choice(verified, peer, should_forward, is_final);
             }
         }

@@ -121,12 +121,20 @@ impl CommitmentStore {
     }
 
     /// Records the finality of a trusted peer, and returns true if it is to be applied. After a reset,
-    /// that is so once it falls, or has risen since the start.
+    /// that is so once it falls, or has risen since the start. Call it before merging that peer's turns.
     pub fn record_peer_finality(&mut self, identity: PublicKey, height: u64) -> bool {
         let was_reset = self.is_reset_below_peer(&identity);
         let previous = self.peer_finalized_heights.insert(identity, height);
         let is_first_report = self.reporting_peers.insert(identity);
         self.persist_record(StoreRecord::PeerFinalized { identity, height });
+        // The peer was reset after this node, which has meanwhile merged its abandoned turns.
+        if was_reset && !is_first_report && Some(height) < previous {
+            let mut schedule = self.get_schedule().clone();
+            if schedule.reset_versions(height + 1) {
+                self.persist_record(StoreRecord::Schedule(schedule.clone()));
+                self.chain.replace_schedule(schedule);
+            }
+        }
         !was_reset || Some(height) < previous || (Some(height) > previous && !is_first_report)
     }
 

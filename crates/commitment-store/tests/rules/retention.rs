@@ -157,3 +157,50 @@ fn commitment_that_returns_after_a_reset_is_like_any_other() {
     network.restart_node(1);
     assert!(network.is_accepted(1, &block), "it is not pruned");
 }
+
+#[test]
+fn removed_choice_that_returns_after_a_reset_permits_no_pin_of_another_side() {
+    let mut network = Network::configure_line(2).start();
+    network.publish_block(sign_block(1));
+    network.call_store(1, |store, now| store.set_finalized_height(now, 2000));
+    network.crash_node(1);
+    network.hosts[1].disk.apply_record(StoreRecord::Finalized(0));
+    network.start_node(1);
+    for side in [sign_block(1), sign_conflict(1)] {
+        network.inject_announcement(0, 1, side);
+    }
+    network.wait_until_ready(1);
+    let pin = Pin { witness_root: sign_conflict(1).commitment.witness_root, witness_len: None };
+    let block = get_block(&sign_block(1));
+    network.call_store(1, |store, now| store.pin_commitment(now, block, pin)).unwrap_err();
+    assert!(network.is_accepted(1, &sign_block(1)));
+}
+
+#[test]
+fn own_file_does_not_replace_a_removed_choice_after_a_reset() {
+    let mut network = Network::configure_line(1).start();
+    network.publish_block(sign_block(1));
+    network.call_store(0, |store, now| store.set_finalized_height(now, 2000));
+    network.hosts[0].disk.apply_record(StoreRecord::Finalized(0));
+    network.hosts[0].disk.candidates.push(*sign_conflict(1));
+    network.restart_node(0);
+    assert_eq!(network.get_accepted(0, &sign_block(1)), None);
+}
+
+#[test]
+#[should_panic(expected = "a second witness is accepted below the oldest tombstone")]
+fn reset_below_the_oldest_tombstone_permits_no_second_witness() {
+    let mut network = start_small_line(2);
+    for height in 1..=3 * COUNT_MAX as u64 {
+        network.inject_announcement(0, 1, sign_block(height));
+        assert!(network.is_accepted(1, &sign_block(height)));
+        network.call_store(1, |store, now| store.set_finalized_height(now, height));
+    }
+    network.hosts[1].disk.apply_record(StoreRecord::Finalized(0));
+    network.restart_node(1);
+    network.inject_announcement(0, 1, sign_conflict(1));
+    assert!(
+        !network.is_accepted(1, &sign_conflict(1)),
+        "a second witness is accepted below the oldest tombstone"
+    );
+}

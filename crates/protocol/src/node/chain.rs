@@ -106,12 +106,12 @@ impl<S: ChunkScheme> Node<S> {
         }
         let identity = self.peers.get_identity(peer);
         self.request_chain_update(peer);
+        let finalized_height =
+            update.finalized_height.filter(|it| self.store.record_peer_finality(identity, *it));
         if !update.turns.is_empty() {
             self.follow_turns(now, identity, &update.turns);
         }
-        if let Some(height) = update.finalized_height
-            && self.store.record_peer_finality(identity, height)
-        {
+        if let Some(height) = finalized_height {
             self.set_finalized_height(now, height);
         }
         if !self.store.is_reset_below_peer(&identity) {

@@ -18,7 +18,7 @@ use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 use super::body_file::{BodyReader, append_announcement, get_file_len, write_body};
 use super::body_index::{Entry, Index, get_disk_len};
 use super::disk_space::{DiskSpace, SpaceProbe, compute_reserved_bytes, probe_space};
-use super::reopened_bodies::ReopenedIds;
+use super::reopened_bodies::{ReopenedIds, read_exempt_ids};
 use crate::config::StorageConfig;
 use crate::files::{create_directory, is_out_of_space, sync_parent_directory};
 
@@ -95,6 +95,8 @@ pub(crate) struct BodyCache {
     pub(super) missing_own_ids: Vec<CommitmentId>,
     /// The commitments that were final before a `finality reset`.
     pub(super) reopened_ids: ReopenedIds,
+    /// The own bodies that a `finality reset` has exempted from `unfinalized_limit_bytes`.
+    exempt_ids: BTreeSet<CommitmentId>,
 }
 
 impl BodyCache {
@@ -115,6 +117,7 @@ impl BodyCache {
             observed_limit: Mutex::default(),
             missing_own_ids: Vec::new(),
             reopened_ids: ReopenedIds::open(directory),
+            exempt_ids: read_exempt_ids(directory),
         };
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
@@ -321,8 +324,11 @@ impl BodyCache {
 
     /// Does no I/O. Every body that is not pinned can be evicted for one that is.
     fn get_unfinalized_space(&self, index: &Index) -> UnfinalizedSpace {
-        let limit_bytes =
-            self.disk_limit_bytes.load(Ordering::Relaxed).min(self.unfinalized_limit_bytes);
+        let exempt_bytes: u64 = (self.exempt_ids.iter().filter(|id| index.is_pinned(**id)))
+            .filter_map(|id| Some(index.get_entry(*id)?.get_disk_len()))
+            .sum();
+        let limit_bytes = (self.disk_limit_bytes.load(Ordering::Relaxed))
+            .min(self.unfinalized_limit_bytes.saturating_add(exempt_bytes));
         UnfinalizedSpace { used_bytes: index.get_pinned_bytes(), limit_bytes }
     }
 

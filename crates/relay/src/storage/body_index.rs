@@ -4,6 +4,8 @@
 //! copy has a name of its own, so a delayed removal never hits a newer copy of the same body.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::{fs, io};
 
 use witness_commitment::{Announcement, CommitmentId};
 
@@ -63,6 +65,15 @@ impl Entry {
     pub fn get_disk_len(&self) -> u64 {
         get_disk_len(self.witness_len)
     }
+}
+
+/// Lists the body files in `directory`, which may be missing. Changes nothing.
+pub(super) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
+    let files = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?.collect::<io::Result<_>>()?,
+    };
+    Ok(files.iter().filter_map(|it| Entry::parse_file_name(it.file_name().to_str()?)).collect())
 }
 
 /// Parses the two fields of a displayed [`CommitmentId`].

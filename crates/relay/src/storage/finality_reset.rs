@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use witness_commitment::{ChainId, PublicKey};
-use witness_protocol::{Record, StoreRecord};
+use witness_protocol::{Record, StoreRecord, StoredState};
 
-use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
+use super::database::{Changes, Database, Rows, inspect_rows};
 use super::record_queue::format_peer_finalized_key;
 use super::record_store::{decode_row, decode_rows};
 use super::signed_state::{SignedState, Summary};
@@ -18,9 +18,9 @@ use crate::signer::SignerConfig;
 /// The result of a reset.
 #[derive(Debug, Default)]
 pub struct ResetReport {
-    /// The files whose finalized height was lowered.
+    /// The files that the reset has changed.
     pub changed_paths: Vec<PathBuf>,
-    /// One for each key that cannot sign all heights above the new finalized height.
+    /// One for each key that cannot be used at all heights above the reset, and for a missing store.
     pub warnings: Vec<String>,
 }
 
@@ -30,19 +30,52 @@ impl Config {
     pub fn reset_finality(&self, height: u64) -> Result<ResetReport> {
         self.read_files()?;
         let path = self.data_directory.join(record_store::FILE_NAME);
-        ensure!(
-            path.try_exists().with_context(|| describe_failure(&path))?,
-            "{} does not exist: expected the data_directory of a relay that has run",
-            path.display()
-        );
-        let plan = || plan_store_reset(&inspect_rows(&path)?, height, &self.network.trusted_peers);
-        let changes = plan().with_context(|| describe_failure(&path))?;
-        self.record_reopened_bodies(&path, height).with_context(|| describe_failure(&path))?;
+        let has_store = path.try_exists().with_context(|| describe_failure(&path))?;
         let mut report = ResetReport::default();
-        report.commit_changes(path, |path| record_store::lock_database(path, true), &changes)?;
+        if has_store {
+            self.reset_store(&path, height, &mut report)
+                .with_context(|| describe_failure(&path))?;
+        } else if self.get_body_directory().exists() {
+            let list_bodies = || {
+                let _locked_store = Database::lock(path.clone())?;
+                self.record_reopened_bodies(&StoredState::default(), height)
+            };
+            report.changed_paths.extend(list_bodies().with_context(|| describe_failure(&path))?);
+        }
         let directory = self.signing_record_directory.as_deref();
         report.reset_keys(&self.producer_key_files, directory, &self.chain_id, height)?;
+        if !has_store {
+            let message = format!(
+                "{} does not exist: expected the data_directory of a relay that has run",
+                path.display()
+            );
+            // A signing record outlives an emptied directory.
+            ensure!(!report.changed_paths.is_empty(), message);
+            report.warnings.push(message);
+        }
         Ok(report)
+    }
+
+    fn reset_store(&self, path: &Path, height: u64, report: &mut ResetReport) -> Result<()> {
+        let mut database = record_store::lock_database(path.to_owned(), true)?;
+        let rows = inspect_rows(path)?;
+        let changes = plan_store_reset(&rows, height, &self.network.trusted_peers)?;
+        let stored = decode_rows(&rows)?;
+        report.changed_paths.extend(self.record_reopened_bodies(&stored, height)?);
+        if !changes.is_empty() {
+            database.commit_changes(&changes)?;
+            report.changed_paths.push(path.to_owned());
+        }
+        for (producer, expired_height) in stored.store.expired_heights {
+            if expired_height > height {
+                report.warnings.push(format!(
+                    "this relay accepts no new block of the key {producer} at or below height \
+                     {expired_height}, because it no longer lists that key's blocks there: schedule \
+                     another key for them"
+                ));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -71,6 +104,12 @@ fn plan_store_reset(rows: &Rows, height: u64, trusted_peers: &[PublicKey]) -> Re
             Record::Store(StoreRecord::Finalized(stored_height)) if stored_height > height => {
                 Record::Store(StoreRecord::Finalized(height))
             }
+            Record::Store(StoreRecord::Schedule(mut schedule)) => {
+                match schedule.reset_versions(height.saturating_add(1)) {
+                    true => Record::Store(StoreRecord::Schedule(schedule)),
+                    false => continue,
+                }
+            }
             Record::Rosters(mut rosters) => match rosters.lower_height(height) {
                 true => Record::Rosters(rosters),
                 false => continue,
@@ -97,7 +136,7 @@ impl ResetReport {
             let (SignedState { summary, .. }, path) = SignedState::inspect_files(&paths)?;
             if summary.finalized_height > Some(height) {
                 let lowered = Summary { finalized_height: Some(height), ..summary };
-                self.commit_changes(path, Database::lock, &[lowered.encode_row(producer)].into())?;
+                self.commit_changes(path, &[lowered.encode_row(producer)].into())?;
             }
             if let Some(pruned_height) = summary.pruned_height.filter(|pruned| *pruned > height) {
                 self.warnings.push(format!(
@@ -110,15 +149,11 @@ impl ResetReport {
         Ok(())
     }
 
-    fn commit_changes(
-        &mut self,
-        path: PathBuf,
-        lock_database: fn(PathBuf) -> Result<Database, DatabaseError>,
-        changes: &Changes,
-    ) -> Result<()> {
+    fn commit_changes(&mut self, path: PathBuf, changes: &Changes) -> Result<()> {
         if !changes.is_empty() {
-            (lock_database(path.clone()).and_then(|mut database| database.commit_changes(changes)))
-                .with_context(|| describe_failure(&path))?;
+            (Database::lock(path.clone())
+                .and_then(|mut database| database.commit_changes(changes)))
+            .with_context(|| describe_failure(&path))?;
             self.changed_paths.push(path);
         }
         Ok(())

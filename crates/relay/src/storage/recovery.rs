@@ -52,6 +52,9 @@ pub(crate) fn restore_own_commitments(
     }
     if !records.is_empty() {
         warn!(witness_count = records.len(), "restored the commitments of published witnesses");
+        // A commitment is written before its body, so the store may also have lost other choices.
+        stored.apply_record(Record::Store(StoreRecord::DataLost));
+        records.push(Record::Store(StoreRecord::DataLost));
     }
     records
 }

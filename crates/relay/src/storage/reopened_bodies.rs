@@ -2,6 +2,9 @@
 //!
 //! Their branch is probably abandoned. So their own bodies give way to another branch when space
 //! runs out, and are not fetched again. Publishing one again takes it off the list.
+//!
+//! A second list has the own bodies above the reset that were never final. They are never displaced,
+//! and instead no longer count toward `unfinalized_limit_mib`.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,10 +12,9 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use witness_commitment::CommitmentId;
+use witness_protocol::StoredState;
 
-use super::body_index::parse_id;
-use super::database::{Database, inspect_rows};
-use super::record_store::decode_rows;
+use super::body_index::{parse_id, read_entries};
 use super::replace_file::replace_file;
 use crate::Config;
 
@@ -54,32 +56,55 @@ fn get_list_path(body_directory: &Path) -> PathBuf {
     body_directory.with_file_name("reopened")
 }
 
-/// The list only saves space, so an unreadable one counts as empty.
+fn get_exempt_list_path(body_directory: &Path) -> PathBuf {
+    body_directory.with_file_name("exempt")
+}
+
 fn read_reopened_ids(body_directory: &Path) -> BTreeSet<CommitmentId> {
-    let text = fs::read_to_string(get_list_path(body_directory)).unwrap_or_default();
+    read_ids(&get_list_path(body_directory))
+}
+
+/// Returns the own bodies that do not count toward `unfinalized_limit_mib`.
+pub(super) fn read_exempt_ids(body_directory: &Path) -> BTreeSet<CommitmentId> {
+    read_ids(&get_exempt_list_path(body_directory))
+}
+
+/// A list only provides space, so an unreadable one counts as empty.
+fn read_ids(path: &Path) -> BTreeSet<CommitmentId> {
+    let text = fs::read_to_string(path).unwrap_or_default();
     let fields = text.lines().filter_map(|line| line.split_once('-'));
     fields.filter_map(|(height, digest)| parse_id(height, digest)).collect()
 }
 
 impl Config {
-    /// Lists the commitments of the store at `store_path` that a reset to `height` reopens, and those
-    /// of earlier resets. Fails if the store is in use.
+    /// Adds what a reset of `stored` to `height` abandons to both lists. The store must be locked.
+    /// Returns the path of the list of exempt bodies, if that has grown.
     pub(super) fn record_reopened_bodies(
         &self,
-        store_path: &Path,
+        StoredState { store, .. }: &StoredState,
         height: u64,
-    ) -> anyhow::Result<()> {
-        let _locked_store = Database::lock(store_path.to_owned())?;
-        let store = decode_rows(&inspect_rows(store_path)?)?.store;
-        if store.finalized_height <= Some(height) {
-            return Ok(());
-        }
+    ) -> anyhow::Result<Option<PathBuf>> {
         let body_directory = self.get_body_directory();
-        let earlier_ids = read_reopened_ids(&body_directory);
-        let ids = (store.commitments.values())
-            .map(|announcement| announcement.commitment.compute_id())
-            .filter(|id| Some(id.height) <= store.finalized_height || earlier_ids.contains(id))
-            .filter(|id| id.height > height);
-        Ok(write_ids(&get_list_path(&body_directory), ids)?)
+        let mut reopened_ids = read_reopened_ids(&body_directory);
+        if store.finalized_height > Some(height) {
+            reopened_ids = (store.commitments.values())
+                .map(|announcement| announcement.commitment.compute_id())
+                .filter(|id| Some(id.height) <= store.finalized_height || reopened_ids.contains(id))
+                .filter(|id| id.height > height)
+                .collect();
+            write_ids(&get_list_path(&body_directory), reopened_ids.iter().copied())?;
+        }
+        let earlier_ids = read_exempt_ids(&body_directory);
+        let exempt_ids: BTreeSet<_> = (read_entries(&body_directory)?.into_iter())
+            .filter_map(|entry| entry.is_own.then_some(entry.id))
+            .filter(|id| id.height > height || earlier_ids.contains(id))
+            .filter(|id| !reopened_ids.contains(id))
+            .collect();
+        if exempt_ids.is_subset(&earlier_ids) {
+            return Ok(None);
+        }
+        let path = get_exempt_list_path(&body_directory);
+        write_ids(&path, exempt_ids)?;
+        Ok(Some(path))
     }
 }

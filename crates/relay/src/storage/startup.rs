@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use tracing::warn;
 use witness_protocol::{Roster, StoredState};
 
+use super::body_index::read_entries;
 use super::database::check_space;
 use super::record_store::FILE_NAME;
 use super::recovery::{list_missing_own_ids, restore_own_commitments};
@@ -33,19 +34,15 @@ impl Storage {
         // A refusal must precede the conversion of any store, so that the earlier release still starts.
         check_signing_records(keys.clone(), record_directory, &config.chain_id)?;
         let start_marker = config.get_start_marker();
+        let body_directory = config.get_body_directory();
+        let has_existed = start_marker.exists()
+            || read_entries(&body_directory).is_ok_and(|entries| !entries.is_empty());
         let (record_store, mut stored) =
-            RecordStore::open(&config.data_directory, &config.chain_id, start_marker.exists())?;
+            RecordStore::open(&config.data_directory, &config.chain_id, has_existed)?;
         // The key's directory may be read-only.
         _ = File::create_new(start_marker);
-        if stored.store.has_lost_data {
-            warn!(
-                "the commitment store is a copy or was lost: catch-up needs a ready public peer, or \
-                 else every peer"
-            );
-        }
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
-        let body_directory = config.get_body_directory();
         let mut body_cache = BodyCache::open(&body_directory, &config.storage)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         let signing_records = open_signing_records(keys, record_directory, &config.chain_id)?;
@@ -60,6 +57,12 @@ impl Storage {
             restore_own_commitments(&mut stored, &body_cache, &config.chain_id, &signing_records)
         {
             records.queue_record(record);
+        }
+        if stored.store.has_lost_data {
+            warn!(
+                "the commitment store is a copy or was lost: catch-up needs a ready public peer, or \
+                 else every peer"
+            );
         }
         body_cache.remove_excess_bodies();
         stored.bodies = body_cache.list_ids();

@@ -11,7 +11,7 @@ use crate::support::peer::TestPeer;
 use crate::support::*;
 
 /// Node 0 is a private producer, node 1 its sentry, and node 2 a public node.
-fn create_with_sentry() -> Network {
+pub fn create_with_sentry() -> Network {
     let mut network = Network::create(3);
     network.link_nodes(1, 2);
     let (sentry, producer) = (network[1].get_peer_address(), network[0].identity);

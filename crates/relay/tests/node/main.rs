@@ -18,6 +18,7 @@ mod readers;
 mod reports;
 mod requests;
 mod restored_stores;
+mod rollbacks;
 mod rosters;
 mod session;
 mod session_faults;

@@ -87,3 +87,27 @@ async fn restored_public_nodes_sign_nothing_until_their_private_peer_returns() {
     network[0].wait_until_ready().await;
     assert_eq!(try_publish(&network[0], &block.with_other_witness()).await.1, "witness_conflict");
 }
+
+#[tokio::test]
+async fn witness_files_reveal_a_lost_store_without_a_start_marker() {
+    let node = &mut Network::create(1).nodes.remove(0);
+    node.start_ready().await;
+    node.publish_witness(&Block::generate(1, 10)).await.unwrap();
+    node.stop().await;
+    let (body_directory, backup) =
+        (node.get_data_directory().join("bodies"), node.directory.join("backup"));
+    for has_new_store in [false, true] {
+        fs::rename(&body_directory, &backup).unwrap();
+        fs::remove_dir_all(node.get_data_directory()).unwrap();
+        let mut paths = list_files(&node.directory).into_iter();
+        fs::remove_file(paths.find(|it| it.to_string_lossy().contains(".started-")).unwrap())
+            .unwrap();
+        if has_new_store {
+            assert!(!is_loss_reported(node).await);
+        }
+        fs::create_dir_all(node.get_data_directory()).unwrap();
+        fs::rename(&backup, &body_directory).unwrap();
+        assert!(is_loss_reported(node).await, "has_new_store: {has_new_store}");
+        assert!(!is_loss_reported(node).await, "after catch-up");
+    }
+}
