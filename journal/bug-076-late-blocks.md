@@ -12,7 +12,9 @@
 | `hosts/1000/mesh-faults` | about 1,600 | A restarted node has six connections of over 210 ms, all in slow start |
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
 | The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
-| A producer crashes 650 ms after one block and publishes the next, with a tenth of the nodes paused | 1,550 with 200 nodes | Its announcement leaves 700 ms late, probably because its catch-up waits for paused peers. No test shows it |
+| `failures/producer-restart` | 1,662, at every node | The restarted producer's announcement leaves 700 ms late, probably because its catch-up waits for paused peers |
+| `sentries/late-schedule-and-crash` | 1,725, at four nodes | The three latest each got the whole witness from a single peer. Why that took so long was not traced |
+| `mesh/slow-servers` | 1,559 at three nodes; 1,854 at all before the fixes below | Not traced. The block follows an equivocation, and the busiest nodes begin to corrupt during it |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 
 [Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
@@ -23,7 +25,8 @@ a second request for each last chunk before any loss shows (1,465, and still thr
 **The file's own seed is within a few ms of the deadline, so any change to the core can flip it.**
 A limit on a node's padding over all its connections has not been tried.
 
-**Tests.** `.ci/late-scenarios` marks the three files as expected failures.
+**Tests.** `.ci/late-scenarios` marks the six files as expected failures. The last three and `attacks/flood-replays` had been removed, and are restored with their seeds,
+up to the late block. No fix was tried for those three. `attacks/flood-replays` took 1,897 before the fixes below, and takes 961.
 
 ## Fixed: cases that passed by chance
 
