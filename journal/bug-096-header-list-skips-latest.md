@@ -11,9 +11,14 @@ Only the demands of reads and of the latest four headers start a download (`list
 
 **Failed attempts.** This rule was first withdrawn, because `returning_node_fetches_what_it_missed_while_live_blocks_stay_on_time` failed.
 Starting the older demands last still downloaded unread witnesses for 5 s. That test and `catch_up_at_link_rate_is_not_useless` expected old
-witnesses without a read, which the manual never promised. Both now read every block, with the same load, limits and assertions.
+witnesses without a read, which the manual neither promised nor forbade, so this is a change of behavior. Both now read all but the latest four,
+with the same load, limits and assertions.
+
+**Still open.** The header that arrives last is the latest, so that a reorg takes effect at once. A list with the newest header first
+therefore looks like a series of reorgs, and each of its headers demands its witness for 5 s. No change was built.
 
 **Cost.** An older witness is not fetched ahead of its read.
 
 **Tests.** `list_of_missed_headers_fetches_the_latest_four_witnesses_over_a_slow_link` and
 `list_of_missed_headers_fetches_older_witnesses_only_for_a_read` in `crates/protocol/tests/rules/missed_witnesses.rs`.
+`descending_list_of_missed_headers_fetches_older_witnesses_only_for_a_read` is expected to fail.

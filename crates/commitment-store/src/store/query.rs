@@ -53,14 +53,30 @@ impl CommitmentStore {
     /// that its producer is known to have signed: the last one before it, or else the first after it.
     pub fn find_nearest_signed_block(&self, block: BlockId) -> Option<BlockId> {
         let key = self.chain.get_scheduled_key(block).filter(|key| {
-            self.chain.has_header(key)
-                && self.get_header_height() > Some(block.height)
+            self.has_chain_passed(key)
                 && self.table.get_entry(key).is_none()
                 && !self.tombstones.contains_key(key)
         })?;
         let before = self.table.list_entries(BlockId::build_first(0)..=block).rev();
         let after = self.table.list_entries(block..=BlockId::build_last(u64::MAX));
         Some(before.chain(after).find(|(it, _)| it.producer == key.producer)?.0.get_block())
+    }
+
+    /// Returns true if a header is above `key` and may be on its branch.
+    fn has_chain_passed(&self, key: &CommitmentKey) -> bool {
+        let (chain, latest_height) = (&self.chain, self.get_header_height());
+        let has_sibling = chain.list_headers(Heights::from_height(key.height)).any(|it| it != *key);
+        // After a reorg, the headers that arrive before that of `key` are on the abandoned branch.
+        if has_sibling && !(chain.has_header(key) && latest_height > Some(key.height)) {
+            return false;
+        }
+        let headers = chain.list_headers(Heights::new(key.height, u64::MAX));
+        headers.filter(|it| it.height > key.height).any(|header| {
+            match chain.get_schedule().get_producer(header.height) {
+                Some(producer) => producer == header.producer,
+                None => Some(header.height) == latest_height,
+            }
+        })
     }
 
     /// `body` describes the body of [`Self::find_choice`], and is ignored if there is none.

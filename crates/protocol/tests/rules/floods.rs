@@ -140,7 +140,7 @@ fn catch_up_at_link_rate_is_not_useless() {
     let useless_bytes = sum_counter(&network, |counters| counters.useless_bytes_received);
     network.start_node(3);
     blocks.iter().for_each(|block| network.submit_header(3, block));
-    blocks.iter().for_each(|block| network.demand_witness(3, block));
+    blocks[..8].iter().for_each(|block| network.demand_witness(3, block));
     network.advance_time(5000);
     blocks.iter().for_each(|block| network.assert_delivered(block));
     assert_eq!(sum_counter(&network, |counters| counters.useless_bytes_received), useless_bytes);

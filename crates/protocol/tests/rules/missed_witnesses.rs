@@ -58,8 +58,8 @@ fn returning_node_without_headers_fetches_only_the_latest_four_witnesses() {
     assert_eq!(blocks.map(|block| network.is_held(2, &block)), expected);
 }
 
-/// Node 1 returns and gets the headers of 30 missed blocks, each of which takes 0.45 s to download.
-fn submit_missed_headers() -> (Network, Vec<Block>) {
+/// Node 1 returns after 30 missed blocks, each of which takes 0.45 s to download.
+fn restart_after_missed_blocks() -> (Network, Vec<Block>) {
     let mut network = Network::configure_line(2);
     network.hosts[PRODUCER].config.uplink_mbit = Some(20);
     let mut network = network.start();
@@ -74,7 +74,11 @@ fn submit_missed_headers() -> (Network, Vec<Block>) {
         network.get_node(1).find_announcement(&blocks[0].get_commitment_id()).is_some()
     });
     assert!(is_known);
+    (network, blocks)
+}
 
+fn submit_missed_headers() -> (Network, Vec<Block>) {
+    let (mut network, blocks) = restart_after_missed_blocks();
     blocks.iter().for_each(|block| network.submit_header(1, block));
     (network, blocks)
 }
@@ -95,6 +99,16 @@ fn list_of_missed_headers_fetches_the_latest_four_witnesses_over_a_slow_link() {
 #[test]
 fn list_of_missed_headers_fetches_older_witnesses_only_for_a_read() {
     let (mut network, blocks) = submit_missed_headers();
+    network.advance_time(15_000);
+    let has_older = blocks[..26].iter().any(|block| network.is_held(1, block));
+    assert!(!has_older, "an older witness was fetched without a read");
+}
+
+#[test]
+#[should_panic(expected = "an older witness was fetched without a read")]
+fn descending_list_of_missed_headers_fetches_older_witnesses_only_for_a_read() {
+    let (mut network, blocks) = restart_after_missed_blocks();
+    blocks.iter().rev().for_each(|block| network.submit_header(1, block));
     network.advance_time(15_000);
     let has_older = blocks[..26].iter().any(|block| network.is_held(1, block));
     assert!(!has_older, "an older witness was fetched without a read");

@@ -1,7 +1,7 @@
 //! `PUT /v1/witnesses/{block}`: hash, record, sign, announce, and store, in that order.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -18,6 +18,9 @@ use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
 use crate::storage::{BodySource, SignError};
 
+/// The longest delay that the question whether a block is signed adds to an error response.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
 pub(super) async fn put_witness(
     State(api): ApiState,
     block: Result<Path<BlockId>, ApiError>,
@@ -33,7 +36,10 @@ pub(super) async fn put_witness(
     };
     let announcement = match result.await {
         Ok(announcement) => announcement,
-        Err(error) => return Err(error.with_signed(is_signed(&api, block).await)),
+        Err(error) => {
+            let signed = tokio::time::timeout(QUERY_TIMEOUT, is_signed(&api, block)).await;
+            return Err(error.with_signed(signed.unwrap_or(true)));
+        }
     };
     api.relay.metrics.record_publish(started_at.elapsed());
     Ok(Json(api.relay.engine.query_node(|node| describe_commitment(node, &announcement))))
@@ -96,9 +102,7 @@ async fn publish_upload(
             api.relay.metrics.record_storage_error();
             ApiError::storage_failed(error)
         }
-        SignError::Unavailable(_) => {
-            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", error)
-        }
+        SignError::Unavailable(_) => describe_unavailable_signer(error),
     })?;
     // Finality, the schedule or another relay with this key may have overtaken the signature. The body
     // must then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
@@ -139,15 +143,19 @@ async fn check_record_coverage(
     producer: PublicKey,
     block: BlockId,
 ) -> Result<(), ApiError> {
-    let is_recorded = async |block| api.relay.signers.may_have_signed(&[producer], block).await;
+    let is_recorded = async |block| {
+        let result = api.relay.signers.may_have_signed(&[producer], block).await;
+        result.map_err(describe_unavailable_signer)
+    };
     let nearest = api.relay.engine.query_node(|node| node.find_nearest_signed_block(block));
     let Some(nearest) = nearest else { return Ok(()) };
-    if is_recorded(nearest).await || is_recorded(block).await {
+    if is_recorded(nearest).await? || is_recorded(block).await? {
         return Ok(());
     }
     let message = format!(
         "the key {producer} has signed height {} without its present signing record, and may have \
-         signed height {} too: move the former record here, or start a peer that has the commitment",
+         signed height {} too: move the former record here, start a peer that has the commitment, \
+         or schedule another key",
         nearest.height, block.height
     );
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message))
@@ -224,7 +232,11 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
         }
         producers = vec![scheduled];
     }
-    api.relay.signers.may_have_signed(&producers, block).await
+    api.relay.signers.may_have_signed(&producers, block).await.unwrap_or(true)
+}
+
+fn describe_unavailable_signer(error: SignError) -> ApiError {
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", error)
 }
 
 fn describe_conflict(signed_root: Hash) -> ApiError {

@@ -33,9 +33,6 @@ const REUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// For the dial, and again for the call on the new connection.
 const NEW_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The longest delay that the question whether a block is signed adds to an error response.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-
 type Connection = TlsStream<TcpStream>;
 
 pub(crate) struct SignerClient {
@@ -75,15 +72,22 @@ impl SignerClient {
 
     /// Returns false only if the signer confirms that `producer` has signed nothing for `block`.
     /// Another relay, or this one before a restart, may have requested a signature.
-    pub(super) async fn may_have_signed(&self, producer: PublicKey, block: BlockId) -> bool {
+    pub(super) async fn may_have_signed(
+        &self,
+        producer: PublicKey,
+        block: BlockId,
+    ) -> Result<bool, SignError> {
         if self.signed_blocks.lock().contains(&CommitmentKey::new(block, producer)) {
-            return true;
+            return Ok(true);
         }
         let connection = self.idle_connections.lock().pop_front();
         let call =
             Call::QuerySigned { producer, height: block.height, block_hash: block.block_hash };
-        let reply = timeout(QUERY_TIMEOUT, self.call_signer(connection, call, &mut false)).await;
-        !matches!(reply, Ok(Ok(Reply::MayHaveSigned(false))))
+        let result = match self.call_signer(connection, call, &mut false).await {
+            Ok(Reply::MayHaveSigned(may_have_signed)) => Ok(may_have_signed),
+            reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
+        };
+        result.map_err(|error| SignError::Unavailable(self.describe_error(&error)))
     }
 
     pub(super) async fn sign_commitment(

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use witness_commitment::{Commitment, PublicKey, SecretKey, VerifiedAnnouncement};
 use witness_protocol::BlockId;
 
@@ -108,14 +108,18 @@ impl Signers {
     }
 
     /// Returns false only if none of `producers` has signed `block`. Each must be a key of this relay.
-    pub(crate) async fn may_have_signed(&self, producers: &[PublicKey], block: BlockId) -> bool {
+    pub(crate) async fn may_have_signed(
+        &self,
+        producers: &[PublicKey],
+        block: BlockId,
+    ) -> Result<bool, SignError> {
         let queries = producers.iter().map(|&producer| async move {
             match &self.by_producer[&producer] {
-                Signer::Local(record) => record.may_have_signed(block),
+                Signer::Local(record) => Ok(record.may_have_signed(block)),
                 Signer::Remote(client) => client.may_have_signed(producer, block).await,
             }
         });
-        join_all(queries).await.contains(&true)
+        Ok(try_join_all(queries).await?.contains(&true))
     }
 
     /// Returns why a signing record or the signer process cannot be used, if one cannot.

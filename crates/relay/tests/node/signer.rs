@@ -73,7 +73,7 @@ impl TestSigner {
         signal_child(Pid::from_child(self.process.as_ref().unwrap()), signal);
     }
 
-    fn kill_process(&mut self) {
+    pub fn kill_process(&mut self) {
         if let Some(mut process) = self.process.take() {
             let _ = process.kill().and_then(|()| process.wait());
         }

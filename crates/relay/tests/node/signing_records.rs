@@ -3,9 +3,11 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::fs::{XattrFlags, setxattr};
-use witness_client::types::{ScheduleUpdate, Turn};
+use rustix::process::Signal;
+use witness_client::types::{Header, ScheduleUpdate, Turn};
 use witness_commitment::SecretKey;
 use witness_relay::keys::write_key_file;
 
@@ -277,6 +279,69 @@ async fn a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_
     node.client.post_headers(&[3, 4].map(|index| blocks[index].get_header())).await.unwrap();
     node.publish_witness(&blocks[3]).await.unwrap();
     assert_eq!(try_publish(node, &blocks[1].with_other_witness()).await, expected);
+}
+
+/// Returns a relay that knows its key's block at height 1, and a signer whose record lacks that block.
+async fn start_with_incomplete_record() -> (Network, TestSigner) {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    network.start_all().await;
+    network[0].publish_witness(&Block::generate(1, 10)).await.unwrap();
+    network[0].stop().await;
+    signer.kill_process();
+    list_signing_records(&signer.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    signer.restart().await;
+    network.start_all().await;
+    (network, signer)
+}
+
+#[tokio::test]
+async fn an_incomplete_record_refuses_a_passed_block_before_and_after_its_header() {
+    let (network, _signer) = start_with_incomplete_record().await;
+    let blocks = [2, 3].map(|height| Block::generate(height, 10));
+    for block in blocks.iter().rev() {
+        network[0].client.post_headers(&[block.get_header()]).await.unwrap();
+        let expected = (503, "not_ready".to_owned(), Some(true));
+        assert_eq!(try_publish(&network[0], &blocks[0]).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_incomplete_record_refuses_a_passed_block_although_its_signer_is_slow() {
+    let (network, signer) = start_with_incomplete_record().await;
+    let blocks = [2, 3].map(|height| Block::generate(height, 10));
+    network[0].client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
+    signer.send_signal(Signal::STOP);
+    let resume_signer = async {
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        signer.send_signal(Signal::CONT);
+    };
+    let ((status, _, signed), ()) =
+        tokio::join!(try_publish(&network[0], &blocks[0]), resume_signer);
+    assert_eq!((status, signed), (503, Some(true)));
+}
+
+#[tokio::test]
+async fn an_incomplete_record_signs_the_tip_below_the_headers_of_a_replaced_producer() {
+    let (network, _signer) = start_with_incomplete_record().await;
+    let block = Block::generate(2, 10);
+    let producer = SecretKey::from_bytes([77; 32]).get_public_key();
+    let block_hash = Block::generate(9, 10).get_header().block_hash;
+    let replaced = [2, 3, 4].map(|height| Header { height, block_hash, producer });
+    let headers = [replaced[0], replaced[1], block.get_header(), replaced[2]];
+    network[0].client.post_headers(&headers).await.unwrap();
+    assert_eq!(try_publish(&network[0], &block).await.0, 200);
+}
+
+#[tokio::test]
+async fn an_incomplete_record_signs_the_tip_of_a_reorg_before_its_header() {
+    let (network, _signer) = start_with_incomplete_record().await;
+    let block = Block::generate(2, 10);
+    let block_hash = Block::generate(9, 10).get_header().block_hash;
+    let abandoned = [2, 3].map(|height| Header { height, block_hash, ..block.get_header() });
+    network[0].client.post_headers(&abandoned).await.unwrap();
+    assert_eq!(try_publish(&network[0], &block).await.0, 200);
 }
 
 #[tokio::test]
