@@ -3,7 +3,7 @@
 **Found by** a CI run, which failed in the first test below. A language model found the others: it read the tests, and repeated them on a
 loaded machine with random delays in `fsync`, socket calls and `epoll_wait`.
 
-Each cause is an assumption of the test. The relay kept its promises in every run.
+Each cause here is an assumption of a test. The same runs showed bugs [185](bug-185-relay-pause-aborts-reads.md) and [195](bug-195-missed-witness-not-stored.md) of the relay.
 
 | Test | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -147,6 +147,9 @@ impl<S: ChunkScheme> Selection<'_, S> {
             let bytes_per_us = links.get_uplink_bytes_per_us();
             self.admission.admit_proxy(now, identity, (id, commitment), bytes_per_us, timing)
         };
+        // The query can precede `query_missed`, and a body that only a peer needs is not stored.
+        let is_missed =
+            is_missed || (is_needed && !is_held && self.admit_missed(now, id, commitment));
         let client = Some(peer).filter(|_| !is_missed && !self.admission.missed.is_admitted(&id));
         is_needed
             && self

@@ -126,3 +126,21 @@ fn body_that_only_a_peer_needs_is_not_stored() {
     assert!(network.hosts[2].stored_bodies.contains_key(&id));
     assert!(!network.hosts[1].stored_bodies.contains_key(&id));
 }
+
+#[test]
+fn missed_body_is_stored_although_the_query_of_a_peer_started_its_download() {
+    let (mut network, block) = (Network::start_line(3), Block::new(PRODUCER, 1, MIB));
+    network.set_filter(PRODUCER, |_, _| false);
+    network.publish_witness(&block);
+    network.advance_time(2000);
+    network.set_filter(PRODUCER, |_, _| true);
+    // As after a pause, node 1 reads an old announcement and the query of a stalled peer together.
+    let announcement = *block.announcement;
+    let announce = wire::Announce { announcement, sent_at_us: 0, age_us: 2_000_000 };
+    let offer = build_offer(block.get_commitment_id(), ChunkSummary::default());
+    network.inject_message(2, 1, &Message::Announce(Box::new(announce)));
+    network.inject_message(2, 1, &Message::Offer(Offer { is_stalled: true, ..offer }));
+    network.advance_time(10_000);
+    assert!(network.is_held(1, &block));
+    assert!(network.hosts[1].stored_bodies.contains_key(&block.get_commitment_id()));
+}
