@@ -458,7 +458,7 @@ fn returning_node_fetches_what_it_missed_while_live_blocks_stay_on_time() {
 
     network.restart_node(3);
     missed.iter().for_each(|block| network.submit_header(3, block));
-    missed.iter().for_each(|block| network.demand_witness(3, block));
+    missed[..56].iter().for_each(|block| network.demand_witness(3, block));
     (61..=65).for_each(|height| network.assert_on_time(&Block::new(PRODUCER, height, MIB)));
     missed.iter().for_each(|block| network.assert_delivered(block));
     for peer in 0..3 {

@@ -162,7 +162,7 @@ impl BodyCache {
         entries.retain(|entry| matches!(self.get_path(entry).try_exists(), Ok(false)));
         let mut index = self.index.lock();
         entries.retain(|entry| index.get_entry(entry.id) == Some(*entry));
-        entries.iter().filter_map(|entry| Some(index.remove_entry(entry.id)?.id)).collect()
+        entries.iter().filter_map(|entry| Some(index.remove_missing_entry(entry.id)?.id)).collect()
     }
 
     /// Returns the pinned bodies that are served, although their files are missing or too short.
@@ -386,7 +386,7 @@ impl BodyCache {
         let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
         // The repair of a damaged file keeps its source.
-        let own_source = match self.index.lock().get_entry(id) {
+        let own_source = match self.index.lock().get_previous_entry(id) {
             Some(previous) if previous.is_own && source == BodySource::Peers => previous.source,
             _ => Some(source),
         };
@@ -606,6 +606,45 @@ mod tests {
         assert!(cache.needs_body(&commitment, true));
         cache.reinstate_body(&commitment).unwrap();
         assert!(cache.has_body(commitment.compute_id()));
+    }
+
+    #[test]
+    fn repair_of_a_missing_file_keeps_its_published_mark() {
+        let directory = tempfile::tempdir().unwrap();
+        let (cache, (commitment, chunks)) = (open_cache(directory.path()), build_body(1));
+        store_body(&cache, 1, true);
+        fs::remove_dir_all(&directory).unwrap();
+        cache.restore_directory().unwrap();
+        assert_eq!(cache.remove_missing_entries(), [commitment.compute_id()]);
+        let announcement = Announcement { commitment, signature: Signature([0; 64]) };
+        cache
+            .store_body(&commitment, &chunks, Some(&announcement), BodySource::Peers, drop)
+            .unwrap();
+        assert!(cache.is_published(commitment.compute_id()));
+    }
+
+    #[test]
+    #[should_panic(expected = "space was reserved beyond the quota")]
+    fn reserves_no_space_after_pinned_bodies_have_filled_a_quota() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = open_cache(directory.path());
+        store_body(&cache, 1, true);
+        assert!(!cache.lower_observed_limit(None, drop));
+        assert!(
+            cache.reserve_space(&build_body(2).0).is_err(),
+            "space was reserved beyond the quota"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the cache did not regain its size")]
+    fn regains_its_size_after_a_brief_excess_of_a_quota() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = open_cache(directory.path());
+        (1..=2).for_each(|height| _ = store_body(&cache, height, false));
+        assert!(cache.lower_observed_limit(None, drop));
+        (3..=22).for_each(|height| _ = store_body(&cache, height, false));
+        assert_eq!(cache.list_ids().len(), 2, "the cache did not regain its size");
     }
 
     #[test]

@@ -98,6 +98,8 @@ pub(super) struct Index {
     pinned: BTreeSet<CommitmentId>,
     /// The pinned entries that a read has failed on, and that are not served.
     suspects: BTreeSet<CommitmentId>,
+    /// The entries above the finalized height that were pinned when their files disappeared.
+    missing_entries: BTreeMap<CommitmentId, Entry>,
     /// The ID and the disk length of each own body that is about to be written.
     reservations: Vec<(CommitmentId, u64)>,
     finalized_height: Option<u64>,
@@ -162,6 +164,7 @@ impl Index {
     /// Unpins the own bodies up to `finalized_height`.
     pub fn advance_finality(&mut self, finalized_height: Option<u64>) {
         self.finalized_height = self.finalized_height.max(finalized_height);
+        self.missing_entries.retain(|id, _| Some(id.height) > self.finalized_height);
         while let Some(&id) = self.pinned.first()
             && Some(id.height) <= self.finalized_height
         {
@@ -215,6 +218,19 @@ impl Index {
             return None;
         }
         self.remove_entry(id)
+    }
+
+    /// Removes the entry for `id`. A pinned one remains known to [`Self::get_previous_entry`].
+    pub fn remove_missing_entry(&mut self, id: CommitmentId) -> Option<Entry> {
+        if self.is_pinned(id) {
+            self.missing_entries.insert(id, self.entries[&id]);
+        }
+        self.remove_entry(id)
+    }
+
+    /// Returns the entry that a new copy of `id` replaces or repairs.
+    pub fn get_previous_entry(&self, id: CommitmentId) -> Option<Entry> {
+        self.entries.get(&id).or_else(|| self.missing_entries.get(&id)).copied()
     }
 
     pub fn clear_suspect(&mut self, id: CommitmentId) {
