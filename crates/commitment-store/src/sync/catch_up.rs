@@ -64,7 +64,7 @@ pub(crate) struct CatchUp {
     is_ready: bool,
     /// The node has started with [`DiskState::Intact`].
     has_history: bool,
-    /// It has started with [`DiskState::Lost`], and has yet to complete a catch-up.
+    /// It has started with [`DiskState::Lost`], and has yet to confirm all of `list_recovery_heights`.
     is_recovering: bool,
     /// The heights that the node had yet to recover from an empty disk when it started.
     unrecovered_heights: HeightSet,
@@ -183,6 +183,7 @@ impl CatchUp {
         let vote = self.votes.entry(identity).or_default();
         vote.is_connected = is_connected;
         if !is_connected {
+            vote.stale_final_heights = vote.final_heights.clone();
             // A recovery needs a reply on the next connection: the peer may restart and wait anew.
             let hop_limit = if self.is_recovering { u8::MAX } else { 0 };
             (vote.disconnected_at, vote.private_wait_hop_limit) = (Some(self.clock.0), hop_limit);
@@ -207,7 +208,7 @@ impl CatchUp {
 
     /// Returns true if the node is ready by the rules, and not only on the operator's command.
     pub fn has_completed(&self) -> bool {
-        self.is_ready && self.forced_heights.is_empty()
+        self.is_ready && self.forced_heights.is_empty() && !self.is_recovering
     }
 
     /// Returns true if the node may accept a commitment at `height`.
@@ -218,8 +219,22 @@ impl CatchUp {
     /// Returns true if the node may sign at `height`. The operator's command does not permit that.
     pub fn may_sign(&self, height: u64) -> bool {
         let may_have_signed = self.unrecovered_heights.contains(height)
-            && self.build_tally(height).is_announcement_lost();
+            && (self.build_tally(height).is_announcement_lost()
+                || self.compute_peer_final_heights().contains(height));
         !self.unconfirmed_heights.contains(height) && !may_have_signed
+    }
+
+    /// Returns the unrecovered heights that are final at a peer, and open at no ready one. A node
+    /// fetches no final commitment, so no reply shows that these heights are unsigned.
+    fn compute_peer_final_heights(&self) -> HeightSet {
+        let ranges = self.votes.values().flat_map(|vote| vote.final_heights.to_ranges());
+        let heights = self.unrecovered_heights.intersection(&ranges.collect());
+        if heights.is_empty() {
+            return heights;
+        }
+        self.votes.values().fold(heights, |heights, vote| {
+            heights.difference(&vote.get_completed_heights().difference(&vote.final_heights))
+        })
     }
 
     /// Returns the heights that the next start must still treat as those of an empty disk.
@@ -228,6 +243,7 @@ impl CatchUp {
             return self.unrecovered_heights.clone();
         }
         let mut heights = self.unconfirmed_heights.union(&self.skipped_heights);
+        heights = heights.union(&self.compute_peer_final_heights());
         if self.count_lost_reports() > 1 {
             self.votes.values().for_each(|vote| heights.insert_bounded(&vote.lost_heights));
         }
@@ -287,10 +303,23 @@ impl CatchUp {
             .collect()
     }
 
+    /// Lists one height of each open, unconfirmed range that is scheduled, or at which a peer is removed.
+    fn list_recovery_heights(&self, chain: &Chain) -> impl Iterator<Item = u64> {
+        (self.split_unconfirmed_heights().into_iter())
+            .filter_map(|heights| Some(heights.intersect(chain.get_open_heights())?.first))
+            .filter(|height| {
+                self.scheduled_heights.contains(*height)
+                    || self.votes.values().any(|vote| vote.removal_height == Some(*height))
+            })
+    }
+
     pub(super) fn get_private_wait_hop_limit(&self, chain: &Chain) -> u8 {
         let tally = self.build_tally(self.get_first_open_height(chain));
         if self.is_recovering {
-            return tally.get_recovery_hop_limit().saturating_sub(1);
+            return (self.list_recovery_heights(chain))
+                .map(|height| self.build_tally(height).get_recovery_hop_limit())
+                .fold(tally.get_recovery_hop_limit(), u8::max)
+                .saturating_sub(1);
         } else if self.is_ready {
             return 0;
         }
@@ -325,6 +354,11 @@ impl CatchUp {
             .intersection(&self.unrecovered_heights);
         if !lost.is_empty() && self.count_lost_reports() < 2 {
             lost = HeightSet::default();
+        }
+        let peer_final_heights = self.compute_peer_final_heights();
+        if !peer_final_heights.is_empty() {
+            let reported = vote.final_heights.difference(&vote.stale_final_heights);
+            lost = lost.union(&peer_final_heights.difference(&reported));
         }
         match self.unconfirmed_heights.is_empty() {
             true => lost,
@@ -400,7 +434,7 @@ impl CatchUp {
 
     pub fn remove_marks_below(&mut self, open_heights: Heights) {
         self.overflow_heights = self.overflow_heights.split_off(&open_heights.first);
-        let sets = self.votes.values_mut().map(|vote| &mut vote.dropped_heights);
+        let sets = self.votes.values_mut().flat_map(|vote| [&mut vote.dropped_heights, &mut vote.final_heights, &mut vote.stale_final_heights]);
         for set in sets.chain([&mut self.dropped_heights]).filter(|set| !set.is_empty()) {
             *set = set.intersect_range(open_heights);
         }
@@ -511,7 +545,9 @@ impl CatchUp {
         if self.is_recovering {
             self.skipped_heights =
                 HeightSet::from_iter(chain.get_finalized_height().map(|it| 0..=it));
-            self.is_recovering = !self.has_completed();
+            self.is_recovering = !self.is_ready
+                || !self.forced_heights.is_empty()
+                || self.list_recovery_heights(chain).next().is_some();
         }
         confirmed
     }

@@ -47,6 +47,8 @@ pub(super) fn add_report(
         heights.merge_ranges(HEIGHT_RANGES_MAX);
         heights.to_ranges()
     };
+    let final_heights = ready.union(&majority).difference(&chain.get_open_heights().into());
+    let forced = catch_up.compute_reported_forced_heights().union(&final_heights);
     reply.catch_up = Some(CatchUpReport {
         is_ready: catch_up.is_ready(),
         ready_heights: encode_subset(ready.difference(catch_up.get_skipped_heights())),
@@ -55,7 +57,7 @@ pub(super) fn add_report(
         lost_heights: encode_superset(lost),
         private_wait_hop_limit: catch_up.get_private_wait_hop_limit(chain),
         peers_digest: catch_up.compute_peers_digest(requester),
-        forced_heights: encode_subset(catch_up.compute_reported_forced_heights()),
+        forced_heights: encode_subset(forced),
     });
 }
 

@@ -59,6 +59,10 @@ pub(super) struct Vote {
     pub ready_heights: HeightSet,
     /// Where it did so while it accepted commitments only on an operator's command.
     pub forced_heights: HeightSet,
+    /// The `majority_heights` that are final at the peer, which may never have fetched their commitments.
+    pub final_heights: HeightSet,
+    /// The `final_heights` from an earlier connection. A reset may have reopened them.
+    pub stale_final_heights: HeightSet,
     /// Where it may hold a commitment that this node could not record.
     pub dropped_heights: HeightSet,
     /// Where it has seen an announcement above its schedule.
@@ -175,10 +179,15 @@ impl Vote {
         let majority = majority.intersection(&self.heard_heights).union(&ready);
         add_covered_heights(&mut self.majority_heights, &majority);
         add_covered_heights(&mut self.ready_heights, &ready);
+        self.final_heights = self.final_heights.difference(&majority);
         if let Some(report) = &reply.catch_up {
             let forced = parse_ranges(&report.forced_heights).intersection(&self.heard_heights);
-            add_covered_heights(&mut self.forced_heights, &forced);
+            add_covered_heights(&mut self.forced_heights, &forced.difference(&majority));
+            self.final_heights = self.final_heights.union(&forced.intersection(&majority));
         }
+        self.stale_final_heights = self.stale_final_heights.difference(&majority);
+        self.final_heights.merge_ranges(HEIGHT_RANGES_MAX);
+        self.stale_final_heights.merge_ranges(HEIGHT_RANGES_MAX);
         self.truncate_heights();
 
         self.last_scheduled_height = self.last_scheduled_height.max(reply.last_scheduled_height);

@@ -189,3 +189,80 @@ fn proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_f
     assert!(network.get_store(1).get_servable(&block.commitment.compute_id()).is_some());
     assert_eq!(network.get_accepted(1, &block), None);
 }
+
+/// Nodes 0 to 2 lose the block, and its holder is down. Node 4 has missed it, and is a ready peer only
+/// below `HEIGHT`: a roster removes it there, or its schedule ends.
+fn recover_beside_partial_voter(is_removed: bool) {
+    let mut network = Network::configure_full_mesh(5);
+    network.hosts[4].disk.schedule = build_schedule(if is_removed { 100 } else { HEIGHT - 1 });
+    let mut network = network.start();
+    (0..4).for_each(|node| network.disconnect_nodes(node, 4));
+    network.publish_block(sign_block(HEIGHT));
+    (0..4).for_each(|node| network.crash_node(node));
+    for _ in 0..2 {
+        for node in 0..3 {
+            if !network.hosts[node].disk.commitments.is_empty() {
+                let schedule = build_schedule(100);
+                network.restore_node(node, Restored { schedule, ..Restored::default() });
+            }
+            network.start_node(node);
+            network.call_store(node, |store, now| {
+                let is_leaving = |it: &PublicKey| is_removed && *it == get_identity(4);
+                store.set_removal_heights(now, |it| is_leaving(it).then_some(HEIGHT))
+            });
+        }
+        assert_invariant(&mut network, 10_000, "the holder is down");
+        assert!(can_publish(&network, 0, HEIGHT - 1));
+        (0..3).for_each(|node| network.crash_node(node));
+    }
+    (0..4).rev().for_each(|node| network.start_node(node));
+    assert_invariant(&mut network, 5000, "the holder has started");
+    assert!(can_publish(&network, 0, HEIGHT + 1) && network.hosts[0].disk.has_caught_up);
+}
+
+#[test]
+fn removed_peer_does_not_end_the_recovery_above_its_removal() {
+    recover_beside_partial_voter(true);
+}
+
+#[test]
+fn lagging_peer_does_not_end_the_recovery_above_its_schedule() {
+    recover_beside_partial_voter(false);
+}
+
+#[test]
+fn wiped_node_does_not_sign_at_a_height_that_is_final_at_its_only_peer() {
+    for is_peer_wiped in [true, false] {
+        let mut network = Network::configure_line(3).start();
+        let earlier_disk = network.hosts[1].disk.clone();
+        network.publish_block(sign_block(HEIGHT));
+        (0..2).for_each(|node| network.wipe_node(node));
+        if !is_peer_wiped {
+            network.hosts[1].disk = earlier_disk;
+        }
+        network.hosts[1].disk.finalized_height = Some(HEIGHT + 1);
+        network.restart_node(1);
+        for _ in 0..2 {
+            network.crash_node(0);
+            network.start_node(0);
+            assert_invariant(&mut network, 5000, "the block is final at node 1");
+            assert!(network.is_ready(0) && can_publish(&network, 0, HEIGHT + 2));
+        }
+        // A reset of the peer's finality permits the signature without a restart of node 0.
+        network.hosts[1].disk.finalized_height = None;
+        network.restart_node(1);
+        assert_invariant(&mut network, 5000, "node 1 was reset");
+        assert!(can_publish(&network, 0, HEIGHT + 1));
+    }
+}
+
+#[test]
+fn false_finality_of_one_peer_does_not_keep_a_wiped_node_from_signing() {
+    let mut network = Network::configure_full_mesh(3).start();
+    network.call_store(1, |store, now| store.set_finalized_height(now, 100));
+    network.crash_node(2);
+    network.wipe_node(0);
+    network.restart_node(0);
+    network.start_node(2);
+    network.wait_until(|it| can_publish(it, 0, HEIGHT));
+}
