@@ -33,18 +33,21 @@ pub(crate) struct Topology {
     targets: BTreeSet<PublicKey>,
     /// This node's own producer signs soon.
     is_producer: bool,
+    /// This process has started with a known loss. Catch-up must then await every roster node.
+    has_lost_data: bool,
     /// When the plan must be renewed. A change brings it forward.
     next_plan_at: Timestamp,
 }
 
 impl Topology {
-    pub fn new() -> Self {
+    pub fn new(has_lost_data: bool) -> Self {
         Self {
             strategy: Box::new(Mesh),
             roster_versions: Vec::new(),
             sessions: PeerMap::new(),
             targets: BTreeSet::new(),
             is_producer: false,
+            has_lost_data,
             next_plan_at: 0,
         }
     }
@@ -64,6 +67,9 @@ impl Topology {
             self.roster_versions = versions;
             self.strategy = match Swarm::new(now, rosters, &config.identity, &config.seed) {
                 Some(mut swarm) => {
+                    if self.has_lost_data {
+                        swarm.add_ring_neighbor();
+                    }
                     swarm.resume_recovery(now, self.strategy.take_recovery_state());
                     Box::new(swarm)
                 }

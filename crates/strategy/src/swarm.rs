@@ -107,6 +107,16 @@ impl Swarm {
         Some(swarm)
     }
 
+    /// Makes the next node in the roster's order a neighbor. If all nodes do so, each is dialed by
+    /// another and reachable from all, which the random choice does not ensure.
+    pub fn add_ring_neighbor(&mut self) {
+        let (nodes, own_identity) =
+            (&self.regions.get_roster().nodes, self.regions.get_own_identity());
+        let identities = nodes.iter().chain(nodes.first()).map(|node| node.identity);
+        let successor = identities.skip_while(|it| *it != own_identity).nth(1);
+        self.neighbors.extend(successor.filter(|it| *it != own_identity));
+    }
+
     /// Keeps the connections of `state`, which is from the strategy for the preceding rosters.
     pub fn resume_recovery(&mut self, now: Timestamp, state: RecoveryState) {
         self.required_neighbors = &state.required_neighbors - &self.neighbors;

@@ -141,7 +141,7 @@ pub struct CatchUpReport {
     /// A hash of the peers that it chose, other than the requester. `None` if its disk was empty.
     pub peers_digest: Option<Hash>,
     /// Where it accepts commitments only on an operator's command, or has lost its final choices.
-    /// That permits no signature.
+    /// That permits no signature. Within `ready_heights` and `majority_heights`, it marks the final heights.
     pub forced_heights: Vec<RangeInclusive<u64>>,
 }
 

@@ -434,7 +434,9 @@ impl CatchUp {
 
     pub fn remove_marks_below(&mut self, open_heights: Heights) {
         self.overflow_heights = self.overflow_heights.split_off(&open_heights.first);
-        let sets = self.votes.values_mut().flat_map(|vote| [&mut vote.dropped_heights, &mut vote.final_heights, &mut vote.stale_final_heights]);
+        let sets = self.votes.values_mut().flat_map(|vote| {
+            [&mut vote.dropped_heights, &mut vote.final_heights, &mut vote.stale_final_heights]
+        });
         for set in sets.chain([&mut self.dropped_heights]).filter(|set| !set.is_empty()) {
             *set = set.intersect_range(open_heights);
         }

@@ -175,6 +175,17 @@ fn one_intact_public_node_lets_restored_nodes_start_while_a_private_node_is_down
 }
 
 #[test]
+fn restored_nodes_sign_once_the_sentry_no_longer_lists_a_private_node_that_is_down() {
+    let mut network = Network::configure_line(4).start();
+    network.hosts[3].config.private_peers = [get_identity(PRIVATE_HOLDER)].into();
+    publish_and_restart(&mut network, 4, DiskState::Backup);
+    assert_invariant(&mut network, 10_000, "the private node is down");
+    network.hosts[3].config.private_peers.clear();
+    network.restart_node(3);
+    network.wait_until(|it| (0..4).all(|node| can_publish(it, node, HEIGHT + 1)));
+}
+
+#[test]
 fn network_starts_while_a_private_node_is_down() {
     let mut network = configure_with_private_nodes(Topology::FullMesh);
     (0..PUBLIC_COUNT).chain([EQUIVOCATOR]).for_each(|node| network.start_node(node));

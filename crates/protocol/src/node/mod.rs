@@ -80,6 +80,7 @@ impl<S: ChunkScheme> Node<S> {
         let transfer_config = TransferConfig { deadline_us, uplink_mbit: None, scatter_mbit: None };
         let (has_validator, random) =
             (config.private_peers.is_empty(), ChaCha8Rng::from_seed(config.seed));
+        let topology = Topology::new(stored.store.has_lost_data);
         let mut store = CommitmentStore::new(now, store_config, stored.store);
         stored.bodies.iter().for_each(|id| store.set_body_held(*id, true));
         let mut peers = Peers::new(now, peers_config, stored.rosters);
@@ -100,7 +101,7 @@ impl<S: ChunkScheme> Node<S> {
                 has_validator,
                 random,
             ),
-            topology: Topology::new(),
+            topology,
             chain_feed: ChainFeed::default(),
             trusted_schedule_error: None,
             publish_watch: PublishWatch::default(),

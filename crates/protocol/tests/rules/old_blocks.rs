@@ -120,6 +120,8 @@ fn node_recalls_no_other_commitment_than_it_had_accepted() {
         finalize_height(&mut network, [1], FINALIZED_HEIGHT);
         (0..2).for_each(|node| network.crash_node(node));
         network.hosts[0].wipe_disk();
+        // A snapshot: with an empty disk, the producer would not sign at its peer's final heights.
+        network.hosts[0].stored.store.has_caught_up = true;
         network.hosts[1].stored.store.tombstones.retain(|_, _| has_tombstones);
         (0..3).for_each(|node| network.restart_node(node));
         let conflict = block.build_conflict();

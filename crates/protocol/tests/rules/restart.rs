@@ -714,3 +714,48 @@ fn network_starts_after_a_rollback_below_a_change_of_all_addresses() {
     roll_back_finality(&mut network, 3);
     network.assert_on_time(&Block::new(PRODUCER, 101, MIB));
 }
+
+/// All nodes but `holder`, which is down and alone in its region, lose the published block.
+fn restart_without_holder(holder: usize, seed: u8) -> (Network, Block) {
+    let mut network = Network::configure_managed(5);
+    let mut roster = Network::build_roster(1, 0..5);
+    std::sync::Arc::make_mut(&mut roster).nodes[holder].region = "us".into();
+    for (node, host) in network.hosts.iter_mut().enumerate() {
+        // Low bytes round the number of neighbors in the other region down to 0.
+        (host.config.roster, host.config.seed) = (Some(roster.clone()), [seed + node as u8; 32]);
+    }
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, KIB));
+    network.assert_on_time(&block);
+    (0..5).for_each(|node| network.crash_node(node));
+    for node in (0..5).filter(|node| *node != holder) {
+        network.hosts[node].wipe_disk();
+        network.hosts[node].stored.store.has_lost_data = true;
+        network.start_node(node);
+    }
+    network.advance_time(10_000);
+    let result = network.get_node(PRODUCER).check_publish(block.get_block_id());
+    assert_eq!(result.err(), Some(PublishError::NotReady), "holder is {holder}");
+    (network, block)
+}
+
+#[test]
+fn wiped_roster_nodes_wait_for_a_member_that_none_of_them_has_sampled() {
+    for holder in 1..5 {
+        let (mut network, block) = restart_without_holder(holder, 10 * holder as u8);
+        network.start_node(holder);
+        network.advance_time(20_000);
+        let target = network.get_node(PRODUCER).check_publish(block.get_block_id()).unwrap();
+        assert_eq!(target.existing.map(|it| it.commitment), Some(block.get_commitment()));
+    }
+}
+
+#[test]
+fn wiped_roster_nodes_sign_once_a_roster_removes_the_missing_member() {
+    let (mut network, _) = restart_without_holder(4, 0);
+    for node in 0..4 {
+        network.hosts[node].config.roster = Some(Network::build_roster(2, 0..4));
+        network.restart_node(node);
+    }
+    network.advance_time(10_000);
+    network.assert_on_time(&Block::new(PRODUCER, 2, KIB));
+}
