@@ -12,6 +12,9 @@ after finality can be pinned. That choice serves only peers, so [bug 61](bug-061
 
 **Rejected.** Following the pin of an untrusted peer would let that peer replace the lost choice.
 
+**Still open.** A new disk without the start marker skips no heights, and passes on no proof. No fix was built. The expected failure is
+`proof_passes_a_node_with_a_new_disk_at_a_final_height`.
+
 **Cost.** Up to 183 KB for each connection, until finality has advanced by 1,024 heights.
 
 **Test.** `proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_for_its_peers` in `crates/commitment-store/tests/rules/recovery.rs`.

@@ -131,6 +131,24 @@ fn wiped_node_recalls_no_commitment_without_asking_a_peer_of_the_previous_releas
     assert_no_recall(false);
 }
 
+#[test]
+#[should_panic(expected = "a peer without lookups blocks the recall")]
+fn wiped_node_recalls_an_undisputed_commitment_beside_a_peer_of_the_previous_release() {
+    let (mut network, commitment) = (Network::configure_line(3), sign_block(HEIGHT).commitment);
+    network.fill_disks(HEIGHT..=HEIGHT);
+    let (schedule, finalized_height) = (build_schedule(100), Some(HEIGHT));
+    network.restore_node(1, Restored { schedule, finalized_height, ..Restored::default() });
+    let mut network = network.start();
+    network.enable_link_lookups(0, 1);
+    let header = CommitmentKey::from(&commitment).into();
+    let request = LookupRequest { header, hop_limit: 1, pinned_root: None, pinned_len: None };
+    let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
+    network.inject_frame(0, 1, frame).unwrap();
+    network.advance_time(2000);
+    let is_recalled = network.get_store(1).contains_id(&commitment.compute_id());
+    assert!(is_recalled, "a peer without lookups blocks the recall");
+}
+
 /// Node 2 has lost its store and is far behind. Its peers have removed different sides, which the
 /// ends of the line still have. Its own was that of nodes 0 and 1.
 fn start_between_tombstones() -> Network {
@@ -155,11 +173,7 @@ fn start_between_tombstones() -> Network {
 #[test]
 fn wiped_node_far_behind_does_not_take_the_side_that_is_recalled_first() {
     let (mut network, block) = (start_between_tombstones(), sign_block(HEIGHT));
-    network.add_header(2, &block);
-    network.call_store(2, |store, now| {
-        store.demand_commitment(now, get_block(&block), BodyState::Downloading)
-    });
-    network.advance_time(3000);
+    demand_block(&mut network, 2);
     assert_eq!(network.get_state(2, &block), WitnessState::Equivocated);
 }
 
@@ -171,8 +185,38 @@ fn wiped_node_far_behind_does_not_take_an_announced_side_against_a_tombstone() {
     assert!(!network.is_accepted(2, &conflict), "node 2 accepts a second witness");
 }
 
+/// Reads the block at `HEIGHT` at `node` for 3 s.
+fn demand_block(network: &mut Network, node: usize) {
+    let block = sign_block(HEIGHT);
+    network.enable_lookups();
+    network.add_header(node, &block);
+    network.call_store(node, |store, now| {
+        store.demand_commitment(now, get_block(&block), BodyState::Downloading)
+    });
+    network.advance_time(3000);
+}
+
 #[test]
-fn proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_for_its_peers() {
+#[should_panic(expected = "node 2 accepts a second witness")]
+fn node_with_a_new_disk_far_behind_does_not_take_the_side_that_is_recalled_first() {
+    let mut network = start_between_tombstones();
+    network.wipe_node(2);
+    network.restart_node(2);
+    demand_block(&mut network, 2);
+    assert!(!network.is_accepted(2, &sign_conflict(HEIGHT)), "node 2 accepts a second witness");
+}
+
+#[test]
+#[should_panic(expected = "one digest blocks the read")]
+fn digest_of_one_peer_does_not_keep_a_wiped_node_from_reading_the_only_known_side() {
+    let mut network = start_between_tombstones();
+    network.crash_node(4);
+    demand_block(&mut network, 2);
+    assert!(network.is_accepted(2, &sign_block(HEIGHT)), "one digest blocks the read");
+}
+
+/// Node 1 returns to an earlier disk, and only node 0 has the proof for the final `HEIGHT`.
+fn assert_proof_passes(has_lost_data: bool) -> Network {
     let (mut network, block) = (Network::configure_line(3).start(), sign_block(HEIGHT));
     let backup = network.hosts[1].disk.clone();
     network.publish_block(block);
@@ -180,10 +224,22 @@ fn proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_f
     network.crash_node(2);
     network.inject_announcement(1, 0, sign_conflict(HEIGHT));
     network.restore_node(1, Restored { finalized_height: Some(HEIGHT), ..backup });
+    network.hosts[1].disk.has_lost_data = has_lost_data;
     (1..3).for_each(|node| network.start_node(node));
     network.advance_time(2000);
-    assert_eq!(network.get_store(2).list_evidence(0, 9).len(), 1);
+    assert_eq!(network.get_store(2).list_evidence(0, 9).len(), 1, "node 2 lacks the proof");
+    network
+}
 
+#[test]
+#[should_panic(expected = "node 2 lacks the proof")]
+fn proof_passes_a_node_with_a_new_disk_at_a_final_height() {
+    assert_proof_passes(false);
+}
+
+#[test]
+fn proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_for_its_peers() {
+    let (mut network, block) = (assert_proof_passes(true), sign_block(HEIGHT));
     let pin = Pin { witness_root: block.commitment.witness_root, witness_len: None };
     network.call_store(1, |store, now| store.pin_commitment(now, get_block(&block), pin)).unwrap();
     assert!(network.get_store(1).get_servable(&block.commitment.compute_id()).is_some());

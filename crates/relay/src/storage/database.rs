@@ -12,7 +12,8 @@
 //! redb does not verify a page that it reads from an open file, and gives it a new checksum if it
 //! writes it again. So each commit also stores a checksum of all rows, which is kept in memory.
 //!
-//! Each file stores a hash of its own inode number and birth time, which no copy of it has.
+//! Each file stores a hash of its own inode number and birth time, which no copy of it has. A *start
+//! marker* outside the directory has the sequence number of the latest start, which a former file lacks.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -38,6 +39,10 @@ const FIRST_FORMAT_VERSION: u64 = 1;
 
 /// redb's default cache of 1 GiB would count against the relay's memory.
 const CACHE_BYTES: usize = 4 << 20;
+
+/// A store that replaces a lost one skips more sequence numbers than that one can have used in one
+/// run, so that the start marker excludes it: 1,000 commits a second for two years.
+const LOSS_SEQUENCE_INCREMENT: u64 = 1 << 36;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
 
@@ -126,6 +131,8 @@ pub(crate) struct Database {
     /// A load adds this row if the file is a copy, or is missing although it `has_existed`.
     loss_row: Option<(String, String)>,
     has_existed: bool,
+    /// The sequence number in the start marker. A file with a lower one counts as a copy.
+    start_sequence: u64,
 }
 
 /// Changes if a file is replaced or written.
@@ -161,6 +168,7 @@ impl Database {
             overwrite_guard: None,
             loss_row: None,
             has_existed: false,
+            start_sequence: 0,
         })
     }
 
@@ -175,12 +183,22 @@ impl Database {
         path: PathBuf,
         loss_row: (String, String),
         has_existed: bool,
+        start_marker: &Path,
     ) -> Result<Self, DatabaseError> {
         let database = Self::lock(path)?;
         let has_existed = has_existed
             || database.path.exists()
             || read_confirmed_sequence(&database.lock_file) > 0;
-        Ok(Self { loss_row: Some(loss_row), has_existed, ..database })
+        let start_sequence = File::open(start_marker).map_or(0, |it| read_confirmed_sequence(&it));
+        Ok(Self { loss_row: Some(loss_row), has_existed, start_sequence, ..database })
+    }
+
+    /// Call it after a load.
+    pub(super) fn write_start_marker(&self, path: &Path) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        write_sequence(&file, self.sequence)?;
+        file.sync_data()?;
+        sync_parent_directory(path)
     }
 
     pub(crate) fn get_path(&self) -> &Path {
@@ -212,7 +230,11 @@ impl Database {
                 FileContent { sequence: 0, rows: Rows::new(), may_be_outdated: self.has_existed }
             }
         };
-        self.sequence = sequence;
+        let may_be_outdated = may_be_outdated || sequence < self.start_sequence;
+        self.sequence = sequence.max(self.start_sequence);
+        if self.loss_row.is_some() && may_be_outdated {
+            self.sequence += LOSS_SEQUENCE_INCREMENT;
+        }
         rows.extend(self.loss_row.clone().filter(|_| may_be_outdated));
         let decoded = decode(&rows)?;
         self.write_new_file(&rows)?;
@@ -351,8 +373,7 @@ impl Database {
 
     fn confirm_commit(&mut self, handle: redb::Database) -> Result<(), DatabaseError> {
         let sequence = self.sequence + 1;
-        let copy = [sequence.to_be_bytes(), (!sequence).to_be_bytes()];
-        self.lock_file.write_all_at(copy.as_flattened(), 0)?;
+        write_sequence(&self.lock_file, sequence)?;
         (self.sequence, self.handle) = (sequence, Some(handle));
         Ok(())
     }
@@ -480,6 +501,10 @@ fn verify_row_checksum(rows: &Rows, expected: u64) -> Result<(), DatabaseError> 
 }
 
 /// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
+fn write_sequence(file: &File, sequence: u64) -> io::Result<()> {
+    file.write_all_at([sequence.to_be_bytes(), (!sequence).to_be_bytes()].as_flattened(), 0)
+}
+
 fn read_confirmed_sequence(lock_file: &File) -> u64 {
     let mut copy = [[0; 8]; 2];
     let is_read = lock_file.read_exact_at(copy.as_flattened_mut(), 0).is_ok();

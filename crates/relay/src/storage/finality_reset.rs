@@ -57,7 +57,8 @@ impl Config {
     }
 
     fn reset_store(&self, path: &Path, height: u64, report: &mut ResetReport) -> Result<()> {
-        let mut database = record_store::lock_database(path.to_owned(), true)?;
+        let mut database =
+            record_store::lock_database(path.to_owned(), true, &self.get_start_marker())?;
         let rows = inspect_rows(path)?;
         let changes = plan_store_reset(&rows, height, &self.network.trusted_peers)?;
         let stored = decode_rows(&rows)?;

@@ -36,10 +36,11 @@ impl RecordStore {
         data_directory: &Path,
         chain_id: &ChainId,
         has_existed: bool,
+        start_marker: &Path,
     ) -> anyhow::Result<(Self, StoredState)> {
         let describe_directory =
             || format!("cannot use data_directory {}", data_directory.display());
-        let mut database = lock_database(data_directory.join(FILE_NAME), has_existed)
+        let mut database = lock_database(data_directory.join(FILE_NAME), has_existed, start_marker)
             .with_context(describe_directory)?;
         let mut damaged_path = None;
         let mut stored = load_state(&mut database);
@@ -51,6 +52,8 @@ impl RecordStore {
         }
         let stored =
             stored.with_context(|| format!("cannot open {}", database.get_path().display()))?;
+        // The key's directory may be read-only.
+        _ = database.write_start_marker(start_marker);
         Ok((Self { database, chain_id: chain_id.clone(), damaged_path }, stored))
     }
 
@@ -149,9 +152,13 @@ impl RecordStore {
 
 /// Locks the commitment store at `path`. Every writer must use it: a load replaces a copied file, and
 /// only [`StoreRecord::DataLost`] then shows that it was one.
-pub(super) fn lock_database(path: PathBuf, has_existed: bool) -> Result<Database, DatabaseError> {
+pub(super) fn lock_database(
+    path: PathBuf,
+    has_existed: bool,
+    start_marker: &Path,
+) -> Result<Database, DatabaseError> {
     let loss_row = (CATCH_UP_KEY.to_owned(), encode_record(&Record::Store(StoreRecord::DataLost)));
-    Database::lock_with_loss_row(path, loss_row, has_existed)
+    Database::lock_with_loss_row(path, loss_row, has_existed, start_marker)
 }
 
 fn encode_record(record: &Record) -> String {

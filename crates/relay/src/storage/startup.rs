@@ -1,6 +1,5 @@
 //! Opening everything that a relay has on disk, and checking beforehand that this will succeed.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -37,10 +36,12 @@ impl Storage {
         let body_directory = config.get_body_directory();
         let has_existed = start_marker.exists()
             || read_entries(&body_directory).is_ok_and(|entries| !entries.is_empty());
-        let (record_store, mut stored) =
-            RecordStore::open(&config.data_directory, &config.chain_id, has_existed)?;
-        // The key's directory may be read-only.
-        _ = File::create_new(start_marker);
+        let (record_store, mut stored) = RecordStore::open(
+            &config.data_directory,
+            &config.chain_id,
+            has_existed,
+            &start_marker,
+        )?;
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
         let mut body_cache = BodyCache::open(&body_directory, &config.storage)
@@ -92,8 +93,8 @@ impl Config {
         Ok(stored.rosters.get_latest().cloned())
     }
 
-    /// Returns the empty file that tells an emptied `data_directory` from a first start.
-    fn get_start_marker(&self) -> PathBuf {
+    /// Returns the file that reveals an emptied or former `data_directory`.
+    pub(super) fn get_start_marker(&self) -> PathBuf {
         let extension = format!("started-{}", format_chain_digest(&self.chain_id));
         self.identity_key_file.with_added_extension(extension)
     }

@@ -55,6 +55,35 @@ async fn recognizes_a_copied_removed_or_damaged_store_and_no_other() {
 }
 
 #[tokio::test]
+async fn recognizes_a_former_directory_after_a_start_with_another() {
+    let node = &mut Network::create(1).nodes.remove(0);
+    let paths = [
+        node.get_data_directory(),
+        node.directory.join("backup"),
+        node.directory.join("temporary"),
+    ];
+    let swap_directories = || {
+        for (source, target) in [(0, 2), (1, 0), (2, 1)] {
+            fs::rename(&paths[source], &paths[target]).unwrap();
+        }
+    };
+    node.start_ready().await;
+    node.client.put_finalized(5).await.unwrap();
+    node.stop().await;
+    create_backup(node);
+    for is_reset in [false, true] {
+        swap_directories();
+        assert!(is_loss_reported(node).await, "after the migration");
+        swap_directories();
+        if is_reset {
+            run_command(node, "finality reset --height 0").unwrap();
+        }
+        assert!(is_loss_reported(node).await, "in the former directory: is_reset is {is_reset}");
+        assert!(!is_loss_reported(node).await, "after catch-up");
+    }
+}
+
+#[tokio::test]
 async fn restored_public_nodes_sign_nothing_until_their_private_peer_returns() {
     let (mut network, block) = (Network::create(3), Block::generate(1, 10));
     network.link_nodes(0, 1);
