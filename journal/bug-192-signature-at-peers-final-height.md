@@ -10,6 +10,9 @@ signed block 11 again, while three holders were running.
 **Fix.** Every node marks its final heights in its reply. A node that started with an empty or restored store signs at such a height only if it
 is open at another ready peer. The heights survive a restart, and a peer is asked again after a reconnect, because it may have been reset.
 
+**Failed attempt.** A new producer without headers at first stayed unready, because its first scheduled height was final at its peer. Readiness now
+checks the first height above those.
+
 **Limit.** A peer of the previous release marks nothing. That case remains part of [bug 15](bug-015-signing-record-tied-to-path.md).
 
 **Cost.** 16 bytes in a reply of catch-up. A new producer does not sign blocks that all of its ready peers have finalized.

@@ -23,6 +23,11 @@ impl CommitmentStore {
         })
     }
 
+    /// Returns the highest height at which only the finality of its peers keeps this node from signing.
+    pub fn find_peer_finalized_height(&self) -> Option<u64> {
+        Some(self.catch_up.compute_peer_final_heights().get_bounds()?.last)
+    }
+
     /// Sets the height from which the rosters list another node than this one. Call it before
     /// `set_known_peers`. The default is 0.
     pub fn set_first_shared_height(&mut self, height: u64) {

@@ -226,7 +226,7 @@ impl CatchUp {
 
     /// Returns the unrecovered heights that are final at a peer, and open at no ready one. A node
     /// fetches no final commitment, so no reply shows that these heights are unsigned.
-    fn compute_peer_final_heights(&self) -> HeightSet {
+    pub fn compute_peer_final_heights(&self) -> HeightSet {
         let ranges = self.votes.values().flat_map(|vote| vote.final_heights.to_ranges());
         let heights = self.unrecovered_heights.intersection(&ranges.collect());
         if heights.is_empty() {

@@ -60,6 +60,11 @@ impl<S: ChunkScheme> Node<S> {
         Ok(())
     }
 
+    /// Returns the highest height at which only the finality of its peers keeps this node from signing.
+    pub fn find_peer_finalized_height(&self) -> Option<u64> {
+        self.store.find_peer_finalized_height()
+    }
+
     /// Returns what keeps the node from delivering at `height`. Catch-up covers the highest first.
     pub fn get_waiting_for(&self, height: u64) -> Option<WaitingFor> {
         self.store.get_waiting_for().filter(|_| !self.store.is_caught_up(height))

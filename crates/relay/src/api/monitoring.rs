@@ -47,7 +47,8 @@ pub(super) async fn sample_disk_space(api: Arc<Api>) {
 /// Returns the next height that is scheduled for one of this relay's keys, if its publish would get
 /// `not_ready`, and whether it is the next height of the chain.
 fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64, bool)> {
-    let next_height = status.tip_height.map_or(0, |height| height.saturating_add(1));
+    let tip_height = status.tip_height.max(node.find_peer_finalized_height());
+    let next_height = tip_height.map_or(0, |height| height.saturating_add(1));
     let turns = node.get_schedule().list_turns_from(next_height).take(CHECKED_TURN_COUNT);
     let (index, turn) =
         turns.enumerate().find(|(_, turn)| node.get_config().producers.contains(&turn.producer))?;
