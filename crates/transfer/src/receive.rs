@@ -55,7 +55,12 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     let (id, index) = (progress.id, S::get_index(&chunk));
     // The chunk counts as wasted until it is kept.
     scheduler.get_source(peer).earned_count -= 1.0;
-    let Some(transfer) = table.find_transfer_mut(&id) else { return Ok(FrameClass::Wasted) };
+    let Some(transfer) = table.find_transfer_mut(&id) else {
+        if !table.bodies.is_held(&id) {
+            outbox.links[peer].record_discarded_chunk(id.height);
+        }
+        return Ok(FrameClass::Wasted);
+    };
     if transfer.availability.find_exchange(peer).is_some_and(|exchange| exchange.is_excluded()) {
         return Ok(FrameClass::Wasted);
     }

@@ -240,14 +240,20 @@ impl<S: ChunkScheme> Transfers<S> {
     ) -> FrameClass {
         self.receive_report(now, peer, &offer.progress.link);
         let id = offer.progress.id;
-        if self.table.find_transfer(&id).is_none()
-            && !self.build_selection(store).open_for_offer(now, peer, offer)
-        {
+        let is_new = self.table.find_transfer(&id).is_none();
+        if is_new && !self.build_selection(store).open_for_offer(now, peer, offer) {
             return FrameClass::Control;
         }
         self.activate(now);
         let transfer = self.table.find_transfer_mut(&id).expect("the transfer is open");
         let class = transfer.receive_offer(now, peer, offer, &mut self.outbox);
+        // The peer sends no chunk twice, unless a query starts the exchange over.
+        if is_new
+            && !transfer.is_complete()
+            && self.outbox.links[peer].may_have_discarded_chunks(id.height)
+        {
+            transfer.send_offer(now, peer, true, &mut self.outbox);
+        }
         if offer.is_query && transfer.servable.is_some() {
             transfer.send_offer(now, peer, false, &mut self.outbox);
         } else if offer.is_query {

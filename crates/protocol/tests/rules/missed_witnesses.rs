@@ -234,3 +234,28 @@ fn sentry_delays_no_old_read_of_a_validator_that_reports_no_completion() {
         assert!(network.is_delivered(2, block), "{:?}", block.get_block_id());
     }
 }
+
+#[test]
+fn chunks_that_preceded_their_commitment_are_sent_again() {
+    let (mut network, block) = (Network::start_line(3), Block::new(PRODUCER, 1, 4 * MIB));
+    network.call_node(1, |core, now| core.set_finalized_height(now, 10));
+    network.publish_witness(&block);
+    network.advance_time(200);
+    // Node 1 recalls the commitment for node 2, and an offer of the producer opens its transfer.
+    network.set_filter(2, |_, message| !matches!(message, Message::Offer(_)));
+    network.record_messages(PRODUCER);
+    network.submit_header(2, &block);
+    network.demand_witness(2, &block);
+    network.advance_time(700);
+    let chunks = wire::ChunkSummary::build_full(block.get_commitment().get_chunk_count());
+    network.inject_message(
+        PRODUCER,
+        1,
+        &Message::Offer(build_offer(block.get_commitment_id(), chunks)),
+    );
+    network.advance_time(300);
+
+    let mut messages = network.hosts[PRODUCER].sent_messages.iter().flatten();
+    assert!(!messages.any(|it| matches!(it, Message::Reject(_))), "a request was rejected");
+    assert!(network.get_node(1).get_counters().bodies_completed > 0, "the body is incomplete");
+}

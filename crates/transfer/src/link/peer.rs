@@ -115,6 +115,8 @@ pub(crate) struct Link {
     push_limit_sent_at_us: Option<u32>,
     /// This node asks for no further pushes. Credit that it has granted stays valid.
     declines_pushes: bool,
+    /// The greatest height of a chunk from the peer that had neither a transfer nor a body here.
+    discarded_height: Option<u64>,
     keepalive_budget: TokenBucket<KEEPALIVE_BURST_FRAMES, KEEPALIVE_FRAMES_PER_S>,
 }
 
@@ -150,6 +152,7 @@ impl Link {
             received_push_limit: 0,
             push_limit_sent_at_us: None,
             declines_pushes: false,
+            discarded_height: None,
             keepalive_budget: TokenBucket::default(),
         }
     }
@@ -444,6 +447,15 @@ impl Link {
     pub fn has_forwarding_credit(&self) -> bool {
         self.sent_push_limit.wrapping_sub(self.sent_push_count).cast_signed()
             > SCATTER_RESERVE_COUNT
+    }
+
+    pub fn record_discarded_chunk(&mut self, height: u64) {
+        self.discarded_height = self.discarded_height.max(Some(height));
+    }
+
+    /// Returns true if the peer may count chunks of `height` as sent that this node has discarded.
+    pub fn may_have_discarded_chunks(&self, height: u64) -> bool {
+        Some(height) <= self.discarded_height
     }
 
     pub fn record_push(&mut self) {
