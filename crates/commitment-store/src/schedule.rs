@@ -109,6 +109,11 @@ impl Schedule {
     /// Lets an update of any version replace the turns from `first_height`, because their versions
     /// may be those of an abandoned branch. The producers stay. Returns true if anything has changed.
     pub fn reset_versions(&mut self, first_height: u64) -> bool {
+        self.reset_versions_up_to(first_height, u64::MAX)
+    }
+
+    /// Like [`Self::reset_versions`], but a turn with a version above `max_version` keeps it.
+    pub(crate) fn reset_versions_up_to(&mut self, first_height: u64, max_version: u64) -> bool {
         let Some(last_height) = self.get_last_height().filter(|it| *it >= first_height) else {
             return false;
         };
@@ -123,7 +128,7 @@ impl Schedule {
             });
             let upper_part = (turn.last_height >= first_height).then(|| VersionedTurn {
                 first_height: turn.first_height.max(first_height),
-                version: 0,
+                version: if turn.version > max_version { turn.version } else { 0 },
                 ..turn
             });
             for part in lower_part.into_iter().chain(upper_part) {

@@ -43,6 +43,8 @@ pub struct CommitmentStore {
     peer_finalized_heights: BTreeMap<PublicKey, u64>,
     /// The trusted peers that have reported their finality since the start.
     reporting_peers: BTreeSet<PublicKey>,
+    /// The highest schedule version that each trusted peer has sent since the start or its reset.
+    peer_schedule_versions: BTreeMap<PublicKey, u64>,
     table: Table,
     /// The [`Restored::candidates`] whose heights catch-up has not confirmed.
     candidates: Vec<witness_commitment::VerifiedAnnouncement>,
@@ -116,6 +118,7 @@ impl CommitmentStore {
             ),
             peer_finalized_heights: restored.peer_finalized_heights,
             reporting_peers: BTreeSet::new(),
+            peer_schedule_versions: BTreeMap::new(),
             table,
             candidates: restored
                 .candidates

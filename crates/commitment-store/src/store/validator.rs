@@ -120,6 +120,12 @@ impl CommitmentStore {
         self.peer_finalized_heights.get(identity).copied() > self.get_finalized_height()
     }
 
+    /// Records the versions of a trusted peer's `turns`. Its reset leaves higher versions unchanged.
+    pub fn record_peer_turns(&mut self, identity: PublicKey, turns: &[VersionedTurn]) {
+        let max_version = self.peer_schedule_versions.entry(identity).or_default();
+        *max_version = turns.iter().map(|turn| turn.version).fold(*max_version, u64::max);
+    }
+
     /// Records the finality of a trusted peer, and returns true if it is to be applied. After a reset,
     /// that is so once it falls, or has risen since the start. Call it before merging that peer's turns.
     pub fn record_peer_finality(&mut self, identity: PublicKey, height: u64) -> bool {
@@ -128,9 +134,13 @@ impl CommitmentStore {
         let is_first_report = self.reporting_peers.insert(identity);
         self.persist_record(StoreRecord::PeerFinalized { identity, height });
         // The peer was reset after this node, which has meanwhile merged its abandoned turns.
-        if was_reset && !is_first_report && Some(height) < previous {
+        if was_reset
+            && !is_first_report
+            && Some(height) < previous
+            && let Some(max_version) = self.peer_schedule_versions.remove(&identity)
+        {
             let mut schedule = self.get_schedule().clone();
-            if schedule.reset_versions(height + 1) {
+            if schedule.reset_versions_up_to(height + 1, max_version) {
                 self.persist_record(StoreRecord::Schedule(schedule.clone()));
                 self.chain.replace_schedule(schedule);
             }

@@ -109,6 +109,7 @@ impl<S: ChunkScheme> Node<S> {
         let finalized_height =
             update.finalized_height.filter(|it| self.store.record_peer_finality(identity, *it));
         if !update.turns.is_empty() {
+            self.store.record_peer_turns(identity, &update.turns);
             self.follow_turns(now, identity, &update.turns);
         }
         if let Some(height) = finalized_height {

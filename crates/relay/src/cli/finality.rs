@@ -43,6 +43,9 @@ pub fn run_finality_command(command: FinalityCommand) -> Result<()> {
         return print_line(format!("Nothing changed: no finalized height is above {height}."));
     }
     report.changed_paths.iter().try_for_each(|path| {
-        print_line(format!("Reset the heights above {height} in {}", path.display()))
+        print_line(format!(
+            "Lowered the finalized height to at most {height} in {}",
+            path.display()
+        ))
     })
 }

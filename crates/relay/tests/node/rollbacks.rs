@@ -104,3 +104,27 @@ async fn sentry_that_is_reset_first_follows_the_schedule_of_the_new_branch() {
         reset_node(&mut network[0], 5).await;
     }
 }
+
+#[tokio::test]
+async fn standby_that_is_reset_last_does_not_restore_the_abandoned_schedule() {
+    let mut network = create_with_sentry();
+    network[1].config.network.trusted_peers = vec![network[0].identity];
+    network.start_all().await;
+    let wait_for_finality = async |node: &TestNode, height| {
+        wait_until("the sentry has the standby's finality", async || {
+            node.client.get_status().await.unwrap().finalized_height == Some(height)
+        })
+        .await;
+    };
+    network[0].client.put_finalized(10).await.unwrap();
+    wait_for_finality(&network[1], 10).await;
+    reset_node(&mut network[1], 4).await;
+    wait_until("the sentry has merged the abandoned turns", async || {
+        network[1].client.get_schedule().await.unwrap().turns.iter().all(|turn| turn.version == 1)
+    })
+    .await;
+    network[1].client.put_schedule(&build_failover()).await.unwrap();
+    reset_node(&mut network[0], 5).await;
+    wait_for_finality(&network[1], 5).await;
+    assert!(has_producer(&network[1], &build_failover(), 11).await);
+}
