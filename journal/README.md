@@ -226,3 +226,47 @@ The [known issues](../README.md#known-issues) are those that are still open. Num
 | [158](bug-158-joiners-end-admission.md) | Joining nodes made all nodes refuse a removed node one version early |
 | [159](bug-159-rollback-below-roster-change.md) | A rollback below a large roster change stops the network |
 | [160](bug-160-pending-removal-stops-producer.md) | A pending removal stops a running producer |
+| [161](bug-161-forced-relay-confirms-final-heights.md) | A forced relay was a ready peer at its final heights |
+| [162](bug-162-lagging-sentry-undoes-reset.md) | A lagging sentry took the abandoned finality after its reset |
+| [163](bug-163-races-in-real-time-tests.md) | Tests with real processes failed now and then |
+| [164](bug-164-replayed-header-ends-roster-check.md) | A replayed header ended the check for removed nodes |
+| [165](bug-165-removed-node-confirms-again.md) | A removed node confirmed the repeated catch-up |
+| [166](bug-166-own-files-vanish.md) | Own witness files that vanished under a running relay were not restored |
+| [167](bug-167-disk-quota.md) | A disk quota stopped the relay, although it could evict |
+| [168](bug-168-evidence-ids-restart.md) | Evidence IDs restarted after a lost store |
+| [169](bug-169-withdrawn-verdict-without-event.md) | A withdrawn verdict sent no event |
+| [170](bug-170-ready-but-cannot-sign.md) | A producer that could not sign reported readiness |
+| [171](bug-171-observers-count-as-peers.md) | Observers counted as connected peers |
+| [172](bug-172-half-closed-connection.md) | A client that half-closed got no response |
+| [173](bug-173-signed-false-before-catch-up.md) | `signed` was false for a signed block |
+| [174](bug-174-recall-ignores-tombstones.md) | A wiped node recalled the other side, although a peer knew the first |
+| [175](bug-175-commitment-error-not-retryable.md) | A successor's missing commitment was reported as a final error |
+| [176](bug-176-private-holder-behind-final-sentry.md) | A sentry that had finalized a height hid its private holder |
+| [177](bug-177-accepted-side-not-passed-to-sentry.md) | An accepted side did not reach a sentry without a choice |
+| [178](bug-178-verdict-after-disk-loss-and-failover.md) | A verdict was refused for good after a disk loss and a failover |
+| [179](bug-179-conflict-stops-at-wiped-sentry.md) | Neither a proof nor a pinned side passed a wiped sentry at a final height |
+| [180](bug-180-wiped-node-far-behind.md) | A wiped node far behind took the side that was recalled first |
+| [181](bug-181-tombstone-outlives-reset.md) | The digest of a removed commitment outlived a reset |
+| [182](bug-182-lookup-flood.md) | One mesh peer's lookups displaced those of a private validator |
+| [183](bug-183-duplicates-exhaust-honest-credit.md) | A faulty node left honest relays without credit at each other |
+| [184](bug-184-live-future-witnesses-pause-relays.md) | Live witnesses of future producers made honest relays pause each other |
+| [185](bug-185-relay-pause-aborts-reads.md) | A pause of the relay aborted the responses of clients that were reading |
+| [186](bug-186-event-for-recalled-commitment.md) | A commitment that only served peers sent an event |
+| [187](bug-187-witness-files-hide-lost-store.md) | Restored witness files made a lost store look intact |
+| [188](bug-188-abandoned-state-outlives-reset.md) | State of the abandoned branch outlived `finality reset` |
+| [189](bug-189-removed-choice-replaced-after-reset.md) | After a reset, a removed choice could be replaced despite its tombstone |
+| [190](bug-190-reset-below-oldest-tombstone.md) | A reset below the oldest tombstone permits a second witness |
+| [191](bug-191-partial-voter-ends-recovery.md) | A peer that was ready at low heights ended a recovery at all heights |
+| [192](bug-192-signature-at-peers-final-height.md) | A wiped producer signed at a height that was final at its sentry |
+| [193](bug-193-unchosen-roster-node-not-awaited.md) | Wiped nodes did not wait for a roster member that none of them dialed |
+| [194](bug-194-former-directory-looks-intact.md) | A data directory that a migration had left behind looked intact |
+| [195](bug-195-missed-witness-not-stored.md) | A holder did not store a witness that it had missed |
+| [196](bug-196-record-check-bypassed.md) | A key with an incomplete record signed a passed block again |
+| [197](bug-197-tip-refused-after-record-loss.md) | A key with an incomplete record refused the tip after a failover |
+| [198](bug-198-discarded-chunks-not-resent.md) | Chunks that preceded their commitment were not sent again |
+| [199](bug-199-repair-loses-published-mark.md) | The repair of a removed directory marked publishes as replicas |
+| [200](bug-200-quota-signs-without-space.md) | Under a full quota, blocks are signed but not stored |
+| [201](bug-201-quota-limit-outlives-fault.md) | A brief excess of a quota shrinks the disk cache for an hour |
+| [202](bug-202-reset-undoes-failover.md) | After a reset, a standby that missed a failover undoes it on its sentry |
+| [203](bug-203-late-reset-restores-schedule.md) | A standby that was reset last restored the abandoned schedule on its sentry |
+| [204](bug-204-late-replies-charged-to-pusher.md) | A peer's late replies are charged to honest pushers |

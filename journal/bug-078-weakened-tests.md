@@ -4,8 +4,9 @@
 a missing assertion, a shorter scenario, or an entry of `.ci/late-scenarios` that was no longer needed. Restoring them found bugs [117](bug-117-fifth-sibling-waits-for-header.md),
 [118](bug-118-late-above-link-rate.md) and [119](bug-119-chunks-pushed-to-flooders.md).
 
-**Not finished:** 35 of the 105 scenarios of `d7c1c22` have not run on this core. Nearly all of them have 800 to 1,000 nodes, and one of that size took 4 to 20 minutes of CPU time.
-They are most of `hard/`, most of the `sim-*` files, the two `hosts/large*`, and a few others. `reference` still has 12 of its 30 blocks.
+All 105 scenarios of `d7c1c22` have run unchanged in the simulator: 95 at `4b53f98`, and the ten named below before it. Six of the 95 had late blocks and no other violation.
+They run in CI as `attacks/flood-replays`, which now passes, and as the expected failures `load/uneven-links-rotations`, `mesh/packet-loss`, `mesh/slow-servers`,
+`failures/producer-restart` and `sentries/late-schedule-and-crash` of [bug 76](bug-076-late-blocks.md). `reference` passed with its 30 blocks, and has 12 in CI.
 
 ## Restored unchanged
 

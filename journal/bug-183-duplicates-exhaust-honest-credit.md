@@ -15,7 +15,7 @@ budget, and overtaken replies then its probe credit.
 - A relay pushes on only while over 40 chunks of push credit are left, and only chunks of a witness that was live.
 - A reply that a push has overtaken is charged to the pusher, as far as its budget reaches (`try_charge_pusher` in `crates/peers/src/peers.rs`).
 
-**Cost.** Two colluding identities can shift wasted bytes from one to the other, within the sum of their budgets. After such an attack the next block starts
+**Cost.** One peer can shift its wasted bytes to honest pushers, which is [bug 204](bug-204-late-replies-charged-to-pusher.md). After such an attack the next block starts
 with less credit: 20 MiB took up to 1.1 s with round trips of 200 ms, against 0.7 s without the attack. Late replies that overtake
 others are still charged to the second server.
 
