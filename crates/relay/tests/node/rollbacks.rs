@@ -31,6 +31,13 @@ async fn has_producer(node: &TestNode, update: &ScheduleUpdate, height: u64) -> 
     })
 }
 
+async fn wait_for_finality(node: &TestNode, height: u64) {
+    wait_until("the sentry has the standby's finality", async || {
+        node.client.get_status().await.unwrap().finalized_height == Some(height)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn witnesses_of_a_stalled_branch_stay_and_leave_room_for_the_new_one() {
     let node = &mut Network::create(1).nodes.remove(0);
@@ -110,12 +117,6 @@ async fn standby_that_is_reset_last_does_not_restore_the_abandoned_schedule() {
     let mut network = create_with_sentry();
     network[1].config.network.trusted_peers = vec![network[0].identity];
     network.start_all().await;
-    let wait_for_finality = async |node: &TestNode, height| {
-        wait_until("the sentry has the standby's finality", async || {
-            node.client.get_status().await.unwrap().finalized_height == Some(height)
-        })
-        .await;
-    };
     network[0].client.put_finalized(10).await.unwrap();
     wait_for_finality(&network[1], 10).await;
     reset_node(&mut network[1], 4).await;
@@ -127,4 +128,23 @@ async fn standby_that_is_reset_last_does_not_restore_the_abandoned_schedule() {
     reset_node(&mut network[0], 5).await;
     wait_for_finality(&network[1], 5).await;
     assert!(has_producer(&network[1], &build_failover(), 11).await);
+}
+
+/// An expected failure: a reset gives both schedules version 0, and the last one prevails.
+#[tokio::test]
+#[should_panic(expected = "the sentry has the replaced producer")]
+async fn standby_that_missed_a_failover_does_not_undo_it_after_a_reset() {
+    let mut network = create_with_sentry();
+    network[1].config.network.trusted_peers = vec![network[0].identity];
+    network.start_all().await;
+    network[0].client.put_finalized(10).await.unwrap();
+    wait_for_finality(&network[1], 10).await;
+    network[0].stop().await;
+    network[1].client.put_schedule(&build_failover()).await.unwrap();
+    reset_node(&mut network[1], 4).await;
+    run_command(&network[0], "finality reset --height 5").unwrap();
+    network[0].start().await;
+    wait_for_finality(&network[1], 5).await;
+    let has_failover = has_producer(&network[1], &build_failover(), 11).await;
+    assert!(has_failover, "the sentry has the replaced producer");
 }
