@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use witness_commitment::CommitmentId;
+use witness_commitment::{Commitment, CommitmentId};
 use witness_commitment_store::Restored;
 
 use crate::{Roster, StoreRecord, StoredRosters};
@@ -17,6 +17,9 @@ pub enum Record {
     /// The single roster of an older data directory. It is read, and never written.
     Roster(Arc<Roster>),
     Rosters(StoredRosters),
+    /// This node has accepted a publish of the commitment. The host writes it, and removes it with
+    /// the commitment.
+    Published(Commitment),
     /// Answer a `StoreRecord::Commitment` with `Event::CommitmentPersisted`.
     #[serde(untagged)]
     Store(StoreRecord),
@@ -27,6 +30,8 @@ pub enum Record {
 pub struct StoredState {
     pub store: Restored,
     pub rosters: StoredRosters,
+    /// The commitments with a [`Record::Published`]. Only the host reads this field.
+    pub published_ids: BTreeSet<CommitmentId>,
     /// The bodies in the disk cache. No record changes this field.
     pub bodies: BTreeSet<CommitmentId>,
 }
@@ -36,6 +41,7 @@ impl StoredState {
         match record {
             Record::Roster(roster) => self.rosters = roster.into(),
             Record::Rosters(rosters) => self.rosters = rosters,
+            Record::Published(commitment) => _ = self.published_ids.insert(commitment.compute_id()),
             Record::Store(record) => self.store.apply_record(record),
         }
     }

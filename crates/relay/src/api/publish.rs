@@ -109,6 +109,7 @@ async fn publish_upload(
     let result = api.relay.engine.call_engine(|engine, now| {
         let target = engine.get_node().check_publish(block).map_err(describe_publish_error)?;
         check_target(&target, &commitment)?;
+        api.relay.records.queue_published_record(commitment);
         engine.handle_event(now, Event::Publish { announcement, chunks: upload.chunks.clone() });
         Ok::<_, ApiError>(())
     });

@@ -165,18 +165,34 @@ impl BodyCache {
         entries.iter().filter_map(|entry| Some(index.remove_missing_entry(entry.id)?.id)).collect()
     }
 
-    /// Returns the pinned bodies that are served, although their files are missing or too short.
-    pub(super) fn list_incomplete_pinned_ids(&self) -> Vec<CommitmentId> {
+    /// Returns the pinned bodies that are served, although their files are missing or too short,
+    /// each with the number of bytes that it lacks.
+    pub(super) fn list_incomplete_pinned_ids(&self) -> Vec<(CommitmentId, u64)> {
         let get_entry = |id| self.index.lock().get_entry(id);
-        let is_incomplete = |entry: &Entry| match fs::metadata(self.get_path(entry)) {
-            Ok(metadata) => metadata.len() < get_file_len(entry.witness_len),
-            Err(error) => error.kind() == ErrorKind::NotFound,
+        let count_missing_bytes = |entry: &Entry| {
+            let expected_len = get_file_len(entry.witness_len) + Announcement::ENCODED_LEN as u64;
+            match fs::metadata(self.get_path(entry)) {
+                Ok(metadata) => expected_len.saturating_sub(metadata.len()),
+                Err(error) if error.kind() == ErrorKind::NotFound => expected_len,
+                Err(_) => 0,
+            }
         };
         (self.list_pinned_ids().into_iter().filter_map(get_entry))
+            .filter(|entry| self.has_body(entry.id))
+            .map(|entry| (entry, count_missing_bytes(&entry)))
             // A publish may have replaced the file during the check.
-            .filter(|it| self.has_body(it.id) && is_incomplete(it) && get_entry(it.id) == Some(*it))
-            .map(|entry| entry.id)
+            .filter(|(entry, missing_len)| *missing_len > 0 && get_entry(entry.id) == Some(*entry))
+            .map(|(entry, missing_len)| (entry.id, missing_len))
             .collect()
+    }
+
+    /// Durably rewrites the end of the own file of `announcement`.
+    pub(super) fn restore_announcement(&self, announcement: &Announcement) -> io::Result<()> {
+        let entry = self.index.lock().get_entry(announcement.commitment.compute_id());
+        let path = self.get_path(&entry.ok_or(ErrorKind::NotFound)?);
+        let file = fs::File::options().write(true).open(path)?;
+        append_announcement(&file, announcement)?;
+        file.sync_data()
     }
 
     /// Returns true if the bodies share a file system with the commitment store.
@@ -363,6 +379,15 @@ impl BodyCache {
         self.index.lock().get_entry(id).is_some_and(|it| it.source == Some(BodySource::Publish))
     }
 
+    pub(super) fn is_replica(&self, id: CommitmentId) -> bool {
+        self.index.lock().get_entry(id).is_some_and(|entry| entry.is_replica())
+    }
+
+    /// Marks the body as published if a repair writes it.
+    pub(super) fn expect_published_body(&self, id: CommitmentId) {
+        self.index.lock().add_missing_source(id, Some(BodySource::Publish));
+    }
+
     pub(crate) fn is_pinned(&self, id: CommitmentId) -> bool {
         self.index.lock().is_pinned(id)
     }
@@ -386,8 +411,8 @@ impl BodyCache {
         let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
         // The repair of a damaged file keeps its source.
-        let own_source = match self.index.lock().get_previous_entry(id) {
-            Some(previous) if previous.is_own && source == BodySource::Peers => previous.source,
+        let own_source = match self.index.lock().get_previous_source(id) {
+            Some(previous_source) if source == BodySource::Peers => previous_source,
             _ => Some(source),
         };
         let entry =

@@ -98,8 +98,8 @@ pub(super) struct Index {
     pinned: BTreeSet<CommitmentId>,
     /// The pinned entries that a read has failed on, and that are not served.
     suspects: BTreeSet<CommitmentId>,
-    /// The entries above the finalized height that were pinned when their files disappeared.
-    missing_entries: BTreeMap<CommitmentId, Entry>,
+    /// The source of each own body above the finalized height whose file has disappeared.
+    missing_sources: BTreeMap<CommitmentId, Option<BodySource>>,
     /// The ID and the disk length of each own body that is about to be written.
     reservations: Vec<(CommitmentId, u64)>,
     finalized_height: Option<u64>,
@@ -164,7 +164,7 @@ impl Index {
     /// Unpins the own bodies up to `finalized_height`.
     pub fn advance_finality(&mut self, finalized_height: Option<u64>) {
         self.finalized_height = self.finalized_height.max(finalized_height);
-        self.missing_entries.retain(|id, _| Some(id.height) > self.finalized_height);
+        self.missing_sources.retain(|id, _| Some(id.height) > self.finalized_height);
         while let Some(&id) = self.pinned.first()
             && Some(id.height) <= self.finalized_height
         {
@@ -220,17 +220,24 @@ impl Index {
         self.remove_entry(id)
     }
 
-    /// Removes the entry for `id`. A pinned one remains known to [`Self::get_previous_entry`].
+    /// Removes the entry for `id`. A pinned one remains known to [`Self::get_previous_source`].
     pub fn remove_missing_entry(&mut self, id: CommitmentId) -> Option<Entry> {
         if self.is_pinned(id) {
-            self.missing_entries.insert(id, self.entries[&id]);
+            self.add_missing_source(id, self.entries[&id].source);
         }
         self.remove_entry(id)
     }
 
-    /// Returns the entry that a new copy of `id` replaces or repairs.
-    pub fn get_previous_entry(&self, id: CommitmentId) -> Option<Entry> {
-        self.entries.get(&id).or_else(|| self.missing_entries.get(&id)).copied()
+    pub fn add_missing_source(&mut self, id: CommitmentId, source: Option<BodySource>) {
+        if Some(id.height) > self.finalized_height {
+            self.missing_sources.insert(id, source);
+        }
+    }
+
+    /// Returns the `source` of the own entry that a new copy of `id` replaces or repairs.
+    pub fn get_previous_source(&self, id: CommitmentId) -> Option<Option<BodySource>> {
+        let own_entry = self.entries.get(&id).filter(|entry| entry.is_own);
+        own_entry.map(|entry| entry.source).or_else(|| self.missing_sources.get(&id).copied())
     }
 
     pub fn clear_suspect(&mut self, id: CommitmentId) {

@@ -315,10 +315,7 @@ impl BodyQueue {
                 }
             } else if check_at <= now {
                 drop(jobs);
-                self.cache
-                    .list_incomplete_pinned_ids()
-                    .into_iter()
-                    .for_each(|id| self.discard_body(id));
+                self.check_pinned_files();
                 check_at = Instant::now() + FILE_CHECK_INTERVAL;
             } else {
                 let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());

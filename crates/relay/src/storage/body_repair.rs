@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use tracing::error;
-use witness_commitment::{Commitment, CommitmentId};
+use tracing::{error, warn};
+use witness_commitment::{Announcement, Commitment, CommitmentId};
 use witness_protocol::Event;
 
 use super::{BodyQueue, BodySource};
@@ -32,6 +32,21 @@ impl BodyQueue {
             match self.engine.query_node(|node| node.list_chunks_to_store(&id)) {
                 Some(chunks) => self.queue_write(commitment, chunks),
                 None => self.queue_repairs([id], FIRST_CHECK_DELAY),
+            }
+        }
+    }
+
+    /// Starts the repair of each pinned file that is missing or too short. A file that lacks only
+    /// bytes of its announcement is completed in place, and stays readable.
+    pub(super) fn check_pinned_files(&self) {
+        for (id, missing_len) in self.cache.list_incomplete_pinned_ids() {
+            if missing_len > Announcement::ENCODED_LEN as u64 {
+                self.discard_body(id);
+            } else if let Some(announcement) =
+                self.engine.query_node(|node| node.find_announcement(&id))
+                && let Err(error) = self.cache.restore_announcement(&announcement)
+            {
+                warn!(height = id.height, %error, "cannot restore the announcement of an own file");
             }
         }
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use witness_commitment::PublicKey;
+use witness_commitment::{Commitment, PublicKey};
 use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
 
 pub(super) const CATCH_UP_KEY: &str = "caught_up";
@@ -49,12 +49,24 @@ impl RecordQueue {
         }
     }
 
+    /// Queues a [`Record::Published`] for the next commit. It starts no commit, whose fsync would
+    /// delay that of the commitment.
+    pub(crate) fn queue_published_record(&self, commitment: Commitment) {
+        self.insert_record(Record::Published(commitment));
+    }
+
     pub(crate) fn queue_record(&self, record: Record) {
+        self.insert_record(record);
+        self.changed.notify_one();
+    }
+
+    fn insert_record(&self, record: Record) {
         let format_key = |kind: &str, CommitmentKey { height, block_hash, producer }| {
             format!("{kind}/{height:020}/{block_hash}/{producer}")
         };
         let keys = match &record {
             Record::Roster(_) | Record::Rosters(_) => vec!["roster".to_owned()],
+            Record::Published(commitment) => vec![format_key("published", commitment.into())],
             Record::Store(record) => match record {
                 StoreRecord::Commitment(announcement) => {
                     vec![format_key("commitment", (&announcement.commitment).into())]
@@ -65,6 +77,7 @@ impl RecordQueue {
                         format_key("commitment", key),
                         format_key("equivocation", key),
                         format_key("pin", key),
+                        format_key("published", key),
                     ]
                 }
                 &StoreRecord::Pin { key, .. } => vec![format_key("pin", key)],
@@ -96,9 +109,8 @@ impl RecordQueue {
             )
         );
         let value = (!is_removal).then_some(record);
-        self.update_state(|state| {
-            merge_records(&mut state.records, keys.into_iter().map(|key| (key, value.clone())));
-        });
+        let rows = keys.into_iter().map(|key| (key, value.clone()));
+        merge_records(&mut self.state.lock().records, rows);
     }
 
     /// Answers `request` when every record queued so far is on disk, or has failed to get there.

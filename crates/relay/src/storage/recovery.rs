@@ -59,6 +59,21 @@ pub(crate) fn restore_own_commitments(
     records
 }
 
+/// Gives `cache` the source of each published body that has no file, so that its repair keeps it.
+/// Returns the [`Record::Published`] that a rebuilt or converted store lacks for the files.
+pub(super) fn reconcile_published_bodies(stored: &StoredState, cache: &BodyCache) -> Vec<Record> {
+    let mut records = Vec::new();
+    for commitment in stored.store.commitments.values().map(|it| it.commitment) {
+        let id = commitment.compute_id();
+        if stored.published_ids.contains(&id) {
+            cache.expect_published_body(id);
+        } else if cache.is_pinned(id) && !cache.is_replica(id) {
+            records.push(Record::Published(commitment));
+        }
+    }
+    records
+}
+
 /// Returns the commitments of `producers` above finality that have no own body file.
 pub(super) fn list_missing_own_ids(
     stored: &StoredState,

@@ -81,7 +81,7 @@ impl Config {
     /// Returns the path of the list of exempt bodies, if that has grown.
     pub(super) fn record_reopened_bodies(
         &self,
-        StoredState { store, .. }: &StoredState,
+        StoredState { store, published_ids, .. }: &StoredState,
         height: u64,
     ) -> anyhow::Result<Option<PathBuf>> {
         let body_directory = self.get_body_directory();
@@ -97,6 +97,8 @@ impl Config {
         let earlier_ids = read_exempt_ids(&body_directory);
         let exempt_ids: BTreeSet<_> = (read_entries(&body_directory)?.into_iter())
             .filter_map(|entry| entry.is_own.then_some(entry.id))
+            // A repair restores these if their files are missing.
+            .chain(published_ids.iter().copied())
             .filter(|id| id.height > height || earlier_ids.contains(id))
             .filter(|id| !reopened_ids.contains(id))
             .collect();

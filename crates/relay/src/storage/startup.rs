@@ -11,7 +11,7 @@ use witness_protocol::{Roster, StoredState};
 use super::body_index::read_entries;
 use super::database::check_space;
 use super::record_store::FILE_NAME;
-use super::recovery::{list_missing_own_ids, restore_own_commitments};
+use super::recovery::{list_missing_own_ids, reconcile_published_bodies, restore_own_commitments};
 use super::signing_record::check_signing_records;
 use super::{BodyCache, RecordQueue, RecordStore, SigningRecords, open_signing_records};
 use crate::config::{Config, ConfigFiles};
@@ -57,6 +57,9 @@ impl Storage {
         for record in
             restore_own_commitments(&mut stored, &body_cache, &config.chain_id, &signing_records)
         {
+            records.queue_record(record);
+        }
+        for record in reconcile_published_bodies(&stored, &body_cache) {
             records.queue_record(record);
         }
         if stored.store.has_lost_data {

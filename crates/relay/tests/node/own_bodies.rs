@@ -269,10 +269,9 @@ async fn fetched_own_witnesses_are_unpinned_only_for_another_branch() {
     network[0].config.storage.unfinalized_limit_mib = 1;
     network.start_all().await;
     let [blocks @ .., next_block] = [1, 2, 3].map(|it| Block::generate(it, LARGE_WITNESS_LEN));
-    for path in publish_and_kill(&mut network, &blocks).await {
-        fs::remove_file(path).unwrap();
-    }
+    publish_and_kill(&mut network, &blocks).await;
     let node = &mut network[0];
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
     node.start_ready().await;
     for block in &blocks {
         wait_for_own_file(node, block).await;
@@ -283,6 +282,56 @@ async fn fetched_own_witnesses_are_unpinned_only_for_another_branch() {
     for (height, expected_status) in [(1, 200), (2, 200), (3, 507)] {
         assert_eq!(try_publish(node, &generate_sibling(height)).await.0, expected_status);
     }
+}
+
+/// Returns a stopped producer whose confirmed witnesses fill `unfinalized_limit_mib`, and its peer.
+async fn fill_unfinalized_limit() -> (Network, [Block; 2]) {
+    let mut network = Network::create_line(2);
+    network[0].config.storage.unfinalized_limit_mib = 1;
+    network.start_all().await;
+    let blocks = [1, 2].map(|height| Block::generate(height, LARGE_WITNESS_LEN));
+    publish_and_kill(&mut network, &blocks).await;
+    (network, blocks)
+}
+
+/// Removes `bodies`, starts `node`, and publishes a sibling after the repair. Returns that status.
+async fn publish_sibling_after_repair(node: &mut TestNode, blocks: &[Block]) -> u16 {
+    fs::remove_dir_all(node.get_data_directory().join("bodies")).unwrap();
+    node.start_ready().await;
+    for block in blocks {
+        wait_for_own_file(node, block).await;
+    }
+    node.stop().await;
+    node.start_ready().await;
+    try_publish(node, &generate_sibling(1)).await.0
+}
+
+#[tokio::test]
+async fn publishes_that_are_repaired_after_a_restart_are_not_displaced() {
+    let (mut network, blocks) = fill_unfinalized_limit().await;
+    assert_eq!(publish_sibling_after_repair(&mut network[0], &blocks).await, 507);
+}
+
+#[tokio::test]
+async fn a_rebuilt_commitment_store_lists_the_published_witnesses() {
+    let (mut network, blocks) = fill_unfinalized_limit().await;
+    let node = &mut network[0];
+    fs::write(node.get_data_directory().join("state.redb"), "damaged").unwrap();
+    node.start_ready().await;
+    node.stop().await;
+    assert_eq!(publish_sibling_after_repair(node, &blocks).await, 507);
+}
+
+#[tokio::test]
+async fn a_reset_exempts_published_witnesses_whose_files_are_missing() {
+    let (mut network, blocks) = fill_unfinalized_limit().await;
+    let node = &mut network[0];
+    blocks.iter().for_each(|block| fs::remove_file(&list_own_files(node, block)[0]).unwrap());
+    run_command(node, "finality reset --height 0").unwrap();
+    assert_eq!(publish_sibling_after_repair(node, &blocks).await, 200);
+    let paths = list_files(&node.get_data_directory().join("bodies"));
+    let is_published = |path: &&PathBuf| path.to_string_lossy().ends_with(".published.own");
+    assert_eq!(paths.iter().filter(is_published).count(), 3);
 }
 
 #[tokio::test]
@@ -317,6 +366,22 @@ async fn restores_files_that_are_removed_or_truncated_while_it_runs() {
         wait_for_own_file(node, block).await;
         assert!(list_own_files(node, block)[0].to_string_lossy().ends_with(".published.own"));
     }
+}
+
+#[tokio::test]
+async fn restores_the_announcement_of_a_truncated_file() {
+    let mut network = Network::start_line(1).await;
+    let (node, block) = (&mut network[0], Block::generate(1, WITNESS_LEN));
+    node.publish_witness(&block).await.unwrap();
+    // After the restart, the file has the only copy of the witness.
+    node.stop().await;
+    node.start_ready().await;
+    let path = list_own_files(node, &block).remove(0);
+    let expected = fs::read(&path).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(expected.len() as u64 - 1).unwrap();
+    wait_until("the file is complete", async || fs::read(&path).unwrap() == expected).await;
+    node.assert_delivers(&block).await;
 }
 
 #[tokio::test]
