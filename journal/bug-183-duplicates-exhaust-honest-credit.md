@@ -13,11 +13,10 @@ budget, and overtaken replies then its probe credit.
 
 - The last 2 MiB of a peer's credit are only for requests (`crates/transfer/src/link/peer.rs`).
 - A relay pushes on only while over 40 chunks of push credit are left, and only chunks of a witness that was live.
-- A reply that a push has overtaken is charged to the pusher, as far as its budget reaches (`try_charge_pusher` in `crates/peers/src/peers.rs`).
+- A chunk that would overtake the reply of a server with little credit is deferred (`crates/transfer/src/deferred.rs`). The first fix charged
+  such a reply to the pusher, which caused [bug 204](bug-204-late-replies-charged-to-pusher.md).
 
-**Cost.** One peer can shift its wasted bytes to honest pushers, which is [bug 204](bug-204-late-replies-charged-to-pusher.md). After such an attack the next block starts
-with less credit: 20 MiB took up to 1.1 s with round trips of 200 ms, against 0.7 s without the attack. Late replies that overtake
-others are still charged to the second server.
+**Cost.** After such an attack the next block starts with less credit: 20 MiB took up to 1.1 s with round trips of 200 ms, against 0.7 s without the attack.
 
 **Tests.** `scattering_each_chunk_to_all_nodes_leaves_them_credit_for_the_next_block`,
 `pushes_of_a_witness_that_the_peer_lacks_use_at_most_half_of_its_budget` and `pushes_that_overtake_replies_leave_the_server_its_credit` in

@@ -113,18 +113,11 @@ impl Account {
         count == BACKLOG_ANNOUNCEMENT_COUNT
     }
 
-    /// Counts `len` wasted bytes that another identity was charged for.
-    pub fn count_wasted(&mut self, len: u64) {
-        self.counters.wasted_bytes_received += len;
-    }
-
-    /// Charges `len` wasted bytes and returns true, unless that would cause a debt.
-    pub fn try_charge_wasted(&mut self, now: Timestamp, len: u64) -> bool {
-        let has_balance = self.wasted.get_balance(now) + self.earned_bytes >= len;
-        if has_balance {
-            self.charge_wasted(now, len);
-        }
-        has_balance
+    /// Refunds `len` bytes to the wasted budget, and to `earned_bytes` what does not fit in it.
+    pub fn refund_wasted(&mut self, now: Timestamp, len: u64) {
+        let refund_bytes = len.min(WASTED_BURST_BYTES - self.wasted.get_balance(now));
+        self.wasted.refund(refund_bytes);
+        self.earned_bytes = (self.earned_bytes + len - refund_bytes).min(EARNED_BYTES_MAX);
     }
 
     fn charge_wasted(&mut self, now: Timestamp, len: u64) {

@@ -479,22 +479,9 @@ impl Peers {
         }
     }
 
-    /// Charges a reply of `server` with `len` bytes to `pusher`, whose push has made it a duplicate.
-    /// Returns false if the budget of `pusher` does not cover it.
-    pub fn try_charge_pusher(
-        &mut self,
-        now: Timestamp,
-        pusher: &PublicKey,
-        server: PeerKey,
-        len: u64,
-    ) -> bool {
-        let account =
-            self.accounts.find_key(pusher).and_then(|it| self.accounts.get_account_mut(it));
-        let is_charged = account.is_some_and(|account| account.try_charge_wasted(now, len));
-        if let Some(account) = self.get_account_mut(server).filter(|_| is_charged) {
-            account.count_wasted(len);
-        }
-        is_charged
+    /// Returns the credit of a chunk of `len` bytes that was charged as wasted, and then used.
+    pub fn refund_wasted(&mut self, now: Timestamp, peer: PeerKey, len: u64) {
+        self.charge_account(now, peer, |account| account.refund_wasted(now, len));
     }
 
     /// Applies `charge` to the peer's account, and pauses reads while that is in debt.

@@ -9,7 +9,7 @@
 //! | Every holder offers it | `availability` |
 //! | Every other node requests it | `scheduler` and `holders`, in the rounds of `download` |
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
-//! | It is verified and kept | `receive`, `bodies` |
+//! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
 //! `admission`, `missed`, `selection`, `lifecycle`, `precedence` and `table` decide which witnesses
 //! are transferred, and in which order.
@@ -19,6 +19,7 @@
 mod admission;
 mod availability;
 mod bodies;
+mod deferred;
 mod download;
 mod fair_clock;
 mod forecast;

@@ -30,6 +30,11 @@ pub enum Output<S: ChunkScheme> {
     ChunksReadable(Commitment),
     BodyCompleted(Commitment),
     BodyEvicted,
+    /// A chunk of `len` bytes from `peer`, which was reported as wasted, has been used after all.
+    DeferredChunkUsed {
+        peer: PeerKey,
+        len: u64,
+    },
     /// The result of `Transfers::get_body_state` may have changed.
     BodyChanged(CommitmentId),
     /// The peer has let a request for this witness become overdue. That is no offense.

@@ -6,6 +6,7 @@ use witness_commitment_store::{CommitmentStore, Offense};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Delivery, Progress};
 
+use crate::deferred::{DeferredChunks, NewChunk};
 use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Ending, Scheduler};
@@ -43,12 +44,13 @@ pub(crate) fn check_credit<S: ChunkScheme>(
     if has_credit { Ok(()) } else { Err(Box::new(Offense::UnrequestedBytes { byte_count })) }
 }
 
-/// Returns `Useful` if the chunk was new, and `Wasted` if it was not or cannot be used.
+/// Returns `Useful` if the chunk was new, and `Wasted` if it was not, cannot be used or is deferred.
 pub(crate) fn keep_chunk<S: ChunkScheme>(
     now: Timestamp,
     Arrival { peer, progress, delivery, chunk }: Arrival<S::Raw>,
     table: &mut Table<S>,
     scheduler: &mut Scheduler,
+    deferred: &mut DeferredChunks<S::Verified>,
     store: &CommitmentStore,
     outbox: &mut Outbox<S>,
 ) -> Result<FrameClass, Box<Offense>> {
@@ -89,33 +91,91 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
         }
         return Ok(FrameClass::Wasted);
     }
+    let chunk = NewChunk { sender: peer, delivery, id, index, chunk: verified };
+    let is_needed = |id, index| {
+        table.find_transfer(&id).is_some_and(|transfer| !transfer.availability.is_held(index))
+    };
+    let awaited_server = deferred.find_server(id, index);
+    if awaited_server == Some(peer) {
+        deferred.refund_server(&outbox.links[peer].get_identity());
+    } else if let Some(server) = scheduler.find_low_credit_server(&chunk, &outbox.links, is_needed)
+    {
+        if awaited_server.is_some() {
+            return Ok(FrameClass::Wasted);
+        }
+        if deferred.try_charge_server(now, outbox.links[server].get_identity()) {
+            deferred.defer_chunk(now, chunk, server, &outbox.timing);
+            return Ok(FrameClass::Wasted);
+        }
+    }
+    let is_inserted = insert_chunk(now, chunk, table, scheduler, store, outbox);
+    Ok(if is_inserted { FrameClass::Useful } else { FrameClass::Wasted })
+}
+
+/// Ends the deferrals that are due, and keeps each chunk that is still missing.
+pub(crate) fn release_deferred_chunks<S: ChunkScheme>(
+    now: Timestamp,
+    table: &mut Table<S>,
+    scheduler: &mut Scheduler,
+    deferred: &mut DeferredChunks<S::Verified>,
+    store: &CommitmentStore,
+    outbox: &mut Outbox<S>,
+) {
+    let is_awaited = |server, id, index| scheduler.is_reply_awaited(server, id, index);
+    for chunk in deferred.take_due_chunks(now, is_awaited) {
+        let NewChunk { sender: peer, delivery, id, index, .. } = chunk;
+        let Some(transfer) = table.find_transfer_mut(&id) else { continue };
+        let is_connected = outbox.links.find_link(peer).is_some();
+        let len = transfer.get_commitment().get_chunk_len(index).unwrap_or(0) as u64;
+        if transfer.availability.is_held(index) {
+            if is_connected && delivery == Delivery::Scatter {
+                transfer.forward_chunk(now, peer, index, false, outbox);
+            }
+        } else if insert_chunk(now, chunk, table, scheduler, store, outbox) && is_connected {
+            outbox.push_output(Output::DeferredChunkUsed { peer, len });
+        }
+    }
+}
+
+/// Adds a missing chunk to its open transfer. Returns false if there is no memory for the body.
+/// The sender of a deferred chunk may have disconnected.
+fn insert_chunk<S: ChunkScheme>(
+    now: Timestamp,
+    NewChunk { sender: peer, delivery, id, index, chunk }: NewChunk<S::Verified>,
+    table: &mut Table<S>,
+    scheduler: &mut Scheduler,
+    store: &CommitmentStore,
+    outbox: &mut Outbox<S>,
+) -> bool {
+    let transfer = table.find_transfer_mut(&id).expect("the transfer is open");
+    let commitment = *transfer.get_commitment();
     if transfer.lifecycle.is_stalled() {
         outbox.push_output(Output::BodyChanged(id));
     }
     transfer.lifecycle.record_progress(now);
     if !table.reserve_memory(now, &id, store, outbox) {
-        return Ok(FrameClass::Wasted);
+        return false;
     }
-    if table.bodies.insert_chunk(now, &id, index, verified) {
+    if table.bodies.insert_chunk(now, &id, index, chunk) {
         outbox.push_output(Output::ChunksReadable(commitment));
     }
     let transfer = table.find_transfer_mut(&id).expect("reserving memory keeps this transfer");
     transfer.availability.add_held(index);
-    scheduler.get_source(peer).earned_count += 1.5;
-
-    if delivery != Delivery::Reply && scheduler.list_servers(id, index).any(|it| it != peer) {
-        transfer.overtaking_pushers.insert(index, outbox.links[peer].get_identity());
+    let sender_class = outbox.links.find_link(peer).map(|link| link.get_policy().service_class);
+    if sender_class.is_some() {
+        scheduler.get_source(peer).earned_count += 1.5;
     }
+
     // The next offer cancels the other requests for this chunk.
     scheduler
         .list_servers(id, index)
         .for_each(|server| transfer.availability.schedule_offer(server));
     // Peers request nothing from an origin, so it scatters what it requests from its producer.
     let needs_scatter = transfer.scatter.is_some()
-        && outbox.links[peer].get_policy().service_class == ServiceClass::Preferred
+        && sender_class == Some(ServiceClass::Preferred)
         && transfer.availability.find_exchange(peer).is_some_and(|it| it.is_complete());
-    if delivery == Delivery::Scatter || needs_scatter {
-        transfer.forward_chunk(now, peer, index, is_new, outbox);
+    if (delivery == Delivery::Scatter && sender_class.is_some()) || needs_scatter {
+        transfer.forward_chunk(now, peer, index, true, outbox);
     } else if let Some(scatter) = &mut transfer.scatter {
         scatter.add_foreign_chunk(now, index, &outbox.timing);
     }
@@ -134,5 +194,5 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
         }
         outbox.push_output(Output::BodyCompleted(commitment));
     }
-    Ok(FrameClass::Useful)
+    true
 }

@@ -10,12 +10,13 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::CommitmentId;
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
-use witness_wire::ChunkSet;
+use witness_wire::{ChunkSet, Delivery};
 
 use crate::availability::Availability;
+use crate::deferred::NewChunk;
 use crate::forecast::Source;
 use crate::holders::{Holder, PendingChunks, select_holder};
-use crate::link::{INBOUND, Link, Links};
+use crate::link::{INBOUND, Link, Links, REQUEST_RESERVE_COUNT};
 use crate::timing::Timing;
 
 /// The weight of a new sample in a peer's estimate.
@@ -89,10 +90,18 @@ struct Server {
     is_proven: bool,
     /// When the peer last served a request.
     served_at: Timestamp,
+    /// The `sent_at` of the request that ended last, or 0 if that was abandoned or planned.
+    finished_request_sent_at: Timestamp,
     /// When the first and the latest request were sent that have expired since then.
     unserved_period: Option<(Timestamp, Timestamp)>,
     /// The requests for live chunks, if the peer exchanges forecasts.
     source: Source,
+}
+
+impl Server {
+    fn find_unexpired_request(&self, id: CommitmentId, index: u32) -> Option<&OpenRequest> {
+        self.requests.iter().find(|it| it.index == index && it.id == id && !it.is_expired)
+    }
 }
 
 /// One witness for which chunks are requested.
@@ -240,6 +249,7 @@ impl Scheduler {
         if matches!(ending, Ending::Served) {
             (server.served_at, server.unserved_period) = (now, None);
         }
+        server.finished_request_sent_at = 0;
         if server.abandoned.extract_if(.., |it| it.index == index && it.id == id).next().is_some() {
             return true;
         }
@@ -251,6 +261,7 @@ impl Scheduler {
             }
             return server.source.finish_request((id, index), is_served);
         };
+        server.finished_request_sent_at = request.sent_at;
         let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us());
         let delay_us = match ending {
             Ending::Served => Some(elapsed_us),
@@ -291,6 +302,38 @@ impl Scheduler {
             .iter()
             .filter(move |(_, server)| server.requests.iter().chain(&server.abandoned).any(is_open))
             .map(|(peer, _)| peer)
+    }
+
+    /// Returns true if `server` has a request for chunk `index` of `id` that has not expired.
+    pub fn is_reply_awaited(&self, server: PeerKey, id: CommitmentId, index: u32) -> bool {
+        self.servers.get(server).is_some_and(|it| it.find_unexpired_request(id, index).is_some())
+    }
+
+    /// Returns a server whose awaited reply `chunk` would make a duplicate, if it has at most
+    /// `REQUEST_RESERVE_COUNT` of credit beside its requests for chunks that fail `is_needed`.
+    /// If `chunk` is a reply, only servers that were asked later count.
+    pub fn find_low_credit_server<V>(
+        &self,
+        chunk: &NewChunk<V>,
+        links: &Links,
+        is_needed: impl Fn(CommitmentId, u32) -> bool,
+    ) -> Option<PeerKey> {
+        let requested_at = (chunk.delivery == Delivery::Reply)
+            .then(|| self.servers[chunk.sender].finished_request_sent_at);
+        let has_low_credit = |&(peer, server): &(PeerKey, &Server)| {
+            let count_duplicates =
+                || server.requests.iter().filter(|it| !is_needed(it.id, it.index)).count();
+            let allowance_count = links[peer].get_allowance_count();
+            let excess_count = allowance_count.saturating_sub(REQUEST_RESERVE_COUNT as usize);
+            peer != chunk.sender
+                && excess_count <= server.requests.len()
+                && links[peer].is_in_good_standing()
+                && (server.find_unexpired_request(chunk.id, chunk.index))
+                    .is_some_and(|it| !it.is_parked && Some(it.sent_at) > requested_at)
+                && excess_count <= count_duplicates()
+        };
+        let mut busy_servers = self.servers.iter().filter(|(_, it)| !it.requests.is_empty());
+        busy_servers.find(has_low_credit).map(|(peer, _)| peer)
     }
 
     /// Moves every estimate toward that of an unknown peer, so that one which has recovered is tried again.

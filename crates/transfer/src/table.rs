@@ -206,7 +206,6 @@ impl<S: ChunkScheme> Table<S> {
                 scatter: None,
                 has_invited_peers: false,
                 queried_peers: None,
-                overtaking_pushers: Default::default(),
             });
             outbox.push_output(Output::BodyChanged(id));
         }

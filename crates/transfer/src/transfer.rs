@@ -1,6 +1,6 @@
 //! The exchange of one witness with all peers: its frames in both directions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::Servable;
@@ -39,8 +39,6 @@ pub(crate) struct Transfer {
     /// Present at an origin of a repeated publish. A peer that has had the witness ignores its
     /// chunks, so an exchange starts only with the peer's answer to a query.
     pub queried_peers: Option<BTreeSet<PeerKey>>,
-    /// By chunk index, the identity that pushed the chunk while another peer had a request for it.
-    pub overtaking_pushers: BTreeMap<u32, PublicKey>,
 }
 
 pub(crate) fn build_announce<R>(

@@ -12,6 +12,7 @@ use witness_wire::{
 
 use crate::admission::Admission;
 use crate::bodies::Bodies;
+use crate::deferred::DeferredChunks;
 use crate::lifecycle::Class;
 use crate::link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links};
 use crate::outbox::{Outbox, Output};
@@ -39,6 +40,7 @@ pub struct Transfers<S: ChunkScheme> {
     admission: Admission,
     table: Table<S>,
     scheduler: Scheduler,
+    deferred: DeferredChunks<S::Verified>,
     uplink: Uplink,
     outbox: Outbox<S>,
     /// `None` while no transfer is active.
@@ -62,6 +64,7 @@ impl<S: ChunkScheme> Transfers<S> {
             admission: Admission::default(),
             table: Table::new(Bodies::new(memory_cache_bytes, stored), has_validator),
             scheduler: Scheduler::new(random),
+            deferred: DeferredChunks::new(),
             uplink: Uplink::default(),
             outbox: Outbox::new(Links::new(), Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT)),
             next_tick_at: None,
@@ -188,6 +191,7 @@ impl<S: ChunkScheme> Transfers<S> {
                     arrival,
                     &mut self.table,
                     &mut self.scheduler,
+                    &mut self.deferred,
                     store,
                     &mut self.outbox,
                 )
@@ -312,11 +316,6 @@ impl<S: ChunkScheme> Transfers<S> {
                 self.scheduler.finish_request(now, peer, (*id, index), ending, link, timing);
         }
         if is_expected { FrameClass::Useful } else { FrameClass::Useless }
-    }
-
-    /// Returns the identity that pushed chunk `index` while another peer had a request for it.
-    pub fn find_overtaking_pusher(&self, id: &CommitmentId, index: u32) -> Option<PublicKey> {
-        self.table.find_transfer(id)?.overtaking_pushers.get(&index).copied()
     }
 
     /// Notes a commitment that the store has just reserved. Only such a one can become live.
@@ -522,6 +521,8 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     fn run_round(&mut self, now: Timestamp, store: &CommitmentStore) {
+        let Self { table, scheduler, deferred, outbox, .. } = self;
+        receive::release_deferred_chunks(now, table, scheduler, deferred, store, outbox);
         let is_downloading = self.table.list_transfers().iter().any(|it| !it.is_complete());
         self.outbox.links.adjust_rates(now, is_downloading, &self.outbox.timing);
         self.outbox.timing.set_chunk_time(self.outbox.links.get_download_chunk_us());

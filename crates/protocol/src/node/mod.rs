@@ -19,7 +19,7 @@ use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
 use witness_roster_exchange::RosterExchange;
 use witness_transfer::{TransferConfig, Transfers};
 use witness_wire::{
-    Announce, Delivery, Extensions, Hello, Offer, RECORD_OVERHEAD_LEN, Request, get_frame_len,
+    Announce, Extensions, Hello, Offer, RECORD_OVERHEAD_LEN, Request, get_frame_len,
 };
 
 use crate::chain_feed::ChainFeed;
@@ -204,15 +204,11 @@ impl<S: ChunkScheme> Node<S> {
                 &request,
             )),
             Message::LookupReply(reply) => self.store.handle_lookup_reply(now, peer, &reply),
-            Message::Chunk { ref progress, ref chunk, delivery } => {
+            Message::Chunk { ref progress, ref chunk, .. } => {
                 let (id, index) = (progress.id, S::get_index(chunk));
                 let outcome = self.transfers.handle_message(now, peer, message, &self.store);
                 self.count_received_chunk(now, peer, (id, index), outcome.as_ref().ok());
-                let is_paid = delivery == Delivery::Reply
-                    && matches!(outcome, Ok(FrameClass::Wasted))
-                    && (self.transfers.find_overtaking_pusher(&id, index))
-                        .is_some_and(|it| self.peers.try_charge_pusher(now, &it, peer, len as u64));
-                if is_paid { Ok(FrameClass::Useful) } else { outcome }
+                outcome
             }
             Message::Padding { len } => {
                 self.counters.padding_bytes_received += u64::from(len);

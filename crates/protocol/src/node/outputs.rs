@@ -164,6 +164,10 @@ impl<S: ChunkScheme> Node<S> {
                     self.store_body(id);
                 }
                 TransferOutput::BodyEvicted => self.counters.bodies_evicted += 1,
+                TransferOutput::DeferredChunkUsed { peer, len } => {
+                    self.peers.refund_wasted(now, peer, len);
+                    self.peers.record_useful_chunk(now, peer, len);
+                }
                 TransferOutput::BodyChanged(id) => self.report_body(id),
                 TransferOutput::PeerOverdue(peer, id) => {
                     let identity = self.peers.get_identity(peer);

@@ -278,6 +278,117 @@ fn pushes_that_overtake_replies_leave_the_server_its_credit() {
     assert_credit_remains(&mut network);
 }
 
+/// Node 2 is the first to offer each old witness, and answers once node 1 has asked node 0 too.
+#[test]
+fn late_replies_that_overtake_others_leave_the_second_server_its_credit() {
+    let mut network = Network::start_line(3);
+    network.hosts[2].is_faulty = true;
+    network
+        .set_filter(2, |_, message| matches!(message, Message::Hello(_) | Message::Heartbeat(_)));
+    network.crash_node(1);
+    let blocks = publish_old_blocks(&mut network, 200, 64 * KIB);
+    network.restart_node(1);
+    let servers = Rc::new(RefCell::new(Vec::new()));
+    let queue = servers.clone();
+    network.set_filter(1, move |target, message| {
+        queue.borrow_mut().extend(matches!(message, Message::Request(_)).then_some(target));
+        target != 2
+    });
+    // Node 1 has fetched the latest blocks at its start.
+    for block in &blocks[..190] {
+        network.inject_message(1, 2, &Message::Heartbeat(LinkReport::default()));
+        network.demand_witness(1, block);
+        let offer = build_offer(block.get_commitment_id(), ChunkSummary::build_full(1));
+        network.inject_message(2, 1, &Message::Offer(offer));
+        let has_repeated_request = (0..600).any(|_| {
+            network.advance_time(1);
+            servers.borrow().contains(&PRODUCER)
+        });
+        assert!(has_repeated_request, "node 0 has no credit at {:?}", block.get_block_id());
+        if servers.take().contains(&2) {
+            network.inject_message(2, 1, &build_delivery(block, 0, Delivery::Reply));
+        }
+        network.advance_time(30);
+        assert!(network.is_held(1, block));
+    }
+    let duplicate_bytes = network.get_node(1).get_counters().duplicate_bytes_received;
+    assert!(duplicate_bytes > 11 * MIB as u64, "duplicate_bytes is {duplicate_bytes}");
+}
+
+/// Node 2 has used up its push credit, and withholds the chunks that it offers. The producer sends
+/// the only copy of each, and crashes.
+#[test]
+fn chunks_that_are_deferred_for_a_withholding_server_are_used() {
+    let mut network = start_with_faulty_pusher();
+    let duplicate = Block::new(PRODUCER, 9, MIB).build_chunk_message(0);
+    for credit_count in [96, 19] {
+        (0..credit_count).for_each(|_| network.inject_message(2, 1, &duplicate));
+        network.advance_time(1500);
+    }
+    network.hosts[PRODUCER].is_faulty = true;
+    network.set_filter(PRODUCER, |_, message| matches!(message, Message::Heartbeat(_)));
+    let block = Block::new(PRODUCER, 1, 512 * KIB);
+    network.publish_block(&block);
+    network.inject_message(2, 1, &block.build_announce());
+    let offer = build_offer(block.get_commitment_id(), ChunkSummary::build_full(8));
+    network.inject_message(2, 1, &Message::Offer(offer));
+    network.advance_time(15);
+    (0..8).for_each(|index| network.inject_message(PRODUCER, 1, &block.build_chunk_message(index)));
+    network.advance_time(20);
+    assert!(!network.is_held(1, &block), "no chunk is deferred");
+    network.crash_node(PRODUCER);
+    network.advance_time(300);
+    network.assert_delivered(&block);
+}
+
+/// Node 4 offers all chunks but one of each block to node 1, and answers a request once node 1 reports
+/// that it holds the chunk.
+#[test]
+fn late_replies_are_charged_to_their_sender() {
+    let mut network = Network::start_managed(5);
+    network.hosts[4].is_faulty = true;
+    network.set_filter(4, |_, message| matches!(message, Message::Heartbeat(_)));
+    let overtaken = Rc::new(RefCell::new(Vec::new()));
+    let (queue, mut requested) = (overtaken.clone(), Vec::new());
+    network.set_filter(1, move |target, message| {
+        let (progress, indexes) = match message {
+            Message::Request(it) if target == 4 => (&it.progress, &it.indexes[..]),
+            Message::Offer(it) if target == 4 => (&it.progress, &[][..]),
+            _ => return true,
+        };
+        requested.extend(indexes.iter().map(|index| (progress.id, *index)));
+        let words = progress.chunks.list_words(320);
+        let held: Vec<_> = words.flat_map(|(at, word)| wire::iterate_word(at, word)).collect();
+        let is_held = |(id, index): &mut (_, u32)| *id == progress.id && held.contains(index);
+        queue.borrow_mut().extend(requested.extract_if(.., is_held));
+        false
+    });
+    network.hosts[1].read_byte_counts.clear();
+    let blocks: Vec<_> = (1..=12).map(|height| Block::new(PRODUCER, height, 20 * MIB)).collect();
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(5);
+        let chunks = ChunkSummary { full_word_count: 4, words: vec![u64::MAX >> 1].into() };
+        let offer = build_offer(block.get_commitment_id(), chunks);
+        network.inject_message(4, 1, &Message::Offer(offer));
+        for _ in 5..DEADLINE_MS {
+            for (id, index) in overtaken.take() {
+                let block = &blocks[id.height as usize - 1];
+                network.inject_message(
+                    4,
+                    1,
+                    &build_delivery(block, index as usize, Delivery::Reply),
+                );
+            }
+            network.advance_time(1);
+        }
+        network.assert_delivered(block);
+    }
+    let read_bytes = network.hosts[1].read_byte_counts[&4];
+    let expected_bytes = 4 * MIB as u64..=FIRST_MINUTE_BYTES_MAX;
+    assert!(expected_bytes.contains(&read_bytes), "read {read_bytes} bytes of late replies");
+}
+
 /// Adds 500 ms to the round trip that the receiver of `message` measures.
 fn claim_long_path(message: &mut RawMessage) {
     if let Message::Heartbeat(link)

@@ -190,7 +190,6 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
         scatter: None,
         has_invited_peers: true,
         queried_peers: None,
-        overtaking_pushers: Default::default(),
     };
     transfer.availability.add_peer(peer);
     transfer.forecasts.get_peer(peer, CHUNK_COUNT);

@@ -15,7 +15,7 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_primitives::{KIB, MIB, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
 
 pub(crate) use self::pacer::Pacer;
-pub(crate) use self::peer::Link;
+pub(crate) use self::peer::{Link, REQUEST_RESERVE_COUNT};
 pub use self::peer::{LinkPolicy, PushGroup, ServiceClass};
 use self::rate::RateEstimate;
 use crate::timing::{Timing, convert_rate};

@@ -20,7 +20,7 @@ const BUSY_PADDING_BYTES_PER_US: u64 = 5;
 const LENGTHENED_RTT_US: u64 = 40 * MILLISECOND_US;
 /// The allowance, in chunks, that is never push credit. Any peer that scatters can turn the pushes of
 /// an honest one into duplicates, again and again.
-const REQUEST_RESERVE_COUNT: u32 = 32;
+pub(crate) const REQUEST_RESERVE_COUNT: u32 = 32;
 /// The push credit, in chunks, that this node keeps for what it scatters itself, for the same reason.
 const SCATTER_RESERVE_COUNT: i32 = 40;
 /// Keepalive forecasts that the peer counts as control frames. They use at most half of its budget.
