@@ -5,8 +5,17 @@
 **Symptom.** With stalled finality and a quota of 200 MiB from a preloaded library, every publish beyond it got 507 with `signed: true`, without an earlier warning.
 After a restart, a lone relay had those commitments and no witnesses.
 
-**Cause.** `lower_observed_limit` records nothing if nothing can be evicted, `get_unfinalized_space` ignores that limit, and `probe_write` writes one byte.
+**Cause.** `lower_observed_limit` recorded nothing if nothing could be evicted, `get_unfinalized_space` ignored that limit, and `probe_write` wrote one byte.
 
-**Not fixed.** No change was built. After a failed write, the probe could allocate the witness's length. An `unfinalized_limit_mib` below the quota avoids it.
+**Fix.** Before the signature, the probe allocates the witness's length, and that of concurrent publishes, in a temporary file. A failure
+lowers the observed limit and evicts, like a failed write. That limit now also bounds the unfinalized witnesses. For the early warning,
+a probe after the write checks that twice the unfinalized witnesses fit, whenever they have grown by an eighth beyond the last check.
 
-**Tests.** The expected failure `reserves_no_space_after_pinned_bodies_have_filled_a_quota` in `crates/relay/src/storage/body_cache.rs`.
+**Rejected.** `quotactl_fd` would give the exact quota, but the systemd unit forbids privileged system calls.
+
+**Cost.** The probe of 60 MiB takes 1.7 ms instead of 0.1 ms (medians of 100, ext4, a busy machine). A probe that fails briefly occupies the rest of the quota.
+Without `fallocate`, only a write can find the quota: one publish is signed and not stored, and later ones write their length as a probe.
+The same holds if another process takes the space between the probe and the write.
+
+**Tests.** `reserves_no_space_after_pinned_bodies_have_filled_a_quota` in `crates/relay/src/storage/body_cache.rs`, and the tests in
+`crates/relay/src/storage/disk_quota.rs`. The original case passes with the preloaded library. No kernel quota was tried: the test machine's kernel has no quota format.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,20 +17,18 @@ use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 
 use super::body_file::{BodyReader, append_announcement, get_file_len, write_body};
 use super::body_index::{Entry, Index, get_disk_len};
-use super::disk_space::{DiskSpace, SpaceProbe, compute_reserved_bytes, probe_space};
+use super::disk_quota::DiskQuota;
+use super::disk_space::{DiskSpace, SpaceProbe, probe_space};
 use super::reopened_bodies::{ReopenedIds, read_exempt_ids};
 use crate::config::StorageConfig;
-use crate::files::{create_directory, is_out_of_space, sync_parent_directory};
+use crate::files::{create_directory, sync_parent_directory};
 
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 
 /// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
-const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
-
-/// After this time, bodies may again exceed a limit that a failed write revealed. It may have been raised.
-const OBSERVED_LIMIT_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// For this long the write of a body from peers pauses for commits. No client waits for it.
 const YIELD_DURATION_MAX: Duration = Duration::from_secs(5);
@@ -82,15 +80,14 @@ pub(crate) enum BodySource {
 }
 
 pub(crate) struct BodyCache {
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     capacity_bytes: u64,
     unfinalized_limit_bytes: u64,
-    index: Arc<Mutex<Index>>,
-    space_probe: SpaceProbe,
+    pub(super) index: Arc<Mutex<Index>>,
+    pub(super) space_probe: SpaceProbe,
     /// What all bodies together may occupy of the file system, as last measured.
     disk_limit_bytes: AtomicU64,
-    /// A limit on all bodies that `statvfs` does not report, such as a quota, and when it expires.
-    observed_limit: Mutex<Option<(u64, Instant)>>,
+    pub(super) quota: DiskQuota,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub(super) missing_own_ids: Vec<CommitmentId>,
     /// The commitments that were final before a `finality reset`.
@@ -114,7 +111,7 @@ impl BodyCache {
             index: Arc::default(),
             space_probe: Box::new(probe_space),
             disk_limit_bytes: 0.into(),
-            observed_limit: Mutex::default(),
+            quota: DiskQuota::default(),
             missing_own_ids: Vec::new(),
             reopened_ids: ReopenedIds::open(directory),
             exempt_ids: read_exempt_ids(directory),
@@ -201,60 +198,11 @@ impl BodyCache {
         get_device(&self.directory) == self.directory.parent().and_then(get_device)
     }
 
-    /// Takes the present size of all bodies for a limit that a write has hit, and evicts bodies until
-    /// `new_entry` and a reserve fit. Returns false if none can be evicted.
-    pub(super) fn lower_observed_limit(
-        &self,
-        new_entry: Option<&Entry>,
-        mut handle_eviction: impl FnMut(CommitmentId),
-    ) -> bool {
-        let mut index = self.index.lock();
-        let limit_bytes = index.get_total_bytes() - compute_reserved_bytes(index.get_total_bytes());
-        let mut evicted = Vec::new();
-        while index.get_total_bytes() + new_entry.map_or(0, Entry::get_disk_len) > limit_bytes
-            && let Some(entry) = index.evict_oldest(new_entry.map(|entry| entry.id))
-        {
-            evicted.push(entry);
-        }
-        drop(index);
-        if evicted.is_empty() {
-            return false;
-        }
-        *self.observed_limit.lock() = Some((limit_bytes, Instant::now() + OBSERVED_LIMIT_LIFETIME));
-        warn!(
-            limit_bytes,
-            "evicting witnesses after a write found no space: check for a disk quota"
-        );
-        for entry in &evicted {
-            handle_eviction(entry.id);
-            self.remove_file(entry);
-        }
-        true
-    }
-
     /// Creates the directory if it was removed since the start, and then returns true.
     pub(super) fn restore_directory(&self) -> io::Result<bool> {
         match self.directory.try_exists()? {
             true => Ok(false),
             false => create_directory(&self.directory).map(|()| true),
-        }
-    }
-
-    /// Fails if the file system rejects writes, unless an eviction can make room.
-    pub(super) fn probe_write(&self, handle_eviction: impl FnMut(CommitmentId)) -> io::Result<()> {
-        match tempfile::tempfile_in(&self.directory).and_then(|mut file| file.write_all(&[0])) {
-            Err(error)
-                if error.kind() == ErrorKind::QuotaExceeded
-                    && self.lower_observed_limit(None, handle_eviction) =>
-            {
-                Ok(())
-            }
-            Err(error)
-                if error.kind() == ErrorKind::StorageFull && self.index.lock().can_evict() =>
-            {
-                Ok(())
-            }
-            result => result,
         }
     }
 
@@ -344,6 +292,7 @@ impl BodyCache {
             .filter_map(|id| Some(index.get_entry(*id)?.get_disk_len()))
             .sum();
         let limit_bytes = (self.disk_limit_bytes.load(Ordering::Relaxed))
+            .min(self.quota.get_limit_bytes())
             .min(self.unfinalized_limit_bytes.saturating_add(exempt_bytes));
         UnfinalizedSpace { used_bytes: index.get_pinned_bytes(), limit_bytes }
     }
@@ -355,7 +304,7 @@ impl BodyCache {
             .then_some(space)
     }
 
-    fn get_eviction_threshold(&self) -> u64 {
+    pub(super) fn get_eviction_threshold(&self) -> u64 {
         if self.capacity_bytes == 0 { FINAL_OWN_BYTES_MAX } else { self.capacity_bytes }
     }
 
@@ -417,6 +366,7 @@ impl BodyCache {
         };
         let entry =
             Entry { sequence, id, witness_len, is_own, source: own_source.filter(|_| is_own) };
+        self.recheck_observed_limit(entry.get_disk_len());
         let mut excess_file_count = self.measure_file_system().map_or(0, |it| it.excess_file_count);
         while let Some(evicted) = self.evict_for(&entry, excess_file_count > 0)? {
             excess_file_count = excess_file_count.saturating_sub(1);
@@ -444,20 +394,16 @@ impl BodyCache {
             fs::rename(&partial_path, &path)?;
             if is_own { sync_parent_directory(&path) } else { Ok(()) }
         };
-        let mut retry_delay = Duration::ZERO;
-        while let Err(error) = write_file() {
-            // At most one of the two exists.
-            let _ = fs::remove_file(&partial_path).or_else(|_| fs::remove_file(&path));
-            if !is_out_of_space(&error)
-                || retry_delay > RECLAIM_TIMEOUT
-                || !self.lower_observed_limit(Some(&entry), &mut handle_eviction)
-            {
-                return Err(error);
-            }
-            std::thread::sleep(retry_delay);
-            retry_delay += RECLAIM_TIMEOUT / 2;
-        }
+        self.retry_with_eviction(&entry, handle_eviction, || {
+            write_file().inspect_err(|_| {
+                // At most one of the two exists.
+                let _ = fs::remove_file(&partial_path).or_else(|_| fs::remove_file(&path));
+            })
+        })?;
         self.insert_entry(entry);
+        if is_own {
+            self.probe_unfinalized_space();
+        }
         Ok(())
     }
 
@@ -490,9 +436,7 @@ impl BodyCache {
             || index.get_total_bytes() + new_bytes > self.disk_limit_bytes.load(Ordering::Relaxed);
         let is_cache_full = index.get_total_bytes() + new_bytes > self.get_eviction_threshold();
         let exceeds_observed_limit =
-            self.observed_limit.lock().is_some_and(|(limit_bytes, expires_at)| {
-                Instant::now() < expires_at && index.get_total_bytes() + new_bytes > limit_bytes
-            });
+            index.get_total_bytes() + new_bytes > self.quota.get_limit_bytes();
         if !is_disk_low && !is_cache_full && !exceeds_observed_limit {
             return Ok(None);
         }
@@ -649,7 +593,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "space was reserved beyond the quota")]
     fn reserves_no_space_after_pinned_bodies_have_filled_a_quota() {
         let directory = tempfile::tempdir().unwrap();
         let cache = open_cache(directory.path());
@@ -662,7 +605,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the cache did not regain its size")]
     fn regains_its_size_after_a_brief_excess_of_a_quota() {
         let directory = tempfile::tempdir().unwrap();
         let cache = open_cache(directory.path());

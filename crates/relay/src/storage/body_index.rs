@@ -120,8 +120,13 @@ impl Index {
 
     /// Includes each reserved body once.
     pub fn get_pinned_bytes(&self) -> u64 {
+        self.pinned_bytes + self.get_unwritten_bytes()
+    }
+
+    /// Returns the size of the reserved bodies that are not yet pinned.
+    pub fn get_unwritten_bytes(&self) -> u64 {
         let unwritten = self.reservations.iter().copied().filter(|(id, _)| !self.is_pinned(*id));
-        self.pinned_bytes + BTreeMap::from_iter(unwritten).values().sum::<u64>()
+        BTreeMap::from_iter(unwritten).values().sum()
     }
 
     pub fn is_reserved(&self, id: CommitmentId) -> bool {

@@ -16,6 +16,7 @@ use super::body_index::Entry;
 use super::repair_queue::RepairQueue;
 use super::{BodyCache, BodySource, DISK_ADVICE, READ_RETRY_DELAY, is_transient_error};
 use crate::engine_handle::EngineHandle;
+use crate::files::is_out_of_space;
 use crate::metrics::Metrics;
 
 /// A body is written this long after it completes, when this node has forwarded it and its
@@ -180,8 +181,14 @@ impl BodyQueue {
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
         let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
-        (self.restore_directory().and_then(|()| self.cache.probe_write(report_loss)))
-            .map_err(|error| self.record_write_error(commitment, &error))?;
+        let record_error = |error| self.record_write_error(commitment, &error);
+        self.restore_directory().map_err(record_error)?;
+        // Until the reservation exists, so that the next probe includes it.
+        let _probe_guard = self.cache.quota.probe_lock.lock();
+        let mut probe_result = match self.cache.probe_write(commitment, report_loss) {
+            Err(error) if !is_out_of_space(&error) => return Err(record_error(error)),
+            result => result,
+        };
         let mut reservation = self.cache.reserve_space(commitment).or_else(|_| {
             self.report_missing_files();
             self.cache.reserve_space(commitment)
@@ -200,7 +207,11 @@ impl BodyQueue {
                 self.cache.unpin_body(id);
                 reservation = self.cache.reserve_space(commitment);
             }
+            if reservation.is_ok() && probe_result.is_err() {
+                probe_result = self.cache.probe_write(commitment, report_loss);
+            }
         }
+        probe_result.map_err(record_error)?;
         reservation.map_err(|space| format!("no space for the witness: {space}"))
     }
 

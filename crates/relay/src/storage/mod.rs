@@ -10,6 +10,7 @@ mod body_queue;
 mod body_repair;
 mod commit_priority;
 mod database;
+mod disk_quota;
 mod disk_space;
 mod finality_reset;
 mod overwrite_guard;
