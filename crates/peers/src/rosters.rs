@@ -77,6 +77,14 @@ impl StoredRosters {
         self.clone().insert_roster(roster.clone()).map(drop)
     }
 
+    /// Returns true if a higher version is stored, and `roster` is stored too or can never apply.
+    /// Its signatures then do not matter, and may be those of former authorities.
+    pub fn is_outdated(&self, roster: &Arc<Roster>) -> bool {
+        self.get_latest().is_some_and(|latest| roster.version < latest.version)
+            && (self.rosters.iter().any(|it| it.get_hash() == roster.get_hash())
+                || self.clone().insert_roster(roster.clone()) == Ok(false))
+    }
+
     /// Returns the roster with the highest version.
     pub fn get_latest(&self) -> Option<&Arc<Roster>> {
         self.rosters.last()
@@ -194,7 +202,7 @@ impl Rosters {
         }
     }
 
-    pub(crate) fn get_stored(&self) -> &StoredRosters {
+    pub fn get_stored(&self) -> &StoredRosters {
         &self.stored
     }
 

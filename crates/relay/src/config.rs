@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 use witness_protocol::limits::{DEADLINE_MS_RANGE, WITNESS_MIB_MAX};
-use witness_protocol::{Authorities, Roster, StoredRosters, is_valid_address};
+use witness_protocol::{Authorities, Roster, RosterError, StoredRosters, is_valid_address};
 
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
@@ -150,12 +150,20 @@ pub struct ConfigFiles {
     pub producer_keys: Vec<SecretKey>,
     pub roster: Option<Roster>,
     pub roster_authorities: Authorities,
+    /// Why `roster_authorities` reject the signatures of `roster`, which must then not be applied.
+    pub(crate) roster_signature_error: Option<RosterError>,
 }
 
 impl ConfigFiles {
     /// Fails if the roster file cannot be applied to the `stored` rosters.
     pub(crate) fn check_roster(&self, stored: &StoredRosters) -> Result<()> {
-        let result = self.roster.clone().map_or(Ok(()), |it| stored.check_roster(&it.into()));
+        let Some(roster) = self.roster.clone().map(Into::into) else { return Ok(()) };
+        if let Some(error) = &self.roster_signature_error
+            && !stored.is_outdated(&roster)
+        {
+            return Err(error.clone()).context("network.roster_file");
+        }
+        let result = stored.check_roster(&roster);
         result.context("network.roster_file: restore the file, or give it a higher version")
     }
 }
@@ -225,12 +233,15 @@ impl Config {
         let roster = roster.transpose().context("network.roster_file")?;
         let NetworkConfig { roster_authorities, roster_threshold, .. } = &self.network;
         let roster_authorities = Authorities::new(roster_authorities, *roster_threshold)?;
-        if let Some(roster) = &roster {
-            roster_authorities
-                .check_local_roster(&self.chain_id, roster)
-                .context("network.roster_file")?;
-        }
-        Ok(ConfigFiles { identity_key, producer_keys, roster, roster_authorities })
+        let roster_signature_error = (roster.as_ref())
+            .and_then(|roster| roster_authorities.check_local_roster(&self.chain_id, roster).err());
+        Ok(ConfigFiles {
+            identity_key,
+            producer_keys,
+            roster,
+            roster_authorities,
+            roster_signature_error,
+        })
     }
 
     fn validate(&self) -> Result<()> {

@@ -304,7 +304,7 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
         chain_id: config.chain_id.clone(),
         identity: files.identity_key.get_public_key(),
         producers,
-        roster: files.roster.map(Arc::new),
+        roster: files.roster.filter(|_| files.roster_signature_error.is_none()).map(Arc::new),
         peers: peers
             .map(|peer| PeerAddress { identity: peer.identity, address: peer.address.to_string() })
             .collect(),

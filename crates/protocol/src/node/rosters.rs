@@ -18,7 +18,10 @@ impl<S: ChunkScheme> Node<S> {
         roster: Arc<Roster>,
     ) -> Result<(), RosterError> {
         let authorities = &self.config.roster_exchange.authorities;
-        authorities.check_local_roster(&self.config.chain_id, &roster)?;
+        if let Err(error) = authorities.check_local_roster(&self.config.chain_id, &roster) {
+            let is_outdated = self.peers.get_rosters().get_stored().is_outdated(&roster);
+            return if is_outdated { Ok(()) } else { Err(error) };
+        }
         let result = self.peers.update_roster(roster);
         self.route_outputs(now);
         result

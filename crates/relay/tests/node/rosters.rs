@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use witness_client::types::{Roster, RosterNode};
 use witness_protocol::{Message, PeerRole};
 use witness_relay::keys::generate_key_file;
@@ -47,8 +48,8 @@ async fn start_members(network: &mut Network) {
     futures_util::future::join_all(network.nodes[..3].iter_mut().map(TestNode::start_ready)).await;
 }
 
-/// Signs `roster` with `signature_count` authorities, and returns the result of `roster apply`.
-fn apply_roster(node: &TestNode, roster: &Roster, signature_count: usize) -> (i32, String) {
+/// Returns the text of `roster` with the signatures of the first `signature_count` authorities.
+fn sign_roster(node: &TestNode, roster: &Roster, signature_count: usize) -> String {
     let directory = tempfile::tempdir().unwrap();
     let get_path = |index: usize| directory.path().join(format!("{index}.toml"));
     fs::write(get_path(0), toml::to_string(roster).unwrap()).unwrap();
@@ -60,7 +61,14 @@ fn apply_roster(node: &TestNode, roster: &Roster, signature_count: usize) -> (i3
         let output = command.output().unwrap();
         assert!(output.status.success(), "{output:?}");
     }
-    run_command(node, &format!("roster apply {}", get_path(signature_count).display()))
+    fs::read_to_string(get_path(signature_count)).unwrap()
+}
+
+/// Signs `roster` with `signature_count` authorities, and returns the result of `roster apply`.
+fn apply_roster(node: &TestNode, roster: &Roster, signature_count: usize) -> (i32, String) {
+    let path = node.directory.join("applied.toml");
+    fs::write(&path, sign_roster(node, roster, signature_count)).unwrap();
+    run_command(node, &format!("roster apply {}", path.display()))
 }
 
 async fn assert_delivery(network: &Network, height: u64, indexes: &[usize]) {
@@ -91,6 +99,30 @@ async fn signed_roster_reaches_running_offline_and_joining_nodes() {
         wait_for_output(node, "status", &roster.get_hash().to_string()).await;
     }
     assert_delivery(&network, 1, &[1, 2, 3]).await;
+}
+
+#[tokio::test]
+async fn outdated_roster_file_of_former_authorities_is_ignored() {
+    let mut network = create_network();
+    let [first, second, third] = [1, 2, 3].map(|version| build_roster(&network, version, &[0, 1]));
+    let node = &mut network[0];
+    let path = node.directory.join("roster.toml");
+    fs::write(&path, sign_roster(node, &first, 2)).unwrap();
+    node.start().await;
+    assert_eq!(apply_roster(node, &second, 3).0, 0);
+    node.stop().await;
+
+    node.config.network.roster_authorities.drain(..2);
+    node.start().await;
+    assert_eq!(node.client.get_roster().await.unwrap().version, 2);
+    node.send_signal(Signal::HUP);
+    node.wait_for_log("reloaded the configuration").await;
+    node.stop().await;
+
+    fs::write(&path, sign_roster(node, &third, 2)).unwrap();
+    node.spawn_process();
+    assert!(!node.wait_for_exit().await.success());
+    node.wait_for_log("signatures of 0 keys").await;
 }
 
 #[tokio::test]
