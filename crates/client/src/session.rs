@@ -57,6 +57,8 @@ impl Session {
     /// Declares finality, and discards the headers and schedules that end at or below `height`.
     ///
     /// It is not sent again to a relay that restarts with a lower one, as after `finality reset`.
+    /// It fails retryably while an `invalid` verdict at or below `height` waits for the relay's
+    /// catch-up, or for 30 s for its commitment.
     pub async fn put_finalized(&self, height: u64) -> Result<()> {
         self.submit_update(Update::Finalized(height), Stage::Results).await
     }
@@ -122,10 +124,14 @@ impl Session {
     }
 
     /// Sends whatever the relay lacks. Succeeds if the relay has stored all of it.
+    ///
+    /// If an `invalid` verdict has been discarded since its own call ended, one call fails with that
+    /// error, which is not retryable.
     pub async fn synchronize_state(&self) -> Result<()> {
         self.delivery.lock_state().mark_refused_unsent();
         self.deliver_state(Stage::Results).await?;
-        self.delivery.lock_state().find_refusal().map_or(Ok(()), Err)
+        let mut state = self.delivery.lock_state();
+        state.take_blame_error().or_else(|| state.find_refusal()).map_or(Ok(()), Err)
     }
 
     /// Calls `call` with the remaining time until it succeeds, fails permanently or `timeout` passes.

@@ -1,8 +1,10 @@
 //! What a validator has said, and which part of it the current relay instance lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::turns::{list_uncovered_turns, sort_turns, subtract_turns};
 use crate::types::*;
@@ -15,6 +17,10 @@ const BLOCK_COUNT_MAX: usize = 65_536;
 const HEADER_BATCH_COUNT_MAX: usize = 1024;
 /// More than a relay keeps: the previous roster, the active one and those that are pending.
 const ROSTER_COUNT_MAX: usize = 16;
+/// A relay that is ready may never get the commitment of a verdict. Finality waits for that verdict
+/// until it has been refused for this long, and this often.
+const BLAME_TIMEOUT: Duration = Duration::from_secs(30);
+const BLAME_ATTEMPT_COUNT_MIN: u32 = 8;
 
 /// A change that the relay stores durably.
 #[derive(Clone)]
@@ -44,6 +50,8 @@ struct Entry {
     is_confirmed: bool,
     /// The status and the body of the latest retryable refusal.
     refusal: Option<(u16, ErrorBody)>,
+    /// The time of the current instance's first retryable 409, and the number of them.
+    conflicts: Option<(Instant, u32)>,
     /// Receives the relay's first answer.
     reply: Option<oneshot::Sender<Result<()>>>,
 }
@@ -66,6 +74,8 @@ pub(crate) struct ValidatorState {
     sent_header_sequence: u64,
     /// By height and block hash.
     reads: BTreeMap<(u64, Hash), Read>,
+    /// Why an `invalid` verdict was discarded after its call had ended, until that is reported.
+    blame_error: Option<Error>,
 }
 
 impl Update {
@@ -112,6 +122,22 @@ impl Entry {
     fn get_refusal(&self) -> Option<Error> {
         self.refusal.clone().map(|(status, body)| Error::Api { status, body })
     }
+
+    fn is_blame(&self, max_height: u64) -> bool {
+        matches!(self.update, Update::Verdict { height, body, .. }
+            if height <= max_height && body.result == Verdict::Invalid)
+    }
+
+    /// Returns true if the relay has not applied the update, and may still learn what it needs.
+    fn is_deferred(&self) -> bool {
+        match self.refusal {
+            Some((503, _)) => true,
+            Some((409, _)) => self.conflicts.is_none_or(|(first_at, count)| {
+                first_at.elapsed() < BLAME_TIMEOUT || count < BLAME_ATTEMPT_COUNT_MIN
+            }),
+            _ => false,
+        }
+    }
 }
 
 impl ValidatorState {
@@ -129,7 +155,9 @@ impl ValidatorState {
         let (sender, receiver) = oneshot::channel();
         let reply = Some(sender);
         self.last_sequence += 1;
-        let entry = Entry { update, is_sent: false, is_confirmed: false, refusal: None, reply };
+        let (refusal, conflicts) = (None, None);
+        let entry =
+            Entry { update, is_sent: false, is_confirmed: false, refusal, conflicts, reply };
         self.entries.insert((kind, self.last_sequence), entry);
         receiver
     }
@@ -169,7 +197,9 @@ impl ValidatorState {
     pub fn set_instance(&mut self, instance: Option<String>) {
         if self.instance != instance {
             (self.instance, self.sent_header_sequence) = (instance, 0);
-            self.entries.values_mut().for_each(|entry| entry.is_sent = false);
+            self.entries
+                .values_mut()
+                .for_each(|entry| (entry.is_sent, entry.conflicts) = (false, None));
         }
     }
 
@@ -209,21 +239,23 @@ impl ValidatorState {
         self.entries.values().find_map(Entry::get_refusal)
     }
 
-    /// Returns why the relay, which is still catching up, has not taken an `invalid` verdict at or
-    /// below `finalized_height`. After that finality, it might never learn whom to blame.
+    /// Returns why the relay, which is catching up or lacks the commitment, has not taken an `invalid`
+    /// verdict at or below `finalized_height`. After that finality, it might never learn whom to blame.
     pub fn find_refused_blame(&self, finalized_height: u64) -> Option<Error> {
-        let is_blame = |entry: &&Entry| {
-            matches!(entry.update, Update::Verdict { height, body, .. }
-                if height <= finalized_height && body.result == Verdict::Invalid)
-        };
-        let mut refusals = self.entries.values().filter(is_blame).filter_map(Entry::get_refusal);
-        refusals.find(|error| error.status() == Some(503))
+        let mut blames = self.entries.values().filter(|entry| entry.is_blame(finalized_height));
+        blames.find(|entry| entry.is_deferred())?.get_refusal()
+    }
+
+    /// Returns why an `invalid` verdict was discarded since the last call, if one was.
+    pub fn take_blame_error(&mut self) -> Option<Error> {
+        self.blame_error.take()
     }
 
     /// Records the current instance's answer to an update.
     pub fn record_answer(&mut self, id: UpdateId, answer: Result<()>) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let reply = entry.reply.take();
+        let is_new_blame = entry.is_blame(u64::MAX) && !entry.is_confirmed;
         entry.refusal = None;
         match &answer {
             Ok(()) => {
@@ -247,12 +279,23 @@ impl ValidatorState {
                 // After a 507 the relay has applied it, and retries the write for as long as it runs.
                 entry.is_sent = *status == 507;
                 entry.refusal = Some((*status, body.clone()));
+                if *status == 409 {
+                    let (_, count) = entry.conflicts.get_or_insert((Instant::now(), 0));
+                    *count = count.saturating_add(1);
+                }
             }
             Err(_) => self.remove_update(id),
         }
-        if let Some(reply) = reply {
-            // The call may have ended.
-            let _ = reply.send(answer);
+        // The call may have ended.
+        let unreported = match reply {
+            Some(reply) => reply.send(answer).err(),
+            None => Some(answer),
+        };
+        if let Some(Err(error)) = unreported
+            && is_new_blame
+            && !error.is_retryable()
+        {
+            self.blame_error = Some(error);
         }
     }
 
@@ -288,6 +331,16 @@ impl ValidatorState {
             }
             _ => None,
         };
+        for (&(_, sequence), entry) in &self.entries {
+            if let Some((status @ 409, body)) = &entry.refusal
+                && sequence <= last_sequence
+                && entry.is_blame(finalized_height)
+                && !entry.is_confirmed
+            {
+                let body = ErrorBody { retryable: false, ..body.clone() };
+                self.blame_error = Some(Error::Api { status: *status, body });
+            }
+        }
         let active_version = self.entries.values().filter_map(get_effective_version).max();
         self.entries.retain(|&(_, sequence), entry| match &entry.update {
             Update::Schedule(schedule) => {

@@ -380,3 +380,39 @@ async fn resends_no_roster_that_finality_has_made_obsolete() {
     assert!(line.ends_with(" 1"), "expected one PUT: {line}");
     assert_eq!(session.client().get_roster().await.unwrap().version, 2);
 }
+
+/// Returns a session whose `invalid` verdict and finality are pending, because the relay lacks the
+/// commitment of the block.
+async fn start_with_refused_verdict() -> (Network, Session, Block) {
+    let network = Network::start_line(1).await;
+    let (session, block) = (Session::new(network[0].client.clone()), Block::generate(1, 1000));
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    let witness_root = Some(Hash(*blake3::hash(&block.witness).as_bytes()));
+    let verdict = VerdictBody { result: Verdict::Invalid, witness_root };
+    let error = session.submit_verdict(1, block.hash, verdict).await.unwrap_err();
+    assert_eq!((error.status(), error.is_retryable()), (Some(409), true));
+    assert!(session.put_finalized(1).await.is_err_and(|error| error.is_retryable()));
+    (network, session, block)
+}
+
+#[tokio::test]
+async fn withholds_finality_until_the_relay_has_the_commitment_of_an_invalid_verdict() {
+    let (network, session, block) = start_with_refused_verdict().await;
+    network[0].publish_witness(&block).await.unwrap();
+    session.synchronize_state().await.unwrap();
+    let expected = [("invalid_witness", block.get_header().producer)];
+    assert_eq!(network[0].list_offenses().await, expected);
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(1));
+}
+
+#[tokio::test]
+async fn sends_finality_and_reports_a_verdict_whose_commitment_never_arrives() {
+    let (_network, session, _) = start_with_refused_verdict().await;
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(30)).await;
+    tokio::time::resume();
+    wait_until("finality is sent", async || session.put_finalized(2).await.is_ok()).await;
+    let error = session.synchronize_state().await.unwrap_err();
+    assert_eq!((error.status(), error.is_retryable()), (Some(409), false));
+    session.synchronize_state().await.unwrap();
+}
