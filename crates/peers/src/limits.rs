@@ -33,7 +33,7 @@ pub const OBSERVER_CONNECTIONS_PER_S: u64 = 1;
 pub const OBSERVER_IDLE_US: u64 = 10 * SECOND_US;
 /// After this time, a source with one slot fewer than an observer's source can take its slot.
 pub const OBSERVER_LEASE_US: u64 = 60 * SECOND_US;
-/// Sources that wait for a slot in the order of their first dials. A further one is not queued.
+/// Sources that wait for a slot. A further one is queued only in place of one from a network with more.
 pub const WAITING_SOURCES_MAX: usize = 4096;
 /// A waiting source that has not dialed for this long leaves the queue. A relay redials after 0.4 s.
 pub const OBSERVER_REDIAL_US_MAX: u64 = 5 * SECOND_US;
