@@ -7,14 +7,15 @@ the proof and pinned a side, a sentry that did not trust it served nothing, and 
 
 **Cause.** A node compared only the final heights at which it had entries, and admitted no proof for another. Every pin at a final height was refused.
 
-**Fix.** A node that knows of its loss compares the retained final heights that it has skipped, and admits their proofs. A proof that arrived
-after finality can be pinned. That choice serves only peers, so [bug 61](bug-061-pin-below-finality.md) does not return.
+**Fix.** Every node compares all retained final heights with a new peer, and admits their proofs. It compares again if finality has risen during its
+catch-up. A proof that arrived after finality is stored as such, and can be pinned. That choice serves only peers, so
+[bug 61](bug-061-pin-below-finality.md) does not return.
 
-**Rejected.** Following the pin of an untrusted peer would let that peer replace the lost choice.
+**Failed attempt.** The first fix applied only to a node that knew of its loss, and so not to a new disk.
 
-**Still open.** A new disk without the start marker skips no heights, and passes on no proof. No fix was built. The expected failure is
-`proof_passes_a_node_with_a_new_disk_at_a_final_height`.
+**Rejected.** Following the pin of an untrusted peer would let that peer replace the lost choice. Treating every empty store as a known loss would
+keep a new network from starting while one private node is down ([bug 12](bug-012-private-peers-not-awaited.md)).
 
-**Cost.** Up to 183 KB for each connection, until finality has advanced by 1,024 heights.
+**Cost.** Up to 183 KB for each connection of a new node, until finality has advanced by 1,024 heights. One more kind of record.
 
-**Test.** `proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_for_its_peers` in `crates/commitment-store/tests/rules/recovery.rs`.
+**Tests.** The three tests `proof_passes_` in `crates/commitment-store/tests/rules/recovery.rs`.

@@ -5,19 +5,19 @@
 **Symptom.** A private node lost its disk. Its two sentries had kept different sides of a block, and had removed both, 2,000 heights later. Its
 validator read the block again, and got the other side.
 
-**Cause.** Catch-up does not cover removed commitments. The height was not final at the node, so it accepted the first answer to its lookup.
+**Cause.** Catch-up did not cover removed commitments. The height was not final at the node, so it accepted the first answer to its lookup.
 
-**Fix.** If a node has started with a known loss and a peer reports the height as final, it collects the sides for a whole round, also those from
-reconciliation. It accepts one only if no peer's digest contradicts it.
+**Fix.** A tombstone of a final choice keeps the announcement, and its proof if there was one. Catch-up lists these like stored commitments, and
+its digests cover them. It runs at every start, so a new disk and a snapshot are covered too, and one honest peer suffices. A peer cannot forge a
+tombstone, and claims nothing about live blocks. A restarted node verifies a tombstone when it first sends it, at most 2,000 a second.
 
-**Still open.** A peer that announces the other side unasked, or denies its finality, is believed, and a further restart lifts the guard. To refuse
-that announcement, catch-up would have to report the removed heights. Such a report has no proof, so one peer could keep the node from every live
-block. That was not built. What remains to try is the median of the chosen peers' reports, stored, with a lookup before every choice below it.
+**Failed attempt.** The first fix made a node that knew of its loss collect the sides of a lookup for a whole round, and compare them with its peers' digests.
+It missed a new disk, an announced side and a further restart, and a false digest blocked the read. The collection remains, for nodes beyond the direct peers.
 
-A new disk without the start marker has no guard at all, even among honest peers, because the node cannot tell it from a first start. The expected
-failure is `node_with_a_new_disk_far_behind_does_not_take_the_side_that_is_recalled_first`.
+**Rejected.** A lookup before every choice below the median of the peers' finality. Half of the peers could lift that guard, and a digest has no proof.
 
-**Cost.** A false digest keeps such a node from reading a block that is final at all of its peers, until it restarts.
+**Cost.** A tombstone grows by 176 bytes in memory, and by about 450 in `state.redb`.
+A new node without finality, whose schedule covers three days, fetches 131,072 commitments. With three restarted peers that took 70 s in virtual
+time, highest heights first. Each restart of a node without a validator fetches about 2,000 that it has expired.
 
-**Tests.** `wiped_node_far_behind_does_not_take_the_side_that_is_recalled_first` and the expected failure
-`wiped_node_far_behind_does_not_take_an_announced_side_against_a_tombstone` in `crates/commitment-store/tests/rules/recovery.rs`.
+**Tests.** `crates/commitment-store/tests/rules/removed_choices.rs`, and the three tests `_far_behind_does_not_take_` in `recovery.rs`.

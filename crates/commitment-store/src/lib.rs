@@ -10,7 +10,7 @@
 //! | `unscheduled` | announcements that wait for the schedule |
 //! | `sync` | reconciliation with peers, and when catch-up is complete |
 //! | `lookups` | searches for single commitments beyond the neighbors |
-//! | `tombstones` | digests of the choices that were removed |
+//! | `tombstones` | the choices that were removed |
 //! | `evidence_log` | who sent or signed something wrong |
 //!
 //! The first commitment for a key is *tentative* until catch-up has covered its height, because the

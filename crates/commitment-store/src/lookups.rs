@@ -32,8 +32,11 @@ pub(crate) struct Lookup {
     pub is_for_verdict: bool,
     /// The latest round was requested by a roster node.
     pub is_for_roster_peer: bool,
-    /// Up to two different digests of choices that peers have removed.
-    pub tombstone_digests: BTreeSet<[u8; 24]>,
+    /// Up to two different commitments from the peers' tombstones, and from peers without the extension.
+    /// Neither offers the body, so these can only dispute `sides`.
+    pub disputing_sides: Vec<VerifiedAnnouncement>,
+    /// The peers without the extension that are asked by `SyncRequest`.
+    pub sync_peers: BTreeSet<PeerKey>,
     /// The height is final at a peer.
     pub is_final_at_peer: bool,
     /// The last round began after catch-up, so it has asked every reachable peer.
@@ -83,6 +86,7 @@ impl Lookups {
         self.peers.remove(peer);
         for lookup in self.open.values_mut() {
             lookup.requesters.remove(&peer);
+            lookup.sync_peers.remove(&peer);
             lookup.round.iter_mut().for_each(|(_, awaited)| _ = awaited.remove(&peer));
         }
     }

@@ -1,6 +1,6 @@
 //! The store's state that survives a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,8 @@ pub enum StoreRecord {
     /// This node's choice for the key. Answer with `CommitmentStore::handle_persisted`.
     Commitment(Announcement),
     Equivocation(Equivocation),
+    /// Replaces `Equivocation` for a proof that arrived when its height was final.
+    LateEquivocation(Equivocation),
     /// The validator's latest pin.
     Pin {
         key: CommitmentKey,
@@ -103,6 +105,7 @@ pub struct Restored {
     /// records. Each is accepted only if catch-up finds no other for its key.
     pub candidates: Vec<Announcement>,
     pub equivocations: BTreeMap<CommitmentKey, Equivocation>,
+    pub late_equivocation_keys: BTreeSet<CommitmentKey>,
     pub pins: BTreeMap<CommitmentKey, Pin>,
     pub schedule: Schedule,
     pub finalized_height: Option<u64>,
@@ -126,6 +129,10 @@ impl Restored {
             StoreRecord::Equivocation(proof) => {
                 self.equivocations.insert((&proof).into(), proof);
             }
+            StoreRecord::LateEquivocation(proof) => {
+                self.equivocations.insert((&proof).into(), proof);
+                self.late_equivocation_keys.insert((&proof).into());
+            }
             StoreRecord::Pin { key, pin } => {
                 self.pins.insert(key, pin);
             }
@@ -133,6 +140,7 @@ impl Restored {
                 self.pins.remove(&key);
                 self.commitments.remove(&key);
                 self.equivocations.remove(&key);
+                self.late_equivocation_keys.remove(&key);
             }
             StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
             StoreRecord::UnrecoveredHeights(heights) => self.unrecovered_heights = heights,

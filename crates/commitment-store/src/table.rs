@@ -1,6 +1,6 @@
 //! The choice and the proof of equivocation for each key, and their digests for reconciliation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
@@ -8,6 +8,7 @@ use witness_wire::{BUCKET_HEIGHT_COUNT, BucketDigest};
 
 use crate::chain::Chain;
 use crate::heights::Heights;
+use crate::tombstones::{RemovedChoices, Tombstones};
 use crate::{BlockId, CommitmentKey, Equivocation, Pin};
 
 const DIGEST_CONTEXT: &str = "witness-relay sync bucket v1";
@@ -46,6 +47,8 @@ pub(crate) struct Conflict {
     pub proof: Equivocation,
     /// The validator's latest pin.
     pub pin: Option<Pin>,
+    /// The height was final when the proof arrived.
+    pub is_late: bool,
 }
 
 /// Has a choice, a conflict, or both.
@@ -76,7 +79,8 @@ pub(crate) struct Table {
     entries: BTreeMap<CommitmentKey, Box<Entry>>,
     keys: BTreeMap<CommitmentId, CommitmentKey>,
     /// The digests of whole buckets, by index, and whether each has an entry that is descheduled.
-    digest_cache: BTreeMap<u64, ([u8; 24], bool)>,
+    /// The second map also covers the removed choices.
+    digest_caches: [BTreeMap<u64, ([u8; 24], bool)>; 2],
 }
 
 impl Table {
@@ -124,7 +128,8 @@ impl Table {
     }
 
     fn edit_entry(&mut self, key: CommitmentKey) -> &mut Entry {
-        self.digest_cache.remove(&(key.height / BUCKET_HEIGHT_COUNT));
+        let index = key.height / BUCKET_HEIGHT_COUNT;
+        self.digest_caches.iter_mut().for_each(|cache| _ = cache.remove(&index));
         self.entries.entry(key).or_default()
     }
 
@@ -157,8 +162,9 @@ impl Table {
         Some(id)
     }
 
-    pub fn insert_proof(&mut self, proof: Equivocation) {
-        self.edit_entry((&proof).into()).conflict = Some(Box::new(Conflict { proof, pin: None }));
+    pub fn insert_proof(&mut self, proof: Equivocation, is_late: bool) {
+        let conflict = Conflict { proof, pin: None, is_late };
+        self.edit_entry((&proof).into()).conflict = Some(Box::new(conflict));
     }
 
     pub fn set_pin(&mut self, key: CommitmentKey, pin: Pin) {
@@ -174,49 +180,86 @@ impl Table {
 
     /// Digests cover scheduled signers only, so a new schedule makes them obsolete.
     pub fn clear_digests(&mut self) {
-        self.digest_cache.clear();
+        self.digest_caches = Default::default();
+    }
+
+    /// Call it when the schedule changes or tombstones are dropped. A tombstone is otherwise added or
+    /// removed only while its key has an entry.
+    pub fn clear_removed_digests(&mut self) {
+        self.digest_caches[1].clear();
+    }
+
+    /// Returns the keys of the entries in `blocks` and those of `removed`.
+    pub fn merge_keys(
+        &self,
+        blocks: RangeInclusive<BlockId>,
+        removed: &RemovedChoices,
+    ) -> BTreeSet<CommitmentKey> {
+        self.list_entries(blocks).map(|(key, _)| key).chain(removed.keys().copied()).collect()
     }
 
     /// Returns the digest of the highest bucket with an entry in `blocks`, and the part of `blocks`
-    /// that it covers.
+    /// that it covers. The removed choices of `tombstones` count as entries.
     pub fn compute_last_digest(
         &mut self,
         chain: &Chain,
+        tombstones: Option<&Tombstones>,
         blocks: RangeInclusive<BlockId>,
     ) -> Option<(BucketDigest, RangeInclusive<BlockId>)> {
-        let index = self.list_entries(blocks.clone()).next_back()?.0.height / BUCKET_HEIGHT_COUNT;
+        let entry_height = self.list_entries(blocks.clone()).next_back().map(|it| it.0.height);
+        let removed_height = tombstones.and_then(|it| it.find_last_removed_height(&blocks));
+        let index = entry_height.max(removed_height)? / BUCKET_HEIGHT_COUNT;
         let first_height = index * BUCKET_HEIGHT_COUNT;
         let bucket =
             Heights::new(first_height, first_height + (BUCKET_HEIGHT_COUNT - 1)).to_blocks();
         let covered = *bucket.start().max(blocks.start())..=*bucket.end().min(blocks.end());
-        let cached = self.digest_cache.get(&index).copied().filter(|_| covered == bucket);
-        let digest = cached.map_or_else(|| self.hash_entries(chain, covered.clone()), |it| it.0);
-        if covered == bucket && cached.is_none() {
-            let has_descheduled = self.list_entries(bucket).any(|it| !chain.is_scheduled(&it.0));
-            self.digest_cache.insert(index, (digest, has_descheduled));
+        let cache_index = usize::from(tombstones.is_some());
+        let cached = self.digest_caches[cache_index].get(&index).filter(|_| covered == bucket);
+        if let Some(&(digest, _)) = cached {
+            return Some((BucketDigest { index, digest }, covered));
+        }
+        let removed = tombstones.map(|it| it.list_removed(&covered)).unwrap_or_default();
+        let (digest, has_descheduled) = self.hash_entries(chain, covered.clone(), &removed);
+        if covered == bucket {
+            self.digest_caches[cache_index].insert(index, (digest, has_descheduled));
         }
         Some((BucketDigest { index, digest }, covered))
     }
 
-    /// Returns false if the digest of the bucket is known to cover all of its entries.
+    /// Returns false if the digest of the bucket is known to cover all of its entries and removed choices.
     pub fn may_have_descheduled(&self, bucket_index: u64) -> bool {
-        self.digest_cache.get(&bucket_index).is_none_or(|(_, has_descheduled)| *has_descheduled)
+        self.digest_caches[1].get(&bucket_index).is_none_or(|(_, has_descheduled)| *has_descheduled)
     }
 
     /// Nodes that both have a proof agree, whichever side each has chosen, unless one needs the
-    /// other's choice for a pin.
-    fn hash_entries(&self, chain: &Chain, blocks: RangeInclusive<BlockId>) -> [u8; 24] {
+    /// other's choice for a pin. Also returns whether a descheduled key was omitted.
+    fn hash_entries(
+        &self,
+        chain: &Chain,
+        blocks: RangeInclusive<BlockId>,
+        removed: &RemovedChoices,
+    ) -> ([u8; 24], bool) {
         let mut hasher = blake3::Hasher::new_derive_key(DIGEST_CONTEXT);
-        for (key, entry) in self.list_entries(blocks).filter(|(key, _)| chain.is_scheduled(key)) {
-            match (&entry.conflict, &entry.choice) {
-                (None, Some(choice)) => hasher.update(&[0]).update(&choice.id.digest),
-                _ => (hasher.update(&[1 + u8::from(entry.get_pin().is_some())]))
+        let mut has_descheduled = false;
+        for key in self.merge_keys(blocks, removed) {
+            if !chain.is_scheduled(&key) {
+                has_descheduled = true;
+                continue;
+            }
+            let (entry, removed) = (self.get_entry(&key), removed.get(&key));
+            let has_proof = entry.is_some_and(|it| it.conflict.is_some())
+                || removed.is_some_and(|it| it.proof.is_some());
+            let id = (entry.and_then(|it| Some(it.choice?.id)))
+                .or_else(|| Some(removed?.announcement.commitment.compute_id()));
+            match id.filter(|_| !has_proof) {
+                Some(id) => hasher.update(&[0]).update(&id.digest),
+                None => (hasher.update(&[1 + u8::from(entry.and_then(Entry::get_pin).is_some())]))
                     .update(&key.height.to_be_bytes())
                     .update(&key.block_hash.0),
             };
         }
         let mut digest = [0; 24];
         hasher.finalize_xof().fill(&mut digest);
-        digest
+        (digest, has_descheduled)
     }
 }

@@ -1,11 +1,16 @@
-//! Digests of the choices that were removed, so that only the same commitment is admitted again.
+//! The choices that were removed, so that only the same commitment is admitted again.
+//!
+//! A choice that was final at its removal keeps its signature, for a peer that has lost its own choice
+//! and is far behind. A digest has no proof, so that peer could not act on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use witness_commitment::{Commitment, Hash, PublicKey};
+use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 
-use crate::{CommitmentKey, StoreRecord};
+use crate::{BlockId, CommitmentKey, Equivocation, StoreRecord, verify_equivocation};
 
 const BATCH_LEN: usize = 64;
 const KEY_DIGEST_LEN: usize = 8;
@@ -15,17 +20,62 @@ const KEY_DIGEST_LEN: usize = 8;
 type Tombstone = (u64, Hash);
 type Index = BTreeMap<(u64, [u8; KEY_DIGEST_LEN]), [u8; 24]>;
 
+/// The signatures of a choice that was final at its removal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RemovedChoice {
+    pub announcement: Announcement,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Box<Equivocation>>,
+    /// Empty after a start, which verifies none of these signatures.
+    #[serde(skip)]
+    is_valid: OnceCell<bool>,
+}
+
+impl RemovedChoice {
+    /// Returns true if all signatures are valid. Only then may they be sent.
+    pub fn verify_signatures(&self, chain_id: &ChainId) -> bool {
+        *self.is_valid.get_or_init(|| {
+            self.announcement.verify(chain_id).is_ok()
+                && self.proof.iter().all(|proof| verify_equivocation(proof, chain_id).is_ok())
+        })
+    }
+
+    /// Returns the number of signatures that `verify_signatures` has yet to check.
+    pub fn count_unverified(&self) -> usize {
+        self.is_valid.get().map_or(self.list_announcements().count(), |_| 0)
+    }
+
+    pub fn list_announcements(&self) -> impl Iterator<Item = Announcement> {
+        let sides = self.proof.iter().flat_map(|proof| [proof.first, proof.second]);
+        [self.announcement].into_iter().chain(sides)
+    }
+
+    fn get_key(&self) -> CommitmentKey {
+        (&self.announcement.commitment).into()
+    }
+}
+
+pub(crate) type RemovedChoices<'a> = BTreeMap<CommitmentKey, &'a RemovedChoice>;
+
 /// Consecutive tombstones, which are stored and dropped together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TombstoneBatch {
     pub sequence: u64,
     tombstones: Vec<Tombstone>,
+    #[serde(default)]
+    removed_choices: Vec<RemovedChoice>,
     /// The highest height that was final at its removal.
     last_final_height: Option<u64>,
-    /// Each signer's highest height that was not.
+    /// Each signer's highest height, up to which it is closed once the batch is dropped.
     expired_heights: BTreeMap<PublicKey, u64>,
     /// The highest `last_final_height` of all dropped batches.
     forgotten_height: Option<u64>,
+}
+
+impl TombstoneBatch {
+    fn list_locations(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.removed_choices.iter().map(|it| (it.announcement.commitment.height, self.sequence))
+    }
 }
 
 #[derive(Debug)]
@@ -34,6 +84,8 @@ pub(crate) struct Tombstones {
     batches: VecDeque<TombstoneBatch>,
     batch_count_max: usize,
     index: Index,
+    /// The height of each [`RemovedChoice`], and the `sequence` of its batch.
+    locations: BTreeSet<(u64, u64)>,
     /// The batches from this one have changed since `take_records`.
     first_unsaved_sequence: Option<u64>,
 }
@@ -59,6 +111,8 @@ impl Tombstones {
         pruned_height: Option<u64>,
     ) -> Self {
         let mut batches: VecDeque<_> = batches.into_values().collect();
+        let removed_choices = batches.iter_mut().flat_map(|batch| &mut batch.removed_choices);
+        removed_choices.for_each(|choice| _ = choice.is_valid.take());
         let first_unsaved_sequence = batches.is_empty().then_some(0);
         if batches.is_empty() {
             batches.push_back(TombstoneBatch {
@@ -68,7 +122,33 @@ impl Tombstones {
         }
         let index = batches.iter().flat_map(|it| &it.tombstones).map(split_tombstone).collect();
         let batch_count_max = count_max.div_ceil(BATCH_LEN) + 1;
-        Self { batches, batch_count_max, index, first_unsaved_sequence }
+        let locations = batches.iter().flat_map(TombstoneBatch::list_locations).collect();
+        Self { batches, batch_count_max, index, locations, first_unsaved_sequence }
+    }
+
+    /// Returns the removed choices for `blocks`, which must not be empty.
+    pub fn list_removed(&self, blocks: &RangeInclusive<BlockId>) -> RemovedChoices<'_> {
+        let sequences: BTreeSet<u64> = self.list_locations(blocks).map(|it| it.1).collect();
+        (sequences.into_iter())
+            .filter_map(|sequence| {
+                self.batches.binary_search_by_key(&sequence, |it| it.sequence).ok()
+            })
+            .flat_map(|index| &self.batches[index].removed_choices)
+            .map(|choice| (choice.get_key(), choice))
+            .filter(|(key, _)| blocks.contains(&key.get_block()))
+            .collect()
+    }
+
+    /// Returns the highest height of `blocks` that has a removed choice, for any block hash.
+    pub fn find_last_removed_height(&self, blocks: &RangeInclusive<BlockId>) -> Option<u64> {
+        self.list_locations(blocks).next_back().map(|it| it.0)
+    }
+
+    fn list_locations(
+        &self,
+        blocks: &RangeInclusive<BlockId>,
+    ) -> impl DoubleEndedIterator<Item = &(u64, u64)> {
+        self.locations.range((blocks.start().height, 0)..=(blocks.end().height, u64::MAX))
     }
 
     pub fn contains_key(&self, key: &CommitmentKey) -> bool {
@@ -92,10 +172,12 @@ impl Tombstones {
     }
 
     /// Without a `choice`, every commitment for `key` is excluded. An existing tombstone stays.
+    /// `choice` and `proof` must be verified.
     pub fn add_tombstone(
         &mut self,
         key: &CommitmentKey,
-        choice: Option<&Commitment>,
+        choice: Option<Announcement>,
+        proof: Option<Equivocation>,
         is_final: bool,
     ) {
         if self.contains_key(key) {
@@ -111,7 +193,7 @@ impl Tombstones {
             });
         }
         let index_key = compute_index_key(key);
-        let id_digest = choice.map(|it| it.compute_id().digest).unwrap_or_default();
+        let id_digest = choice.map(|it| it.commitment.compute_id().digest).unwrap_or_default();
         self.index.insert(index_key, id_digest);
         let mut digests = Hash([0; 32]);
         digests.0[..KEY_DIGEST_LEN].copy_from_slice(&index_key.1);
@@ -120,10 +202,16 @@ impl Tombstones {
         batch.tombstones.push((key.height, digests));
         if is_final {
             batch.last_final_height = batch.last_final_height.max(Some(key.height));
-        } else {
-            let height = batch.expired_heights.entry(key.producer).or_default();
-            *height = key.height.max(*height);
         }
+        if let Some(announcement) = choice.filter(|_| is_final) {
+            let (proof, is_valid) = (proof.map(Box::new), true.into());
+            batch.removed_choices.reserve_exact(1);
+            batch.removed_choices.push(RemovedChoice { announcement, proof, is_valid });
+            self.locations.insert((key.height, batch.sequence));
+        }
+        // A reset can reopen a final height.
+        let height = batch.expired_heights.entry(key.producer).or_default();
+        *height = key.height.max(*height);
         self.first_unsaved_sequence.get_or_insert(batch.sequence);
     }
 
@@ -135,12 +223,15 @@ impl Tombstones {
             let index =
                 batch.tombstones.iter().position(|it| split_tombstone(it).0 == index_key)?;
             batch.tombstones.remove(index);
+            batch.removed_choices.retain(|it| it.get_key() != *key);
+            self.locations.remove(&(key.height, batch.sequence));
+            self.locations.extend(batch.list_locations());
             Some(StoreRecord::Tombstones(batch.clone()))
         })
     }
 
     /// Drops the excess batches, and returns the records of all changes. They include a
-    /// [`StoreRecord::Expired`] for each signer's open heights that have lost their tombstones.
+    /// [`StoreRecord::Expired`] for each signer's heights that have lost their tombstones.
     pub fn take_records(&mut self) -> Vec<StoreRecord> {
         let Some(first_sequence) = self.first_unsaved_sequence.take() else { return Vec::new() };
         let excess_count = self.batches.len().saturating_sub(self.batch_count_max);
@@ -153,6 +244,7 @@ impl Tombstones {
         let mut records: Vec<_> = unsaved.cloned().map(StoreRecord::Tombstones).collect();
         for batch in dropped {
             batch.tombstones.iter().for_each(|it| _ = self.index.remove(&split_tombstone(it).0));
+            batch.list_locations().for_each(|it| _ = self.locations.remove(&it));
             let expired = batch.expired_heights.into_iter();
             records.extend(
                 expired.map(|(producer, height)| StoreRecord::Expired { producer, height }),

@@ -20,15 +20,15 @@ pub struct LookupRequest {
 impl_field!(LookupRequest { header, hop_limit, pinned_root, pinned_len });
 
 /// What the sender has for `header`. A second reply follows if it finds more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LookupReply {
     pub header: Header,
     /// The height is final at the sender, which may have removed the commitment.
     pub is_final: bool,
     pub equivocation: Option<Equivocation>,
     pub announcement: Option<Announcement>,
-    /// The digest in the ID of the sender's choice, if it has removed the commitment.
-    pub tombstone_digest: Option<[u8; 24]>,
+    /// The choice that the sender has removed, and both sides of its proof. It serves none of them.
+    pub removed_announcements: Vec<Announcement>,
 }
 
-impl_field!(LookupReply { header, is_final, equivocation, announcement, tombstone_digest });
+impl_field!(LookupReply { header, is_final, equivocation, announcement, removed_announcements });

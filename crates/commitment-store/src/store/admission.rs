@@ -76,6 +76,11 @@ impl CommitmentStore {
         peer: PeerKey,
         reply: &SyncReply,
     ) -> Result<FrameClass, Box<Offense>> {
+        if let Some(key) = self.client.complete_lookup(now, peer, reply) {
+            self.handle_sync_lookup_reply(now, key, reply)?;
+            self.send_request(now, peer);
+            return Ok(FrameClass::Surplus);
+        }
         let channel = match self.client.is_catch_up_request(peer) {
             Some(true) => Channel::CatchUp,
             Some(false) => Channel::Reconciliation,
@@ -140,10 +145,9 @@ impl CommitmentStore {
         if self.table.get_entry(key).is_some() {
             return true;
         }
-        let is_skipped_proof = is_proof
-            && key.height >= self.get_first_retained_height()
-            && self.catch_up.get_skipped_heights().contains(key.height);
-        if (self.chain.is_finalized(key.height) && !is_skipped_proof) || self.is_closed(key) {
+        // This node may be the only path between two nodes that have finalized different sides.
+        let is_retained_proof = is_proof && key.height >= self.get_first_retained_height();
+        if (self.chain.is_finalized(key.height) && !is_retained_proof) || self.is_closed(key) {
             return false;
         }
         let is_catch_up = channel == Channel::CatchUp;
@@ -306,11 +310,14 @@ impl CommitmentStore {
     ) {
         let key = CommitmentKey::from(&proof);
         let is_first = self.table.list_siblings(&key).all(|(_, entry)| entry.conflict.is_none());
-        self.table.insert_proof(proof);
+        let is_late = self.chain.is_finalized(key.height);
+        self.table.insert_proof(proof, is_late);
         if self.table.get_choice(&key).is_some_and(|it| it.acceptance == Acceptance::Tentative) {
             self.outputs.extend(self.table.remove_choice(key).map(Output::Discarded));
         }
-        self.persist_record(StoreRecord::Equivocation(proof));
+        let build_record =
+            if is_late { StoreRecord::LateEquivocation } else { StoreRecord::Equivocation };
+        self.persist_record(build_record(proof));
         let should_forward = match is_first {
             true => self.quota.try_charge_forward(now, &self.chain, &key),
             false => self.quota.try_charge_forward_budget(now, key.producer),

@@ -76,10 +76,11 @@ impl CommitmentStore {
         }
         if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
             self.persist_record(StoreRecord::CaughtUp);
-            if !self.catch_up.get_skipped_heights().is_empty() {
-                let peers = Vec::from_iter(self.client.list_peers());
-                peers.into_iter().for_each(|peer| self.compare_final_heights(peer));
-            }
+            self.is_comparison_due |= !self.catch_up.get_skipped_heights().is_empty();
+        }
+        if self.catch_up.is_ready() && std::mem::take(&mut self.is_comparison_due) {
+            let peers = Vec::from_iter(self.client.list_peers());
+            peers.into_iter().for_each(|peer| self.compare_final_heights(peer));
         }
         self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
         let headers = confirmed.list_ranges().flat_map(|heights| self.chain.list_headers(heights));

@@ -3,16 +3,20 @@
 //! A node relays a witness only under its own commitment. For a peer that is behind, it therefore
 //! *recalls* the commitment of a height that is final here: it admits the one that it had before, or
 //! without a tombstone the only one that its peers have once it has caught up. Its own validator does
-//! not see that commitment. A node that has lost its choice also needs every peer to support lookups,
-//! and their tombstones to agree.
+//! not see that commitment. The node may have lost its choice unknowingly, so another side in a peer's
+//! tombstone, or at a peer without the extension for lookups, counts too.
 
 use witness_commitment::{Announcement, VerifiedAnnouncement};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
-use witness_wire::{LookupReply, LookupRequest};
+use witness_wire::{LookupReply, LookupRequest, SyncReply};
 
 use super::admission::Channel;
+use crate::lookups::Lookup;
 use crate::table::Acceptance;
 use crate::*;
+
+/// A choice, and both sides of a proof.
+const REMOVED_ANNOUNCEMENTS_MAX: usize = 3;
 
 impl CommitmentStore {
     /// Call it for a peer or an observer that has the extension for lookups.
@@ -73,7 +77,7 @@ impl CommitmentStore {
                 lookup.into_iter().for_each(|it| _ = it.requesters.insert(peer));
             }
         }
-        self.send_lookup_reply(peer, key);
+        self.send_lookup_reply(peer, key, self.list_removed_announcements(key));
         self.advance_lookup(now, key);
         FrameClass::Control
     }
@@ -92,16 +96,16 @@ impl CommitmentStore {
             return Ok(FrameClass::Control);
         };
         lookup.is_final_at_peer |= reply.is_final;
-        if lookup.tombstone_digests.len() < 2 {
-            lookup.tombstone_digests.extend(reply.tombstone_digest);
-        }
-        // Catch-up has not returned a lost choice that the peers had removed.
+        // Catch-up has not returned a lost choice that only more distant nodes have.
         let may_replace_choice = self.has_lost_data && reply.is_final;
         if (lookup.is_for_verdict || may_replace_choice || self.chain.is_finalized(key.height))
             && self.table.get_entry(&key).is_none()
         {
             let sides = reply.equivocation.iter().flat_map(|proof| [&proof.first, &proof.second]);
             sides.chain(&reply.announcement).try_for_each(|it| self.add_side(key, it))?;
+            let mut removed = reply.removed_announcements.iter().take(REMOVED_ANNOUNCEMENTS_MAX);
+            removed
+                .try_for_each(|side| self.insert_side(key, side, |it| &mut it.disputing_sides))?;
         } else {
             if let Some(proof) = &reply.equivocation {
                 self.receive_equivocation(now, Some(peer), proof, Channel::Reconciliation)?;
@@ -114,9 +118,25 @@ impl CommitmentStore {
         Ok(if is_awaited { FrameClass::Useful } else { FrameClass::Control })
     }
 
+    /// Handles the `reply` of a peer without the extension to the lookup of `key`.
+    pub(super) fn handle_sync_lookup_reply(
+        &mut self,
+        now: Timestamp,
+        key: CommitmentKey,
+        reply: &SyncReply,
+    ) -> Result<(), Box<Offense>> {
+        let proof_sides = reply.equivocations.iter().flat_map(|it| [&it.first, &it.second]);
+        for side in proof_sides.chain(&reply.announcements) {
+            self.insert_side(key, side, |lookup| &mut lookup.disputing_sides)?;
+        }
+        self.advance_lookup(now, key);
+        Ok(())
+    }
+
     pub(super) fn advance_lookups(&mut self, now: Timestamp) {
         self.lookups.list_keys().into_iter().for_each(|key| self.advance_lookup(now, key));
         self.lookups.remove_expired(now);
+        self.client.retain_lookups(|key| self.lookups.is_open(key));
     }
 
     /// Returns true if this node lacks a commitment for `key`, and could admit one.
@@ -141,17 +161,25 @@ impl CommitmentStore {
         key: CommitmentKey,
         side: &Announcement,
     ) -> Result<(), Box<Offense>> {
+        self.insert_side(key, side, |lookup| &mut lookup.sides)
+    }
+
+    fn insert_side(
+        &mut self,
+        key: CommitmentKey,
+        side: &Announcement,
+        get_sides: fn(&mut Lookup) -> &mut Vec<VerifiedAnnouncement>,
+    ) -> Result<(), Box<Offense>> {
         let is_candidate = CommitmentKey::from(&side.commitment) == key
             && self.has_valid_len(&side.commitment)
             && !self.tombstones.excludes_commitment(&side.commitment);
-        if let Some(lookup) = self.lookups.get_lookup_mut(&key).filter(|_| is_candidate)
-            && lookup.sides.len() < 2
-            && lookup.sides.iter().all(|it| it.commitment != side.commitment)
+        if let Some(sides) =
+            self.lookups.get_lookup_mut(&key).filter(|_| is_candidate).map(get_sides)
+            && sides.len() < 2
+            && sides.iter().all(|it| it.commitment != side.commitment)
         {
             let verified = side.verify(&self.chain_id);
-            lookup
-                .sides
-                .push(verified.map_err(|_| Offense::InvalidSignature { commitment: *side })?);
+            sides.push(verified.map_err(|_| Offense::InvalidSignature { commitment: *side })?);
         }
         Ok(())
     }
@@ -164,30 +192,27 @@ impl CommitmentStore {
         if lookup.is_for_verdict && self.chain.is_scheduled(&key) {
             (lookup.is_for_verdict, lookup.sides) = (false, Vec::new());
         }
-        let sides =
-            if lookup.is_for_verdict { Vec::new() } else { std::mem::take(&mut lookup.sides) };
         let is_final_at_peer = lookup.is_final_at_peer;
-        let is_choice_lost = self.catch_up.get_skipped_heights().contains(key.height);
-        let is_disputed = (is_choice_lost
-            || (self.has_lost_data && !self.chain.is_finalized(key.height)))
-            && sides.len() == 1
-            && lookup
-                .tombstone_digests
-                .iter()
-                .any(|it| *it != sides[0].commitment.compute_id().digest);
-        if (lookup.has_asked_all_peers && !is_disputed) || self.tombstones.contains_key(&key) {
-            self.recall_commitment(now, key, &sides);
+        if !lookup.is_for_verdict && !self.client.is_lookup_pending(now, &key) {
+            let mut sides = std::mem::take(&mut lookup.sides);
+            if let [side] = sides[..] {
+                sides.extend(
+                    lookup.disputing_sides.iter().find(|it| it.commitment != side.commitment),
+                );
+            }
+            if lookup.has_asked_all_peers || self.tombstones.contains_key(&key) {
+                self.recall_commitment(now, key, &sides);
+            }
         }
         self.notify_requesters(key);
         if has_ended && is_final_at_peer && self.is_missing(&key) {
             self.outputs.push_back(Output::CommitmentPruned(key));
         }
         if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
-            let is_peer_omitted =
-                is_choice_lost && !self.client.list_peers().all(|it| self.lookups.has_peer(it));
             if let Some(lookup) = self.lookups.get_lookup_mut(&key) {
-                lookup.has_asked_all_peers = self.catch_up.is_ready() && !is_peer_omitted;
+                lookup.has_asked_all_peers = self.catch_up.is_ready();
             }
+            self.queue_sync_lookups(now, key);
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
             // A validator pins nothing if its node has accepted a side, but its sentry may need that side.
             let choice =
@@ -208,6 +233,21 @@ impl CommitmentStore {
                     LookupRequest { hop_limit: if is_last_hop { 0 } else { hop_limit }, ..request };
                 self.outputs
                     .push_back(Output::Send(peer, StoreMessage::LookupRequest(Box::new(request))));
+            }
+        }
+    }
+
+    /// Asks each peer without the extension once, if a recall of `key` would be a new choice.
+    fn queue_sync_lookups(&mut self, now: Timestamp, key: CommitmentKey) {
+        let is_new_choice = self.chain.is_finalized(key.height)
+            && self.table.get_entry(&key).is_none()
+            && !self.tombstones.contains_key(&key);
+        let peers =
+            self.client.list_peers().filter(|it| is_new_choice && !self.lookups.has_peer(*it));
+        for peer in Vec::from_iter(peers) {
+            if self.lookups.get_lookup_mut(&key).is_some_and(|it| it.sync_peers.insert(peer)) {
+                self.client.queue_lookup(peer, key);
+                self.send_request(now, peer);
             }
         }
     }
@@ -239,19 +279,31 @@ impl CommitmentStore {
         if !self.is_missing(&key)
             && let Some(lookup) = self.lookups.get_lookup_mut(&key)
         {
+            // The first reply had the tombstone, and a second one counts as a control frame.
             let requesters = std::mem::take(&mut lookup.requesters);
-            requesters.into_iter().for_each(|peer| self.send_lookup_reply(peer, key));
+            requesters.into_iter().for_each(|peer| self.send_lookup_reply(peer, key, Vec::new()));
         }
     }
 
-    fn send_lookup_reply(&mut self, peer: PeerKey, key: CommitmentKey) {
+    fn list_removed_announcements(&self, key: CommitmentKey) -> Vec<Announcement> {
+        let removed = self.tombstones.list_removed(&(key.get_block()..=key.get_block()));
+        let removed = removed.get(&key).filter(|it| it.verify_signatures(&self.chain_id));
+        removed.iter().flat_map(|it| it.list_announcements()).collect()
+    }
+
+    fn send_lookup_reply(
+        &mut self,
+        peer: PeerKey,
+        key: CommitmentKey,
+        removed_announcements: Vec<Announcement>,
+    ) {
         let entry = self.table.get_entry(&key);
         let reply = LookupReply {
             header: key.into(),
             is_final: self.chain.is_finalized(key.height),
             equivocation: entry.and_then(|it| Some(it.conflict.as_ref()?.proof)),
             announcement: entry.and_then(|it| Some(*it.choice?.announcement)),
-            tombstone_digest: self.tombstones.get_digest(&key),
+            removed_announcements,
         };
         self.outputs.push_back(Output::Send(peer, StoreMessage::LookupReply(Box::new(reply))));
     }

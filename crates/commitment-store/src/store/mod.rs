@@ -57,6 +57,8 @@ pub struct CommitmentStore {
     has_caught_up: bool,
     /// This process has started with [`StoreRecord::DataLost`].
     has_lost_data: bool,
+    /// Finality has risen since the start and before readiness, so catch-up may have omitted heights.
+    is_comparison_due: bool,
     /// The last [`StoreRecord::UnrecoveredHeights`].
     unrecovered_heights: HeightSet,
     client: SyncClient,
@@ -80,9 +82,11 @@ impl CommitmentStore {
                 table.insert_choice(verified, Acceptance::Accepted);
             }
         }
-        let proofs = restored.equivocations.into_values();
-        (proofs.filter(|proof| verify_equivocation(proof, &chain_id).is_ok()))
-            .for_each(|proof| table.insert_proof(proof));
+        for (key, proof) in restored.equivocations {
+            if verify_equivocation(&proof, &chain_id).is_ok() {
+                table.insert_proof(proof, restored.late_equivocation_keys.contains(&key));
+            }
+        }
         let mut queries = Queries::default();
         for (key, pin) in restored.pins {
             if table.get_entry(&key).is_some() {
@@ -133,6 +137,7 @@ impl CommitmentStore {
             catch_up,
             has_caught_up: restored.has_caught_up,
             has_lost_data: restored.has_lost_data,
+            is_comparison_due: false,
             unrecovered_heights,
             client: SyncClient::default(),
             server: SyncServer::default(),
@@ -193,18 +198,12 @@ impl CommitmentStore {
         self.send_request(now, peer);
     }
 
-    /// Both ends may have finalized a block, with different sides, while they were apart. At skipped
-    /// heights, this node fetches the proofs for its other peers.
+    /// Both ends may have finalized a block, with different sides, while they were apart. Where this
+    /// node has no entry, it fetches the proofs for its other peers.
     fn compare_final_heights(&mut self, peer: PeerKey) {
-        let retained = Heights::new(self.get_first_retained_height(), u64::MAX);
-        let first_height = match self.catch_up.get_skipped_heights().overlaps(retained) {
-            true => Some(retained.first),
-            false => self.table.list_entries(retained.to_blocks()).next().map(|it| it.0.height),
-        };
-        if let Some(first_height) = first_height
-            && let Some(height) = self.get_finalized_height().filter(|it| first_height <= *it)
-        {
-            self.client.queue_comparison(peer, Heights::new(first_height, height));
+        if let Some(height) = self.get_finalized_height() {
+            self.client
+                .queue_comparison(peer, Heights::new(self.get_first_retained_height(), height));
         }
     }
 
@@ -283,7 +282,7 @@ impl CommitmentStore {
 
     fn send_request(&mut self, now: Timestamp, peer: PeerKey) {
         if self.get_waiting_for() != Some(WaitingFor::Schedule) {
-            let state = (&self.chain, &mut self.table, &self.catch_up);
+            let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
             self.client.send_request(now, peer, state, &mut self.outputs);
         }
     }
@@ -295,7 +294,7 @@ impl CommitmentStore {
     }
 
     fn send_replies(&mut self, now: Timestamp) {
-        let state = (&self.chain, &mut self.table, &self.catch_up);
+        let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
         let unscheduled = (&mut self.unscheduled, &self.chain_id);
         self.server.send_replies(now, state, unscheduled, &self.observers, &mut self.outputs);
     }

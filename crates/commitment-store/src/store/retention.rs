@@ -84,9 +84,12 @@ impl CommitmentStore {
 
     /// Returns true if `key` has no choice, and a proof that was recorded when its height was final.
     pub(super) fn is_late_conflict(&self, key: &CommitmentKey) -> bool {
-        self.table.get_entry(key).is_some_and(|entry| entry.choice.is_none())
-            && (self.retention.recalled_until.contains_key(key)
-                || self.catch_up.get_skipped_heights().contains(key.height))
+        let entry = self.table.get_entry(key).filter(|entry| entry.choice.is_none());
+        entry.and_then(|entry| entry.conflict.as_ref()).is_some_and(|conflict| {
+            conflict.is_late
+                || self.retention.recalled_until.contains_key(key)
+                || self.catch_up.get_skipped_heights().contains(key.height)
+        })
     }
 
     /// Marks the entry of `key` as recalled, if its height is final.
@@ -120,9 +123,12 @@ impl CommitmentStore {
                 self.table.get_choice(key).filter(|it| it.acceptance != Acceptance::Tentative);
             let is_final = self.chain.is_finalized(key.height);
             if choice.is_some() || !is_final {
+                let proof =
+                    self.table.get_entry(key).and_then(|it| Some(it.conflict.as_ref()?.proof));
                 self.tombstones.add_tombstone(
                     key,
-                    choice.map(|it| &it.announcement.commitment),
+                    choice.map(|it| *it.announcement),
+                    proof,
                     is_final,
                 );
             }
@@ -134,6 +140,8 @@ impl CommitmentStore {
         for mut record in self.tombstones.take_records() {
             if let StoreRecord::Expired { producer, height } = &mut record {
                 *height = self.quota.expire_heights(*producer, *height);
+            } else if let StoreRecord::RemoveTombstones(_) = record {
+                self.table.clear_removed_digests();
             }
             self.persist_record(record);
         }

@@ -42,6 +42,7 @@ impl CommitmentStore {
             self.persist_record(StoreRecord::Schedule(merged.clone()));
             self.catch_up.set_schedule(&merged);
             let previous = self.chain.replace_schedule(merged);
+            self.table.clear_removed_digests();
             if let Some(heights) = self.get_schedule().find_changed_heights(&previous) {
                 self.apply_schedule_change(now, heights, &previous);
             }
@@ -155,6 +156,7 @@ impl CommitmentStore {
         }
         let heights = Heights::new(self.chain.get_open_heights().first, height);
         self.chain.set_finalized_height(height);
+        self.is_comparison_due |= !self.catch_up.is_ready();
         // A stored finality without a batch of tombstones would look like store format 1.
         self.persist_tombstones();
         self.persist_record(StoreRecord::Finalized(height));

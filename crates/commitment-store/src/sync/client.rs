@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use witness_commitment::PublicKey;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp};
-use witness_wire::SyncReply;
+use witness_wire::{SyncReply, SyncRequest};
 
 use super::pass::Pass;
 use super::vote::Progress;
@@ -16,7 +16,8 @@ use crate::chain::Chain;
 use crate::heights::Heights;
 use crate::limits::{NEAR_HEIGHT_COUNT, SYNC_PAGE_SIGNATURES_MAX};
 use crate::table::Table;
-use crate::{BlockId, Output, StoreMessage};
+use crate::tombstones::Tombstones;
+use crate::{BlockId, CommitmentKey, Output, StoreMessage};
 
 /// A peer that is not ready, or whose schedule lags, is asked again after a quarter of the
 /// time since `backoff_started_at`, within these.
@@ -34,9 +35,17 @@ const URGENT_POLL_US: u64 = 100 * MILLISECOND_US;
 const REPEAT_BUDGET_PERCENT: u64 = 50;
 /// A page with this many new commitments shows that its pass is needed.
 const NEW_ENTRIES_MIN: usize = SYNC_PAGE_SIGNATURES_MAX / 4;
+/// The time between two lookups at a peer that lacks their extension. Their replies then use half of
+/// the rate of the budget.
+const LOOKUP_INTERVAL_US: u64 = 125 * MILLISECOND_US;
+/// A lookup no longer waits for such a peer once any request has been open for this long.
+const LOOKUP_TIMEOUT_US: u64 = SECOND_US;
 
 #[derive(Clone, Copy, Debug)]
 struct OpenRequest {
+    sent_at: Timestamp,
+    /// Set if the request belongs to a lookup, and to no pass.
+    lookup_key: Option<CommitmentKey>,
     is_urgent: bool,
     /// The table's size when it was sent.
     entry_count: usize,
@@ -57,6 +66,10 @@ struct Session {
     queued: Option<Heights>,
     /// Final heights, which are compared when no other pass is due.
     queued_final: Option<Heights>,
+    /// The lookups for which the peer is to be asked by `SyncRequest`. They alternate with passes.
+    queued_lookups: VecDeque<CommitmentKey>,
+    was_lookup: bool,
+    lookup_at: Timestamp,
     retry: Option<(Heights, Timestamp)>,
     poll_at: Timestamp,
     urgent_poll_at: Timestamp,
@@ -139,6 +152,9 @@ impl SyncClient {
             outstanding: None,
             queued: heights,
             queued_final: None,
+            queued_lookups: VecDeque::new(),
+            was_lookup: false,
+            lookup_at: now,
             retry: None,
             poll_at: now,
             urgent_poll_at: now,
@@ -166,6 +182,40 @@ impl SyncClient {
     /// Queues a pass over the final `heights` with `peer`. It can find only equivocations.
     pub fn queue_comparison(&mut self, peer: PeerKey, heights: Heights) {
         self.sessions[peer].queued_final = Some(heights);
+    }
+
+    /// Queues a request for the block of `key`, to a peer that lacks the extension for lookups.
+    pub fn queue_lookup(&mut self, peer: PeerKey, key: CommitmentKey) {
+        self.sessions[peer].queued_lookups.push_back(key);
+    }
+
+    pub fn retain_lookups(&mut self, is_open: impl Fn(&CommitmentKey) -> bool) {
+        self.sessions.values_mut().for_each(|it| it.queued_lookups.retain(&is_open));
+    }
+
+    /// Returns true if a peer has yet to answer [`Self::queue_lookup`] for `key`, and is not the cause
+    /// of that delay.
+    pub fn is_lookup_pending(&self, now: Timestamp, key: &CommitmentKey) -> bool {
+        self.sessions.values().any(|session| {
+            let Session { outstanding, queued_lookups, identity, .. } = session;
+            let is_requested = outstanding.is_some_and(|it| it.lookup_key == Some(*key));
+            (is_requested || queued_lookups.contains(key))
+                && outstanding.is_none_or(|it| now < it.sent_at + LOOKUP_TIMEOUT_US)
+                && self.budgets.get(identity).is_none_or(|it| it.get_debt_end() <= now)
+        })
+    }
+
+    /// Closes the open request to `peer` if it belongs to a lookup, and returns the key of that.
+    pub fn complete_lookup(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        reply: &SyncReply,
+    ) -> Option<CommitmentKey> {
+        let session = self.sessions.get_mut(peer)?;
+        let request = session.outstanding.take_if(|it| it.lookup_key.is_some())?;
+        self.budgets.entry(session.identity).or_default().charge(now, compute_cost(reply, 0));
+        request.lookup_key
     }
 
     /// Polls every peer at once, because the peers' schedules change at about the same time.
@@ -209,7 +259,7 @@ impl SyncClient {
         &mut self,
         now: Timestamp,
         peer: PeerKey,
-        (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
+        (chain, table, tombstones, catch_up): (&Chain, &mut Table, &Tombstones, &CatchUp),
         outputs: &mut VecDeque<Output>,
     ) {
         let Some(session) = self.sessions.get_mut(peer).filter(|it| it.outstanding.is_none())
@@ -240,11 +290,27 @@ impl SyncClient {
         let is_urgent =
             session.urgent_pass.is_some() && (session.pass.is_none() || !session.was_urgent);
         let identity = session.identity;
-        let Some(pass) = session.get_pass_mut(is_urgent) else { return };
-        let request = pass.build_request(&identity, (chain, table, catch_up));
-        let entry_count = table.count_entries();
-        session.was_urgent = is_urgent;
-        session.outstanding = Some(OpenRequest { is_urgent, entry_count, refused_height: None });
+        let is_lookup_due = now >= session.lookup_at
+            && (!session.was_lookup || session.get_pass_mut(is_urgent).is_none());
+        let lookup_key = session.queued_lookups.pop_front_if(|_| is_lookup_due);
+        let request = if let Some(key) = lookup_key {
+            session.lookup_at = now + LOOKUP_INTERVAL_US;
+            SyncRequest::new(key.height, key.get_block())
+        } else if let Some(pass) = session.get_pass_mut(is_urgent) {
+            let request = pass.build_request(&identity, (chain, table, tombstones, catch_up));
+            session.was_urgent = is_urgent;
+            request
+        } else {
+            return;
+        };
+        session.was_lookup = lookup_key.is_some();
+        session.outstanding = Some(OpenRequest {
+            sent_at: now,
+            lookup_key,
+            is_urgent,
+            entry_count: table.count_entries(),
+            refused_height: None,
+        });
         outputs.push_back(Output::Send(peer, StoreMessage::SyncRequest(request)));
     }
 
@@ -273,10 +339,7 @@ impl SyncClient {
         let signature_count = count_signatures(reply);
         let new_count =
             table.count_entries().saturating_sub(request.entry_count).min(signature_count);
-        let cost = FRAME_COST
-            + (signature_count - new_count) as u64 * ANNOUNCEMENT_COST
-            + count_ranges(reply) as u64 * RANGE_COST;
-        self.budgets.entry(identity).or_default().charge(now, cost);
+        self.budgets.entry(identity).or_default().charge(now, compute_cost(reply, new_count));
 
         pass.page_count += 1;
         let offered_block = pass.find_next_block(reply);
@@ -330,6 +393,13 @@ impl SyncClient {
             *session.get_pass_mut(request.is_urgent) = Some(pass);
         }
     }
+}
+
+/// `free_count` of the signatures in `reply` are not charged.
+fn compute_cost(reply: &SyncReply, free_count: usize) -> u64 {
+    FRAME_COST
+        + (count_signatures(reply) - free_count) as u64 * ANNOUNCEMENT_COST
+        + count_ranges(reply) as u64 * RANGE_COST
 }
 
 fn count_ranges(reply: &SyncReply) -> usize {

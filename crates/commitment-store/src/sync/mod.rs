@@ -4,6 +4,8 @@
 //! header that has no commitment. A *pass* covers a range of heights from the highest down, one
 //! request at a time. Each request carries digests of what the node has, so peers that agree
 //! exchange two small frames. Both ends limit the traffic by delaying their own next frame.
+//!
+//! Catch-up, and its digests, also cover the choices that were removed below finality.
 
 mod catch_up;
 mod client;
@@ -31,6 +33,9 @@ type ReadBudget = TokenBucket<SYNC_READ_BURST_BYTES, SYNC_READ_BYTES_PER_S>;
 /// What budgets charge for a frame without its lists, and for one item of each list.
 const FRAME_COST: u64 = 80;
 const ANNOUNCEMENT_COST: u64 = Announcement::ENCODED_LEN as u64 + 3;
+/// What a reply is charged for each removed signature that it is the first to need since the start. The
+/// shared budget then permits 2,000 verifications per second.
+const VERIFICATION_COST: u64 = 2048;
 const DIGEST_COST: u64 = 32;
 const TURN_COST: u64 = 56;
 const RANGE_COST: u64 = 16;

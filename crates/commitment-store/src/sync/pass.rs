@@ -10,6 +10,7 @@ use crate::chain::Chain;
 use crate::heights::Heights;
 use crate::limits::SYNC_DIGESTS_MAX;
 use crate::table::Table;
+use crate::tombstones::Tombstones;
 use crate::{BlockId, VersionedTurn};
 
 /// The lowest turns that a request names before the peer has reported where it needs them.
@@ -68,14 +69,16 @@ impl Pass {
     pub fn build_request(
         &mut self,
         identity: &PublicKey,
-        (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
+        (chain, table, tombstones, catch_up): (&Chain, &mut Table, &Tombstones, &CatchUp),
     ) -> SyncRequest {
         let height_min = if self.covers_final_heights { 0 } else { chain.get_open_heights().first };
         self.first_height = self.first_height.max(height_min).min(self.last_block.height);
         let mut request = SyncRequest::new(self.first_height, self.last_block);
+        let tombstones = self.is_catch_up.then_some(tombstones);
         let mut rest = Some(BlockId::build_first(self.first_height)..=self.last_block);
         while let Some(blocks) = rest
-            && let Some((digest, covered)) = table.compute_last_digest(chain, blocks.clone())
+            && let Some((digest, covered)) =
+                table.compute_last_digest(chain, tombstones, blocks.clone())
         {
             if request.digests.len() == SYNC_DIGESTS_MAX {
                 request.first_height = (digest.index + 1) * BUCKET_HEIGHT_COUNT;

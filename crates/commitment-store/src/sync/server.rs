@@ -10,12 +10,13 @@ use super::client::get_blocks_below;
 use super::report::add_report;
 use super::{
     ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, HeightSet, REQUEST_TURNS_MAX, ReadBudget,
-    TURN_COST, count_signatures,
+    TURN_COST, VERIFICATION_COST, count_signatures,
 };
 use crate::chain::Chain;
 use crate::heights::Heights;
 use crate::limits::*;
 use crate::table::Table;
+use crate::tombstones::Tombstones;
 use crate::unscheduled::Unscheduled;
 use crate::{BlockId, CommitmentKey, Output, StoreMessage};
 
@@ -70,7 +71,7 @@ impl SyncServer {
     pub fn send_replies(
         &mut self,
         now: Timestamp,
-        (chain, table, catch_up): (&Chain, &mut Table, &CatchUp),
+        (chain, table, tombstones, catch_up): (&Chain, &mut Table, &Tombstones, &CatchUp),
         (unscheduled, chain_id): (&mut Unscheduled, &ChainId),
         observers: &PeerMap<PublicKey>,
         outputs: &mut VecDeque<Output>,
@@ -87,10 +88,11 @@ impl SyncServer {
             {
                 return true;
             }
-            let (mut reply, step_count, descheduled) = build_reply(chain, table, request);
+            let (mut reply, work_cost, descheduled) =
+                build_reply((chain, chain_id), table, tombstones, request);
             add_unscheduled(&mut reply, (*peer, identity, request), (chain, chain_id), unscheduled);
             let signature_count = count_signatures(&reply) as u64;
-            let cost = FRAME_COST + signature_count * ANNOUNCEMENT_COST + step_count * DIGEST_COST;
+            let cost = FRAME_COST + signature_count * ANNOUNCEMENT_COST + work_cost;
             match has_budget {
                 true => account.replies.charge(now, cost),
                 false => shared_budget.charge(now, cost),
@@ -156,24 +158,29 @@ fn add_unscheduled(
     reply.announcements.extend(announcements);
 }
 
-/// Returns one page, the number of buckets and entries that were examined for it, and the heights
-/// at which it passed an entry of a descheduled signer.
+/// Returns one page, the cost of the buckets, entries and signatures that were examined for it, and
+/// the heights at which it passed an entry of a descheduled signer.
 fn build_reply(
-    chain: &Chain,
+    (chain, chain_id): (&Chain, &ChainId),
     table: &mut Table,
+    tombstones: &Tombstones,
     request: &SyncRequest,
 ) -> (SyncReply, u64, HeightSet) {
-    let (mut reply, mut step_count) = (SyncReply::default(), 0);
+    let (mut reply, mut step_count, mut verification_count) = (SyncReply::default(), 0, 0);
+    let tombstones = request.catch_up.is_some().then_some(tombstones);
+    let list_removed =
+        |blocks: &_| tombstones.map(|it| it.list_removed(blocks)).unwrap_or_default();
     // A height that is split between pages is reported with the last of them.
-    let top_entries =
-        table.list_entries(Heights::from_height(request.last_block.height).to_blocks());
-    let mut descheduled_heights: HeightSet = (top_entries
-        .filter(|(key, _)| !chain.is_scheduled(key)))
-    .map(|(key, _)| key.height..=key.height)
-    .collect();
+    let top_blocks = Heights::from_height(request.last_block.height).to_blocks();
+    let top_keys = table.merge_keys(top_blocks.clone(), &list_removed(&top_blocks));
+    let mut descheduled_heights: HeightSet = (top_keys.iter())
+        .filter(|key| !chain.is_scheduled(key))
+        .map(|key| key.height..=key.height)
+        .collect();
     let mut rest = Some(BlockId::build_first(request.first_height)..=request.last_block);
     'buckets: while let Some(blocks) = rest.filter(|blocks| !blocks.is_empty())
-        && let Some((digest, covered)) = table.compute_last_digest(chain, blocks.clone())
+        && let Some((digest, covered)) =
+            table.compute_last_digest(chain, tombstones, blocks.clone())
     {
         rest = get_blocks_below(&blocks, &covered);
         step_count += 1;
@@ -182,7 +189,8 @@ fn build_reply(
         if is_equal && !(request.catch_up.is_some() && table.may_have_descheduled(digest.index)) {
             continue;
         }
-        for (key, entry) in table.list_entries(covered).rev() {
+        let removed = list_removed(&covered);
+        for key in table.merge_keys(covered, &removed).into_iter().rev() {
             let is_full = count_signatures(&reply) >= SYNC_PAGE_SIGNATURES_MAX;
             if (is_full || step_count >= SYNC_PAGE_STEPS_MAX)
                 && key.get_block() < request.last_block
@@ -197,10 +205,16 @@ fn build_reply(
             }
             let is_listed = if is_scheduled { !is_equal } else { is_named(request, &key) };
             if is_listed {
-                reply.equivocations.extend(entry.conflict.as_ref().map(|conflict| conflict.proof));
-                reply.announcements.extend(entry.choice.map(|choice| *choice.announcement));
+                let (entry, removed) = (table.get_entry(&key), removed.get(&key));
+                verification_count += removed.map_or(0, |it| it.count_unverified());
+                let removed = removed.filter(|it| it.verify_signatures(chain_id));
+                let proof = entry.and_then(|it| Some(it.conflict.as_ref()?.proof));
+                let choice = entry.and_then(|it| Some(*it.choice?.announcement));
+                reply.equivocations.extend(proof.or_else(|| removed?.proof.as_deref().copied()));
+                reply.announcements.extend(choice.or(removed.map(|it| it.announcement)));
             }
         }
     }
-    (reply, step_count as u64, descheduled_heights)
+    let cost = step_count as u64 * DIGEST_COST + verification_count as u64 * VERIFICATION_COST;
+    (reply, cost, descheduled_heights)
 }

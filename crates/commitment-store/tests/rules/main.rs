@@ -9,6 +9,7 @@ mod lookup_floods;
 mod lost_choices;
 mod reconciliation;
 mod recovery;
+mod removed_choices;
 mod restored_disks;
 mod retention;
 mod start_duration;

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use witness_wire::LookupRequest;
+use witness_wire::{LookupReply, LookupRequest};
 
 use crate::catch_up::{build_schedule, can_publish};
 use crate::harness::*;
@@ -93,13 +93,13 @@ fn node_behind_a_wiped_peer_accepts_but_does_not_sign_at_the_final_heights_of_th
 }
 
 /// Node 1 has lost its store, and `HEIGHT` is final. Node 0 offers the other side than node 2 chose.
-fn assert_no_recall(has_honest_peer_lookups: bool) {
+fn assert_no_recall(has_honest_peer_lookups: bool, has_lost_data: bool) {
     let (block, conflict) = (sign_block(HEIGHT), sign_conflict(HEIGHT));
     let key = CommitmentKey::from(&block.commitment);
     let mut network = Network::configure_line(3);
     network.hosts[0].disk.commitments.insert(key, *conflict);
     network.hosts[1].disk.finalized_height = Some(HEIGHT);
-    network.hosts[1].disk.apply_record(StoreRecord::DataLost);
+    network.hosts[1].disk.has_lost_data = has_lost_data;
     network.hosts[2].disk.commitments.insert(key, *block);
     let mut network = network.start();
     if has_honest_peer_lookups {
@@ -123,22 +123,31 @@ fn assert_no_recall(has_honest_peer_lookups: bool) {
 
 #[test]
 fn wiped_node_recalls_no_commitment_against_the_tombstone_of_a_peer() {
-    assert_no_recall(true);
+    [true, false].into_iter().for_each(|has_lost_data| assert_no_recall(true, has_lost_data));
 }
 
 #[test]
 fn wiped_node_recalls_no_commitment_without_asking_a_peer_of_the_previous_release() {
-    assert_no_recall(false);
+    [true, false].into_iter().for_each(|has_lost_data| assert_no_recall(false, has_lost_data));
 }
 
 #[test]
-#[should_panic(expected = "a peer without lookups blocks the recall")]
 fn wiped_node_recalls_an_undisputed_commitment_beside_a_peer_of_the_previous_release() {
+    assert_recall_beside_peer_without_lookups(false);
+}
+
+#[test]
+fn silent_peer_without_lookups_does_not_block_a_recall() {
+    assert_recall_beside_peer_without_lookups(true);
+}
+
+fn assert_recall_beside_peer_without_lookups(is_paused: bool) {
     let (mut network, commitment) = (Network::configure_line(3), sign_block(HEIGHT).commitment);
     network.fill_disks(HEIGHT..=HEIGHT);
     let (schedule, finalized_height) = (build_schedule(100), Some(HEIGHT));
     network.restore_node(1, Restored { schedule, finalized_height, ..Restored::default() });
     let mut network = network.start();
+    network.hosts[2].is_paused = is_paused;
     network.enable_link_lookups(0, 1);
     let header = CommitmentKey::from(&commitment).into();
     let request = LookupRequest { header, hop_limit: 1, pinned_root: None, pinned_len: None };
@@ -178,7 +187,6 @@ fn wiped_node_far_behind_does_not_take_the_side_that_is_recalled_first() {
 }
 
 #[test]
-#[should_panic(expected = "node 2 accepts a second witness")]
 fn wiped_node_far_behind_does_not_take_an_announced_side_against_a_tombstone() {
     let (mut network, conflict) = (start_between_tombstones(), sign_conflict(HEIGHT));
     network.inject_announcement(3, 2, conflict);
@@ -197,7 +205,6 @@ fn demand_block(network: &mut Network, node: usize) {
 }
 
 #[test]
-#[should_panic(expected = "node 2 accepts a second witness")]
 fn node_with_a_new_disk_far_behind_does_not_take_the_side_that_is_recalled_first() {
     let mut network = start_between_tombstones();
     network.wipe_node(2);
@@ -207,12 +214,43 @@ fn node_with_a_new_disk_far_behind_does_not_take_the_side_that_is_recalled_first
 }
 
 #[test]
-#[should_panic(expected = "one digest blocks the read")]
-fn digest_of_one_peer_does_not_keep_a_wiped_node_from_reading_the_only_known_side() {
-    let mut network = start_between_tombstones();
+fn tombstone_without_a_holder_is_a_proof_and_a_pin_ends_the_wait() {
+    let (mut network, block) = (start_between_tombstones(), sign_block(HEIGHT));
     network.crash_node(4);
     demand_block(&mut network, 2);
-    assert!(network.is_accepted(2, &sign_block(HEIGHT)), "one digest blocks the read");
+    assert_eq!(network.get_state(2, &block), WitnessState::Equivocated);
+    let pin = Pin { witness_root: block.commitment.witness_root, witness_len: None };
+    network.call_store(2, |store, now| store.pin_commitment(now, get_block(&block), pin)).unwrap();
+    assert!(network.is_accepted(2, &block));
+}
+
+#[test]
+fn false_tombstone_is_an_offense_and_does_not_keep_a_wiped_node_from_recalling() {
+    let (mut network, block) = (Network::configure_line(3), sign_block(HEIGHT));
+    network.fill_disks(HEIGHT..=HEIGHT);
+    let (schedule, finalized_height) = (build_schedule(100), Some(HEIGHT));
+    network.restore_node(1, Restored { schedule, finalized_height, ..Restored::default() });
+    let mut network = network.start();
+    network.enable_lookups();
+    let header = CommitmentKey::from(&block.commitment).into();
+    let request = LookupRequest { header, hop_limit: 1, pinned_root: None, pinned_len: None };
+    let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
+    network.inject_frame(0, 1, frame).unwrap();
+
+    let mut forged = *block;
+    forged.commitment.witness_root = Hash([9; 32]);
+    let reply = LookupReply {
+        header,
+        is_final: true,
+        equivocation: None,
+        announcement: None,
+        removed_announcements: vec![forged],
+    };
+    let frame = Frame::Store(StoreMessage::LookupReply(Box::new(reply)));
+    let offense = network.inject_frame(2, 1, frame).unwrap_err();
+    assert_eq!(*offense, Offense::InvalidSignature { commitment: forged });
+    network.advance_time(100);
+    assert!(network.get_store(1).get_servable(&block.commitment.compute_id()).is_some());
 }
 
 /// Node 1 returns to an earlier disk, and only node 0 has the proof for the final `HEIGHT`.
@@ -232,14 +270,33 @@ fn assert_proof_passes(has_lost_data: bool) -> Network {
 }
 
 #[test]
-#[should_panic(expected = "node 2 lacks the proof")]
 fn proof_passes_a_node_with_a_new_disk_at_a_final_height() {
-    assert_proof_passes(false);
+    let mut network = assert_proof_passes(false);
+    network.restart_node(1);
+    assert_pin_serves_peers(network);
+}
+
+#[test]
+fn proof_passes_a_node_with_a_new_disk_that_gets_finality_during_its_catch_up() {
+    let mut network = Network::configure_line(3).start();
+    network.publish_block(sign_block(HEIGHT));
+    network.call_store(2, |store, now| store.set_finalized_height(now, HEIGHT));
+    network.crash_node(2);
+    network.inject_announcement(1, 0, sign_conflict(HEIGHT));
+    network.wipe_node(1);
+    (1..3).for_each(|node| network.start_node(node));
+    network.call_store(1, |store, now| store.set_finalized_height(now, HEIGHT));
+    network.advance_time(2000);
+    assert_eq!(network.get_store(2).list_evidence(0, 9).len(), 1);
 }
 
 #[test]
 fn proof_passes_a_wiped_node_at_a_final_height_and_its_operator_can_pin_a_side_for_its_peers() {
-    let (mut network, block) = (assert_proof_passes(true), sign_block(HEIGHT));
+    assert_pin_serves_peers(assert_proof_passes(true));
+}
+
+fn assert_pin_serves_peers(mut network: Network) {
+    let block = sign_block(HEIGHT);
     let pin = Pin { witness_root: block.commitment.witness_root, witness_len: None };
     network.call_store(1, |store, now| store.pin_commitment(now, get_block(&block), pin)).unwrap();
     assert!(network.get_store(1).get_servable(&block.commitment.compute_id()).is_some());

@@ -188,7 +188,6 @@ fn own_file_does_not_replace_a_removed_choice_after_a_reset() {
 }
 
 #[test]
-#[should_panic(expected = "a second witness is accepted below the oldest tombstone")]
 fn reset_below_the_oldest_tombstone_permits_no_second_witness() {
     let mut network = start_small_line(2);
     for height in 1..=3 * COUNT_MAX as u64 {
@@ -203,4 +202,25 @@ fn reset_below_the_oldest_tombstone_permits_no_second_witness() {
         !network.is_accepted(1, &sign_conflict(1)),
         "a second witness is accepted below the oldest tombstone"
     );
+    let other_block = sign_edited(OTHER_PRODUCER, 1, |_| {});
+    network.update_schedule(1, &build_update(2, 1, 1, OTHER_PRODUCER));
+    network.inject_announcement(0, 1, other_block);
+    assert!(network.is_accepted(1, &other_block), "another key can continue the chain");
+    let sibling = sign_sibling(3 * COUNT_MAX as u64, 0);
+    network.inject_announcement(0, 1, sibling);
+    assert!(network.is_accepted(1, &sibling), "heights with tombstones stay open");
+}
+
+#[test]
+#[should_panic(expected = "store format 1 has no trace of the first witness")]
+fn reset_below_the_retention_of_store_format_1_permits_no_second_witness() {
+    let mut network = Network::configure_line(2).start();
+    network.inject_announcement(0, 1, sign_block(1));
+    network.call_store(1, |store, now| store.set_finalized_height(now, 2000));
+    network.hosts[1].disk.tombstones.clear();
+    network.hosts[1].disk.apply_record(StoreRecord::Finalized(0));
+    network.restart_node(1);
+    network.inject_announcement(0, 1, sign_conflict(1));
+    let is_accepted = network.is_accepted(1, &sign_conflict(1));
+    assert!(!is_accepted, "store format 1 has no trace of the first witness");
 }

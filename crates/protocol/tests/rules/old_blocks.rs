@@ -120,12 +120,17 @@ fn node_recalls_no_other_commitment_than_it_had_accepted() {
         finalize_height(&mut network, [1], FINALIZED_HEIGHT);
         (0..2).for_each(|node| network.crash_node(node));
         network.hosts[0].wipe_disk();
+        network.hosts[1].stored.store.tombstones.retain(|_, _| has_tombstones);
         // A snapshot: with an empty disk, the producer would not sign at its peer's final heights.
         network.hosts[0].stored.store.has_caught_up = true;
-        network.hosts[1].stored.store.tombstones.retain(|_, _| has_tombstones);
+        // The tombstone returns later, because catch-up would pass its commitment to both ends.
+        let tombstones = std::mem::take(&mut network.hosts[1].stored.store.tombstones);
         (0..3).for_each(|node| network.restart_node(node));
         let conflict = block.build_conflict();
         network.publish_witness(&conflict);
+        network.crash_node(1);
+        network.hosts[1].stored.store.tombstones = tombstones;
+        network.restart_node(1);
         assert!(!read_witness(&mut network, 2, &conflict));
         assert!(network.hosts[1].stored.store.commitments.is_empty());
     }

@@ -71,7 +71,9 @@ impl RecordQueue {
                 StoreRecord::Commitment(announcement) => {
                     vec![format_key("commitment", (&announcement.commitment).into())]
                 }
-                StoreRecord::Equivocation(proof) => vec![format_key("equivocation", proof.into())],
+                StoreRecord::Equivocation(proof) | StoreRecord::LateEquivocation(proof) => {
+                    vec![format_key("equivocation", proof.into())]
+                }
                 &StoreRecord::Prune(key) => {
                     vec![
                         format_key("commitment", key),

@@ -1,0 +1,101 @@
+//! Catch-up covers the choices that a peer has removed below its finality.
+
+use crate::harness::*;
+use crate::lost_choices::{HEIGHT, assert_invariant, sign_short_conflict};
+
+const FINALIZED_HEIGHT: u64 = 10_000;
+
+/// Finalizes `FINALIZED_HEIGHT` at `node`, which removes all of its commitments.
+fn remove_choices(network: &mut Network, node: usize) {
+    network.call_store(node, |store, now| store.set_finalized_height(now, FINALIZED_HEIGHT));
+    assert_eq!(network.get_store(node).count_commitments(), 0);
+}
+
+#[test]
+fn one_tombstone_outweighs_any_number_of_peers_that_deny_it() {
+    // A known loss, a new disk, and a snapshot.
+    for (has_lost_data, has_caught_up) in [(true, false), (false, false), (false, true)] {
+        let mut network = Network::configure(4, &[(0, 1), (0, 2), (0, 3)]).start();
+        network.publish_block(sign_block(HEIGHT));
+        remove_choices(&mut network, 1);
+        network.restart_node(1);
+        for host in &mut network.hosts[2..] {
+            host.reply_filter = Some(Box::new(|it| *it = SyncReply::build_empty()));
+        }
+        network.wipe_node(0);
+        let disk = &mut network.hosts[0].disk;
+        (disk.has_lost_data, disk.has_caught_up) = (has_lost_data, has_caught_up);
+        for _ in 0..2 {
+            network.restart_node(0);
+            network.inject_announcement(2, 0, sign_short_conflict());
+            assert_invariant(&mut network, 1000, "node 1 has a tombstone");
+            assert!(network.is_accepted(0, &sign_block(HEIGHT)));
+        }
+    }
+}
+
+#[test]
+fn wiped_node_takes_no_side_from_a_peer_that_has_removed_the_proof() {
+    let mut network = Network::configure_line(2).start();
+    network.inject_announcement(0, 1, sign_conflict(HEIGHT));
+    network.publish_block(sign_block(HEIGHT));
+    remove_choices(&mut network, 1);
+    network.wipe_node(0);
+    network.restart_node(0);
+    assert_eq!(network.get_state(0, &sign_block(HEIGHT)), WitnessState::Equivocated);
+}
+
+#[test]
+fn removed_choice_is_found_after_a_failover_at_its_holder() {
+    let mut network = Network::configure_line(2).start();
+    network.publish_block(sign_block(HEIGHT));
+    remove_choices(&mut network, 1);
+    for _ in 0..2 {
+        network.wipe_node(0);
+        network.restart_node(0);
+        assert!(network.is_accepted(0, &sign_block(HEIGHT)));
+        network.update_schedule(1, &build_update(2, HEIGHT, HEIGHT, OTHER_PRODUCER));
+    }
+}
+
+#[test]
+fn removed_choices_are_sent_only_to_a_node_that_lacks_them() {
+    let mut network = Network::configure_line(2);
+    network.fill_disks(1..=1000);
+    let mut network = network.start();
+    remove_choices(&mut network, 1);
+    let count_served = |network: &mut Network| {
+        network.hosts[1].served_count = 0;
+        network.restart_node(0);
+        network.advance_time(1000);
+        network.hosts[1].served_count
+    };
+    network.wipe_node(0);
+    assert_eq!(count_served(&mut network), 1000);
+    assert!((1..=1000).all(|height| network.is_accepted(0, &sign_block(height))));
+    assert_eq!(count_served(&mut network), 0, "node 0 has the commitments");
+    remove_choices(&mut network, 0);
+    assert_eq!(count_served(&mut network), 0, "they are final at node 0");
+    network.hosts[0].disk.finalized_height = None;
+    assert_eq!(count_served(&mut network), 0, "node 0 was reset, and has their tombstones");
+}
+
+#[test]
+fn removed_choice_is_verified_after_a_restart_before_it_is_sent() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(HEIGHT));
+    network.publish_block(block);
+    remove_choices(&mut network, 1);
+    network.wipe_node(0);
+    // That invalidates the stored signature. The harness fails on any offense.
+    network.hosts.iter_mut().for_each(|host| host.config.chain_id = "test-2".parse().unwrap());
+    network.crash_node(1);
+    network.hosts[0].disk.has_lost_data = true;
+    let mut network = network.start();
+    network.enable_lookups();
+    network.add_header(0, &block);
+    network.call_store(0, |store, now| {
+        store.demand_commitment(now, get_block(&block), BodyState::Downloading)
+    });
+    network.advance_time(2000);
+    assert_eq!(network.get_state(0, &block), WitnessState::AwaitingCommitment);
+}
