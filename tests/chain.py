@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 
 from relay import TIMEOUT_S, Relay, build_header, format_block, wait_until
@@ -119,8 +119,11 @@ class Chain:
 
     @contextmanager
     def hold_height(self) -> Iterator[int]:
-        """Yield the current height, and delay the next block until the context ends."""
-        with self._lock:
+        """Yield the current height. At small scale, delay the next block until the context ends.
+
+        At full size the chain continues, because that test measures the deadline under load.
+        """
+        with nullcontext() if self.scale.is_full_size else self._lock:
             yield self.height
 
     def wait_for_height(self, height: int) -> None:
