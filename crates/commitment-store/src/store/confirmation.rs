@@ -16,9 +16,14 @@ impl CommitmentStore {
         self.get_waiting_for().or_else(|| {
             let height = self.catch_up.get_blocked_heights(&self.chain).get_bounds()?.first;
             let previous = Heights::from_height(height.saturating_sub(1));
+            // After a rollback, the commitments above the chain are those of the abandoned branch.
+            let is_on_chain = |key: &CommitmentKey| {
+                self.chain.is_scheduled(key)
+                    && (self.get_fresh_header_height().is_none() || self.chain.is_near_header(key))
+            };
             let is_reached = height == self.catch_up.get_first_open_height(&self.chain)
                 || self.chain.get_header_height() >= Some(previous.first)
-                || self.table.list_entries(previous.to_blocks()).next().is_some();
+                || self.table.list_entries(previous.to_blocks()).any(|it| is_on_chain(&it.0));
             is_reached.then_some(WaitingFor::Peers)
         })
     }

@@ -50,6 +50,25 @@ fn readiness_ends_when_the_chain_reaches_an_unconfirmed_height() {
 }
 
 #[test]
+fn commitment_of_an_abandoned_branch_does_not_end_readiness() {
+    for is_descheduled in [true, false] {
+        let mut network = start_triangle();
+        network.update_schedule(0, &build_update(1, 101, 200, PRODUCER));
+        network.crash_node(2);
+        network.restart_node(0);
+        network.publish_block(sign_block(100));
+        assert_eq!(network.get_store(0).get_next_block_waiting_for(), Some(WaitingFor::Peers));
+        match is_descheduled {
+            true => _ = network.update_schedule(0, &build_update(2, 100, 100, OTHER_PRODUCER)),
+            false => network.add_header(0, &sign_sibling(20, 0)),
+        }
+        network.advance_time(1000);
+        assert!(!can_publish(&network, 0, 101));
+        assert_eq!(network.get_store(0).get_next_block_waiting_for(), None);
+    }
+}
+
+#[test]
 fn publish_at_a_far_height_delays_no_other_turn() {
     let mut network = start_triangle();
     network.update_schedule(0, &build_update(1, 1_000_000, 1_000_000, PRODUCER));
