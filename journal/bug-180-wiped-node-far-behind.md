@@ -16,7 +16,8 @@ It missed a new disk, an announced side and a further restart, and a false diges
 
 **Rejected.** A lookup before every choice below the median of the peers' finality. Half of the peers could lift that guard, and a digest has no proof.
 
-**Cost.** A tombstone grows by 176 bytes in memory, and by about 450 in `state.redb`.
+**Cost.** With 131,072 tombstones, `state.redb` has 34 MiB instead of 17, memory grows by about 25 MB, and a start took 0.48 s instead of 0.37 on a busy
+machine. A first version stored JSON objects, and took 1.7 s with 136 MiB.
 A new node without finality, whose schedule covers three days, fetches 131,072 commitments. With three restarted peers that took 70 s in virtual
 time, highest heights first. Each restart of a node without a validator fetches about 2,000 that it has expired.
 

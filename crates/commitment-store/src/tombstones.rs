@@ -7,6 +7,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
+use base64ct::{Base64, Encoding};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 
@@ -20,14 +21,14 @@ const KEY_DIGEST_LEN: usize = 8;
 type Tombstone = (u64, Hash);
 type Index = BTreeMap<(u64, [u8; KEY_DIGEST_LEN]), [u8; 24]>;
 
-/// The signatures of a choice that was final at its removal.
+/// The signatures of a choice that was final at its removal. Every start reads and rewrites all of
+/// them, so each is stored as one Base64 string: the encodings of `list_announcements`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
 pub(crate) struct RemovedChoice {
     pub announcement: Announcement,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Box<Equivocation>>,
     /// Empty after a start, which verifies none of these signatures.
-    #[serde(skip)]
     is_valid: OnceCell<bool>,
 }
 
@@ -55,12 +56,43 @@ impl RemovedChoice {
     }
 }
 
+impl From<RemovedChoice> for String {
+    fn from(choice: RemovedChoice) -> Self {
+        let encodings = Vec::from_iter(choice.list_announcements().map(|it| it.encode()));
+        Base64::encode_string(encodings.as_flattened())
+    }
+}
+
+impl TryFrom<String> for RemovedChoice {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let bytes =
+            Base64::decode_vec(&text).map_err(|error| format!("removed choice: {error}"))?;
+        let (announcement, proof) = match bytes.as_chunks() {
+            ([choice], []) => (Announcement::decode(choice), None),
+            ([choice, first, second], []) => {
+                let [first, second] = [first, second].map(Announcement::decode);
+                (Announcement::decode(choice), Some(Box::new(Equivocation { first, second })))
+            }
+            _ => {
+                return Err(format!(
+                    "removed choice has {} bytes: expected 1 or 3 announcements",
+                    bytes.len()
+                ));
+            }
+        };
+        Ok(Self { announcement, proof, is_valid: OnceCell::new() })
+    }
+}
+
 pub(crate) type RemovedChoices<'a> = BTreeMap<CommitmentKey, &'a RemovedChoice>;
 
 /// Consecutive tombstones, which are stored and dropped together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TombstoneBatch {
     pub sequence: u64,
+    /// Those that have no item in `removed_choices`.
     tombstones: Vec<Tombstone>,
     #[serde(default)]
     removed_choices: Vec<RemovedChoice>,
@@ -130,9 +162,7 @@ impl Tombstones {
     pub fn list_removed(&self, blocks: &RangeInclusive<BlockId>) -> RemovedChoices<'_> {
         let sequences: BTreeSet<u64> = self.list_locations(blocks).map(|it| it.1).collect();
         (sequences.into_iter())
-            .filter_map(|sequence| {
-                self.batches.binary_search_by_key(&sequence, |it| it.sequence).ok()
-            })
+            .filter_map(|sequence| self.find_batch_index(sequence))
             .flat_map(|index| &self.batches[index].removed_choices)
             .map(|choice| (choice.get_key(), choice))
             .filter(|(key, _)| blocks.contains(&key.get_block()))
@@ -151,13 +181,31 @@ impl Tombstones {
         self.locations.range((blocks.start().height, 0)..=(blocks.end().height, u64::MAX))
     }
 
+    fn find_batch_index(&self, sequence: u64) -> Option<usize> {
+        self.batches.binary_search_by_key(&sequence, |batch| batch.sequence).ok()
+    }
+
+    /// Returns the index of the batch with the removed choice for `key`, and its index in that batch.
+    fn find_removed(&self, key: &CommitmentKey) -> Option<(usize, usize)> {
+        self.list_locations(&(key.get_block()..=key.get_block())).find_map(|&(_, sequence)| {
+            let batch_index = self.find_batch_index(sequence)?;
+            let choices = &self.batches[batch_index].removed_choices;
+            Some((batch_index, choices.iter().position(|it| it.get_key() == *key)?))
+        })
+    }
+
     pub fn contains_key(&self, key: &CommitmentKey) -> bool {
-        !self.index.is_empty() && self.index.contains_key(&compute_index_key(key))
+        self.find_removed(key).is_some()
+            || (!self.index.is_empty() && self.index.contains_key(&compute_index_key(key)))
     }
 
     /// Returns the digest in the ID of the removed choice for `key`.
     pub fn get_digest(&self, key: &CommitmentKey) -> Option<[u8; 24]> {
-        self.index.get(&compute_index_key(key)).copied()
+        let Some((batch_index, index)) = self.find_removed(key) else {
+            return self.index.get(&compute_index_key(key)).copied();
+        };
+        let announcement = &self.batches[batch_index].removed_choices[index].announcement;
+        Some(announcement.commitment.compute_id().digest)
     }
 
     /// Returns true if the key of `commitment` had another choice.
@@ -183,7 +231,11 @@ impl Tombstones {
         if self.contains_key(key) {
             return;
         }
-        if self.batches.back().is_none_or(|batch| batch.tombstones.len() >= BATCH_LEN) {
+        if self
+            .batches
+            .back()
+            .is_none_or(|it| it.tombstones.len() + it.removed_choices.len() >= BATCH_LEN)
+        {
             let (sequence, forgotten_height) =
                 self.batches.back().map_or((0, None), |it| (it.sequence + 1, it.forgotten_height));
             self.batches.push_back(TombstoneBatch {
@@ -192,22 +244,22 @@ impl Tombstones {
                 ..Default::default()
             });
         }
-        let index_key = compute_index_key(key);
-        let id_digest = choice.map(|it| it.commitment.compute_id().digest).unwrap_or_default();
-        self.index.insert(index_key, id_digest);
-        let mut digests = Hash([0; 32]);
-        digests.0[..KEY_DIGEST_LEN].copy_from_slice(&index_key.1);
-        digests.0[KEY_DIGEST_LEN..].copy_from_slice(&id_digest);
         let batch = self.batches.back_mut().expect("a batch has room");
-        batch.tombstones.push((key.height, digests));
         if is_final {
             batch.last_final_height = batch.last_final_height.max(Some(key.height));
         }
         if let Some(announcement) = choice.filter(|_| is_final) {
             let (proof, is_valid) = (proof.map(Box::new), true.into());
-            batch.removed_choices.reserve_exact(1);
             batch.removed_choices.push(RemovedChoice { announcement, proof, is_valid });
             self.locations.insert((key.height, batch.sequence));
+        } else {
+            let index_key = compute_index_key(key);
+            let id_digest = choice.map(|it| it.commitment.compute_id().digest).unwrap_or_default();
+            self.index.insert(index_key, id_digest);
+            let mut digests = Hash([0; 32]);
+            digests.0[..KEY_DIGEST_LEN].copy_from_slice(&index_key.1);
+            digests.0[KEY_DIGEST_LEN..].copy_from_slice(&id_digest);
+            batch.tombstones.push((key.height, digests));
         }
         // A reset can reopen a final height.
         let height = batch.expired_heights.entry(key.producer).or_default();
@@ -217,15 +269,19 @@ impl Tombstones {
 
     /// Returns the record of the changed batch, if `key` had a tombstone.
     pub fn remove_tombstone(&mut self, key: &CommitmentKey) -> Option<StoreRecord> {
+        if let Some((batch_index, index)) = self.find_removed(key) {
+            let batch = &mut self.batches[batch_index];
+            batch.removed_choices.remove(index);
+            self.locations.remove(&(key.height, batch.sequence));
+            self.locations.extend(batch.list_locations());
+            return Some(StoreRecord::Tombstones(batch.clone()));
+        }
         let index_key = compute_index_key(key);
         self.index.remove(&index_key)?;
         self.batches.iter_mut().rev().find_map(|batch| {
             let index =
                 batch.tombstones.iter().position(|it| split_tombstone(it).0 == index_key)?;
             batch.tombstones.remove(index);
-            batch.removed_choices.retain(|it| it.get_key() != *key);
-            self.locations.remove(&(key.height, batch.sequence));
-            self.locations.extend(batch.list_locations());
             Some(StoreRecord::Tombstones(batch.clone()))
         })
     }

@@ -11,6 +11,14 @@ fn remove_choices(network: &mut Network, node: usize) {
     assert_eq!(network.get_store(node).count_commitments(), 0);
 }
 
+/// Restarts `node` with the tombstones that the daemon would read from their JSON.
+fn reload_tombstones(network: &mut Network, node: usize) {
+    for batch in network.hosts[node].disk.tombstones.values_mut() {
+        *batch = serde_json::from_str(&serde_json::to_string(batch).unwrap()).unwrap();
+    }
+    network.restart_node(node);
+}
+
 #[test]
 fn one_tombstone_outweighs_any_number_of_peers_that_deny_it() {
     // A known loss, a new disk, and a snapshot.
@@ -18,7 +26,7 @@ fn one_tombstone_outweighs_any_number_of_peers_that_deny_it() {
         let mut network = Network::configure(4, &[(0, 1), (0, 2), (0, 3)]).start();
         network.publish_block(sign_block(HEIGHT));
         remove_choices(&mut network, 1);
-        network.restart_node(1);
+        reload_tombstones(&mut network, 1);
         for host in &mut network.hosts[2..] {
             host.reply_filter = Some(Box::new(|it| *it = SyncReply::build_empty()));
         }
@@ -40,6 +48,7 @@ fn wiped_node_takes_no_side_from_a_peer_that_has_removed_the_proof() {
     network.inject_announcement(0, 1, sign_conflict(HEIGHT));
     network.publish_block(sign_block(HEIGHT));
     remove_choices(&mut network, 1);
+    reload_tombstones(&mut network, 1);
     network.wipe_node(0);
     network.restart_node(0);
     assert_eq!(network.get_state(0, &sign_block(HEIGHT)), WitnessState::Equivocated);
