@@ -15,8 +15,8 @@ a record after a change of that setting, or with a hard link to the key. A new k
   reads that record too, and refuses if no file has reached the generation: the record is lost, left behind, or an earlier copy.
 - An extended attribute of the key file has the same content, for a hard link or a rename into another directory. It only finds a
   record. A refusal because of it could not be lifted by deleting a file.
-- A commitment of the key that its record lacks proves that the record is incomplete. If the nearest known commitment is such a one, the key
-  refuses a block that the headers have passed.
+- A commitment of the key that its record lacks proves that the record is incomplete. The key then refuses new blocks
+  [at or below it](bug-208-record-signs-below-known-block.md), and a later block that [the headers have passed](bug-196-record-check-bypassed.md).
 
 **What no fix can cover.** A bare copy of a key is byte for byte a key that has never signed. The same holds for a read-only key whose
 record directory is lost. With no record, no `.location` file and no peer that remembers the block, every input of the node is equal in
@@ -31,7 +31,10 @@ peers have reported the height. Each place for a marker fails:
 - An extended attribute. `cp`, `scp` and secret stores drop it.
 
 Nor can a new record refuse every height up to the chain's tip. A new producer whose relay starts late has the same headers, and its
-blocks would never get a witness. A key with an incomplete record must sign at the tip, or it would never sign again.
+blocks would never get a witness. A key with an incomplete record must sign at the tip, or it would never sign again:
+a tip that it signed with the lost record, and that no reachable peer has, looks like one that it has yet to sign. Waiting until the
+known blocks are final would only postpone that signature, because the validator retries. Refusing the rest of the turn would stop a
+chain with one long turn after the documented removal of a lost record.
 
 Only state outside the key's host can decide: the peers, or one separate signer.
 
@@ -41,4 +44,4 @@ A key that has lost its record cannot publish late the blocks that precede its n
 **Tests.** `crates/relay/tests/node/signing_records.rs`: the two `finds_` tests,
 `a_renamed_key_keeps_its_entries_and_its_successor_gets_none` and `refuses_to_start_with_a_missing_or_earlier_record`.
 `a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_has_passed` and `a_new_key_signs_blocks_that_the_chain_has_passed`.
-`a_bare_copy_of_a_key_refuses_other_bytes` is expected to fail, and shows the case that remains.
+`a_bare_copy_of_a_key_refuses_other_bytes` and `an_incomplete_record_refuses_other_bytes_for_the_tip` are expected to fail, and show the cases that remain.

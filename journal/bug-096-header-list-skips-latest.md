@@ -14,11 +14,11 @@ Starting the older demands last still downloaded unread witnesses for 5 s. That 
 witnesses without a read, which the manual neither promised nor forbade, so this is a change of behavior. Both now read all but the latest four,
 with the same load, limits and assertions.
 
-**Still open.** The header that arrives last is the latest, so that a reorg takes effect at once. A list with the newest header first
-therefore looks like a series of reorgs, and each of its headers demands its witness for 5 s. No change was built.
+**Newest first.** The header that arrives last is the latest, so that a reorg takes effect at once. A descending list therefore looked like
+a series of reorgs. Now a header demands nothing if it replaces no other, and one is known four heights above it (`is_backfill`).
 
 **Cost.** An older witness is not fetched ahead of its read.
 
 **Tests.** `list_of_missed_headers_fetches_the_latest_four_witnesses_over_a_slow_link` and
 `list_of_missed_headers_fetches_older_witnesses_only_for_a_read` in `crates/protocol/tests/rules/missed_witnesses.rs`.
-`descending_list_of_missed_headers_fetches_older_witnesses_only_for_a_read` is expected to fail.
+Also `descending_list_of_missed_headers_fetches_older_witnesses_only_for_a_read` and `header_of_a_deep_reorg_fetches_its_missed_witness_without_a_read`.

@@ -16,4 +16,5 @@ node that runs again is served.
 **Cost.** To move hosts back to their old addresses after a rollback takes a new roster.
 
 **Tests.** `network_starts_after_a_rollback_below_the_removal_of_half_of_its_nodes` and `..._below_a_change_of_all_addresses` in
-`crates/protocol/tests/rules/restart.rs`.
+`crates/protocol/tests/rules/restart.rs`. A node that is wiped after the rollback lacks the stored version, and joins through the peers that
+dial it: `wiped_node_joins_after_a_rollback_below_a_roster_change`.

@@ -14,7 +14,7 @@ lowered the signing record (409).
 |---|---|
 | Finality, trusted peers' finality, rosters, formerly final witnesses | As before |
 | Own witnesses that were not final | Listed in `exempt`. They stay, and do not count toward the limit |
-| Schedule | Version 0, which any version replaces. A sentry repeats that when its trusted peer's finality falls |
+| Schedule | Version 0, which any version replaces. A sentry repeats that when its trusted peer [is reset](bug-202-reset-undoes-failover.md) |
 | Signing records | Lowered, also without a store |
 | Commitments, proofs, pins, tombstones, unscheduled and unrecovered heights | Kept: they exclude a second witness |
 | `Expired` heights | Kept for the same reason. The command names the keys that need a replacement |
@@ -24,7 +24,10 @@ lowered the signing record (409).
 **Rejected.** Displacing the stalled branch would delete confirmed publishes. Removing the turns would stop every relay that has no validator.
 
 **Cost.** Each reset can add `unfinalized_limit_mib` to the disk usage until finality passes. If the disk itself is full, the operator must free space.
-Two schedules of version 0 do not conflict at the reset heights. A sentry that was started before its trusted peer was reset, and does
-not see that peer's finality fall, needs a second reset.
 
-**Tests.** `crates/relay/tests/node/rollbacks.rs`.
+**Still open.** A sentry that is reset first takes the abandoned schedule from a trusted peer that still runs. If that peer is then retired,
+or is wiped and the sentry sees no fall of its finality, nothing revokes those turns. The sentry got the same frames as from a peer with a failover
+of the new branch, which must prevail over an older schedule ([bug 110](bug-110-overridden-trusted-schedule.md)). It warns, and a higher version or another reset ends it.
+
+**Tests.** `crates/relay/tests/node/rollbacks.rs`, and the expected failure `sentry_drops_the_abandoned_failover_of_a_peer_that_is_never_reset` in
+`crates/protocol/tests/rules/rollbacks.rs`.

@@ -39,7 +39,7 @@ mod unscheduled;
 pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
 pub use interface::*;
 pub use record::{CommitmentKey, Restored, StoreRecord};
-pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn};
+pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn, TurnSource};
 pub use store::CommitmentStore;
 pub use tombstones::TombstoneBatch;
 pub use witness_wire::{BlockId, Equivocation, Header, VersionedTurn};

@@ -1,11 +1,16 @@
 //! Which producer may sign at each height.
 
+mod reset;
+mod segments;
+
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 
+pub use self::reset::TurnSource;
+use self::reset::is_reset;
+use self::segments::list_segments;
 use crate::VersionedTurn;
 use crate::heights::Heights;
 use crate::limits::SCHEDULE_TURNS_MAX;
@@ -69,14 +74,19 @@ pub enum ScheduleError {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
     turns: Vec<VersionedTurn>,
-    /// Covers the turns to which a reset has given version 0. There, version 0 also replaces itself.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    reset_heights: Option<RangeInclusive<u64>>,
+    /// The turns that a reset has revoked, with their former versions: disjoint and ascending. Until an
+    /// update replaces one, it is also in `turns`, with version 0.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    reset_turns: Vec<VersionedTurn>,
 }
 
 impl Schedule {
     pub fn get_turns(&self) -> &[VersionedTurn] {
         &self.turns
+    }
+
+    pub fn get_reset_turns(&self) -> &[VersionedTurn] {
+        &self.reset_turns
     }
 
     /// Iterates over the turns that end at `height` or later.
@@ -106,67 +116,27 @@ impl Schedule {
         self.merge_schedule(&Self::from_turns(update.list_versioned_turns())?, retained_height)
     }
 
-    /// Lets an update of any version replace the turns from `first_height`, because their versions
-    /// may be those of an abandoned branch. The producers stay. Returns true if anything has changed.
-    pub fn reset_versions(&mut self, first_height: u64) -> bool {
-        self.reset_versions_up_to(first_height, u64::MAX)
-    }
-
-    /// Like [`Self::reset_versions`], but a turn with a version above `max_version` keeps it.
-    pub(crate) fn reset_versions_up_to(&mut self, first_height: u64, max_version: u64) -> bool {
-        let Some(last_height) = self.get_last_height().filter(|it| *it >= first_height) else {
-            return false;
-        };
-        let lowest_height =
-            self.reset_heights.as_ref().map_or(first_height, |it| first_height.min(*it.start()));
-        let mut reset =
-            Self { turns: Vec::new(), reset_heights: Some(lowest_height..=last_height) };
-        for &turn in &self.turns {
-            let lower_part = (turn.first_height < first_height).then(|| VersionedTurn {
-                last_height: turn.last_height.min(first_height - 1),
-                ..turn
-            });
-            let upper_part = (turn.last_height >= first_height).then(|| VersionedTurn {
-                first_height: turn.first_height.max(first_height),
-                version: if turn.version > max_version { turn.version } else { 0 },
-                ..turn
-            });
-            for part in lower_part.into_iter().chain(upper_part) {
-                reset.append_turn(part).expect("the turns are disjoint");
-            }
-        }
-        std::mem::replace(self, reset) != *self
-    }
-
     pub(crate) fn merge_schedule(
         &self,
         added: &Self,
         retained_height: u64,
     ) -> Result<Self, ScheduleError> {
-        // Between two consecutive boundaries, neither schedule changes its turn.
-        let mut boundaries: Vec<u64> = (self.turns.iter().chain(&added.turns))
-            .flat_map(|turn| [Some(turn.first_height), turn.last_height.checked_add(1)])
-            .flatten()
-            .collect();
-        boundaries.sort_unstable();
-        boundaries.dedup();
-        let mut merged = Self { turns: Vec::new(), reset_heights: self.reset_heights.clone() };
-        for (index, &first_height) in boundaries.iter().enumerate() {
-            let candidates = [self.find_turn(first_height), added.find_turn(first_height)];
-            if let [Some(old), Some(new)] = candidates
+        let mut merged = Self { turns: Vec::new(), reset_turns: self.reset_turns.clone() };
+        for [old, new, reset] in list_segments([&self.turns, &added.turns, &self.reset_turns]) {
+            if let (Some(old), Some(new)) = (old, new)
                 && old.version == new.version
                 && old.producer != new.producer
-                && !(old.version == 0
-                    && self.reset_heights.as_ref().is_some_and(|it| it.contains(&first_height)))
+                && !is_reset(&old, reset)
             {
-                return Err(ScheduleError::Conflict { version: new.version, height: first_height });
+                let (version, height) = (new.version, new.first_height);
+                return Err(ScheduleError::Conflict { version, height });
             }
-            if let Some(turn) = candidates.into_iter().flatten().max_by_key(|turn| turn.version) {
-                let last_height = boundaries.get(index + 1).map_or(u64::MAX, |next| next - 1);
-                merged.append_turn(VersionedTurn { first_height, last_height, ..*turn })?;
+            if let Some(turn) = old.into_iter().chain(new).max_by_key(|turn| turn.version) {
+                merged.append_turn(turn)?;
             }
         }
         merged.turns.retain(|turn| turn.last_height >= retained_height);
+        merged.reset_turns.retain(|turn| turn.last_height >= retained_height);
         Ok(merged)
     }
 

@@ -5,13 +5,13 @@
 
 use std::collections::VecDeque;
 
-use witness_commitment_store::CommitmentStore;
+use witness_commitment_store::{CommitmentStore, TurnSource};
 use witness_primitives::{PeerKey, PeerMap};
 use witness_wire::{ChainRequest, ChainUpdate};
 
 use crate::{Header, Schedule, VersionedTurn};
 
-/// An update with `item_count_max` turns and as many headers fills half a frame.
+/// An update with `item_count_max` items in each list fills three quarters of a frame.
 pub(crate) const CHAIN_REQUEST: ChainRequest = ChainRequest { item_count_max: 256 };
 /// Unsent headers for one sentry. Beyond it the oldest is dropped: a sentry delivers no witness
 /// for them, and needs headers only to determine which blocks are live.
@@ -22,6 +22,8 @@ struct Follower {
     request: Option<ChainRequest>,
     /// The turns that end at this height or later are unsent.
     next_turn_height: Option<u64>,
+    /// The reset turns from this index are unsent.
+    next_reset_index: usize,
     headers: VecDeque<Header>,
     finalized_height: Option<u64>,
 }
@@ -31,6 +33,9 @@ pub(crate) struct ChainFeed {
     followers: PeerMap<Follower>,
     /// The schedule that every follower has, or has queued.
     schedule: Schedule,
+    /// On a sentry, the turns from each connected trusted peer, and from its own validator.
+    peer_sources: PeerMap<TurnSource>,
+    pub own_source: TurnSource,
 }
 
 impl ChainFeed {
@@ -52,6 +57,7 @@ impl ChainFeed {
             let follower = Follower {
                 request: None,
                 next_turn_height: Some(0),
+                next_reset_index: 0,
                 headers,
                 finalized_height: None,
             };
@@ -63,6 +69,15 @@ impl ChainFeed {
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.followers.remove(peer);
+        self.peer_sources.remove(peer);
+    }
+
+    pub fn get_source_mut(&mut self, peer: PeerKey) -> &mut TurnSource {
+        self.peer_sources.entry(peer).expect("the peer is connected").or_default()
+    }
+
+    pub fn list_sources(&self) -> impl Iterator<Item = &TurnSource> {
+        self.peer_sources.values().chain([&self.own_source])
     }
 
     /// Queues the turns from the first one that has changed.
@@ -71,6 +86,11 @@ impl ChainFeed {
             return;
         }
         let previous = std::mem::replace(&mut self.schedule, schedule.clone());
+        if previous.get_reset_turns() != schedule.get_reset_turns() {
+            for follower in self.followers.values_mut() {
+                (follower.next_reset_index, follower.next_turn_height) = (0, Some(0));
+            }
+        }
         let is_new = |turn: &&VersionedTurn| {
             previous.list_turns_from(turn.first_height).next() != Some(turn)
         };
@@ -102,7 +122,11 @@ impl Follower {
     fn take_update(&mut self, store: &CommitmentStore) -> Option<ChainUpdate> {
         let count_max = self.request?.item_count_max.clamp(1, CHAIN_REQUEST.item_count_max).into();
         let mut update = ChainUpdate::default();
-        if let Some(height) = self.next_turn_height {
+        let mut reset_turns =
+            store.get_schedule().get_reset_turns().iter().skip(self.next_reset_index);
+        update.reset_turns = reset_turns.by_ref().take(count_max).copied().collect();
+        self.next_reset_index += update.reset_turns.len();
+        if let Some(height) = self.next_turn_height.filter(|_| reset_turns.next().is_none()) {
             let mut turns = store.get_schedule().list_turns_from(height);
             update.turns = turns.by_ref().take(count_max).copied().collect();
             self.next_turn_height = turns.next().map(|turn| turn.first_height);

@@ -8,6 +8,7 @@ use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Message, Offer, Progre
 use crate::admission::Admission;
 use crate::lifecycle::Standing;
 use crate::link::ServiceClass;
+use crate::missed::LATEST_COUNT;
 use crate::outbox::Outbox;
 use crate::precedence::is_below_limit;
 use crate::table::{TRANSFERS_PER_CLIENT_MAX, Table};
@@ -275,9 +276,23 @@ impl<S: ChunkScheme> Selection<'_, S> {
             self.admission.is_recent(&id)
                 && self.store.get_relevance(&announcement.commitment) < Relevance::Superseded
         };
-        if self.store.has_header(block) && self.store.find_choice(block).is_some_and(is_missed) {
+        if self.store.has_header(block)
+            && !self.is_backfill(block)
+            && self.store.find_choice(block).is_some_and(is_missed)
+        {
             self.admission.add_demand(now, block, false);
         }
+    }
+
+    /// Returns true if the header of `block` is `LATEST_COUNT` heights below another, and replaces none.
+    /// It then belongs to a list that is not in ascending order, and not to a reorg.
+    fn is_backfill(&self, block: BlockId) -> bool {
+        let has_other_header = |height| {
+            let mut headers = self.store.list_headers(height).take_while(|it| it.height == height);
+            headers.any(|it| (it.height, it.block_hash) != (block.height, block.block_hash))
+        };
+        block.height.checked_add(LATEST_COUNT as u64).is_some_and(has_other_header)
+            && !has_other_header(block.height)
     }
 
     /// Starts the downloads that peers asked for before their commitments were known.

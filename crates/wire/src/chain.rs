@@ -1,10 +1,12 @@
 //! The frames of [`Extensions::CHAIN`](crate::Extensions::CHAIN), by which a sentry takes the
 //! schedule, headers and finality from a private peer that it trusts.
 
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Hash, PublicKey};
 
-use crate::field::impl_field;
+use crate::DecodeError;
+use crate::field::{Field, Output, impl_field};
 
 /// A header that a validator has authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ impl_field!(VersionedTurn { first_height, last_height, producer, version });
 /// Asks for one [`ChainUpdate`], which is sent as soon as the receiver has anything new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainRequest {
-    /// The most turns, and the most headers, that the update may have.
+    /// The most items that each list of the update may have.
     pub item_count_max: u16,
 }
 
@@ -44,6 +46,31 @@ pub struct ChainUpdate {
     /// In order of arrival.
     pub headers: Vec<Header>,
     pub finalized_height: Option<u64>,
+    /// A trailing field. The turns that the sender's `finality reset` has revoked, with their former
+    /// versions. All of them precede the sender's `turns`, which then start again from the first.
+    pub reset_turns: Vec<VersionedTurn>,
 }
 
-impl_field!(ChainUpdate { turns, headers, finalized_height });
+impl Field for ChainUpdate {
+    fn encode_field(&self, output: &mut impl Output) {
+        self.turns.encode_field(output);
+        self.headers.encode_field(output);
+        self.finalized_height.encode_field(output);
+        if !self.reset_turns.is_empty() {
+            self.reset_turns.encode_field(output);
+        }
+    }
+
+    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
+        Ok(Self {
+            turns: Field::decode_field(input)?,
+            headers: Field::decode_field(input)?,
+            finalized_height: Field::decode_field(input)?,
+            reset_turns: if input.has_remaining() {
+                Field::decode_field(input)?
+            } else {
+                Vec::new()
+            },
+        })
+    }
+}

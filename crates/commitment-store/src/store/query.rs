@@ -7,6 +7,10 @@ use crate::limits::BLOCKS_PER_HEIGHT_MAX;
 use crate::table::Acceptance;
 use crate::*;
 
+/// The blocks at or above a published one that are compared with the signing record. They fit in one
+/// message to a signer. Higher ones are not compared.
+const ADJACENT_SIGNED_BLOCKS_MAX: usize = 256;
+
 impl CommitmentStore {
     /// Returns the token that lets chunks of `id` be sent to peers.
     pub fn get_servable(&self, id: &CommitmentId) -> Option<Servable> {
@@ -49,26 +53,44 @@ impl CommitmentStore {
         (!self.is_oversize(choice)).then_some((choice.id, choice.announcement))
     }
 
-    /// If the chain has passed `block` and no commitment for it is known, returns the nearest block
-    /// that its producer is known to have signed: the last one before it, or else the first after it.
-    pub fn find_nearest_signed_block(&self, block: BlockId) -> Option<BlockId> {
+    /// Returns known blocks of the producer of `block`. A signing record that lacks one of them may also
+    /// lack `block`: the next ones from its height, and the last one below it if the chain has passed it.
+    /// The list is empty if a commitment for `block` is known.
+    pub fn list_adjacent_signed_blocks(&self, block: BlockId) -> Vec<BlockId> {
         let key = self.chain.get_scheduled_key(block).filter(|key| {
-            self.has_chain_passed(key)
-                && self.table.get_entry(key).is_none()
-                && !self.tombstones.contains_key(key)
-        })?;
-        let before = self.table.list_entries(BlockId::build_first(0)..=block).rev();
-        let after = self.table.list_entries(block..=BlockId::build_last(u64::MAX));
-        Some(before.chain(after).find(|(it, _)| it.producer == key.producer)?.0.get_block())
+            self.table.get_entry(key).is_none() && !self.tombstones.contains_key(key)
+        });
+        let Some(key) = key else { return Vec::new() };
+        let list_blocks = |heights: Heights| {
+            let entries = self.table.list_entries(heights.to_blocks());
+            entries.filter(|(it, _)| it.producer == key.producer).map(|(it, _)| it.get_block())
+        };
+        let later = list_blocks(Heights::new(key.height, u64::MAX));
+        let mut blocks: Vec<_> = later.take(ADJACENT_SIGNED_BLOCKS_MAX).collect();
+        if self.has_chain_passed(&key)
+            && let Some(last_height) = key.height.checked_sub(1)
+            && let Some(previous) = list_blocks(Heights::new(0, last_height)).next_back()
+            // A record may be given up once its blocks are final. The key must then follow a reorg.
+            && !(self.chain.is_finalized(previous.height) && self.is_reorg_tip(&key))
+        {
+            blocks.push(previous);
+        }
+        blocks
     }
 
-    /// Returns true if a header is above `key` and may be on its branch.
+    /// Returns true if `key` replaces another header, and the latest header is not above it.
+    fn is_reorg_tip(&self, key: &CommitmentKey) -> bool {
+        self.get_header_height() <= Some(key.height)
+            && self.chain.list_headers(Heights::from_height(key.height)).any(|it| it != *key)
+    }
+
+    /// Returns true if a header is above `key`. Until the first header, a commitment counts instead.
     fn has_chain_passed(&self, key: &CommitmentKey) -> bool {
         let (chain, latest_height) = (&self.chain, self.get_header_height());
-        let has_sibling = chain.list_headers(Heights::from_height(key.height)).any(|it| it != *key);
-        // After a reorg, the headers that arrive before that of `key` are on the abandoned branch.
-        if has_sibling && !(chain.has_header(key) && latest_height > Some(key.height)) {
-            return false;
+        if latest_height.is_none() {
+            let mut entries =
+                self.table.list_entries(Heights::new(key.height, u64::MAX).to_blocks());
+            return entries.any(|(it, _)| it.height > key.height && chain.is_scheduled(&it));
         }
         let headers = chain.list_headers(Heights::new(key.height, u64::MAX));
         headers.filter(|it| it.height > key.height).any(|header| {

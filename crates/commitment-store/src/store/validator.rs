@@ -25,19 +25,45 @@ impl CommitmentStore {
         turns: Vec<VersionedTurn>,
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
         let added = Schedule::from_turns(turns)?;
+        let merged =
+            self.get_schedule().merge_schedule(&added, self.find_retained_turn_height())?;
+        self.apply_schedule(now, merged)?;
+        Ok(self.get_schedule().list_overriding_turns(added))
+    }
+
+    /// Revokes the turns that a trusted peer's reset has revoked, and applies `sources` again.
+    pub fn merge_reset_turns<'a>(
+        &mut self,
+        now: Timestamp,
+        reset_turns: &[VersionedTurn],
+        sources: impl Iterator<Item = &'a TurnSource>,
+    ) -> Result<(), ScheduleError> {
+        let revoked = Schedule::from_turns(reset_turns.to_vec())?;
+        let merged = (self.get_schedule())
+            .merge_reset_turns(revoked.get_turns(), sources, self.get_finalized_height())
+            .merge_schedule(&Schedule::default(), self.find_retained_turn_height())?;
+        self.apply_schedule(now, merged)
+    }
+
+    fn find_retained_turn_height(&self) -> u64 {
         let lowest_entry = self.table.list_entries(Heights::ALL.to_blocks()).next();
         // A recall needs the turn, for as long as the tombstones reach back.
-        let retained_height = (self.get_first_retained_height())
+        (self.get_first_retained_height())
             .saturating_sub(self.retention.get_count_max() as u64)
-            .min(lowest_entry.map_or(u64::MAX, |(key, _)| key.height));
-        let mut merged = self.get_schedule().merge_schedule(&added, retained_height)?;
+            .min(lowest_entry.map_or(u64::MAX, |(key, _)| key.height))
+    }
+
+    fn apply_schedule(
+        &mut self,
+        now: Timestamp,
+        mut merged: Schedule,
+    ) -> Result<(), ScheduleError> {
         let passed_height = self.find_passed_height(&merged);
         merged.remove_excess_turns(|turn| {
             let blocks = Heights::new(turn.first_height, turn.last_height).to_blocks();
             Some(turn.last_height) <= passed_height
                 && self.table.list_entries(blocks).next().is_none()
         })?;
-        let overriding_turns = merged.list_overriding_turns(added);
         if merged != *self.get_schedule() {
             self.persist_record(StoreRecord::Schedule(merged.clone()));
             self.catch_up.set_schedule(&merged);
@@ -47,7 +73,7 @@ impl CommitmentStore {
                 self.apply_schedule_change(now, heights, &previous);
             }
         }
-        Ok(overriding_turns)
+        Ok(())
     }
 
     /// Returns a height that the chain has passed. A producer can sign ahead of its turn, so a

@@ -220,16 +220,38 @@ fn forced_nodes_with_backups_do_not_confirm_each_other() {
     }
 }
 
-#[test]
-fn peers_of_a_forced_node_accept_blocks_and_permit_no_signature() {
+/// Node 0 restarts with `disk_state` and is forced. Nodes 1 and 2 are wiped, and the others are down.
+fn force_node_with_wiped_peers(disk_state: DiskState) -> Network {
     let links = [(0, 1), (1, 2), (0, 3), (0, 4), (1, 3), (1, 4)];
     let mut network = Network::configure(5, &links).start();
-    publish_and_restart(&mut network, 1, DiskState::Snapshot);
+    publish_and_restart(&mut network, 1, disk_state);
     (3..5).for_each(|node| network.crash_node(node));
     (1..3).for_each(|node| network.wipe_node(node));
     (1..3).for_each(|node| network.start_node(node));
     network.call_store(0, |store, _| store.force_readiness()).unwrap();
     assert_invariant(&mut network, 10_000, "only node 0 is forced");
+    network
+}
+
+#[test]
+fn peers_of_a_forced_node_with_a_backup_accept_blocks_only_if_they_are_forced_too() {
+    let mut network = force_node_with_wiped_peers(DiskState::Backup);
+    let block = sign_block(HEIGHT + 1);
+    network.inject_announcement(1, 2, block);
+    network.advance_time(3000);
+    assert_eq!([0, 1, 2].map(|node| network.is_accepted(node, &block))[1..], [false; 2]);
+    (1..3).for_each(|node| network.call_store(node, |store, _| store.force_readiness()).unwrap());
+    assert_invariant(&mut network, 10_000, "nodes 0 to 2 are forced");
+    assert!(network.is_accepted(2, &block));
+    assert!((0..3).all(|node| !can_publish(&network, node, HEIGHT)));
+    (3..5).for_each(|node| network.start_node(node));
+    assert_invariant(&mut network, 3000, "the informed nodes have started");
+    assert!((0..3).all(|node| can_publish(&network, node, HEIGHT + 2)));
+}
+
+#[test]
+fn peers_of_a_forced_node_accept_blocks_and_permit_no_signature() {
+    let mut network = force_node_with_wiped_peers(DiskState::Snapshot);
     network.inject_announcement(1, 2, sign_block(HEIGHT + 1));
     assert!(network.is_accepted(2, &sign_block(HEIGHT + 1)));
     assert!((0..3).all(|node| !can_publish(&network, node, HEIGHT)));

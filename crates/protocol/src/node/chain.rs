@@ -94,6 +94,17 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Returns the producer and the version of the turn that causes `trusted_schedule_error`.
+    fn find_refusing_turn(&self) -> Option<(PublicKey, u64)> {
+        let (ScheduleError::Conflict { height, .. } | ScheduleError::Overridden { height, .. }) =
+            self.trusted_schedule_error?.1
+        else {
+            return None;
+        };
+        let turn = self.store.get_schedule().list_turns_from(height).next()?;
+        Some((turn.producer, turn.version))
+    }
+
     /// Applies `update` as if this node's own validator had made the calls.
     pub(super) fn receive_chain_update(
         &mut self,
@@ -106,11 +117,31 @@ impl<S: ChunkScheme> Node<S> {
         }
         let identity = self.peers.get_identity(peer);
         self.request_chain_update(peer);
+        let refusing_turn = self.find_refusing_turn();
+        let was_reset = self.store.is_reset_below_peer(&identity);
         let finalized_height =
             update.finalized_height.filter(|it| self.store.record_peer_finality(identity, *it));
-        if !update.turns.is_empty() {
-            self.store.record_peer_turns(identity, &update.turns);
-            self.follow_turns(now, identity, &update.turns);
+        let mut turns = Vec::new();
+        if !update.turns.is_empty() || !update.reset_turns.is_empty() {
+            let source = self.chain_feed.get_source_mut(peer);
+            let own_finalized_height = self.store.get_finalized_height();
+            turns = source.record_update(&update.turns, &update.reset_turns, own_finalized_height);
+        }
+        // A peer that has lost its store has no reset turns, but a fall of its finality revokes its turns.
+        if !update.reset_turns.is_empty() || (was_reset && finalized_height.is_some()) {
+            let sources = self.chain_feed.list_sources();
+            let result = self.store.merge_reset_turns(now, &update.reset_turns, sources);
+            // After its reset turns, the peer sends all turns again, and so repeats an error of its own.
+            let is_repeated = !update.reset_turns.is_empty()
+                && self.trusted_schedule_error.is_some_and(|(sender, _)| sender == identity);
+            if result.is_err() || is_repeated || self.find_refusing_turn() != refusing_turn {
+                self.trusted_schedule_error = result.err().map(|error| (identity, error));
+            }
+            self.handle_schedule_change(now);
+        }
+        if !turns.is_empty() {
+            self.store.record_peer_turns(identity, &turns);
+            self.follow_turns(now, identity, &turns);
         }
         if let Some(height) = finalized_height {
             self.set_finalized_height(now, height);

@@ -13,7 +13,16 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         update: &ScheduleUpdate,
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
-        self.merge_turns(now, update.list_versioned_turns())
+        let turns = update.list_versioned_turns();
+        let overriding_turns = self.merge_turns(now, turns.clone())?;
+        if !self.config.trusted_peers.is_empty() {
+            self.chain_feed.own_source.record_update(
+                &turns,
+                &[],
+                self.store.get_finalized_height(),
+            );
+        }
+        Ok(overriding_turns)
     }
 
     pub(super) fn merge_turns(
@@ -22,9 +31,13 @@ impl<S: ChunkScheme> Node<S> {
         turns: Vec<VersionedTurn>,
     ) -> Result<Vec<VersionedTurn>, ScheduleError> {
         let result = self.store.merge_turns(now, turns);
+        self.handle_schedule_change(now);
+        result
+    }
+
+    pub(super) fn handle_schedule_change(&mut self, now: Timestamp) {
         self.topology.set_producer(now, self.is_producing_soon(now));
         self.route_outputs(now);
-        result
     }
 
     pub fn add_header(&mut self, now: Timestamp, header: Header) {
@@ -112,10 +125,10 @@ impl<S: ChunkScheme> Node<S> {
         self.store.check_publish(block)
     }
 
-    /// If the chain has passed `block` and no commitment for it is known, returns the nearest block
-    /// that its producer is known to have signed.
-    pub fn find_nearest_signed_block(&self, block: BlockId) -> Option<BlockId> {
-        self.store.find_nearest_signed_block(block)
+    /// Returns known blocks of the producer of `block`. A signing record that lacks one of them may also
+    /// lack `block`.
+    pub fn list_adjacent_signed_blocks(&self, block: BlockId) -> Vec<BlockId> {
+        self.store.list_adjacent_signed_blocks(block)
     }
 
     /// Notifies the node that a client is reading `block`, so that a missing body is fetched. Call it

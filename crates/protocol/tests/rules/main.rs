@@ -19,5 +19,6 @@ mod private_nodes;
 mod pulled_origin;
 mod repeated_publishes;
 mod restart;
+mod rollbacks;
 mod signer_isolation;
 mod transfer;

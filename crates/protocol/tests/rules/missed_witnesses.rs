@@ -105,13 +105,25 @@ fn list_of_missed_headers_fetches_older_witnesses_only_for_a_read() {
 }
 
 #[test]
-#[should_panic(expected = "an older witness was fetched without a read")]
 fn descending_list_of_missed_headers_fetches_older_witnesses_only_for_a_read() {
     let (mut network, blocks) = restart_after_missed_blocks();
     blocks.iter().rev().for_each(|block| network.submit_header(1, block));
     network.advance_time(15_000);
     let has_older = blocks[..26].iter().any(|block| network.is_held(1, block));
     assert!(!has_older, "an older witness was fetched without a read");
+    blocks[26..].iter().for_each(|block| network.assert_delivered(block));
+    network.demand_witness(1, &blocks[10]);
+    network.advance_time(DEADLINE_MS);
+    network.assert_delivered(&blocks[10]);
+}
+
+#[test]
+fn header_of_a_deep_reorg_fetches_its_missed_witness_without_a_read() {
+    let (mut network, blocks) = restart_after_missed_blocks();
+    blocks[10..].iter().for_each(|block| network.submit_header(1, &block.build_sibling(1)));
+    network.submit_header(1, &blocks[10]);
+    network.advance_time(5000);
+    network.assert_delivered(&blocks[10]);
 }
 
 #[test]

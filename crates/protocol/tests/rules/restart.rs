@@ -715,6 +715,35 @@ fn network_starts_after_a_rollback_below_a_change_of_all_addresses() {
     network.assert_on_time(&Block::new(PRODUCER, 101, MIB));
 }
 
+#[test]
+fn wiped_node_joins_after_a_rollback_below_a_roster_change() {
+    // Version 1 also lists nodes that have stopped, or has the addresses of hosts that never start.
+    for (wiped, has_moved) in [(0, false), (2, false), (0, true), (2, true)] {
+        let mut network = Network::configure_mesh(12, &[]);
+        let mut old =
+            Roster::clone(&Network::build_roster(1, if has_moved { 3..6 } else { 0..12 }));
+        (0..3).for_each(|node| old.nodes[node].identity = get_identity(node));
+        for node in 0..3 {
+            network.hosts[node].config.roster = Some(old.clone().into());
+            network.start_node(node);
+        }
+        apply_roster_everywhere(&mut network, 2, &[0, 1, 2], 500);
+        roll_back_finality(&mut network, 3);
+        network.advance_time(60_000);
+        let pending = network.get_node(wiped).get_roster().unwrap().clone();
+        network.crash_node(wiped);
+        network.hosts[wiped].wipe_disk();
+        network.hosts[wiped].stored.store.has_lost_data = true;
+        network.start_node(wiped);
+        network.call_node(wiped, |core, now| core.update_roster(now, pending)).unwrap();
+        network.call_node(wiped, |core, now| core.set_finalized_height(now, 100));
+        network.advance_time(2000);
+        let waiting_for = network.get_node(wiped).get_status().waiting_for;
+        assert_eq!(waiting_for, None, "wiped {wiped}, has_moved {has_moved}");
+        network.assert_on_time(&Block::new(PRODUCER, 101, MIB));
+    }
+}
+
 /// All nodes but `holder`, which is down and alone in its region, lose the published block.
 fn restart_without_holder(holder: usize, seed: u8) -> (Network, Block) {
     let mut network = Network::configure_managed(5);

@@ -94,7 +94,8 @@ async fn publish_upload(
     let reservation = reservation.await.map_err(ApiError::storage_failed)?;
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
-    let announcement = signer.sign_commitment(commitment, finalized_height);
+    let is_repeat = target.existing.is_some() || target.tombstone_digest.is_some();
+    let announcement = signer.sign_commitment(commitment, finalized_height, is_repeat);
     let announcement = announcement.await.map_err(|error| match error {
         SignError::Conflict(signed_root) => describe_conflict(signed_root),
         SignError::Finalized(_) => ApiError::conflict("finalized", error),
@@ -144,20 +145,14 @@ async fn check_record_coverage(
     producer: PublicKey,
     block: BlockId,
 ) -> Result<(), ApiError> {
-    let is_recorded = async |block| {
-        let result = api.relay.signers.may_have_signed(&[producer], block).await;
-        result.map_err(describe_unavailable_signer)
-    };
-    let nearest = api.relay.engine.query_node(|node| node.find_nearest_signed_block(block));
-    let Some(nearest) = nearest else { return Ok(()) };
-    if is_recorded(nearest).await? || is_recorded(block).await? {
-        return Ok(());
-    }
+    let signed_blocks = api.relay.engine.query_node(|node| node.list_adjacent_signed_blocks(block));
+    let unrecorded = api.relay.signers.find_unrecorded_block(producer, block, signed_blocks).await;
+    let Some(unrecorded) = unrecorded.map_err(describe_unavailable_signer)? else { return Ok(()) };
     let message = format!(
         "the key {producer} has signed height {} without its present signing record, and may have \
          signed height {} too: move the former record here, start a peer that has the commitment, \
-         or schedule another key",
-        nearest.height, block.height
+         or schedule another key; if the block is the chain's tip, post its header",
+        unrecorded.height, block.height
     );
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message))
 }

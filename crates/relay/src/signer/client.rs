@@ -90,14 +90,31 @@ impl SignerClient {
         result.map_err(|error| SignError::Unavailable(self.describe_error(&error)))
     }
 
+    /// Always asks the signer, whose record may have been replaced since any earlier reply.
+    pub(super) async fn find_unrecorded_block(
+        &self,
+        producer: PublicKey,
+        block: BlockId,
+        signed_blocks: Vec<BlockId>,
+    ) -> Result<Option<BlockId>, SignError> {
+        let connection = self.idle_connections.lock().pop_front();
+        let call = Call::FindUnrecorded { producer, block, signed_blocks };
+        let result = match self.call_signer(connection, call, &mut false).await {
+            Ok(Reply::Unrecorded(unrecorded_block)) => Ok(unrecorded_block),
+            reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
+        };
+        result.map_err(|error| SignError::Unavailable(self.describe_error(&error)))
+    }
+
     pub(super) async fn sign_commitment(
         &self,
         commitment: Commitment,
         finalized_height: Option<u64>,
+        is_repeat: bool,
     ) -> Result<VerifiedAnnouncement, SignError> {
         let mut is_unanswered = false;
         let connection = self.idle_connections.lock().pop_back();
-        let call = Call::Sign { commitment, finalized_height };
+        let call = Call::Sign { commitment, finalized_height, is_repeat };
         let reply = self.call_signer(connection, call, &mut is_unanswered).await;
         let mut blocks = self.signed_blocks.lock();
         while blocks.first().is_some_and(|block| Some(block.height) <= finalized_height) {
@@ -154,7 +171,7 @@ impl SignerClient {
         is_unanswered: &mut bool,
     ) -> Result<Reply> {
         let mut exchange = async |mut connection: Connection, reply_timeout| {
-            let request = Request { chain_id: self.chain_id.clone(), call };
+            let request = Request { chain_id: self.chain_id.clone(), call: call.clone() };
             let steps = async {
                 write_message(&mut connection, &request).await?;
                 read_message::<Reply>(&mut connection).await

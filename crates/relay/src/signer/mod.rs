@@ -54,17 +54,21 @@ pub(crate) enum Signer {
 
 impl Signer {
     /// Returns the signature once `commitment` is durable in the key's signing record.
+    /// `is_repeat` says that the caller knows an earlier signature of `commitment`.
     pub(crate) async fn sign_commitment(
         self,
         commitment: Commitment,
         finalized_height: Option<u64>,
+        is_repeat: bool,
     ) -> Result<VerifiedAnnouncement, SignError> {
         match self {
             Self::Local(record) => {
-                let sign = move || record.sign_commitment(commitment, finalized_height);
+                let sign = move || record.sign_commitment(commitment, finalized_height, is_repeat);
                 tokio::task::spawn_blocking(sign).await.expect("signing panicked")
             }
-            Self::Remote(client) => client.sign_commitment(commitment, finalized_height).await,
+            Self::Remote(client) => {
+                client.sign_commitment(commitment, finalized_height, is_repeat).await
+            }
         }
     }
 }
@@ -120,6 +124,23 @@ impl Signers {
             }
         });
         Ok(try_join_all(queries).await?.contains(&true))
+    }
+
+    /// Returns one of `signed_blocks` that `producer`, a key of this relay, signed with another record,
+    /// unless its present record decides on `block` anyway.
+    pub(crate) async fn find_unrecorded_block(
+        &self,
+        producer: PublicKey,
+        block: BlockId,
+        signed_blocks: Vec<BlockId>,
+    ) -> Result<Option<BlockId>, SignError> {
+        match &self.by_producer[&producer] {
+            _ if signed_blocks.is_empty() => Ok(None),
+            Signer::Local(record) => Ok(record.find_unrecorded_block(block, &signed_blocks)),
+            Signer::Remote(client) => {
+                client.find_unrecorded_block(producer, block, signed_blocks).await
+            }
+        }
     }
 
     /// Returns why a signing record or the signer process cannot be used, if one cannot.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use witness_commitment::{ChainId, Commitment, Hash, PublicKey, SecretKey, Signature};
+use witness_protocol::BlockId;
 
 use crate::transport::tls;
 
@@ -22,19 +23,29 @@ pub(super) struct Request {
 }
 
 /// Every call can be repeated.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Call {
     ListProducers,
     Sign {
         commitment: Commitment,
         finalized_height: Option<u64>,
+        /// The relay knows an earlier signature of `commitment`.
+        #[serde(default)]
+        is_repeat: bool,
     },
     /// A signer of an earlier release closes the connection instead.
     QuerySigned {
         producer: PublicKey,
         height: u64,
         block_hash: Hash,
+    },
+    /// Asks whether the record lacks one of `signed_blocks`, and so may lack `block`. A signer of an
+    /// earlier release closes the connection instead.
+    FindUnrecorded {
+        producer: PublicKey,
+        block: BlockId,
+        signed_blocks: Vec<BlockId>,
     },
 }
 
@@ -49,6 +60,8 @@ pub(super) enum Reply {
     Finalized(u64),
     /// False only if the key has signed nothing for the block.
     MayHaveSigned(bool),
+    /// A block that the key signed with another record.
+    Unrecorded(Option<BlockId>),
     /// Nothing was signed, for this reason.
     Refused(String),
 }

@@ -144,8 +144,16 @@ impl Server {
                         (self.records.get(&producer), BlockId { height, block_hash });
                     Reply::MayHaveSigned(record.is_none_or(|record| record.may_have_signed(block)))
                 }
-                Call::Sign { commitment, finalized_height } => {
-                    self.sign_commitment(relay, commitment, finalized_height).await
+                Call::FindUnrecorded { producer, block, signed_blocks } => {
+                    match self.records.get(&producer) {
+                        Some(record) => {
+                            Reply::Unrecorded(record.find_unrecorded_block(block, &signed_blocks))
+                        }
+                        None => describe_missing_key(producer),
+                    }
+                }
+                Call::Sign { commitment, finalized_height, is_repeat } => {
+                    self.sign_commitment(relay, commitment, finalized_height, is_repeat).await
                 }
             };
             timeout(IDLE_TIMEOUT, write_message(&mut stream, &reply)).await??;
@@ -157,13 +165,15 @@ impl Server {
         relay: PublicKey,
         commitment: Commitment,
         finalized_height: Option<u64>,
+        is_repeat: bool,
     ) -> Reply {
         let Commitment { height, block_hash, witness_root, producer, .. } = commitment;
         let Some(record) = self.records.get(&producer) else {
-            return Reply::Refused(format!("the signer has no key for producer {producer}"));
+            return describe_missing_key(producer);
         };
-        let result =
-            Signer::Local(record.clone()).sign_commitment(commitment, finalized_height).await;
+        let result = Signer::Local(record.clone())
+            .sign_commitment(commitment, finalized_height, is_repeat)
+            .await;
         match &result {
             Ok(_) => info!(%relay, height, %block_hash, %witness_root, "signed"),
             Err(error) => warn!(%relay, height, %block_hash, %error, "refused to sign"),
@@ -175,4 +185,8 @@ impl Server {
             Err(error) => Reply::Refused(error.to_string()),
         }
     }
+}
+
+fn describe_missing_key(producer: PublicKey) -> Reply {
+    Reply::Refused(format!("the signer has no key for producer {producer}"))
 }

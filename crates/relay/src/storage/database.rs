@@ -3,7 +3,8 @@
 //! redb checks a tree of checksums when it opens a file, but it takes a damaged newest commit for
 //! an interrupted one and silently uses the commit before. So each commit's sequence number is also
 //! written, after the fsync, to a lock file beside the database. That copy can lag but never lead,
-//! so a database with a lower number has lost a confirmed commit.
+//! so a database with a lower number has lost a confirmed commit. A guarded database may be renamed
+//! beside another one's lock file, so both files also have its random `database_id`.
 //!
 //! After a failed fsync Linux keeps the unwritten pages in its cache and marks them clean, also for
 //! the next process. A commit that builds on them would be lost. So no file is ever reopened for
@@ -18,6 +19,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -45,6 +47,9 @@ const CACHE_BYTES: usize = 4 << 20;
 const LOSS_SEQUENCE_INCREMENT: u64 = 1 << 36;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
+
+/// The position of `database_id` in a lock file, after the sequence number and its complement.
+const DATABASE_ID_OFFSET: u64 = 16;
 
 const RECORDS: TableDefinition<&str, &str> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
@@ -121,6 +126,8 @@ pub(crate) struct Database {
     /// Reverts the commit that failed, which `source_file` may contain.
     undo_changes: Changes,
     sequence: u64,
+    /// Stays the same in each new file. It is 0 unless the database has been guarded.
+    database_id: u64,
     /// The result of [`compute_row_checksum`] for the confirmed rows.
     row_checksum: u64,
     /// The stamp of `source_file` after this process last wrote to it.
@@ -162,6 +169,7 @@ impl Database {
             handle: None,
             undo_changes,
             sequence: 0,
+            database_id: 0,
             row_checksum: 0,
             written_stamp: None,
             is_guarded: false,
@@ -196,7 +204,7 @@ impl Database {
     /// Call it after a load.
     pub(super) fn write_start_marker(&self, path: &Path) -> io::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        write_sequence(&file, self.sequence)?;
+        write_confirmation(&file, Confirmation { sequence: self.sequence, database_id: 0 })?;
         file.sync_data()?;
         sync_parent_directory(path)
     }
@@ -216,22 +224,26 @@ impl Database {
         &mut self,
         decode: impl FnOnce(&Rows) -> Result<T, DatabaseError>,
     ) -> Result<T, DatabaseError> {
-        let FileContent { sequence, mut rows, may_be_outdated } = match open_if_exists(&self.path)?
-        {
-            // redb's own lock reveals a process whose lock file was removed.
-            Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
-                return Err(DatabaseError::Locked);
-            }
-            Some(file) => read_file(&file, read_confirmed_sequence(&self.lock_file))?,
-            None => {
-                // The sequence number of a removed database must not outlive it.
-                self.lock_file.set_len(0)?;
-                self.lock_file.sync_data()?;
-                FileContent { sequence: 0, rows: Rows::new(), may_be_outdated: self.has_existed }
-            }
-        };
+        let FileContent { sequence, database_id, mut rows, may_be_outdated } =
+            match open_if_exists(&self.path)? {
+                // redb's own lock reveals a process whose lock file was removed.
+                Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
+                    return Err(DatabaseError::Locked);
+                }
+                Some(file) => read_file(&file, read_confirmation(&self.lock_file))?,
+                None => {
+                    // The sequence number of a removed database must not outlive it.
+                    self.lock_file.set_len(0)?;
+                    self.lock_file.sync_data()?;
+                    FileContent { may_be_outdated: self.has_existed, ..FileContent::default() }
+                }
+            };
         let may_be_outdated = may_be_outdated || sequence < self.start_sequence;
         self.sequence = sequence.max(self.start_sequence);
+        self.database_id = match database_id {
+            0 if self.is_guarded => rand::random::<NonZeroU64>().get(),
+            database_id => database_id,
+        };
         if self.loss_row.is_some() && may_be_outdated {
             self.sequence += LOSS_SEQUENCE_INCREMENT;
         }
@@ -278,7 +290,8 @@ impl Database {
 
     /// Returns the rows of whatever file is now at the path. Its sequence number may be lower.
     pub(super) fn read_external_rows(&self) -> Result<Rows, DatabaseError> {
-        open_if_exists(&self.path)?.map_or(Ok(Rows::new()), |file| Ok(read_file(&file, 0)?.rows))
+        open_if_exists(&self.path)?
+            .map_or(Ok(Rows::new()), |file| Ok(read_file(&file, Confirmation::default())?.rows))
     }
 
     /// Continues in a new file with exactly these `rows`.
@@ -336,7 +349,8 @@ impl Database {
         let Some(source_file) = &self.source_file else { return self.load_rows().map(drop) };
         // While the disk is full, this fails before the whole file is read.
         fs::write(self.path.with_added_extension("partial"), [0])?;
-        let mut rows = read_file(source_file, self.sequence)?.rows;
+        let confirmation = Confirmation { sequence: self.sequence, database_id: self.database_id };
+        let mut rows = read_file(source_file, confirmation)?.rows;
         for (key, value) in &self.undo_changes {
             match value {
                 Some(value) => rows.insert(key.clone(), value.clone()),
@@ -357,7 +371,7 @@ impl Database {
             let file = create_file_like(&partial_path, &self.path)?;
             let guard = self.is_guarded.then(|| OverwriteGuard::open(&partial_path)).transpose()?;
             let (handle, row_checksum) =
-                write_database(file, guard.clone(), self.sequence + 1, rows)?;
+                write_database(file, guard.clone(), self.sequence + 1, self.database_id, rows)?;
             let source_file = File::open(&partial_path)?;
             fs::rename(&partial_path, &self.path)?;
             (self.source_file, self.handle) = (Some(source_file), None);
@@ -373,7 +387,10 @@ impl Database {
 
     fn confirm_commit(&mut self, handle: redb::Database) -> Result<(), DatabaseError> {
         let sequence = self.sequence + 1;
-        write_sequence(&self.lock_file, sequence)?;
+        write_confirmation(
+            &self.lock_file,
+            Confirmation { sequence, database_id: self.database_id },
+        )?;
         (self.sequence, self.handle) = (sequence, Some(handle));
         Ok(())
     }
@@ -384,7 +401,7 @@ impl Database {
 pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
     let read_sequence = || {
         let lock_file = open_if_exists(&get_lock_path(path));
-        lock_file.map(|file| file.as_ref().map_or(0, read_confirmed_sequence))
+        lock_file.map(|file| file.as_ref().map(read_confirmation).unwrap_or_default())
     };
     loop {
         let sequence = read_sequence()?;
@@ -402,7 +419,7 @@ pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
 pub(super) fn check_space(path: &Path) -> Result<(), DatabaseError> {
     let directory = path.ancestors().find(|path| path.is_dir()).unwrap_or(Path::new("."));
     let rows = inspect_rows(path).unwrap_or_default();
-    write_database(tempfile::tempfile_in(directory)?, None, 1, &rows).map(drop)
+    write_database(tempfile::tempfile_in(directory)?, None, 1, 0, &rows).map(drop)
 }
 
 /// Writes `rows` to the empty `file`. Returns the database and the checksum of its rows.
@@ -410,9 +427,11 @@ fn write_database(
     file: File,
     guard: Option<Arc<OverwriteGuard>>,
     sequence: u64,
+    database_id: u64,
     rows: &Rows,
 ) -> Result<(redb::Database, u64), DatabaseError> {
-    let metadata = [("sequence", sequence), ("inode_hash", hash_inode(&file)?)];
+    let metadata =
+        [("sequence", sequence), ("database_id", database_id), ("inode_hash", hash_inode(&file)?)];
     let backend = FileBackend::new(file);
     let mut builder = redb::Builder::new();
     builder.set_cache_size(CACHE_BYTES);
@@ -500,16 +519,34 @@ fn verify_row_checksum(rows: &Rows, expected: u64) -> Result<(), DatabaseError> 
     }
 }
 
-/// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
-fn write_sequence(file: &File, sequence: u64) -> io::Result<()> {
-    file.write_all_at([sequence.to_be_bytes(), (!sequence).to_be_bytes()].as_flattened(), 0)
+/// The latest commit according to a lock file or a start marker.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Confirmation {
+    sequence: u64,
+    database_id: u64,
+}
+
+fn write_confirmation(file: &File, confirmation: Confirmation) -> io::Result<()> {
+    let Confirmation { sequence, database_id } = confirmation;
+    let values = [sequence, !sequence, database_id, !database_id];
+    file.write_all_at(values.map(u64::to_be_bytes).as_flattened(), 0)
+}
+
+fn read_confirmation(lock_file: &File) -> Confirmation {
+    let database_id = read_checked_value(lock_file, DATABASE_ID_OFFSET);
+    Confirmation { sequence: read_confirmed_sequence(lock_file), database_id }
 }
 
 fn read_confirmed_sequence(lock_file: &File) -> u64 {
+    read_checked_value(lock_file, 0)
+}
+
+/// Returns 0 if the copy is missing or damaged: it is never synced, so a power loss can do that.
+fn read_checked_value(file: &File, offset: u64) -> u64 {
     let mut copy = [[0; 8]; 2];
-    let is_read = lock_file.read_exact_at(copy.as_flattened_mut(), 0).is_ok();
-    let [sequence, complement] = copy.map(u64::from_be_bytes);
-    if is_read && sequence == !complement { sequence } else { 0 }
+    let is_read = file.read_exact_at(copy.as_flattened_mut(), offset).is_ok();
+    let [value, complement] = copy.map(u64::from_be_bytes);
+    if is_read && value == !complement { value } else { 0 }
 }
 
 /// Hashes the inode number and, if the file system has one, the birth time. Neither can be set by a
@@ -523,16 +560,18 @@ fn hash_inode(file: &File) -> io::Result<u64> {
     ))
 }
 
+#[derive(Default)]
 struct FileContent {
     sequence: u64,
+    database_id: u64,
     rows: Rows,
     /// The rows were not read from the inode that they were written to, which may have had more.
     may_be_outdated: bool,
 }
 
-/// Verifies `file`, which must have reached `confirmed_sequence`, and returns its content. redb
+/// Verifies `file`, which must have reached a `confirmation` of its own, and returns its content. redb
 /// writes to a file that it opens, so it gets a copy in memory.
-fn read_file(file: &File, confirmed_sequence: u64) -> Result<FileContent, DatabaseError> {
+fn read_file(file: &File, confirmation: Confirmation) -> Result<FileContent, DatabaseError> {
     let (backend, file_len) = (InMemoryBackend::new(), file.metadata()?.len());
     if file_len == 0 {
         return Err(DatabaseError::Damaged("it is empty".to_owned()));
@@ -551,11 +590,13 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<FileContent, Databa
         .set_check_integrity_on_open(true)
         .create_with_backend(backend)
         .map_err(redb::Error::from)?;
-    let [format_version, sequence, row_checksum, inode_hash] = read_metadata(&handle)?;
+    let [format_version, sequence, row_checksum, inode_hash, database_id] = read_metadata(&handle)?;
     if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
         return Err(DatabaseError::UnsupportedVersion(format_version));
     }
-    if sequence < confirmed_sequence {
+    let confirmed_sequence = confirmation.sequence;
+    // A file that has lost its first commit has no `database_id`.
+    if sequence < confirmed_sequence && [0, confirmation.database_id].contains(&database_id) {
         let detail =
             format!("its last commit is {sequence}, but {confirmed_sequence} was confirmed");
         return Err(DatabaseError::Damaged(detail));
@@ -565,13 +606,14 @@ fn read_file(file: &File, confirmed_sequence: u64) -> Result<FileContent, Databa
         verify_row_checksum(&rows, row_checksum)?;
     }
     let may_be_outdated = inode_hash != 0 && inode_hash != hash_inode(file)?;
-    Ok(FileContent { sequence, rows, may_be_outdated })
+    Ok(FileContent { sequence, database_id, rows, may_be_outdated })
 }
 
-/// Returns `format_version`, `sequence`, `row_checksum` and `inode_hash`. A missing value is 0.
-fn read_metadata(handle: &redb::Database) -> Result<[u64; 4], redb::Error> {
+/// Returns `format_version`, `sequence`, `row_checksum`, `inode_hash` and `database_id`. A missing
+/// value is 0.
+fn read_metadata(handle: &redb::Database) -> Result<[u64; 5], redb::Error> {
     let metadata = match handle.begin_read()?.open_table(METADATA) {
-        Err(redb::TableError::TableDoesNotExist(_)) => return Ok([FORMAT_VERSION, 0, 0, 0]),
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok([FORMAT_VERSION, 0, 0, 0, 0]),
         metadata => metadata?,
     };
     let get_value = |key| metadata.get(key).map(|value| value.map_or(0, |value| value.value()));
@@ -580,6 +622,7 @@ fn read_metadata(handle: &redb::Database) -> Result<[u64; 4], redb::Error> {
         get_value("sequence")?,
         get_value("row_checksum")?,
         get_value("inode_hash")?,
+        get_value("database_id")?,
     ])
 }
 
@@ -685,6 +728,30 @@ mod tests {
             }
         }
         assert!(damaged_count > 20, "only {damaged_count} flips hit live data");
+    }
+
+    #[test]
+    fn compares_a_guarded_file_only_with_its_own_lock_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, earlier, other] =
+            ["own", "earlier", "other"].map(|it| directory.path().join(it));
+        let commit_range = |path: &Path, indexes| {
+            commit_rows(
+                &mut Database::lock_guarded(path.to_owned()).unwrap(),
+                &build_rows(indexes),
+            );
+        };
+        commit_range(&other, 0..1);
+        commit_range(&path, 0..1);
+        fs::copy(&path, &earlier).unwrap();
+        commit_range(&path, 1..5);
+        // `finality reset` uses an unguarded database.
+        load_rows(&path).unwrap();
+        fs::rename(earlier, &path).unwrap();
+        assert!(matches!(inspect_rows(&path), Err(DatabaseError::Damaged(_))));
+        fs::rename(other, &path).unwrap();
+        assert_eq!(inspect_rows(&path).unwrap(), build_rows(0..1));
+        assert_eq!(load_rows(&path).unwrap(), build_rows(0..1));
     }
 
     #[test]

@@ -43,14 +43,18 @@ impl Config {
             report.changed_paths.extend(list_bodies().with_context(|| describe_failure(&path))?);
         }
         let directory = self.signing_record_directory.as_deref();
-        report.reset_keys(&self.producer_key_files, directory, &self.chain_id, height)?;
+        let has_record =
+            report.reset_keys(&self.producer_key_files, directory, &self.chain_id, height)?;
         if !has_store {
             let message = format!(
                 "{} does not exist: expected the data_directory of a relay that has run",
                 path.display()
             );
-            // A signing record outlives an emptied directory.
-            ensure!(!report.changed_paths.is_empty(), message);
+            // The start marker and a signing record outlive an emptied directory.
+            let has_run = has_record
+                || self.get_start_marker().exists()
+                || self.get_body_directory().exists();
+            ensure!(has_run, message);
             report.warnings.push(message);
         }
         Ok(report)
@@ -123,18 +127,21 @@ fn plan_store_reset(rows: &Rows, height: u64, trusted_peers: &[PublicKey]) -> Re
 }
 
 impl ResetReport {
+    /// Returns true if one of the keys has a signing record.
     fn reset_keys(
         &mut self,
         key_files: &[PathBuf],
         record_directory: Option<&Path>,
         chain_id: &ChainId,
         height: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        let mut has_record = false;
         for (key_file, key) in key_files.iter().zip(read_producer_key_files(key_files)?) {
             let producer = key.get_public_key();
             let paths = RecordPaths::resolve(key_file, producer, record_directory, chain_id)?;
             let _locked_key_file = paths.lock_key_file()?;
             let (SignedState { summary, .. }, path) = SignedState::inspect_files(&paths)?;
+            has_record |= path.exists();
             if summary.finalized_height > Some(height) {
                 let lowered = Summary { finalized_height: Some(height), ..summary };
                 self.commit_changes(path, &[lowered.encode_row(producer)].into())?;
@@ -147,7 +154,7 @@ impl ResetReport {
                 ));
             }
         }
-        Ok(())
+        Ok(has_record)
     }
 
     fn commit_changes(&mut self, path: PathBuf, changes: &Changes) -> Result<()> {

@@ -17,6 +17,8 @@ pub(super) const RETAINED_ENTRY_COUNT: usize = 16_384;
 
 const SUMMARY_KEY_PREFIX: &str = "summary/";
 
+const IMPORTED_KEY_PREFIX: &str = "imported/";
+
 /// Only store format 1 wrote this row.
 const FINALIZED_KEY: &str = "finalized";
 
@@ -41,12 +43,15 @@ impl Summary {
 pub(super) struct SignedState {
     pub producer: PublicKey,
     pub commitments: BTreeMap<BlockId, Commitment>,
+    /// The `commitments` that were first signed with another record, and added by a repeated publish.
+    imported_blocks: BTreeSet<BlockId>,
     pub summary: Summary,
 }
 
 impl SignedState {
     pub fn new(producer: PublicKey) -> Self {
-        Self { producer, commitments: BTreeMap::new(), summary: Summary::default() }
+        let (commitments, imported_blocks, summary) = Default::default();
+        Self { producer, commitments, imported_blocks, summary }
     }
 
     /// Adds the rows of `producer`, and returns all rows other than its entries.
@@ -62,7 +67,13 @@ impl SignedState {
             }
             let commitment: Commitment = decode_row(key, value)?;
             if commitment.producer == self.producer {
-                self.commitments.entry(BlockId::from(&commitment)).or_insert(commitment);
+                let block = BlockId::from(&commitment);
+                if !key.starts_with(IMPORTED_KEY_PREFIX) {
+                    self.imported_blocks.remove(&block);
+                } else if !self.commitments.contains_key(&block) {
+                    self.imported_blocks.insert(block);
+                }
+                self.commitments.entry(block).or_insert(commitment);
                 other_rows.remove(key);
             }
         }
@@ -88,7 +99,9 @@ impl SignedState {
 
     /// Returns the changes that store the whole state.
     pub fn encode_rows(&self) -> impl Iterator<Item = (String, Option<String>)> {
-        self.commitments.values().map(encode_entry).chain([self.summary.encode_row(self.producer)])
+        (self.commitments.iter())
+            .map(|(block, it)| encode_entry(it, self.imported_blocks.contains(block)))
+            .chain([self.summary.encode_row(self.producer)])
     }
 
     /// Returns false only if the key has signed nothing for `block`.
@@ -96,8 +109,25 @@ impl SignedState {
         self.commitments.contains_key(&block) || Some(block.height) <= self.summary.pruned_height
     }
 
+    /// Returns one of `signed_blocks` that the key signed with another record, unless this record
+    /// decides on `block` anyway.
+    pub fn find_unrecorded_block(
+        &self,
+        block: BlockId,
+        signed_blocks: &[BlockId],
+    ) -> Option<BlockId> {
+        let is_unrecorded =
+            |it: &BlockId| !self.may_have_signed(*it) || self.imported_blocks.contains(it);
+        signed_blocks.iter().copied().find(is_unrecorded).filter(|_| !self.may_have_signed(block))
+    }
+
     /// Returns the update that adds `commitment`, and removes the excess of final entries.
-    pub fn plan_update(&self, commitment: Commitment, finalized_height: Option<u64>) -> Update {
+    pub fn plan_update(
+        &self,
+        commitment: Commitment,
+        finalized_height: Option<u64>,
+        is_imported: bool,
+    ) -> Update {
         let finalized_height = finalized_height.max(self.summary.finalized_height);
         let excess_count = (self.commitments.len() + 1).saturating_sub(RETAINED_ENTRY_COUNT);
         let pruned_blocks: Vec<_> = (self.commitments.keys().copied().take(excess_count))
@@ -106,11 +136,16 @@ impl SignedState {
         let pruned_height =
             self.summary.pruned_height.max(pruned_blocks.last().map(|block| block.height));
         let summary = Summary { finalized_height, pruned_height, ..self.summary };
-        Update { commitment, summary, pruned_blocks }
+        Update { commitment, is_imported, summary, pruned_blocks }
     }
 
-    pub fn apply_update(&mut self, Update { commitment, summary, pruned_blocks }: Update) {
-        pruned_blocks.iter().for_each(|block| _ = self.commitments.remove(block));
+    pub fn apply_update(&mut self, update: Update) {
+        let Update { commitment, is_imported, summary, pruned_blocks } = update;
+        for block in &pruned_blocks {
+            self.commitments.remove(block);
+            self.imported_blocks.remove(block);
+        }
+        self.imported_blocks.extend(is_imported.then(|| BlockId::from(&commitment)));
         self.commitments.insert(BlockId::from(&commitment), commitment);
         self.summary = summary;
     }
@@ -119,6 +154,7 @@ impl SignedState {
 /// The effect of one signature. It is applied in memory only after it is durable.
 pub(super) struct Update {
     commitment: Commitment,
+    is_imported: bool,
     summary: Summary,
     pruned_blocks: Vec<BlockId>,
 }
@@ -126,8 +162,14 @@ pub(super) struct Update {
 impl Update {
     pub fn encode_rows(&self) -> Changes {
         let producer = self.commitment.producer;
-        (self.pruned_blocks.iter().map(|block| (format_entry_key(producer, *block), None)))
-            .chain([encode_entry(&self.commitment), self.summary.encode_row(producer)])
+        (self.pruned_blocks.iter())
+            .flat_map(|block| {
+                [false, true].map(|it| (format_entry_key(producer, *block, it), None))
+            })
+            .chain([
+                encode_entry(&self.commitment, self.is_imported),
+                self.summary.encode_row(producer),
+            ])
             .collect()
     }
 }
@@ -142,11 +184,12 @@ pub(super) fn list_producers(rows: &Rows) -> BTreeSet<PublicKey> {
     producers.collect()
 }
 
-fn encode_entry(commitment: &Commitment) -> (String, Option<String>) {
+fn encode_entry(commitment: &Commitment, is_imported: bool) -> (String, Option<String>) {
     let value = serde_json::to_string(commitment).expect("a commitment is JSON");
-    (format_entry_key(commitment.producer, commitment.into()), Some(value))
+    (format_entry_key(commitment.producer, commitment.into(), is_imported), Some(value))
 }
 
-fn format_entry_key(producer: PublicKey, block: BlockId) -> String {
-    format!("signed/{:020}/{}/{producer}", block.height, block.block_hash)
+fn format_entry_key(producer: PublicKey, block: BlockId, is_imported: bool) -> String {
+    let prefix = if is_imported { IMPORTED_KEY_PREFIX } else { "signed/" };
+    format!("{prefix}{:020}/{}/{producer}", block.height, block.block_hash)
 }

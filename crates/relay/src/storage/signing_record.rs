@@ -102,6 +102,15 @@ impl SigningRecord {
             || self.health.lock().pending.is_some_and(|(pending, _)| pending == block)
     }
 
+    /// See [`SignedState::find_unrecorded_block`].
+    pub(crate) fn find_unrecorded_block(
+        &self,
+        block: BlockId,
+        signed_blocks: &[BlockId],
+    ) -> Option<BlockId> {
+        self.state.lock().find_unrecorded_block(block, signed_blocks)
+    }
+
     /// Returns why the record cannot be written, if it cannot.
     pub(crate) fn get_error(&self) -> Option<String> {
         let health = self.health.lock();
@@ -139,10 +148,12 @@ impl SigningRecord {
     }
 
     /// Records `commitment` durably and then signs it. Signing the same one again is allowed.
+    /// `is_repeat` says that the caller knows an earlier signature of `commitment`.
     pub(crate) fn sign_commitment(
         &self,
         commitment: Commitment,
         finalized_height: Option<u64>,
+        is_repeat: bool,
     ) -> Result<VerifiedAnnouncement, SignError> {
         let block = BlockId::from(&commitment);
         let mut file = self.file.lock();
@@ -161,7 +172,7 @@ impl SigningRecord {
             Some(signed) => return Err(SignError::Conflict(signed.witness_root)),
             None => {}
         }
-        let update = state.plan_update(commitment, finalized_height);
+        let update = state.plan_update(commitment, finalized_height, is_repeat);
         drop(state);
 
         self.health.lock().pending = Some((block, Instant::now()));
@@ -237,8 +248,11 @@ mod tests {
     fn refuses_a_second_root_after_reopening() {
         let directory = tempfile::tempdir().unwrap();
         let sign = |chain_id, root_byte| {
-            open_signer(directory.path(), chain_id)
-                .sign_commitment(build_commitment(5, root_byte), None)
+            open_signer(directory.path(), chain_id).sign_commitment(
+                build_commitment(5, root_byte),
+                None,
+                false,
+            )
         };
         let first = sign("a", 1).unwrap();
         assert!(matches!(sign("a", 2), Err(SignError::Conflict(Hash([1, ..])))));
@@ -251,11 +265,11 @@ mod tests {
     fn refuses_a_final_height_although_the_node_has_lost_its_finality() {
         let directory = tempfile::tempdir().unwrap();
         let signer = open_signer(directory.path(), "a");
-        signer.sign_commitment(build_commitment(5, 1), None).unwrap();
-        signer.sign_commitment(build_commitment(6, 1), Some(5)).unwrap();
+        signer.sign_commitment(build_commitment(5, 1), None, false).unwrap();
+        signer.sign_commitment(build_commitment(6, 1), Some(5), false).unwrap();
         drop(signer);
         let signer = open_signer(directory.path(), "a");
-        let result = signer.sign_commitment(build_commitment(5, 2), None);
+        let result = signer.sign_commitment(build_commitment(5, 2), None, false);
         assert!(matches!(result, Err(SignError::Finalized(5))));
     }
 
@@ -268,13 +282,16 @@ mod tests {
         signer.state.lock().commitments.extend(commitments.map(|it| (BlockId::from(&it), it)));
         let changes = signer.state.lock().encode_rows().collect();
         signer.file.lock().commit_changes(&changes).unwrap();
-        signer.sign_commitment(build_commitment(last_height, 1), Some(last_height - 1)).unwrap();
+        signer
+            .sign_commitment(build_commitment(last_height, 1), Some(last_height - 1), false)
+            .unwrap();
         drop(signer);
 
         let signer = open_signer(directory.path(), "a");
         assert_eq!(signer.state.lock().commitments.len(), RETAINED_ENTRY_COUNT);
         signer.state.lock().summary.finalized_height = Some(0);
-        let sign_other_root = |height| signer.sign_commitment(build_commitment(height, 2), None);
+        let sign_other_root =
+            |height| signer.sign_commitment(build_commitment(height, 2), None, false);
         assert!(matches!(sign_other_root(10), Err(SignError::Finalized(10))));
         assert!(matches!(sign_other_root(11), Err(SignError::Conflict(_))));
         assert!(signer.may_have_signed((&build_commitment(10, 1)).into()));

@@ -71,7 +71,9 @@ async fn reset_lowers_the_signing_record_of_an_emptied_data_directory() {
     node.publish_witness(&block).await.unwrap();
     node.stop().await;
     fs::remove_dir_all(node.get_data_directory()).unwrap();
-    run_command(node, "finality reset --height 2").unwrap();
+    for _ in 0..2 {
+        run_command(node, "finality reset --height 2").unwrap();
+    }
     node.start_ready().await;
     node.publish_witness(&Block::generate(3, 10)).await.unwrap();
     assert_eq!(try_publish(node, &block.with_other_witness()).await.1, "witness_conflict");
@@ -130,9 +132,7 @@ async fn standby_that_is_reset_last_does_not_restore_the_abandoned_schedule() {
     assert!(has_producer(&network[1], &build_failover(), 11).await);
 }
 
-/// An expected failure: a reset gives both schedules version 0, and the last one prevails.
 #[tokio::test]
-#[should_panic(expected = "the sentry has the replaced producer")]
 async fn standby_that_missed_a_failover_does_not_undo_it_after_a_reset() {
     let mut network = create_with_sentry();
     network[1].config.network.trusted_peers = vec![network[0].identity];

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::fs::{XattrFlags, setxattr};
 use rustix::process::Signal;
 use witness_client::types::{Header, ScheduleUpdate, Turn};
-use witness_commitment::SecretKey;
+use witness_commitment::{Hash, SecretKey};
 use witness_relay::keys::write_key_file;
 
 use crate::durability::*;
@@ -90,6 +90,23 @@ async fn a_renamed_key_keeps_its_entries_and_its_successor_gets_none() {
     node.publish_witness(&block.with_other_witness()).await.unwrap();
     node.kill().await;
     node.config.producer_key_files.push("old.key".into());
+    assert_signing_record_has(&mut node, &block).await;
+}
+
+#[tokio::test]
+async fn a_key_and_its_record_take_the_file_names_of_a_retired_key() {
+    let (old_node, block) = sign_block(None).await;
+    let mut node = Network::create(1).nodes.remove(0);
+    let key_path = node.directory.join("producer.key");
+    fs::remove_file(&key_path).unwrap();
+    write_key_file(&key_path, &SecretKey::from_bytes([1; 32])).unwrap();
+    // Each start makes a commit, so the lock file gets a higher sequence number than the moved record.
+    for _ in 0..5 {
+        node.start().await;
+        node.stop().await;
+    }
+    fs::rename(old_node.directory.join("producer.key"), key_path).unwrap();
+    fs::rename(find_record(&old_node.directory), find_record(&node.directory)).unwrap();
     assert_signing_record_has(&mut node, &block).await;
 }
 
@@ -289,11 +306,15 @@ async fn start_with_incomplete_record() -> (Network, TestSigner) {
     network.start_all().await;
     network[0].publish_witness(&Block::generate(1, 10)).await.unwrap();
     network[0].stop().await;
+    restart_without_record(&mut signer).await;
+    network.start_all().await;
+    (network, signer)
+}
+
+async fn restart_without_record(signer: &mut TestSigner) {
     signer.kill_process();
     list_signing_records(&signer.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
     signer.restart().await;
-    network.start_all().await;
-    (network, signer)
 }
 
 #[tokio::test]
@@ -334,14 +355,134 @@ async fn an_incomplete_record_signs_the_tip_below_the_headers_of_a_replaced_prod
     assert_eq!(try_publish(&network[0], &block).await.0, 200);
 }
 
+/// Returns headers at `heights` that are on another branch than the blocks of `Block::generate`.
+fn build_other_headers(heights: [u64; 2]) -> [Header; 2] {
+    let header = Block::generate(9, 10).get_header();
+    heights.map(|height| Header { height, ..header })
+}
+
+async fn assert_refuses_as_unrecorded(node: &TestNode, block: &Block) {
+    assert_eq!(try_publish(node, block).await, (503, "not_ready".to_owned(), Some(true)));
+}
+
 #[tokio::test]
-async fn an_incomplete_record_signs_the_tip_of_a_reorg_before_its_header() {
+async fn an_incomplete_record_signs_the_tip_of_a_reorg_only_after_its_header_and_finality() {
+    for is_header_first in [false, true] {
+        let (network, _signer) = start_with_incomplete_record().await;
+        let (node, block) = (&network[0], Block::generate(2, 10));
+        node.client.post_headers(&build_other_headers([2, 3])).await.unwrap();
+        for is_header in [is_header_first, !is_header_first] {
+            assert_refuses_as_unrecorded(node, &block).await;
+            match is_header {
+                true => node.client.post_headers(&[block.get_header()]).await.unwrap(),
+                false => node.client.put_finalized(1).await.unwrap(),
+            }
+        }
+        node.publish_witness(&block).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_complete_record_signs_the_tip_of_a_reorg_before_its_header() {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    network.start_all().await;
+    // More blocks are above the reorg than one query lists.
+    for height in 1..=300 {
+        let block = Block { hash: Hash([9; 32]), ..Block::generate(height, 10) };
+        network[0].publish_witness(&block).await.unwrap();
+        network[0].client.post_headers(&[block.get_header()]).await.unwrap();
+    }
+    network[0].publish_witness(&Block::generate(2, 10)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_repeated_publish_does_not_complete_a_record() {
+    let (mut network, mut signer) = start_with_incomplete_record().await;
+    let blocks = [1, 2, 3].map(|height| Block::generate(height, 10));
+    network[0].publish_witness(&blocks[0]).await.unwrap();
+    // The first restart reads the committed row, and the second the rewritten file.
+    for _ in 0..3 {
+        network[0].client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
+        assert_refuses_as_unrecorded(&network[0], &blocks[1]).await;
+        signer.restart().await;
+    }
+    network[0].kill().await;
+    assert_signing_record_has(&mut network[0], &blocks[0]).await;
+}
+
+#[tokio::test]
+async fn the_former_record_completes_one_with_a_repeated_publish() {
+    let (mut node, block) = sign_block(None).await;
+    let (directory, elsewhere) = (node.directory.clone(), node.directory.join("elsewhere"));
+    move_records(&directory, &elsewhere);
+    list_signing_records(&directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    node.start_ready().await;
+    node.publish_witness(&block).await.unwrap();
+    let blocks = [2, 3].map(|height| Block::generate(height, 10));
+    node.client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
+    assert_refuses_as_unrecorded(&node, &blocks[0]).await;
+    move_records(&elsewhere, &directory);
+    wait_until("the record is merged", async || try_publish(&node, &blocks[0]).await.0 == 200)
+        .await;
+}
+
+#[tokio::test]
+async fn a_running_relay_notices_that_its_signer_has_lost_the_record() {
+    let (network, mut signer) = start_with_incomplete_record().await;
+    let blocks = [2, 3, 4].map(|height| Block::generate(height, 10));
+    network[0].publish_witness(&blocks[0]).await.unwrap();
+    restart_without_record(&mut signer).await;
+    network[0].client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
+    assert_refuses_as_unrecorded(&network[0], &blocks[1]).await;
+}
+
+#[tokio::test]
+async fn an_earlier_copy_of_a_record_refuses_the_heights_up_to_a_block_that_it_lacks() {
+    let (mut node, _) = sign_block(None).await;
+    let paths = list_signing_records(&node.directory);
+    let contents = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    node.start_ready().await;
+    node.publish_witness(&Block::generate(3, 10)).await.unwrap();
+    node.stop().await;
+    paths.iter().zip(contents).for_each(|(path, content)| fs::write(path, content).unwrap());
+    node.start_ready().await;
+    for height in [2, 3] {
+        let block = Block { hash: Hash([9; 32]), ..Block::generate(height, 10) };
+        assert_refuses_as_unrecorded(&node, &block).await;
+        node.client.post_headers(&[block.get_header()]).await.unwrap();
+        assert_refuses_as_unrecorded(&node, &block).await;
+    }
+    node.publish_witness(&Block::generate(4, 10)).await.unwrap();
+}
+
+#[tokio::test]
+async fn before_any_header_an_incomplete_record_refuses_a_block_below_the_next_turn() {
+    let (mut node, _) = sign_block(None).await;
+    let next_key = SecretKey::from_bytes([1; 32]);
+    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    write_key_file(&node.directory.join("next.key"), &next_key).unwrap();
+    node.config.producer_key_files.push("next.key".into());
+    node.start_ready().await;
+    let turns = vec![Turn { first_height: 3, last_height: 9, producer: next_key.get_public_key() }];
+    node.client.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
+    node.publish_witness(&Block::generate(3, 10)).await.unwrap();
+    assert_refuses_as_unrecorded(&node, &Block::generate(2, 10)).await;
+}
+
+/// The node's inputs equal those of a key that lost its record before it signed block 2.
+#[tokio::test]
+#[should_panic(expected = "the key signed a second witness")]
+async fn an_incomplete_record_refuses_other_bytes_for_the_tip() {
+    let (mut old_node, block) = sign_block(None).await;
+    let tip = Block::generate(2, 10);
+    old_node.start_ready().await;
+    old_node.publish_witness(&tip).await.unwrap();
     let (network, _signer) = start_with_incomplete_record().await;
-    let block = Block::generate(2, 10);
-    let block_hash = Block::generate(9, 10).get_header().block_hash;
-    let abandoned = [2, 3].map(|height| Header { height, block_hash, ..block.get_header() });
-    network[0].client.post_headers(&abandoned).await.unwrap();
-    assert_eq!(try_publish(&network[0], &block).await.0, 200);
+    network[0].client.post_headers(&[block.get_header(), tip.get_header()]).await.unwrap();
+    let (status, ..) = try_publish(&network[0], &tip.with_other_witness()).await;
+    assert_ne!(status, 200, "the key signed a second witness");
 }
 
 #[tokio::test]

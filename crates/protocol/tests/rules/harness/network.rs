@@ -27,7 +27,7 @@ pub struct Network {
     /// Every commitment that was published or announced.
     pub(super) commitments: BTreeMap<CommitmentId, Commitment>,
     /// What a validator supplies again after its relay has started.
-    schedule_updates: Vec<ScheduleUpdate>,
+    pub schedule_updates: Vec<ScheduleUpdate>,
 }
 
 fn build_update(version: u64, heights: RangeInclusive<u64>, signer: usize) -> ScheduleUpdate {
