@@ -18,6 +18,13 @@ fewer waits 1 s, which can make the first block of a failover late. A shorter wa
 A peer that pages slowly can also delay readiness after a start, by up to 10 s. An honest holder that is throttled sends
 the same pages, and live blocks are accepted and signed meanwhile.
 
+**Failed attempts.** Each of these made its expected failure pass, and was undone.
+
+- Only pages with new commitments extend the wait. An honest peer that lacks other heights sends pages of known ones too. A node then became ready
+  after 1.15 s without the commitment that only that peer held: `slow_pages_of_known_entries_are_awaited_for_the_commitment_below_them`.
+- The wait of 0.4 s applies from two ready peers. No test failed, but an honest reporter that alone has the announcement would lose 0.6 s of the
+  second that P1 gives it, and the node could sign a second witness.
+
 **Cost.** One new kind of record, in store format 2. Two of three nodes that were both rolled back to snapshots now start without the third.
 
 **Tests.** `publish_at_a_far_height_delays_no_other_turn`, `two_of_three_nodes_start_only_if_both_have_their_disks`,

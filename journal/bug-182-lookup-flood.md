@@ -7,12 +7,15 @@ and some exceeded 8 s.
 
 **Cause.** The sentry forwarded 16 a second for that peer, which is the sentry's whole budget at the next hop.
 
-**Fix.** Blocks of which a node has neither an entry nor a digest get half of a peer's budget.
+**Fix.** No limit for each peer can work, because the next hop applies the same limit to the sum. So a node has one rate of 40 rounds a second,
+which a lone peer may use up, and which the next hop therefore forwards. When it is exhausted, the peer with the lowest recent share goes first
+(`crates/commitment-store/src/lookups/queue.rs`). A request waits for at most 250 ms, so its echo arrives within the 0.5 s in which it is ignored.
 
-**Still open.** A flood that names real old blocks has the same effect. It needs a fair queue at each hop. That was not built: a queued request
-can outlast the 0.5 s in which its own echo is ignored, and lookups must not sustain each other.
+**First fix.** Blocks of which a node had no trace got half of a peer's budget. A flood of real old blocks had the same effect as before.
 
-**Cost.** A node forwards 8 lookups a second, instead of 16, for one peer's blocks that it has never seen.
+**Cost.** One configured or private peer can cause 40 lookups a second throughout a mesh, instead of 16. Those of real blocks took 22 KB/s on each
+link (five nodes, virtual time). Beyond the first hop, lookups share the rate by neighbor: where a flood and a read arrive together and a third
+neighbor competes, both lose the same part, and the read repeats its lookup after 1 s.
 
-**Tests.** `lookups_of_invented_blocks_do_not_displace_others` and the expected failure `lookups_of_real_blocks_do_not_displace_others` in
+**Tests.** `lookups_of_invented_blocks_do_not_displace_others` and `lookups_of_real_blocks_do_not_displace_others` in
 `crates/commitment-store/tests/rules/lookup_floods.rs`.

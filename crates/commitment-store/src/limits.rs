@@ -64,12 +64,11 @@ pub const LOOKUP_HOP_LIMIT: u8 = 32;
 /// Rounds of lookups for this node's own reads and downloads. Further ones wait. Each rate of
 /// lookups has a burst of 4 s.
 pub const OWN_LOOKUPS_PER_S: u64 = 16;
-/// Lookups that are forwarded for one peer, and for all. Further ones are only answered.
-pub const PEER_LOOKUPS_PER_S: u64 = 16;
+/// The rate that the lookups of private and configured peers share with all other rounds, which
+/// precede them. Further ones wait briefly, and are then only answered.
 pub const FORWARDED_LOOKUPS_PER_S: u64 = 40;
-/// The part of `PEER_LOOKUPS_PER_S` that may be for blocks of which this node has no trace.
-pub const UNKNOWN_LOOKUPS_PER_S: u64 = 8;
-/// Lookups of all roster nodes that are forwarded to the peers that they cannot dial.
+/// Lookups of one roster node, and of all, that are forwarded to the peers that they cannot dial.
+pub const PEER_LOOKUPS_PER_S: u64 = 4;
 pub const ROSTER_LOOKUPS_PER_S: u64 = 7;
 /// Lookups that are answered on one connection. Further ones are useless frames.
 pub const LOOKUP_REPLIES_PER_S: u64 = 64;

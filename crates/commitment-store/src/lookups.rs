@@ -3,11 +3,14 @@
 //! Only the node that needs a witness repeats its request. Every other node forwards a request once,
 //! with a lower hop limit, so lookups cannot sustain each other.
 
+mod queue;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::VerifiedAnnouncement;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
 
+use self::queue::{LookupQueue, QueuedRequest};
 use crate::limits::*;
 use crate::{CommitmentKey, LookupService};
 
@@ -19,8 +22,6 @@ const ROUND_US: u64 = SECOND_US;
 const LIFETIME_US: u64 = 3 * SECOND_US;
 /// The same for a verdict, whose next attempt takes the result.
 const VERDICT_LIFETIME_US: u64 = 60 * SECOND_US;
-/// What a forwarded lookup of a roster node takes from `PEER_LOOKUPS_PER_S`.
-const ROSTER_PEER_COST: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Lookup {
@@ -57,8 +58,8 @@ struct Peer {
     is_observer: bool,
     service: LookupService,
     reply_budget: TokenBucket<{ 4 * LOOKUP_REPLIES_PER_S }, LOOKUP_REPLIES_PER_S>,
+    /// Only for a roster node.
     forward_budget: TokenBucket<{ 4 * PEER_LOOKUPS_PER_S }, PEER_LOOKUPS_PER_S>,
-    unknown_budget: TokenBucket<{ 4 * UNKNOWN_LOOKUPS_PER_S }, UNKNOWN_LOOKUPS_PER_S>,
 }
 
 #[derive(Debug, Default)]
@@ -67,23 +68,22 @@ pub(crate) struct Lookups {
     /// The connections that have the extension.
     peers: PeerMap<Peer>,
     own_budget: TokenBucket<{ 4 * OWN_LOOKUPS_PER_S }, OWN_LOOKUPS_PER_S>,
-    forward_budget: TokenBucket<{ 4 * FORWARDED_LOOKUPS_PER_S }, FORWARDED_LOOKUPS_PER_S>,
+    queue: LookupQueue,
     roster_budget: TokenBucket<{ 4 * ROSTER_LOOKUPS_PER_S }, ROSTER_LOOKUPS_PER_S>,
 }
 
 impl Lookups {
     pub fn add_peer(&mut self, peer: PeerKey, is_observer: bool, service: LookupService) {
         if !self.peers.contains_key(peer) {
-            let (reply_budget, forward_budget, unknown_budget) = Default::default();
-            self.peers.insert(
-                peer,
-                Peer { is_observer, service, reply_budget, forward_budget, unknown_budget },
-            );
+            let (reply_budget, forward_budget) = Default::default();
+            self.peers.insert(peer, Peer { is_observer, service, reply_budget, forward_budget });
+            self.queue.add_peer(peer);
         }
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.peers.remove(peer);
+        self.queue.remove_peer(peer);
         for lookup in self.open.values_mut() {
             lookup.requesters.remove(&peer);
             lookup.sync_peers.remove(&peer);
@@ -147,35 +147,63 @@ impl Lookups {
         self.peers.get_mut(peer).is_some_and(|it| it.reply_budget.try_charge(now, 1))
     }
 
-    /// Schedules one round for a request of `peer`, unless one has just begun. `is_known` says that
-    /// this node has an entry or a tombstone for `key`.
+    /// Asks for one round for a request of `peer`, unless one has just begun. With `is_missing`, the
+    /// peer gets a second reply. Call [`Self::pop_forwarded_key`] next.
     pub fn add_request(
         &mut self,
         now: Timestamp,
         key: CommitmentKey,
         peer: PeerKey,
         hop_limit: u8,
-        is_known: bool,
+        is_missing: bool,
     ) {
-        let is_due = (self.open.get(&key))
-            .is_none_or(|lookup| lookup.next_round.is_none() && now >= lookup.next_forward_at);
-        let is_roster_peer = self.is_roster_peer(peer);
-        // One roster node must not exhaust `roster_budget`.
-        let peer_cost = if is_roster_peer { ROSTER_PEER_COST } else { 1 };
-        if is_due
-            && let Some(hop_limit) = hop_limit.min(LOOKUP_HOP_LIMIT).checked_sub(1)
-            && (is_known || self.peers[peer].unknown_budget.try_charge(now, 1))
-            && self.peers[peer].forward_budget.try_charge(now, peer_cost)
-            && match is_roster_peer {
-                true => self.roster_budget.try_charge(now, 1),
-                false => self.forward_budget.try_charge(now, 1),
+        let hop_limit = hop_limit.min(LOOKUP_HOP_LIMIT).checked_sub(1);
+        if let Some(hop_limit) = hop_limit.filter(|_| self.is_forward_due(now, &key)) {
+            let request = QueuedRequest {
+                key,
+                peer,
+                hop_limit,
+                needs_second_reply: is_missing,
+                received_at: now,
+            };
+            if !self.is_roster_peer(peer) {
+                self.queue.push_request(request);
+            } else if self.peers[peer].forward_budget.try_charge(now, 1)
+                && self.roster_budget.try_charge(now, 1)
+            {
+                self.queue.charge_round(now);
+                self.schedule_round(now, &request);
             }
-        {
-            let lookup = self.open.entry(key).or_default();
-            (lookup.next_round, lookup.is_for_roster_peer) =
-                (Some((now, hop_limit)), is_roster_peer);
-            lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
         }
+        if let Some(lookup) = self.open.get_mut(&key).filter(|_| is_missing) {
+            lookup.requesters.insert(peer);
+        }
+    }
+
+    /// Takes the next queued request that the rate permits, and returns the key of its lookup.
+    pub fn pop_forwarded_key(&mut self, now: Timestamp) -> Option<CommitmentKey> {
+        let request = self.queue.pop_request(now)?;
+        if self.is_forward_due(now, &request.key) {
+            self.queue.charge_peer(now, request.peer);
+            self.schedule_round(now, &request);
+        }
+        if let Some(lookup) = self.open.get_mut(&request.key).filter(|_| request.needs_second_reply)
+        {
+            lookup.requesters.insert(request.peer);
+        }
+        Some(request.key)
+    }
+
+    fn is_forward_due(&self, now: Timestamp, key: &CommitmentKey) -> bool {
+        self.open.get(key).is_none_or(|it| it.next_round.is_none() && now >= it.next_forward_at)
+    }
+
+    fn schedule_round(&mut self, now: Timestamp, request: &QueuedRequest) {
+        let is_roster_peer = self.is_roster_peer(request.peer);
+        let lookup = self.open.entry(request.key).or_default();
+        (lookup.next_round, lookup.is_for_roster_peer) =
+            (Some((now, request.hop_limit)), is_roster_peer);
+        lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
     }
 
     /// Starts the round of `key` if it is due. Returns its hop limit and the peers to ask.
@@ -188,6 +216,9 @@ impl Lookups {
         let (_, hop_limit) = lookup.next_round.take_if(|(due_at, hop_limit)| {
             now >= *due_at && (*hop_limit < LOOKUP_HOP_LIMIT || self.own_budget.try_charge(now, 1))
         })?;
+        if hop_limit == LOOKUP_HOP_LIMIT {
+            self.queue.charge_round(now);
+        }
         let peers = self.peers.iter().filter(|(_, it)| !it.is_observer).map(|(peer, _)| peer);
         let (peers, end_at): (BTreeSet<_>, _) = (peers.collect(), now + ROUND_US);
         lookup.round = Some((end_at, peers.clone()));

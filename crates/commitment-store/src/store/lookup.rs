@@ -70,14 +70,11 @@ impl CommitmentStore {
                 LookupService::Forward | LookupService::Follow => is_missing || lacks_body,
             };
             if should_forward {
-                let is_known =
-                    self.table.get_entry(&key).is_some() || self.tombstones.contains_key(&key);
-                self.lookups.add_request(now, key, peer, request.hop_limit, is_known);
-                let lookup = self.lookups.get_lookup_mut(&key).filter(|_| is_missing);
-                lookup.into_iter().for_each(|it| _ = it.requesters.insert(peer));
+                self.lookups.add_request(now, key, peer, request.hop_limit, is_missing);
             }
         }
         self.send_lookup_reply(peer, key, self.list_removed_announcements(key));
+        self.forward_lookups(now);
         self.advance_lookup(now, key);
         FrameClass::Control
     }
@@ -133,7 +130,14 @@ impl CommitmentStore {
         Ok(())
     }
 
+    fn forward_lookups(&mut self, now: Timestamp) {
+        while let Some(key) = self.lookups.pop_forwarded_key(now) {
+            self.advance_lookup(now, key);
+        }
+    }
+
     pub(super) fn advance_lookups(&mut self, now: Timestamp) {
+        self.forward_lookups(now);
         self.lookups.list_keys().into_iter().for_each(|key| self.advance_lookup(now, key));
         self.lookups.remove_expired(now);
         self.client.retain_lookups(|key| self.lookups.is_open(key));

@@ -293,3 +293,29 @@ fn producer_that_catches_up_confirms_the_heights_after_its_own_blocks_first() {
     }
     assert!(!network.is_ready(0));
 }
+
+/// Only node 2 has height 501. It lacks the even heights, so its pages list what node 1 already has.
+#[test]
+fn slow_pages_of_known_entries_are_awaited_for_the_commitment_below_them() {
+    let mut network = Network::configure(5, &[(0, 1), (1, 2), (0, 3), (0, 4), (3, 4)]);
+    network.fill_disks((1..=3000).step_by(2));
+    let sparse_disk = network.hosts[2].disk.clone();
+    network.fill_disks(2..=3000);
+    network.hosts[2].disk = sparse_disk;
+    let block = sign_block(501);
+    for node in [0, 1, 3, 4] {
+        network.hosts[node].disk.commitments.remove(&CommitmentKey::from(&block.commitment));
+    }
+    network.hosts[2].delay_ms = 150;
+    // Node 2 must not fill its gaps before it is asked for them.
+    network.hosts[1].reply_filter =
+        Some(Box::new(|reply| (reply.next_block, reply.announcements) = (None, Vec::new())));
+    [0, 3, 4].into_iter().for_each(|node| network.start_node(node));
+    network.wait_until_ready(0);
+    [2, 1].into_iter().for_each(|node| network.start_node(node));
+    let elapsed_ms = network.wait_until_ready(1);
+    assert!(
+        network.get_store(1).contains_id(&block.commitment.compute_id()),
+        "node 1 is ready after {elapsed_ms} ms without height 501"
+    );
+}

@@ -41,7 +41,6 @@ fn lookups_of_invented_blocks_do_not_displace_others() {
 }
 
 #[test]
-#[should_panic(expected = "the lookup of the reader is not forwarded")]
 fn lookups_of_real_blocks_do_not_displace_others() {
     assert_recalls_during_flood(sign_block);
 }
