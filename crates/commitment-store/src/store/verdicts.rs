@@ -23,20 +23,36 @@ impl CommitmentStore {
         witness_root: Option<Hash>,
         verdict: Verdict,
     ) -> Result<(), VerdictError> {
-        let subjects = self.list_verdict_subjects(block, witness_root);
+        let mut subjects = self.list_verdict_subjects(block, witness_root);
         let mut state = self.get_known_state(block);
-        // After a disk loss, catch-up does not return the commitment of a descheduled signer.
-        if let Some(key) = self.find_header_key(block).filter(|key| !self.chain.is_scheduled(key))
+        let is_invalid = verdict == Verdict::Invalid;
+        // After a disk loss, catch-up returns neither the commitment of a descheduled signer, nor a
+        // final one, nor one that only distant nodes have.
+        if let Some(key) = self.find_header_key(block).or(self.chain.get_scheduled_key(block))
             && witness_root.is_some()
             && subjects.is_empty()
             && state != WitnessState::AwaitingSchedule
-            && !self.chain.is_finalized(block.height)
+            && (is_invalid || !self.chain.is_finalized(block.height))
             && self.table.get_entry(&key).is_none()
         {
-            self.lookups.add_verdict_demand(self.catch_up.get_time(), key);
-            state = WitnessState::AwaitingCommitment;
+            let now = self.catch_up.get_time();
+            if !self.chain.is_scheduled(&key) {
+                self.lookups.add_verdict_demand(now, key);
+                state = WitnessState::AwaitingCommitment;
+            } else if !self.chain.is_finalized(block.height) {
+                self.lookups.add_demand(now, key);
+            } else if !self.tombstones.contains_key(&key)
+                && !self.tombstones.is_forgotten(key.height)
+            {
+                self.lookups.add_demand(now, key);
+                state = WitnessState::AwaitingCommitment;
+            }
+            let sides =
+                self.lookups.get_lookup_mut(&key).into_iter().flat_map(|it| &it.disputing_sides);
+            subjects.extend(
+                sides.map(|it| **it).find(|it| Some(it.commitment.witness_root) == witness_root),
+            );
         }
-        let is_invalid = verdict == Verdict::Invalid;
         let get_root = |announcement: &Announcement| announcement.commitment.witness_root;
         let Some(first_root) = subjects.first().map(get_root) else {
             return match witness_root {
@@ -87,6 +103,18 @@ impl CommitmentStore {
             {
                 subjects.extend([conflict.proof.first, conflict.proof.second]);
             }
+        }
+        if witness_root.is_some()
+            && subjects.iter().all(|it| Some(it.commitment.witness_root) != witness_root)
+        {
+            let removed = self.tombstones.list_removed(&(block..=block)).into_values();
+            let verified = removed.filter(|it| it.verify_signatures(&self.chain_id));
+            // The choice comes first, and the other side may have the same root with another length.
+            subjects.extend(verified.filter_map(|choice| {
+                choice
+                    .list_announcements()
+                    .find(|it| Some(it.commitment.witness_root) == witness_root)
+            }));
         }
         if let Some(key) = self.find_header_key(block).filter(|_| witness_root.is_some()) {
             subjects.extend(self.lookups.get_verdict_subjects(&key).iter().map(|it| **it));

@@ -165,3 +165,53 @@ fn verdict_on_the_side_that_was_read_before_a_disk_loss_is_recorded_after_a_pin_
         Offense::InvalidWitness { commitment: *sign_block(1) }
     );
 }
+
+/// The first attempt must be retryable, and the second must blame the producer.
+fn assert_recorded_after_lookup(mut network: Network) {
+    let block = sign_block(1);
+    network.enable_lookups();
+    let (witness_root, state) = (block.commitment.witness_root, WitnessState::AwaitingCommitment);
+    let result = submit_verdict(&mut network, Some(block), Verdict::Invalid);
+    assert_eq!(result, Err(VerdictError::UnknownRoot { witness_root, state }));
+    network.advance_time(2000);
+    submit_verdict(&mut network, Some(sign_conflict(1)), Verdict::Invalid).unwrap_err();
+    submit_verdict(&mut network, Some(block), Verdict::Invalid).unwrap();
+    assert_eq!(list_offenders(&network), [block.commitment.producer]);
+}
+
+#[test]
+fn verdict_finds_a_commitment_that_only_a_distant_node_has() {
+    let mut network = Network::configure(3, &[(0, 2), (2, READER)]);
+    let block = sign_block(1);
+    network.hosts[0].disk.commitments.insert((&block.commitment).into(), *block);
+    network.hosts[2].disk.finalized_height = Some(20);
+    assert_recorded_after_lookup(network.start());
+}
+
+#[test]
+fn verdict_on_a_final_block_is_recorded_after_a_disk_loss() {
+    // The peer has the commitment, or only its tombstone.
+    for finalized_height in [1, 5000] {
+        let mut network = start_after_read();
+        network.wipe_node(READER);
+        network.start_node(READER);
+        for node in 0..2 {
+            network
+                .call_store(node, |store, now| store.set_finalized_height(now, finalized_height));
+        }
+        network.wait_until_ready(READER);
+        assert_recorded_after_lookup(network);
+    }
+}
+
+#[test]
+fn verdict_with_a_root_is_recorded_from_a_tombstone() {
+    let mut network = start_after_read();
+    network.restart_node(READER);
+    network.call_store(READER, |store, now| store.set_finalized_height(now, 5000));
+    let (witness_root, state) = (sign_conflict(1).commitment.witness_root, WitnessState::Pruned);
+    let result = submit_verdict(&mut network, Some(sign_conflict(1)), Verdict::Invalid);
+    assert_eq!(result, Err(VerdictError::UnknownRoot { witness_root, state }));
+    submit_verdict(&mut network, Some(sign_block(1)), Verdict::Invalid).unwrap();
+    assert_eq!(list_offenders(&network), [sign_block(1).commitment.producer]);
+}
