@@ -163,6 +163,14 @@ impl Peers {
         }
     }
 
+    /// Raises the limit at each of [`Rosters::list_uncertain_heights`] to the value of its first
+    /// height in `limits`, until the next call.
+    pub fn set_inferred_limits(&mut self, limits: WitnessLimitMap) {
+        if self.rosters.set_inferred_limits(limits) {
+            self.outputs.push_back(Output::RosterChanged);
+        }
+    }
+
     pub fn store_addresses(&mut self, addresses: StoredAddresses) {
         if self.rosters.set_stored_addresses(addresses) {
             self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));

@@ -1,6 +1,7 @@
 //! The previous, the active and the pending rosters, and the height at which each applies.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -189,6 +190,8 @@ pub struct Rosters {
     height_reported_at: Option<Timestamp>,
     /// What a private node's peers report. Unless it is empty, it replaces the rosters' limits.
     reported_limits: WitnessLimitMap,
+    /// What most chosen peers report, by the first height of each of `list_uncertain_heights`.
+    inferred_limits: WitnessLimitMap,
 }
 
 impl Rosters {
@@ -199,6 +202,7 @@ impl Rosters {
             height_window: None,
             height_reported_at: None,
             reported_limits: WitnessLimitMap::new(),
+            inferred_limits: WitnessLimitMap::new(),
         }
     }
 
@@ -219,6 +223,27 @@ impl Rosters {
     /// Returns true if `limits` differ from the earlier report.
     pub(crate) fn set_reported_limits(&mut self, limits: WitnessLimitMap) -> bool {
         std::mem::replace(&mut self.reported_limits, limits) != self.reported_limits
+    }
+
+    /// Returns true if `limits` change a limit of this node.
+    pub(crate) fn set_inferred_limits(&mut self, limits: WitnessLimitMap) -> bool {
+        if limits == self.inferred_limits {
+            return false;
+        }
+        let previous_limits = self.list_own_limits();
+        self.inferred_limits = limits;
+        self.list_own_limits() != previous_limits
+    }
+
+    /// Lists the heights at which a roster that this node lacks may have applied: those below the
+    /// oldest roster, and those of a roster whose next version is missing.
+    pub fn list_uncertain_heights(&self) -> Vec<Range<u64>> {
+        let rosters = &self.stored.rosters;
+        let gaps = rosters.windows(2).filter(|pair| pair[1].version - pair[0].version > 1);
+        (rosters.first().map(|oldest| 0..oldest.effective_height).into_iter())
+            .chain(gaps.map(|pair| pair[0].effective_height..pair[1].effective_height))
+            .filter(|heights| !heights.is_empty())
+            .collect()
     }
 
     /// Returns the previous roster if it may have been cancelled, or replaced by a version that this
@@ -373,9 +398,15 @@ impl Rosters {
         heights.map(|height| (height, self.get_max_received_len(height))).collect()
     }
 
+    fn get_own_limit(&self, height: u64) -> u64 {
+        let uncertain = self.list_uncertain_heights().into_iter().find(|it| it.contains(&height));
+        let inferred_limit = uncertain.and_then(|it| self.inferred_limits.get(&it.start).copied());
+        self.get_stored_limit(height).max(inferred_limit.unwrap_or(0))
+    }
+
     /// Below the oldest roster the limit is unknown. The highest one that may have applied counts,
     /// so that no witness is refused which the network has accepted.
-    fn get_own_limit(&self, height: u64) -> u64 {
+    fn get_stored_limit(&self, height: u64) -> u64 {
         let convert_limit = |limit_mib: Option<u64>| {
             limit_mib.map_or(self.default_max_witness_bytes, |mib| mib.min(WITNESS_MIB_MAX) * MIB)
         };
@@ -388,6 +419,12 @@ impl Rosters {
     }
 
     /// Returns the limits of this node's own rosters and configuration.
+    pub fn list_stored_limits(&self) -> WitnessLimitMap {
+        let heights = self.list_own_limits().into_keys();
+        heights.map(|height| (height, self.get_stored_limit(height))).collect()
+    }
+
+    /// Returns [`Self::list_stored_limits`], raised to the limits of rosters that this node has missed.
     pub fn list_own_limits(&self) -> WitnessLimitMap {
         let heights = self.iter_rosters().map(|roster| roster.effective_height).chain([0]);
         heights.map(|height| (height, self.get_own_limit(height))).collect()

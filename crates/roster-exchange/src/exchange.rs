@@ -1,6 +1,7 @@
 //! The state of the exchange with each peer.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -18,7 +19,7 @@ use crate::download::Download;
 use crate::limits::{OFFERS_MAX, get_status_len};
 use crate::neighbor::Neighbor;
 use crate::upload::Uploads;
-use crate::witness_limits::{decode_limits, encode_limits, merge_limits};
+use crate::witness_limits::{decode_limits, encode_limits, find_majority_limit, merge_limits};
 
 /// A peer that failed to supply a roster is asked again after this time.
 const RETRY_DELAY_US: u64 = 30 * SECOND_US;
@@ -131,11 +132,20 @@ impl RosterExchange {
         self.apply_reported_limits(peers);
     }
 
-    /// Sends the rosters' witness limits, if they are new, to a peer that may have no roster.
+    /// Sends the rosters' witness limits, if they are new, to a peer that may have no roster, or may
+    /// have missed an expired one.
     fn send_limits(&mut self, peers: &Peers, peer: PeerKey) {
         let rosters = peers.get_rosters();
-        if peers.get_role(peer) != PeerRole::Roster && rosters.get_latest().is_some() {
-            let limits = encode_limits(rosters.list_own_limits());
+        let Some(oldest) = rosters.iter_rosters().next() else { return };
+        let is_needed = peers.get_role(peer) != PeerRole::Roster
+            || oldest.version > 1
+            || !self.neighbors[peer].sent_limits.is_empty();
+        if is_needed {
+            // Nodes that infer limits from each other would keep an outdated one forever.
+            let limits = encode_limits(match peers.get_role(peer) {
+                PeerRole::Private | PeerRole::Observer => rosters.list_own_limits(),
+                PeerRole::Configured | PeerRole::Roster => rosters.list_stored_limits(),
+            });
             if std::mem::replace(&mut self.neighbors[peer].sent_limits, limits.clone()) != limits {
                 self.messages.push_back((peer, RosterMessage::Limits(limits)));
             }
@@ -161,6 +171,26 @@ impl RosterExchange {
         let limits = merge_limits(&reports);
         if !limits.is_empty() && limits != rosters.list_witness_limits() {
             peers.set_reported_limits(limits);
+        }
+    }
+
+    /// Takes the limits of rosters that this node may have missed from most of the peers that it has
+    /// chosen. Faulty nodes can be the majority of the others. With too few peers, the last result stays.
+    fn infer_missed_limits(&self, peers: &mut Peers) {
+        let rosters = peers.get_rosters();
+        let uncertain_heights = rosters.list_uncertain_heights();
+        let Some(latest) = rosters.get_latest().filter(|_| !uncertain_heights.is_empty()) else {
+            return;
+        };
+        let reports: Vec<_> = (self.neighbors.iter())
+            .filter(|(peer, it)| it.has_status() && peers.is_target(&peers.get_identity(*peer)))
+            .map(|(_, it)| it.limits.as_ref())
+            .collect();
+        // The first peer to connect does not decide alone, unless there is no second.
+        if reports.len() >= latest.nodes.len().saturating_sub(1).clamp(1, 2) {
+            let find_limit =
+                |heights: Range<u64>| (heights.start, find_majority_limit(&reports, heights));
+            peers.set_inferred_limits(uncertain_heights.into_iter().map(find_limit).collect());
         }
     }
 
@@ -336,6 +366,7 @@ impl RosterExchange {
         if !self.is_downloading_from_member(peers) {
             self.check_previous_roster(peers);
         }
+        self.infer_missed_limits(peers);
         self.apply_reported_limits(peers);
         if self.addresses.is_provisional() && self.is_latest_roster_confirmed(peers) {
             self.announce_own_address(peers);

@@ -1,4 +1,6 @@
-//! The witness limits that a private node, which has no roster, takes from its configured peers.
+//! The witness limits that a node takes from its peers, for lack of a roster.
+
+use std::ops::Range;
 
 use witness_peers::{PENDING_ROSTERS_MAX, WITNESS_MIB_MAX, WitnessLimitMap};
 use witness_primitives::MIB;
@@ -28,4 +30,19 @@ pub(crate) fn merge_limits(reports: &[&WitnessLimitMap]) -> WitnessLimitMap {
         Some((*height, limits.map(|(_, limit)| *limit).max()?))
     };
     reports.iter().flat_map(|report| report.keys()).filter_map(find_highest).collect()
+}
+
+/// Returns the highest limit that more than half of `reports` reach somewhere in `heights`. A missing
+/// report counts as 0.
+pub(crate) fn find_majority_limit(
+    reports: &[Option<&WitnessLimitMap>],
+    heights: Range<u64>,
+) -> u64 {
+    let find_highest = |report: &WitnessLimitMap| {
+        let first = report.range(..=heights.start).next_back();
+        report.range(heights.clone()).chain(first).map(|(_, limit)| *limit).max()
+    };
+    let mut limits: Vec<_> = reports.iter().map(|it| it.and_then(find_highest)).collect();
+    limits.sort_unstable();
+    limits.into_iter().rev().nth(reports.len() / 2).flatten().unwrap_or(0)
 }

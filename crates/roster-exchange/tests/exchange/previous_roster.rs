@@ -79,3 +79,78 @@ fn joining_nodes_do_not_end_the_previous_roster_at_older_members() {
     assert_eq!(network.get_host(0).peers.count_connections(), 4);
     assert!((0..2).all(|host| is_admitted(&mut network, host, 2)));
 }
+
+/// Lets `host` choose every other one of `node_count` nodes as a peer.
+fn add_targets(network: &mut Network, host: usize, node_count: usize) {
+    let now = network.now;
+    (0..node_count).for_each(|it| network.get_host(host).peers.add_target(now, get_identity(it)));
+    network.run_for(2 * SECOND_US);
+}
+
+fn get_limit_mib(network: &mut Network, host: usize, height: u64) -> u64 {
+    network.get_host(host).peers.get_rosters().get_max_witness_len(height) >> 20
+}
+
+fn build_limited_roster(version: u64, effective_height: u64, limit_mib: u64) -> Roster {
+    let unsigned = build_roster(version, 4, &[]);
+    let mut roster = Roster { effective_height, max_witness_mib: Some(limit_mib), ..unsigned };
+    AUTHORITIES.iter().for_each(|it| sign_roster(&mut roster, &get_chain_id(), &get_key(*it)));
+    roster
+}
+
+#[test]
+fn node_takes_the_limit_of_an_expired_roster_that_it_never_had_from_its_peers() {
+    let mut network = Network::start_line(4);
+    network.stop_host(3);
+    for (version, height, limit_mib) in [(2, 3, 160), (3, 6, 16), (4, 9, 16)] {
+        network.apply_roster(0, build_limited_roster(version, height, limit_mib));
+        network.run_for(2 * SECOND_US);
+        set_height(&mut network, height);
+    }
+    network.start_host(3, 4, None);
+    add_targets(&mut network, 3, 4);
+    // Version 1 covers height 4 at first, and expires at height 9.
+    for height in [3, 9] {
+        network.get_host(3).peers.set_height(0, height);
+        network.run_for(SECOND_US);
+        assert_eq!([4, 6].map(|it| get_limit_mib(&mut network, 3, it)), [160, 16]);
+    }
+}
+
+#[test]
+fn one_peer_cannot_raise_the_limit_across_a_gap_in_versions() {
+    let mut network = Network::start_line(4);
+    network.get_host(0).filter = |mut message| {
+        if let RosterMessage::Limits(limits) = &mut message {
+            limits.iter_mut().for_each(|it| it.witness_len_max = 1 << 30);
+        }
+        Some(message)
+    };
+    add_targets(&mut network, 1, 4);
+    for (version, height) in [(10, 3), (20, 6), (30, 100)] {
+        network.apply_roster(0, build_limited_roster(version, height, 16));
+        network.run_for(2 * SECOND_US);
+    }
+    set_height(&mut network, 7);
+    assert_eq!([4, 8].map(|height| get_limit_mib(&mut network, 1, height)), [16, 16]);
+}
+
+#[test]
+fn limit_that_was_inferred_from_lagging_peers_ends_when_they_catch_up() {
+    let mut network = Network::start_line(4);
+    (0..4).for_each(|host| add_targets(&mut network, host, 4));
+    for version in [10, 20] {
+        network.apply_roster(0, build_limited_roster(version, version / 10, 64));
+        network.run_for(2 * SECOND_US);
+    }
+    set_height(&mut network, 3);
+    // Without signatures, these rosters reach one node after the other.
+    for host in 0..4 {
+        for (version, height) in [(30, 6), (40, 100)] {
+            let roster = build_limited_roster(version, height, 16);
+            network.apply_roster(host, Roster { signatures: Vec::new(), ..roster });
+        }
+        network.run_for(SECOND_US);
+    }
+    assert_eq!([0, 1, 2, 3].map(|host| get_limit_mib(&mut network, host, 8)), [16; 4]);
+}
