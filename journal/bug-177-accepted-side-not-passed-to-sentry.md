@@ -7,8 +7,11 @@
 
 **Cause.** The fix of [bug 45](bug-045-pin-behind-sentry.md) sent only a pin.
 
-**Fix.** Without a pin, a lookup carries the accepted root. It has no length, so it cannot replace a choice of the sentry.
+**Fix.** If a configured peer has the proof and no choice, and the body is still missing 1 s later, the read ends as `equivocated`. The validator
+then pins a side, as for any such block, and the lookup carries that pin.
 
-**Cost.** 32 bytes in such a lookup.
+**Failed attempt.** Sending the accepted root as a pin caused [bug 218](bug-218-read-pins-sentry.md).
 
-**Test.** `sentry_without_a_choice_follows_the_accepted_side_of_a_trusted_peer` in `crates/protocol/tests/rules/old_blocks.rs`.
+**Cost.** That block is not delivered before the pin, even if another peer supplies its body later.
+
+**Test.** `sentry_without_a_choice_gets_the_accepted_side_of_a_trusted_peer_only_by_a_pin` in `crates/protocol/tests/rules/old_blocks.rs`.

@@ -38,6 +38,8 @@ pub(crate) struct Lookup {
     pub disputing_sides: Vec<VerifiedAnnouncement>,
     /// The peers without the extension that are asked by `SyncRequest`.
     pub sync_peers: BTreeSet<PeerKey>,
+    /// When a configured or private peer first replied with a proof and without a choice.
+    pub peer_undecided_at: Option<Timestamp>,
     /// The height is final at a peer.
     pub is_final_at_peer: bool,
     /// The last round began after catch-up, so it has asked every reachable peer.

@@ -49,6 +49,8 @@ pub(crate) struct Conflict {
     pub pin: Option<Pin>,
     /// The height was final when the proof arrived.
     pub is_late: bool,
+    /// The body of the choice was missing, and a peer could pass it on only after a pin.
+    pub is_pin_requested: bool,
 }
 
 /// Has a choice, a conflict, or both.
@@ -66,6 +68,12 @@ impl Entry {
             .as_ref()?
             .pin
             .filter(|pin| chosen.is_none_or(|it| !pin.matches_commitment(&it)))
+    }
+
+    /// Returns true if the validator gets no witness until it pins a side.
+    pub fn needs_pin(&self) -> bool {
+        let conflict = self.conflict.as_ref().filter(|conflict| conflict.pin.is_none());
+        conflict.is_some_and(|conflict| self.choice.is_none() || conflict.is_pin_requested)
     }
 
     pub fn is_body_held(&self) -> bool {
@@ -163,12 +171,18 @@ impl Table {
     }
 
     pub fn insert_proof(&mut self, proof: Equivocation, is_late: bool) {
-        let conflict = Conflict { proof, pin: None, is_late };
+        let conflict = Conflict { proof, pin: None, is_late, is_pin_requested: false };
         self.edit_entry((&proof).into()).conflict = Some(Box::new(conflict));
     }
 
     pub fn set_pin(&mut self, key: CommitmentKey, pin: Pin) {
         self.edit_entry(key).conflict.iter_mut().for_each(|conflict| conflict.pin = Some(pin));
+    }
+
+    /// Returns true if `key` has a conflict for which no pin was requested before.
+    pub fn request_pin(&mut self, key: &CommitmentKey) -> bool {
+        let conflict = self.entries.get_mut(key).and_then(|entry| entry.conflict.as_mut());
+        conflict.is_some_and(|conflict| !std::mem::replace(&mut conflict.is_pin_requested, true))
     }
 
     /// Returns the ID of the entry's choice.

@@ -7,16 +7,17 @@
 //! tombstone, or at a peer without the extension for lookups, counts too.
 
 use witness_commitment::{Announcement, VerifiedAnnouncement};
-use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_primitives::{FrameClass, PeerKey, SECOND_US, Timestamp};
 use witness_wire::{LookupReply, LookupRequest, SyncReply};
 
 use super::admission::Channel;
 use crate::lookups::Lookup;
-use crate::table::Acceptance;
 use crate::*;
 
 /// A choice, and both sides of a proof.
 const REMOVED_ANNOUNCEMENTS_MAX: usize = 3;
+/// How long other peers get to supply an accepted side, before the validator is asked for a pin.
+const PIN_DELAY_US: u64 = SECOND_US;
 
 impl CommitmentStore {
     /// Call it for a peer or an observer that has the extension for lookups.
@@ -38,6 +39,16 @@ impl CommitmentStore {
         };
         if is_needed {
             self.lookups.add_demand(now, key);
+            self.request_pin(now, key);
+        }
+    }
+
+    /// A sentry that has both sides and no choice passes on neither until it gets a pin. An accepted
+    /// side is no pin: it has merely arrived first. So the state `Equivocated` asks the validator.
+    fn request_pin(&mut self, now: Timestamp, key: CommitmentKey) {
+        let undecided_at = self.lookups.get_lookup_mut(&key).and_then(|it| it.peer_undecided_at);
+        if undecided_at.is_some_and(|at| now >= at + PIN_DELAY_US) && self.table.request_pin(&key) {
+            self.outputs.push_back(Output::BlockChanged(key.get_block()));
         }
     }
 
@@ -89,10 +100,14 @@ impl CommitmentStore {
         let key = CommitmentKey::from(reply.header);
         let is_awaited = self.lookups.record_reply(&key, peer);
         let is_peer = !self.observers.contains_key(peer);
+        let is_roster_peer = self.lookups.is_roster_peer(peer);
         let Some(lookup) = self.lookups.get_lookup_mut(&key).filter(|_| is_peer) else {
             return Ok(FrameClass::Control);
         };
         lookup.is_final_at_peer |= reply.is_final;
+        if !is_roster_peer && reply.equivocation.is_some() && reply.announcement.is_none() {
+            lookup.peer_undecided_at.get_or_insert(now);
+        }
         // Catch-up has not returned a lost choice that only more distant nodes have.
         let may_replace_choice = self.has_lost_data && reply.is_final;
         if (lookup.is_for_verdict || may_replace_choice || self.chain.is_finalized(key.height))
@@ -218,14 +233,10 @@ impl CommitmentStore {
             }
             self.queue_sync_lookups(now, key);
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
-            // A validator pins nothing if its node has accepted a side, but its sentry may need that side.
-            let choice =
-                self.table.get_choice(&key).filter(|it| it.acceptance == Acceptance::Accepted);
-            let accepted_root = choice.map(|it| it.announcement.commitment.witness_root);
             let request = LookupRequest {
                 header: key.into(),
                 hop_limit,
-                pinned_root: pin.map(|pin| pin.witness_root).or(accepted_root),
+                pinned_root: pin.map(|pin| pin.witness_root),
                 pinned_len: pin.and_then(|pin| pin.witness_len),
             };
             let is_for_roster_peer =

@@ -27,7 +27,9 @@ impl CommitmentStore {
     /// Returns the token that lets the witness of `block` be given to the validator.
     pub fn get_deliverable(&self, block: BlockId) -> Option<Deliverable> {
         let is_allowed = self.has_header(block) && self.is_caught_up(block.height);
-        self.get_accepted(block).filter(|_| is_allowed).map(Deliverable)
+        let accepted = self.get_accepted(block).filter(|_| is_allowed)?;
+        let entry = self.table.get_entry(&accepted.get_commitment().into())?;
+        (!entry.needs_pin()).then_some(Deliverable(accepted))
     }
 
     fn build_servable(&self, key: &CommitmentKey) -> Option<Servable> {
@@ -119,9 +121,7 @@ impl CommitmentStore {
             None if !has_header && self.table.list_entries(block..=block).next().is_some() => {
                 WitnessState::Descheduled
             }
-            Some(entry) if entry.choice.is_none() && entry.get_pin().is_none() => {
-                WitnessState::Equivocated
-            }
+            Some(entry) if entry.needs_pin() => WitnessState::Equivocated,
             _ if is_header_other => WitnessState::HeaderMismatch,
             Some(_) if self.find_choice(block).is_none() => WitnessState::AwaitingCommitment,
             None => WitnessState::AwaitingCommitment,

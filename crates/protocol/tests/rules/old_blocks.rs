@@ -167,7 +167,7 @@ fn sentry_follows_the_pin_of_a_trusted_peer_only() {
 }
 
 #[test]
-fn sentry_without_a_choice_follows_the_accepted_side_of_a_trusted_peer() {
+fn sentry_without_a_choice_gets_the_accepted_side_of_a_trusted_peer_only_by_a_pin() {
     let mut network = Network::configure_mesh(3, &[(0, 1)]);
     attach_private_node(&mut network, 1, 2);
     network.hosts[2].has_disk_cache = false;
@@ -179,6 +179,11 @@ fn sentry_without_a_choice_follows_the_accepted_side_of_a_trusted_peer() {
     network.hosts[1].wipe_disk();
     (1..3).for_each(|node| network.restart_node(node));
     assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
+    assert!(!read_witness(&mut network, 2, &block), "a read has pinned the sentry");
+    assert_eq!([1, 2].map(|node| network.get_state(node, &block)), [WitnessState::Equivocated; 2]);
+
+    let pin = Pin { witness_root: block.get_commitment().witness_root, witness_len: None };
+    network.call_node(2, |core, now| core.pin_commitment(now, block.get_block_id(), pin)).unwrap();
     assert!(read_witness(&mut network, 2, &block));
 }
 
