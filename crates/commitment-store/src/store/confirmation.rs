@@ -50,6 +50,11 @@ impl CommitmentStore {
         self.catch_up.set_removal_heights(&self.chain, find_removal_height);
     }
 
+    /// Sets the height from which a roster removes this node. A public peer may lack that roster.
+    pub fn set_own_removal_height(&mut self, height: Option<u64>) {
+        self.catch_up.set_own_removal_height(height);
+    }
+
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {
         self.catch_up.advance_clock(now);
         if self.get_waiting_for() != Some(WaitingFor::Schedule) {

@@ -14,6 +14,7 @@
 //!    When the reason ends, the height is unconfirmed again until that peer has covered it anew.
 //! 4. A peer counts toward a quorum only below the height at which a roster removes it, whether that
 //!    roster is pending or active. A height that thereby loses its last public vote is unconfirmed again.
+//!    The removed node applies this to its own replies too, for a peer that lacks that roster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +61,8 @@ pub(crate) struct CatchUp {
     voter_role: Option<Role>,
     /// Below it, the network has no other public node, so the known peers are no voters.
     first_shared_height: u64,
+    /// From this height on, this node is no member of the network.
+    own_removal_height: Option<u64>,
     quorum_at: Option<Timestamp>,
     is_ready: bool,
     /// The node has started with [`DiskState::Intact`].
@@ -97,6 +100,7 @@ impl CatchUp {
             votes: private_peers.iter().map(build_vote).collect(),
             voter_role: None,
             first_shared_height: 0,
+            own_removal_height: None,
             quorum_at: None,
             is_ready: false,
             has_history,
@@ -176,6 +180,18 @@ impl CatchUp {
             reopened = Heights::ALL.into();
         }
         reopened.list_ranges().for_each(|heights| self.start_round(heights));
+    }
+
+    pub fn set_own_removal_height(&mut self, height: Option<u64>) {
+        self.own_removal_height = height;
+    }
+
+    /// Returns the heights at which this node is no source for `requester`. No roster lists a private peer.
+    pub(super) fn get_own_removed_heights(&self, requester: &PublicKey) -> HeightSet {
+        let is_private = self.votes.get(requester).is_some_and(|vote| vote.role == Role::Private);
+        HeightSet::from_iter(
+            self.own_removal_height.filter(|_| !is_private).map(|it| it..=u64::MAX),
+        )
     }
 
     pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {

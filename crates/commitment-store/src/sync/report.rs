@@ -16,7 +16,9 @@ pub(super) fn add_report(
     descheduled_heights: &HeightSet,
 ) {
     let requested = HeightSet::from_iter([request.first_height..=request.last_block.height]);
-    let (ready, majority) = (catch_up.get_ready_heights(), catch_up.get_majority_heights());
+    let removed = catch_up.get_own_removed_heights(requester);
+    let ready = catch_up.get_ready_heights().difference(&removed);
+    let majority = catch_up.get_majority_heights().difference(&removed);
     let ready_end = ready.find_range_end(request.first_height).filter(|_| catch_up.is_ready());
     (reply.stage, reply.last_stage_height) =
         match (ready_end, majority.union(&ready).find_range_end(request.first_height)) {
@@ -48,7 +50,8 @@ pub(super) fn add_report(
         heights.to_ranges()
     };
     let final_heights = ready.union(&majority).difference(&chain.get_open_heights().into());
-    let forced = catch_up.compute_reported_forced_heights().union(&final_heights);
+    let forced =
+        catch_up.compute_reported_forced_heights().difference(&removed).union(&final_heights);
     reply.catch_up = Some(CatchUpReport {
         is_ready: catch_up.is_ready(),
         ready_heights: encode_subset(ready.difference(catch_up.get_skipped_heights())),

@@ -86,6 +86,8 @@ impl<S: ChunkScheme> Node<S> {
 
     /// No roster removes a configured peer.
     pub(super) fn apply_removal_heights(&mut self, now: Timestamp) {
+        let own_height = self.peers.get_rosters().find_removal_height(&self.config.identity);
+        self.store.set_own_removal_height(own_height.filter(|_| self.config.peers.is_empty()));
         self.store.set_removal_heights(now, |identity| {
             let height = self.peers.get_rosters().find_removal_height(identity);
             height.filter(|_| self.config.peers.iter().all(|peer| peer.identity != *identity))

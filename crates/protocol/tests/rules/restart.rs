@@ -275,6 +275,24 @@ fn wiped_producer_that_has_only_an_old_roster_signs_no_second_witness() {
 }
 
 #[test]
+fn node_that_knows_of_its_removal_permits_no_signature_by_a_peer_with_the_old_roster() {
+    for is_active in [false, true] {
+        let (mut network, block, current) = restore_producer_with_an_old_roster();
+        (0..2).for_each(|node| network.crash_node(node));
+        network.call_node(2, |node, now| node.update_roster(now, current)).unwrap();
+        if is_active {
+            network.submit_header(2, &Block::new(PRODUCER, 4, 1));
+        }
+        network.hosts[PRODUCER].wipe_disk();
+        network.restart_node(PRODUCER);
+        network.advance_time(5000);
+        assert_no_second_signature(&network, &block);
+        let target = network.get_node(PRODUCER).check_publish(BlockId::build_first(2));
+        assert!(is_active || target.is_ok(), "node 2 is a member at height 2");
+    }
+}
+
+#[test]
 fn removed_node_permits_no_acceptance_at_the_heights_of_a_pending_roster() {
     for is_restarted in [false, true] {
         let (mut network, block, current) = restore_producer_with_an_old_roster();
