@@ -31,6 +31,10 @@ from its start and counts down, so no reply can precede the news. One public nod
 A reconnect at first cleared the wait that the peer had reported. The seeded test of [bug 161](bug-161-forced-relay-confirms-final-heights.md) found that.
 
 **Rejected.** Headers or finality above the schedule's start do not show a loss: the first relays on a running chain see the same.
+A start counter that peers remember would reveal one node's snapshot, but not that of all public nodes at once, which is this case.
+
+**Treating every empty store as a loss** was tried. Both expected failures with new disks then pass, and `network_starts_while_a_private_node_is_down`
+fails: the first start of a network waits for every node, whereas P3 promises the first block with 20% down. It does nothing for snapshots.
 
 **What no fix can cover.** Take run A, in which a private node is dead and the public nodes start for the first time, or restart with intact
 disks. In run B it holds a block and is cut off, and they start with new disks, or from snapshots of their block devices. Every file, API call

@@ -11,16 +11,21 @@ took effect it signed a second witness.
 loses its last public vote is caught up again (`set_removal_heights` in `crates/commitment-store/src/sync/catch_up.rs`). Once a roster is active whose
 predecessor the node lacks, the nodes that it omits count at no height.
 
+**Second fix.** A removed node that had the new roster still reported itself ready to a peer with the old one. It now reports no stage from the height
+of its own removal, except to its private peers.
+
 **Failed attempt.** Checking only when the rosters changed, and only before signing while a roster was pending, still let the node accept a second
 witness, and caused bugs 160, 164 and 165.
 
 **Rejected.** Restarting at every change of neighbors: each new roster would stop the whole network at once.
 
-**Open.** A restored node that lacks the roster which removed its peers, and reaches only those, trusts them. Its files and all frames
-are then the same as in a network that never had that roster, where it must sign, so no rule in the node can separate the two.
+**What no fix can cover.** In run A, a network has only roster 1, and one of its nodes loses its disk. In run B, roster 2 has removed that node's
+reachable peers while they were down, and its validator resends only roster 1. No node that it can reach has seen roster 2, or a block signed under it,
+so every file, API call and frame is the same. The node must sign in A, or no disk could be replaced. It therefore signs in B. A removed node of the
+previous release behaves like one without roster 2.
 
 **Cost.** A node whose confirming peers all leave the roster catches up once more: in advance, if the roster is pending. It accepts and signs at the
 new roster's heights only after another of that roster's nodes has replied.
 
 **Tests.** In `crates/protocol/tests/rules/restart.rs`: `catch_up_from_a_removed_node_does_not_outlive_its_roster`, the three `removed_node_permits_no_...`
-tests, and the expected failure `wiped_producer_that_has_only_an_old_roster_signs_no_second_witness`.
+tests, `node_that_knows_of_its_removal_permits_no_signature_by_a_peer_with_the_old_roster`, and the expected failure `wiped_producer_that_has_only_an_old_roster_signs_no_second_witness`.

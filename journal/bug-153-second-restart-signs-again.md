@@ -20,6 +20,11 @@ of the store, and treats it like an empty one.
 disk whose two lagging peers have seen another announcement above their schedules: the previous release does not report its height, and any one hostile
 node can cause such a report with a forged announcement. Guarding that disk would bring bug 127 back, in a network that has lost nothing.
 
+Nothing else can reveal the snapshot. Peers could remember a counter of the producer's commits, but one that has missed the block has also missed the
+counter's increase, and the previous release remembers none. A running peer of this release supplies the announcement, whatever its schedule. So the case
+needs a restored signing record, which the manual forbids, and no reachable peer that can supply the block. If no peer had seen it at all, the producer
+could not differ from one that never signed.
+
 **Cost.** Two new kinds of record, in store format 2. Two of three nodes with restored copies do not start without the third.
 
 **Tests.** `lagging_peers_without_a_report_outvote_an_uninformed_peer`, `lagging_peers_keep_a_node_with_a_backup_from_signing_again`,
