@@ -320,7 +320,7 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [ready], properties: { ready: { const: true } } }
-        "503": { $ref: "#/components/responses/Error", description: The error has waiting_for unless the relay is stopping. }
+        "503": { $ref: "#/components/responses/Error", description: The error has waiting_for unless its code is stopping or signer_unavailable. }
 
   /metrics:
     get:
@@ -594,6 +594,13 @@ components:
         producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
         ready: { type: boolean }
         waiting_for: { enum: [schedule, peers, null] }
+        last_reset:
+          description: The latest run of finality reset. A client must not send its earlier headers, schedules and finality above that height again.
+          type: [object, "null"]
+          required: [id, height]
+          properties:
+            id: { $ref: "#/components/schemas/Unsigned" }
+            height: { $ref: "#/components/schemas/Unsigned" }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         header_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         tip_height: { $ref: "#/components/schemas/OptionalUnsigned" }

@@ -25,6 +25,17 @@ EXAMPLES = {
     "rust": [str(RELEASE_DIRECTORY / "examples/validator")],
     "python": [sys.executable, str(REPOSITORY / "examples/validator.py")],
 }
+MOCK_STATUS = {
+    "version": "0",
+    "chain_id": "test",
+    "identity": "22" * 32,
+    "producers": [],
+    "ready": True,
+    "connected_peer_count": 0,
+    "uptime_s": 0,
+    "warnings": [],
+    "counters": {},
+}
 
 
 @pytest.mark.parametrize("language", EXAMPLES)
@@ -83,7 +94,8 @@ def test_example_validator_survives_the_first_failure_of_each_call(
             bodies[path] = body
             is_pruned = "/v1/finalized" in failed_paths and path.endswith(format_block(1))
             error = {"code": "witness_not_available", "message": "pruned", "retryable": False}
-            content = json.dumps(error if is_pruned else {}).encode()
+            result = MOCK_STATUS if path == "/v1/status" else {}
+            content = json.dumps(error if is_pruned else result).encode()
             self.send_response(404 if is_pruned else 200)
             self.send_header("Relay-Instance", "1")
             self.send_header("Witness-Root", "ab" * 32)

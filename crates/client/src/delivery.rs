@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::validator_state::{Update, UpdateId, UpdateKind, ValidatorState};
+use crate::validator_state::{RESET_SCHEDULE_ID, Update, UpdateId, UpdateKind, ValidatorState};
 use crate::{Client, Error, Result};
 
 /// One block.
@@ -78,9 +78,13 @@ impl Delivery {
         // A restart must be known first: a new header must not arrive before the older ones.
         self.probe_relay().await?;
         let instance = self.client.get_instance();
-        self.lock_state().set_instance(instance.clone());
+        if !self.lock_state().has_instance(&instance) {
+            let status = self.client.get_status().await?;
+            self.lock_instance_state(&instance)?.set_instance(instance.clone(), &status);
+        }
         // One request can save many, each of which waits for the relay's disk.
-        if self.lock_state().list_unsent_ids(&[UpdateKind::Schedule]).len() > 1 {
+        let unsent_ids = self.lock_state().list_unsent_ids(&[UpdateKind::Schedule]);
+        if unsent_ids.len() > 1 || unsent_ids == [RESET_SCHEDULE_ID] {
             let stored = self.client.get_schedule().await?;
             self.lock_instance_state(&instance)?.mark_schedules_stored(&stored.turns);
         }

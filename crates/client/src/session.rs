@@ -26,6 +26,8 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A schedule, roster, header, verdict or finality is remembered unless the relay rejects it. If its
 /// call fails with a retryable error or is cancelled, a later call delivers it. Such a call takes at
 /// most 30 s, and one with a `timeout` ends at most 0.5 s after that. Clones share their state.
+///
+/// After `finality reset`, the headers, schedule versions and finality above its height are forgotten.
 #[derive(Clone)]
 pub struct Session {
     delivery: Arc<Delivery>,

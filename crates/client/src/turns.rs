@@ -49,3 +49,23 @@ pub(crate) fn list_uncovered_turns(
 ) -> Vec<Turn> {
     subtract_turns(&schedule.turns, sorted_turns, |_, other| other.version >= schedule.version)
 }
+
+/// Removes the heights from `first_height` from `schedule`, and returns that part.
+pub(crate) fn split_schedule(schedule: &mut ScheduleUpdate, first_height: u64) -> ScheduleUpdate {
+    let upper_turns = (schedule.turns.iter().filter(|turn| turn.last_height >= first_height))
+        .map(|turn| Turn { first_height: turn.first_height.max(first_height), ..*turn });
+    let upper = ScheduleUpdate { version: schedule.version, turns: upper_turns.collect() };
+    schedule.turns = subtract_turns(&schedule.turns, &sort_turns(&upper), |_, _| true);
+    upper
+}
+
+/// Returns turns in which each height has the producer of its highest version among `schedules`.
+pub(crate) fn merge_schedules(mut schedules: Vec<ScheduleUpdate>) -> Vec<Turn> {
+    schedules.sort_by_key(|schedule| schedule.version);
+    let mut turns = Vec::new();
+    for schedule in schedules {
+        turns = subtract_turns(&turns, &sort_turns(&schedule), |_, _| true);
+        turns.extend(schedule.turns);
+    }
+    turns
+}

@@ -130,9 +130,11 @@ pub struct Status {
     /// The public keys with which this relay can sign.
     pub producers: Vec<PublicKey>,
     pub ready: bool,
-    /// What the relay lacks while it is not ready.
+    /// What the relay lacks while it is not ready. `None` if it lacks only a usable signer.
     pub waiting_for: Option<WaitingFor>,
     pub finalized_height: Option<u64>,
+    #[serde(default)]
+    pub last_reset: Option<FinalityReset>,
     /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
     /// The chain's height, from headers or, after 10 s without one, from the latest live witness.
@@ -148,6 +150,14 @@ pub struct Status {
     /// Conditions that cost latency or availability, each with its fix.
     pub warnings: Vec<String>,
     pub counters: Counters,
+}
+
+/// One run of `witness-relay finality reset`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalityReset {
+    /// Greater for each later reset.
+    pub id: u64,
+    pub height: u64,
 }
 
 /// The data of a `state` event.

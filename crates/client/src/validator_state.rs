@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::turns::{list_uncovered_turns, sort_turns, subtract_turns};
+use crate::turns::{
+    list_uncovered_turns, merge_schedules, sort_turns, split_schedule, subtract_turns,
+};
 use crate::types::*;
 use crate::{Error, Result};
 
@@ -42,6 +44,9 @@ pub(crate) enum UpdateKind {
 /// Sorts in the order of delivery: by kind, and then by the sequence number of the call.
 pub(crate) type UpdateId = (UpdateKind, u64);
 
+/// The turns to which a reset has given version 0. They precede every call.
+pub(crate) const RESET_SCHEDULE_ID: UpdateId = (UpdateKind::Schedule, 0);
+
 struct Entry {
     update: Update,
     /// The current instance has applied it.
@@ -72,6 +77,11 @@ pub(crate) struct ValidatorState {
     headers: BTreeMap<u64, Header>,
     /// The current instance has the headers up to this sequence number.
     sent_header_sequence: u64,
+    /// Some instance has had the headers up to this sequence number.
+    confirmed_header_sequence: u64,
+    /// The identity of the current instance, and the ID of the latest reset that it has reported.
+    identity: Option<PublicKey>,
+    reset_id: Option<u64>,
     /// By height and block hash.
     reads: BTreeMap<(u64, Hash), Read>,
     /// Why an `invalid` verdict was discarded after its call had ended, until that is reported.
@@ -90,6 +100,14 @@ impl Update {
 }
 
 impl Entry {
+    fn new(update: Update, reply: Option<oneshot::Sender<Result<()>>>) -> Self {
+        Self { update, is_sent: false, is_confirmed: false, refusal: None, conflicts: None, reply }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.reply.as_ref().is_some_and(|reply| !reply.is_closed())
+    }
+
     /// Removes what `later` repeats or corrects, and returns whether that is the whole update. A
     /// confirmed roster or schedule cannot be corrected within its version: the relay refuses that.
     fn remove_replaced_part(&mut self, later: &Update) -> bool {
@@ -144,8 +162,7 @@ impl ValidatorState {
     /// Remembers `update`. The receiver gets the relay's first answer to it.
     pub fn add_update(&mut self, update: Update) -> oneshot::Receiver<Result<()>> {
         // A call that still waits needs the relay's answer to its own update.
-        let is_awaited = |entry: &Entry| entry.reply.as_ref().is_some_and(|it| !it.is_closed());
-        self.entries.retain(|_, entry| is_awaited(entry) || !entry.remove_replaced_part(&update));
+        self.entries.retain(|_, entry| entry.is_awaited() || !entry.remove_replaced_part(&update));
         let kind = update.get_kind();
         let count_max = if kind == UpdateKind::Roster { ROSTER_COUNT_MAX } else { BLOCK_COUNT_MAX };
         let excess = self.entries.range((kind, 0)..=(kind, u64::MAX)).nth_back(count_max - 1);
@@ -153,12 +170,8 @@ impl ValidatorState {
             self.entries.remove(&id);
         }
         let (sender, receiver) = oneshot::channel();
-        let reply = Some(sender);
         self.last_sequence += 1;
-        let (refusal, conflicts) = (None, None);
-        let entry =
-            Entry { update, is_sent: false, is_confirmed: false, refusal, conflicts, reply };
-        self.entries.insert((kind, self.last_sequence), entry);
+        self.entries.insert((kind, self.last_sequence), Entry::new(update, Some(sender)));
         receiver
     }
 
@@ -193,13 +206,50 @@ impl ValidatorState {
         read.witness_root
     }
 
+    pub fn has_instance(&self, instance: &Option<String>) -> bool {
+        self.instance == *instance
+    }
+
     /// A new instance lacks everything, because its data directory may be empty.
-    pub fn set_instance(&mut self, instance: Option<String>) {
-        if self.instance != instance {
-            (self.instance, self.sent_header_sequence) = (instance, 0);
-            self.entries
-                .values_mut()
-                .for_each(|entry| (entry.is_sent, entry.conflicts) = (false, None));
+    pub fn set_instance(&mut self, instance: Option<String>, status: &Status) {
+        // The reset of a relay that this session has not used may be older than all of its state.
+        if self.identity.replace(status.identity) != Some(status.identity) {
+            self.reset_id = status.last_reset.map(|reset| reset.id);
+        } else if let Some(reset) = status.last_reset.filter(|it| Some(it.id) > self.reset_id) {
+            self.reset_id = Some(reset.id);
+            self.apply_reset(reset.height);
+        }
+        (self.instance, self.sent_header_sequence) = (instance, 0);
+        self.entries.values_mut().for_each(|it| (it.is_sent, it.conflicts) = (false, None));
+    }
+
+    /// Discards the headers and the finality above `height`, and gives the turns there version 0, as
+    /// the relay has done. Headers and schedules that it has not had may be of the new branch, and stay.
+    fn apply_reset(&mut self, height: u64) {
+        let last_sequence = self.confirmed_header_sequence;
+        self.headers.retain(|sequence, it| *sequence > last_sequence || it.height <= height);
+        let mut revoked = Vec::new();
+        self.entries.retain(|id, entry| {
+            let (is_applied, is_awaited) =
+                (entry.is_confirmed || entry.is_sent, entry.is_awaited());
+            match &mut entry.update {
+                Update::Schedule(schedule) if is_applied => {
+                    let first_height = match *id {
+                        RESET_SCHEDULE_ID => Some(0),
+                        _ => height.checked_add(1),
+                    };
+                    revoked.extend(first_height.map(|it| split_schedule(schedule, it)));
+                    !schedule.turns.is_empty()
+                }
+                Update::Finalized(finalized_height) => *finalized_height <= height || is_awaited,
+                _ => true,
+            }
+        });
+        let schedule = ScheduleUpdate { version: 0, turns: merge_schedules(revoked) };
+        if !schedule.turns.is_empty() {
+            let entry =
+                Entry { is_confirmed: true, ..Entry::new(Update::Schedule(schedule), None) };
+            self.entries.insert(RESET_SCHEDULE_ID, entry);
         }
     }
 
@@ -213,6 +263,7 @@ impl ValidatorState {
 
     pub fn mark_headers_sent(&mut self, sequence: u64) {
         self.sent_header_sequence = sequence;
+        self.confirmed_header_sequence = self.confirmed_header_sequence.max(sequence);
     }
 
     pub fn list_unsent_ids(&self, kinds: &[UpdateKind]) -> Vec<UpdateId> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_primitives::SECOND_US;
 
-use crate::{ChunkSource, Header, Stall, Timeline, Timestamp};
+use crate::{BlockId, ChunkSource, Header, Stall, Timeline, Timestamp};
 
 /// Beyond it, an expired timeline is removed, or else the oldest of the signer with the most.
 const TIMELINES_MAX: usize = 512;
@@ -39,8 +39,6 @@ impl Timelines {
             oldest.map(|(_, id)| self.timelines.remove(&id));
         }
         let Commitment { height, block_hash, producer, witness_len, .. } = *commitment;
-        let header =
-            self.headers.iter().find(|(it, _)| (it.height, it.block_hash) == (height, block_hash));
         let timeline = Timeline {
             height,
             block_hash,
@@ -48,7 +46,7 @@ impl Timelines {
             witness_len,
             announced_at: now,
             announced_by,
-            header_at: header.map(|(_, added_at)| *added_at),
+            header_at: self.find_header_time(commitment.into()),
             persisted_at: None,
             first_chunk_at: None,
             completed_at: None,
@@ -56,6 +54,16 @@ impl Timelines {
             stalls: Vec::new(),
         };
         self.timelines.insert(id, timeline);
+    }
+
+    /// Returns when the header of `block` arrived, if it is one of the latest.
+    pub fn find_header_time(&self, block: BlockId) -> Option<Timestamp> {
+        let mut headers = self.headers.iter();
+        Some(
+            headers
+                .find(|(it, _)| (it.height, it.block_hash) == (block.height, block.block_hash))?
+                .1,
+        )
     }
 
     /// Removes the lowest expired timeline. Returns false if there is none.

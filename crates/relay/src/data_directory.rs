@@ -1,6 +1,7 @@
 //! Binds a data directory to one chain, because its schedule and finality are wrong for any other.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -33,8 +34,8 @@ pub(crate) fn check_chain_marker(directory: &Path, chain_id: &ChainId) -> Result
 /// Creates the marker in `directory`. A full disk is no error: the next start tries again.
 pub(crate) fn write_chain_marker(directory: &Path, chain_id: &ChainId) -> Result<()> {
     let path = directory.join(format_marker_name(chain_id));
-    match File::create(&path) {
-        Err(error) if is_out_of_space(&error) => Ok(()),
+    match File::create_new(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists || is_out_of_space(&error) => Ok(()),
         result => result.map(drop).with_context(|| format!("cannot create {}", path.display())),
     }
 }

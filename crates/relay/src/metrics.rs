@@ -45,6 +45,7 @@ pub struct Metrics {
 /// What is read from the node at each scrape.
 pub struct Snapshot {
     pub status: NodeStatus,
+    pub is_ready: bool,
     pub counters: Counters,
     pub disk_cache_bytes: u64,
     /// The space left on the file system of the data directory.
@@ -177,7 +178,7 @@ impl Snapshot {
     fn list_gauges(&self) -> Vec<(&'static str, &'static str, Option<u64>)> {
         let status = &self.status;
         vec![
-            ("ready", "1 once the relay has caught up.", Some(status.waiting_for.is_none().into())),
+            ("ready", "1 while /readyz succeeds.", Some(self.is_ready.into())),
             ("warnings", "Warnings in the status.", Some(self.warning_count as u64)),
             ("connected_peers", "Connected peers other than observers.", Some(status.connected_peer_count as u64)),
             ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),

@@ -276,4 +276,9 @@ impl<S: ChunkScheme> Node<S> {
     pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {
         self.timelines.list_timelines(height)
     }
+
+    /// Returns when the header of `block` arrived, if it is one of the latest.
+    pub fn find_header_time(&self, block: BlockId) -> Option<Timestamp> {
+        self.timelines.find_header_time(block)
+    }
 }

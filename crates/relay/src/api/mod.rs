@@ -32,7 +32,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use witness_client::types::{CommitmentBody, INSTANCE_HEADER};
+use witness_client::types::{CommitmentBody, FinalityReset, INSTANCE_HEADER};
 use witness_commitment::Announcement;
 use witness_protocol::{BlockId, Roster};
 
@@ -71,6 +71,7 @@ struct Api {
     disk_available_bytes: Mutex<Option<u64>>,
     is_disk_stalled: AtomicBool,
     is_readiness_forced: AtomicBool,
+    last_reset: Option<FinalityReset>,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -107,6 +108,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         disk_available_bytes: Mutex::default(),
         is_disk_stalled: AtomicBool::default(),
         is_readiness_forced: AtomicBool::default(),
+        last_reset: config.read_reset_marker(),
     });
     tokio::spawn(disk_stalls::detect_stalls(api.clone()));
     tokio::spawn(monitoring::sample_disk_space(api.clone()));

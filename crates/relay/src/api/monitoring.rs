@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use witness_client::types::{Hash, Status, TimelineBody};
+use witness_client::types::{Hash, PublicKey, Status, TimelineBody};
 use witness_protocol::limits::COMMITMENTS_MAX;
 use witness_protocol::{
     BlockId, Evidence, NodeStatus, PeerInfo, PublishError, RosterReport, WaitingFor,
@@ -44,17 +45,22 @@ pub(super) async fn sample_disk_space(api: Arc<Api>) {
     }
 }
 
-/// Returns the next height that is scheduled for one of this relay's keys, if its publish would get
-/// `not_ready`, and whether it is the next height of the chain.
-fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64, bool)> {
+/// Returns the next height that is scheduled for one of this relay's keys, that key, and whether it
+/// is the next height of the chain.
+fn find_own_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64, PublicKey, bool)> {
     let tip_height = status.tip_height.max(node.find_peer_finalized_height());
     let next_height = tip_height.map_or(0, |height| height.saturating_add(1));
     let turns = node.get_schedule().list_turns_from(next_height).take(CHECKED_TURN_COUNT);
     let (index, turn) =
         turns.enumerate().find(|(_, turn)| node.get_config().producers.contains(&turn.producer))?;
-    let block = BlockId { height: turn.first_height.max(next_height), block_hash: Hash([0; 32]) };
-    matches!(node.check_publish(block), Err(PublishError::NotReady))
-        .then_some((block.height, index == 0))
+    Some((turn.first_height.max(next_height), turn.producer, index == 0))
+}
+
+/// Returns the height of [`find_own_height`] and whether it is next, if its publish gets `not_ready`.
+fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64, bool)> {
+    let (height, _, is_next) = find_own_height(node, status)?;
+    let block = BlockId { height, block_hash: Hash([0; 32]) };
+    matches!(node.check_publish(block), Err(PublishError::NotReady)).then_some((height, is_next))
 }
 
 /// The core is ready when it accepts the next block. That block's producer must also be able to sign it.
@@ -68,6 +74,26 @@ fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
     status
 }
 
+/// Fails unless the relay is ready. `status` is the result of [`get_node_status`].
+fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
+    if let Some(waiting_for) = status.waiting_for {
+        return Err(ApiError::not_ready(waiting_for));
+    }
+    match api.relay.engine.query_node(|node| find_own_height(node, status)) {
+        // This needs no token, so the message has no address or path.
+        Some((height, producer, true))
+            if !api.is_readiness_forced.load(Ordering::Relaxed)
+                && api.relay.signers.get_error(producer).is_some() =>
+        {
+            let message = format!(
+                "the relay cannot sign at height {height}: see the warnings of `witness-relay status`"
+            );
+            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", message))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub(super) async fn get_health() -> Json<Value> {
     Json(json!({ "healthy": true }))
 }
@@ -76,10 +102,8 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, A
     if api.relay.driver.is_stopped() {
         return Err(ApiError::stopping());
     }
-    match api.relay.engine.query_node(|node| get_node_status(&api, node).waiting_for) {
-        Some(waiting_for) => Err(ApiError::not_ready(waiting_for)),
-        None => Ok(Json(json!({ "ready": true }))),
-    }
+    let status = api.relay.engine.query_node(|node| get_node_status(&api, node));
+    check_readiness(&api, &status).map(|()| Json(json!({ "ready": true })))
 }
 
 pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
@@ -87,6 +111,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
         api.relay.engine.query_node(|node| (get_node_status(&api, node), node.get_counters()));
     let cache = &api.relay.body_queue.cache;
     let snapshot = Snapshot {
+        is_ready: check_readiness(&api, &status).is_ok(),
         warning_count: list_warnings(&api, &status).len(),
         disk_cache_bytes: cache.get_used_bytes(),
         disk_available_bytes: *api.disk_available_bytes.lock(),
@@ -108,9 +133,10 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         chain_id,
         identity,
         producers: api.relay.signers.list_producers(),
-        ready: status.waiting_for.is_none(),
+        ready: check_readiness(&api, &status).is_ok(),
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
+        last_reset: api.last_reset,
         header_height: status.header_height,
         tip_height: status.tip_height,
         schedule_last_height: status.schedule_last_height,

@@ -37,7 +37,11 @@ pub(super) async fn get_witness(
 ) -> Result<Response, ApiError> {
     let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
     api.read_times.record_start(block, api.relay.engine.clock.get_time());
-    api.wait_until_ready(block, deadline).await?;
+    api.wait_until_ready(block, deadline).await.inspect_err(|_| {
+        if query.timeout_ms > 0 {
+            api.relay.metrics.record_witness_timeout();
+        }
+    })?;
     let (commitment, slot) = loop {
         wait_for_witness(&api, block, &query, deadline).await?;
         let slot = acquire_response_slot(&api, block, closer.clone(), deadline).await?;

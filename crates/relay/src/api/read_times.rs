@@ -56,16 +56,16 @@ impl Api {
         let bodies = self.list_timelines(block.height);
         let body = bodies.iter().find(|body| body.timeline.block_hash == block.block_hash);
         // A request that precedes the header waits for the chain, not for the relay.
-        let Some((body, header_at)) = body.and_then(|body| Some((body, body.timeline.header_at?)))
-        else {
-            return;
-        };
+        // A commitment from before the start has no timeline.
+        let header_at = (body.and_then(|body| body.timeline.header_at))
+            .or_else(|| self.relay.engine.query_node(|node| node.find_header_time(block)));
+        let Some(header_at) = header_at else { return };
         let duration = Duration::from_micros(now.saturating_sub(started_at.max(header_at)));
         self.relay.metrics.record_read(duration);
         let deadline_ms = self.relay.engine.query_node(|node| node.get_deadline_ms());
         if duration > Duration::from_millis(deadline_ms.into()) {
             let (BlockId { height, block_hash }, read_ms) = (block, duration.as_millis());
-            let cause = list_delay_causes(body).join(" ");
+            let cause = body.map(list_delay_causes).unwrap_or_default().join(" ");
             warn!(height, %block_hash, read_ms, cause, "slow read");
         }
     }

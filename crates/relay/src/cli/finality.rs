@@ -35,7 +35,9 @@ pub fn run_finality_command(command: FinalityCommand) -> Result<()> {
         None => {
             let mut config = Config::load(&config)?;
             config.data_directory = data_directory.unwrap_or(config.data_directory);
-            config.reset_finality(height)?
+            let report = config.reset_finality(height)?;
+            config.write_reset_marker(height, report.changed_paths.last().map(AsRef::as_ref))?;
+            report
         }
     };
     report.warnings.iter().try_for_each(|warning| print_line(format!("Warning: {warning}")))?;

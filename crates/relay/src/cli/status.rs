@@ -50,7 +50,8 @@ fn format_peers(peers: &[PeerInfo], status: &Status) -> String {
 
 fn format_status(status: &Status) -> String {
     let readiness = match status.waiting_for {
-        None => "yes".to_owned(),
+        None if status.ready => "yes".to_owned(),
+        None => "no, it cannot sign".to_owned(),
         Some(waiting_for) => format!("no, waiting for {}", format_variant(waiting_for)),
     };
     let mut rows = vec![

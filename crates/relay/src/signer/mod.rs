@@ -143,6 +143,14 @@ impl Signers {
         }
     }
 
+    /// Returns why `producer`, a key of this relay, cannot sign, if its record or signer has failed.
+    pub(crate) fn get_error(&self, producer: PublicKey) -> Option<String> {
+        match self.by_producer.get(&producer)? {
+            Signer::Local(record) => record.get_error(),
+            Signer::Remote(client) => client.get_error(),
+        }
+    }
+
     /// Returns why a signing record or the signer process cannot be used, if one cannot.
     pub(crate) fn get_warning(&self) -> Option<String> {
         let local_error = self.by_producer.values().find_map(|signer| match signer {

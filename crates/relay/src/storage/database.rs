@@ -449,15 +449,35 @@ fn get_lock_path(path: &Path) -> PathBuf {
     path.with_added_extension("lock")
 }
 
-fn create_lock_file(path: &Path) -> Result<File, DatabaseError> {
-    create_directory(get_parent_directory(path))?;
+/// Fails if the database at `path` has a lock file that this process cannot write.
+pub(super) fn check_lock_file(path: &Path) -> io::Result<()> {
+    match open_lock_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.map(drop),
+    }
+}
+
+fn open_lock_file(path: &Path) -> io::Result<File> {
     let lock_path = get_lock_path(path);
-    let file = match create_file_like(&lock_path, path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-            File::options().read(true).write(true).open(lock_path)?
-        }
+    File::options().read(true).write(true).open(&lock_path).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot open {}: {error}", lock_path.display()))
+    })
+}
+
+fn create_lock_file(path: &Path) -> Result<File, DatabaseError> {
+    let directory = get_parent_directory(path);
+    create_directory(directory)?;
+    let file = match create_file_like(&get_lock_path(path), path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => open_lock_file(path)?,
         result => result?,
     };
+    // Without a database, only the directory shows the service's user. Only root may do this.
+    if !path.exists()
+        && let Ok(metadata) = fs::metadata(directory)
+        && file.metadata()?.uid() != metadata.uid()
+    {
+        _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+    }
     file.try_lock()?;
     Ok(file)
 }

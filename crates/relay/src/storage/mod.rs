@@ -20,6 +20,7 @@ mod recovery;
 mod reopened_bodies;
 mod repair_queue;
 mod replace_file;
+mod reset_marker;
 mod signed_state;
 mod signing_record;
 mod signing_record_file;

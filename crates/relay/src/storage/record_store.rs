@@ -12,7 +12,7 @@ use tracing::{error, info};
 use witness_commitment::ChainId;
 use witness_protocol::{Record, StoreRecord, StoredState};
 
-use super::database::{Changes, Database, DatabaseError, Rows, inspect_rows};
+use super::database::{Changes, Database, DatabaseError, Rows, check_lock_file, inspect_rows};
 use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory};
@@ -61,6 +61,7 @@ impl RecordStore {
     pub(crate) fn check(data_directory: &Path) -> anyhow::Result<StoredState> {
         check_writable_directory(data_directory)?;
         let path = data_directory.join(FILE_NAME);
+        check_lock_file(&path)?;
         match inspect_rows(&path).and_then(|rows| decode_rows(&rows)) {
             Err(DatabaseError::Damaged(_) | DatabaseError::Unreadable(_)) => {
                 Ok(StoredState::default())

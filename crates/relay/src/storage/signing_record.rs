@@ -16,6 +16,7 @@ use witness_commitment::{
 use witness_protocol::BlockId;
 
 use super::RecordPaths;
+use super::database::check_lock_file;
 use super::signed_state::{SignedState, Summary};
 use super::signing_record_file::RecordFile;
 use crate::files::{check_writable_directory, get_parent_directory};
@@ -82,6 +83,7 @@ impl SigningRecord {
     /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
     fn check(paths: &RecordPaths) -> anyhow::Result<()> {
         check_record_directory(paths)?;
+        check_lock_file(&paths.record)?;
         SignedState::inspect_files(paths).map(drop)
     }
 

@@ -85,7 +85,10 @@ impl Config {
             check_space(path).with_context(|| format!("cannot rewrite {}", path.display()))
         };
         let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
-        check_writable_directory(&self.get_body_directory()).context("data_directory")?;
+        let body_directory = self.get_body_directory();
+        check_writable_directory(&body_directory).context("data_directory")?;
+        read_entries(&body_directory)
+            .with_context(|| format!("cannot open {}", body_directory.display()))?;
         files.check_roster(&stored.rosters)?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
         let directory = self.signing_record_directory.as_deref();

@@ -99,6 +99,7 @@ fn metrics_reference_is_current() {
             memory_cache_bytes: 1,
             uplink_estimate_mbit: 1,
         },
+        is_ready: true,
         counters: Counters::default(),
         disk_cache_bytes: 1,
         disk_available_bytes: Some(1),

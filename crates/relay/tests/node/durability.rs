@@ -1,7 +1,7 @@
 //! What a relay has confirmed survives damaged stores, stalled finality and unusual directories.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -365,4 +365,45 @@ async fn publishes_below_an_earlier_finality_only_after_a_reset() {
     network[0].kill().await;
     network[0].config.network.peers.clear();
     assert_signing_record_has(&mut network[0], &old).await;
+}
+
+#[tokio::test]
+async fn config_check_agrees_with_a_start_on_inaccessible_files() {
+    enforce_file_modes();
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    node.stop().await;
+    let mut paths = [&node.directory, &node.get_data_directory()].map(|it| list_files(it)).concat();
+    let has_name = |path: &Path, part| path.file_name().unwrap().to_string_lossy().contains(part);
+    set_mode(paths.iter().find(|path| has_name(path, "chain-")).unwrap(), 0o400);
+    paths.retain(|path| has_name(path, ".redb.lock") || path.ends_with("bodies"));
+    assert_eq!(paths.len(), 3);
+    for path in paths {
+        set_mode(&path, if path.is_dir() { 0o300 } else { 0o400 });
+        let name = path.file_name().unwrap().to_str().unwrap();
+        assert!(check_config(node).unwrap_err().contains(name), "{name}");
+        assert_refuses_to_start(node, name).await;
+        set_mode(&path, 0o700);
+    }
+    check_config(node).unwrap();
+    node.start_ready().await;
+}
+
+#[tokio::test]
+async fn a_reset_without_a_store_leaves_a_lock_file_of_the_directory_owner() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the change of owner needs root");
+    }
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    node.client.put_finalized(5).await.unwrap();
+    node.publish_witness(&Block::generate(6, 10)).await.unwrap();
+    node.stop().await;
+    let directory = node.get_data_directory();
+    for name in ["state.redb", "state.redb.lock"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
+    chown(&directory, Some(1), Some(1)).unwrap();
+    run_command(node, "finality reset --height 2").unwrap();
+    assert_eq!(directory.join("state.redb.lock").metadata().unwrap().uid(), 1);
 }

@@ -1,13 +1,14 @@
 //! What the API reports about evidence, readiness, peers and signatures after faults.
 
 use std::fs;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use tokio::time::timeout;
 use witness_client::types::{RelayEvent, Verdict, WitnessState};
 use witness_commitment::SecretKey;
 
-use crate::signer::try_publish;
+use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
 async fn record_invalid_witness(node: &TestNode, height: u64) -> Block {
@@ -148,4 +149,42 @@ async fn commitment_that_only_serves_a_peer_sends_no_event() {
     });
     let heights: Vec<_> = timeout(TIMEOUT, heights.take(1).collect()).await.unwrap();
     assert_eq!(heights, [11]);
+}
+
+#[tokio::test]
+async fn producer_is_not_ready_while_its_signer_is_down() {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    network.start_all().await;
+    let node = &network[0];
+    let is_ready = async || node.client.check_readiness().await.is_ok();
+    wait_until("/readyz succeeds", is_ready).await;
+    signer.kill_process();
+    let is_unready = async || node.send_request("GET /readyz", b"").await.status == 503;
+    wait_until("/readyz fails", is_unready).await;
+    assert!(!node.client.get_status().await.unwrap().ready);
+    assert!(node.client.get_metrics().await.unwrap().contains("\nwitness_relay_ready 0\n"));
+    signer.restart().await;
+    wait_until("/readyz succeeds again", is_ready).await;
+    node.publish_witness(&Block::generate(1, 100)).await.unwrap();
+}
+
+#[tokio::test]
+async fn metrics_include_reads_during_catch_up_and_of_blocks_from_before_a_restart() {
+    let mut network = Network::start_line(2).await;
+    let block = Block::generate(1, 100);
+    network[0].publish_witness(&block).await.unwrap();
+    for node in &mut network.nodes {
+        node.stop().await;
+    }
+    network[0].start().await;
+    let error = network[0].read_witness(&block, Duration::from_millis(1)).await.unwrap_err();
+    assert_eq!(error.status(), Some(503));
+    network[1].start().await;
+    network[0].assert_delivers(&block).await;
+    let metrics = network[0].client.get_metrics().await.unwrap();
+    for name in ["witness_timeouts_total", "witness_read_seconds_count"] {
+        assert!(metrics.contains(&format!("\nwitness_relay_{name} 1\n")), "{name} is not 1");
+    }
 }

@@ -16,6 +16,7 @@ use witness_client::{Client, Error, Session};
 use witness_commitment::{PublicKey, SecretKey};
 use witness_relay::keys::write_key_file;
 
+use crate::durability::run_command;
 use crate::support::*;
 
 /// Returns a session through a gateway that answers 502 while `node` is down. When the relay closes
@@ -415,4 +416,59 @@ async fn sends_finality_and_reports_a_verdict_whose_commitment_never_arrives() {
     let error = session.synchronize_state().await.unwrap_err();
     assert_eq!((error.status(), error.is_retryable()), (Some(409), false));
     session.synchronize_state().await.unwrap();
+}
+
+/// Rolls the chain back to height 10 under a session that has sent a failover, headers and finality
+/// above that height.
+async fn reset_under_session(is_disk_emptied: bool) -> (Network, Session) {
+    let (mut network, session, _) = start_with_block().await;
+    let producer = get_successor_key().get_public_key();
+    let turns = vec![Turn { first_height: 22, last_height: 100, producer }];
+    session.put_schedule(&build_schedule()).await.unwrap();
+    session.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
+    session.put_finalized(20).await.unwrap();
+    let block = Block::generate(21, 1);
+    session.publish_witness(21, block.hash, block.witness.clone(), TIMEOUT).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    let node = &mut network[0];
+    node.stop().await;
+    session.put_finalized(21).await.unwrap_err();
+    if is_disk_emptied {
+        std::fs::remove_dir_all(node.get_data_directory()).unwrap();
+    }
+    run_command(node, "finality reset --height 10").unwrap();
+    node.start().await;
+    (network, session)
+}
+
+#[tokio::test]
+async fn resends_no_failover_header_or_finality_above_a_reset() {
+    for is_disk_emptied in [false, true] {
+        let (_network, session) = reset_under_session(is_disk_emptied).await;
+        session.put_schedule(&build_schedule()).await.unwrap();
+        session.synchronize_state().await.unwrap();
+        let mut turns = session.client().get_schedule().await.unwrap().turns;
+        turns.retain(|turn| turn.producer != get_producer_key().get_public_key());
+        let status = session.client().get_status().await.unwrap();
+        assert_eq!(
+            (turns, status.header_height, status.finalized_height),
+            (Vec::new(), None, (!is_disk_emptied).then_some(10))
+        );
+    }
+}
+
+#[tokio::test]
+async fn resends_reset_turns_with_version_0_and_later_updates_unchanged() {
+    let (mut network, session) = reset_under_session(false).await;
+    session.synchronize_state().await.unwrap();
+    let expected = session.client().get_schedule().await.unwrap();
+    assert!(expected.turns.iter().all(|turn| turn.last_height <= 10 || turn.version == 0));
+    session.post_headers(&[Block::generate(12, 1).get_header()]).await.unwrap();
+    network[0].kill().await;
+    network[0].start().await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(session.client().get_status().await.unwrap().header_height, Some(12));
+    restart_with_empty_disk(&mut network[0]).await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(session.client().get_schedule().await.unwrap(), expected);
 }

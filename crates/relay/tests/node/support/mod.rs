@@ -162,8 +162,13 @@ impl TestNode {
         self.wait_until_ready().await;
     }
 
+    /// Waits until the node has caught up. Its signer may be unavailable.
     pub async fn wait_until_ready(&self) {
-        wait_until("the node is ready", async || self.client.check_readiness().await.is_ok()).await;
+        wait_until("the node is ready", async || match self.client.check_readiness().await {
+            Err(witness_client::Error::Api { body, .. }) => body.code == "signer_unavailable",
+            result => result.is_ok(),
+        })
+        .await;
     }
 
     pub fn get_pid(&self) -> Pid {
