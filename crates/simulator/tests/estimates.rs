@@ -10,9 +10,13 @@ const FIRST_NODE: &str = "nodes = { fraction = 1.0, region = 'first' }";
 
 /// Simulates ten nodes with round trips of 10 ms.
 fn simulate_faults(chain: &str, faults: &str) -> Report {
+    simulate_faults_with_seed(1, chain, faults)
+}
+
+fn simulate_faults_with_seed(seed: u64, chain: &str, faults: &str) -> Report {
     simulate_scenario(&format!(
         "
-        seed = 1
+        seed = {seed}
         {chain}
         groups = [
             {{ region = 'first', node_count = 1, uplink_mbit = 1000, downlink_mbit = 1000 }},
@@ -139,5 +143,20 @@ fn much_longer_paths_do_not_delay_a_validator() {
     for block in &simulate_faults(CHAIN, fault).blocks[1..] {
         let (index, last_node_ms) = (block.index, block.last_node_ms.unwrap());
         assert!(last_node_ms <= 1500.0, "block {index} is late after the step: {last_node_ms} ms");
+    }
+}
+
+/// An expected failure: with some seeds, TCP's windows are still too small one block after the step.
+#[test]
+#[should_panic(expected = "block 2 is late after the step")]
+fn much_longer_paths_do_not_delay_the_next_block() {
+    let fault = "{ kind = 'delay_paths', delay_ms = 150, at_ms = 1990, nodes.indexes = [1] }";
+    for seed in 1..=8 {
+        let report = simulate_faults_with_seed(seed, CHAIN, fault);
+        let latency_ms = report.blocks[2].last_node_ms.unwrap();
+        assert!(
+            latency_ms <= 1500.0,
+            "block 2 is late after the step: seed {seed}, {latency_ms} ms"
+        );
     }
 }
