@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tracing::warn;
 use witness_client::types::Pause;
 use witness_protocol::Timestamp;
@@ -19,6 +20,28 @@ const PROBE_INTERVAL_US: u64 = 100_000;
 /// A timer that is this late counts as a pause: a sixth of the deadline.
 const PAUSE_US_MIN: u64 = 250_000;
 const PAUSES_MAX: usize = 256;
+
+/// A longer gap between two readings of [`RunTimeClock`] is a pause, because each probe reads it.
+const CLOCK_STEP_MAX: Duration = Duration::from_micros(2 * PROBE_INTERVAL_US);
+
+/// The time for which this process has been running, and the instant of the latest reading.
+pub(super) struct RunTimeClock(Mutex<(Duration, Instant)>);
+
+impl Default for RunTimeClock {
+    fn default() -> Self {
+        Self(Mutex::new((Duration::ZERO, Instant::now())))
+    }
+}
+
+impl RunTimeClock {
+    /// Returns the current time, to which a pause has added at most `CLOCK_STEP_MAX`.
+    pub(super) fn advance_time(&self) -> Duration {
+        let (time, read_at) = &mut *self.0.lock();
+        let now = Instant::now();
+        *time += (now - std::mem::replace(read_at, now)).min(CLOCK_STEP_MAX);
+        *time
+    }
+}
 
 /// The latest pauses, oldest first.
 #[derive(Default)]
@@ -49,6 +72,7 @@ pub(super) async fn detect_pauses(api: Arc<Api>) {
     loop {
         let due_at = clock.get_time() + PROBE_INTERVAL_US;
         tokio::time::sleep(Duration::from_micros(PROBE_INTERVAL_US)).await;
+        api.response_slots.clock.advance_time();
         let duration_us = clock.get_time().saturating_sub(due_at);
         if duration_us >= PAUSE_US_MIN {
             api.pauses.record_pause(Pause { started_at: due_at, duration_us });

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use witness_protocol::BlockId;
 
+use super::pauses::RunTimeClock;
 use super::server::ConnectionCloser;
 
 /// For the newest block, and again for all older ones. Each response pins at most one batch of
@@ -29,6 +30,7 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) struct ResponseSlots {
     newest_block: SlotPool,
     older_blocks: SlotPool,
+    pub(super) clock: Arc<RunTimeClock>,
 }
 
 struct SlotPool {
@@ -48,7 +50,8 @@ pub(super) enum IdleCause {
 pub(super) struct ResponseSlot {
     block: BlockId,
     /// `None` while the response waits for the relay.
-    idle_since: Mutex<Option<(Instant, IdleCause)>>,
+    idle_since: Mutex<Option<(Duration, IdleCause)>>,
+    clock: Arc<RunTimeClock>,
     closer: ConnectionCloser,
     _permit: OwnedSemaphorePermit,
 }
@@ -60,14 +63,7 @@ impl ResponseSlot {
     }
 
     pub(super) fn mark_idle(&self, cause: IdleCause) {
-        *self.idle_since.lock() = Some((Instant::now(), cause));
-    }
-
-    /// Takes `pause`, in which the relay sent nothing, off the idle time.
-    fn deduct_pause(&self, pause: Duration) {
-        if let Some((idle_since, _)) = &mut *self.idle_since.lock() {
-            *idle_since = Instant::now().min(*idle_since + pause);
-        }
+        *self.idle_since.lock() = Some((self.clock.advance_time(), cause));
     }
 }
 
@@ -82,18 +78,13 @@ impl ResponseSlots {
         let pool = if is_newest_block { &self.newest_block } else { &self.older_blocks };
         let mut slots = pool.slots.lock().await;
         let _permit = loop {
-            let started_at = Instant::now();
             match timeout(IDLE_CHECK_INTERVAL, pool.permits.clone().acquire_owned()).await {
                 Ok(permit) => break permit.expect("the semaphore is never closed"),
-                Err(_) => {
-                    // A timer that is late by more than its interval shows that the relay did not run.
-                    let pause = started_at.elapsed().saturating_sub(2 * IDLE_CHECK_INTERVAL);
-                    slots.iter().filter_map(Weak::upgrade).for_each(|it| it.deduct_pause(pause));
-                    close_longest_idle_response(&slots, block);
-                }
+                Err(_) => close_longest_idle_response(self.clock.advance_time(), &slots, block),
             }
         };
-        let slot = Arc::new(ResponseSlot { block, idle_since: Mutex::new(None), closer, _permit });
+        let (idle_since, clock) = (Mutex::new(None), self.clock.clone());
+        let slot = Arc::new(ResponseSlot { block, idle_since, clock, closer, _permit });
         slots.retain(|slot| slot.strong_count() > 0);
         slots.push(Arc::downgrade(&slot));
         slot
@@ -106,13 +97,17 @@ impl Default for SlotPool {
     }
 }
 
-fn close_longest_idle_response(slots: &[Weak<ResponseSlot>], waiting_block: BlockId) {
+fn close_longest_idle_response(
+    now: Duration,
+    slots: &[Weak<ResponseSlot>],
+    waiting_block: BlockId,
+) {
     let idle_slots = slots.iter().filter_map(Weak::upgrade).filter_map(|slot| {
         let (idle_since, cause) = (*slot.idle_since.lock())?;
         (cause == IdleCause::Client || slot.block != waiting_block).then_some((idle_since, slot))
     });
     if let Some((idle_since, slot)) = idle_slots.min_by_key(|(idle_since, _)| *idle_since)
-        && idle_since.elapsed() >= IDLE_DURATION_MAX
+        && now.saturating_sub(idle_since) >= IDLE_DURATION_MAX
     {
         slot.closer.close_connection();
     }
@@ -158,6 +153,21 @@ mod tests {
         tokio::time::advance(10 * IDLE_DURATION_MAX).await;
         for expected in [None, Some(())] {
             assert!(timeout(IDLE_DURATION_MAX * 3 / 4, request.as_mut()).await.is_err());
+            assert_eq!(held[0].closer.wait_for_close().now_or_never(), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_without_a_waiting_request_does_not_count_as_idle_time() {
+        let (slots, mut held) = (ResponseSlots::default(), Vec::new());
+        let acquire_slot = || slots.acquire_slot(build_block(1), true, ConnectionCloser::default());
+        for _ in 0..RESPONSES_MAX {
+            held.push(acquire_slot().await);
+        }
+        held[0].mark_idle(IdleCause::Client);
+        tokio::time::advance(10 * IDLE_DURATION_MAX).await;
+        for expected in [None, Some(())] {
+            assert!(timeout(IDLE_DURATION_MAX * 3 / 4, acquire_slot()).await.is_err());
             assert_eq!(held[0].closer.wait_for_close().now_or_never(), expected);
         }
     }
