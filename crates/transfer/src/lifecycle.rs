@@ -202,7 +202,10 @@ impl Lifecycle {
                 || self.published_at.is_some_and(|it| it < standing.connected_at)
         };
         // A missed witness stays live only up to its deadline.
-        let missed_at = standing.majority_completed_at.filter(was_away).and(self.published_at);
+        // The peers of a private node may all lack it, so its own stall counts too.
+        let is_missed =
+            self.is_stalled() || standing.majority_completed_at.as_ref().is_some_and(was_away);
+        let missed_at = self.published_at.filter(|_| is_missed);
         let spread_at = self.completed_at.or(missed_at);
         if !standing.is_origin
             && spread_at.is_some_and(|spread_at| now > spread_at + timing.deadline_us)
