@@ -28,6 +28,8 @@ pub(crate) struct Body<V> {
     is_pinned: bool,
     /// Nobody on this host still needs the body: its validator has read it, or only a peer asked.
     is_consumed: Cell<bool>,
+    /// A peer asked for the body, and no client of this node has done so since.
+    is_for_peer: bool,
 }
 
 impl<V: Clone> Body<V> {
@@ -45,6 +47,10 @@ impl<V: Clone> Body<V> {
 
     pub fn is_consumed(&self) -> bool {
         self.is_consumed.get()
+    }
+
+    pub fn is_for_peer(&self) -> bool {
+        self.is_for_peer
     }
 
     pub fn get_use_time(&self) -> Timestamp {
@@ -161,6 +167,7 @@ impl<S: ChunkScheme> Bodies<S> {
                 used_at: now,
                 is_pinned: false,
                 is_consumed,
+                is_for_peer,
             },
         );
     }
@@ -174,10 +181,11 @@ impl<S: ChunkScheme> Bodies<S> {
         chunks: Vec<S::Verified>,
     ) {
         assert_eq!(chunks.len(), commitment.get_chunk_count() as usize, "the body must be whole");
-        self.reserve_body(now, id, commitment, true);
+        self.reserve_body(now, id, commitment, false);
         let is_pinned = !self.is_stored(&id);
         let body = self.bodies.get_mut(&id).expect("the body was just reserved");
         (body.prefix_count, body.is_pinned) = (chunks.len(), is_pinned);
+        body.is_consumed.set(true);
         body.chunks = chunks.into_iter().map(Some).collect();
     }
 
@@ -195,6 +203,11 @@ impl<S: ChunkScheme> Bodies<S> {
             body.chunks[body.prefix_count..].iter().take_while(|it| it.is_some()).count();
         body.prefix_count += added_count;
         added_count > 0
+    }
+
+    /// Notes that a client reads the body. Returns true if only a peer had asked for it before.
+    pub fn record_demand(&mut self, id: &CommitmentId) -> bool {
+        self.bodies.get_mut(id).is_some_and(|body| std::mem::take(&mut body.is_for_peer))
     }
 
     pub fn record_use(&mut self, now: Timestamp, id: &CommitmentId) {

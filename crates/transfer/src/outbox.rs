@@ -29,6 +29,8 @@ pub enum Output<S: ChunkScheme> {
     /// The verified prefix of the body has grown.
     ChunksReadable(Commitment),
     BodyCompleted(Commitment),
+    /// A client reads a body that was fetched for a peer, so a holder must now store it.
+    BodyDemanded(CommitmentId),
     BodyEvicted,
     /// A chunk of `len` bytes from `peer`, which was reported as wasted, has been used after all.
     DeferredChunkUsed {

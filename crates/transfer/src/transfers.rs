@@ -456,6 +456,11 @@ impl<S: ChunkScheme> Transfers<S> {
     pub fn demand_witness(&mut self, now: Timestamp, block: BlockId, store: &CommitmentStore) {
         self.table.store_unread_bodies();
         self.admission.add_demand(now, block, true);
+        if let Some((id, _)) = store.find_choice(block)
+            && self.table.bodies.record_demand(&id)
+        {
+            self.outbox.push_output(Output::BodyDemanded(id));
+        }
         self.build_selection(store).open_demanded(now, block);
         self.update_priorities(now, store);
     }
@@ -470,11 +475,9 @@ impl<S: ChunkScheme> Transfers<S> {
 
     /// Offers a complete body to the disk cache, unless only a peer has needed it.
     pub fn store_body(&mut self, id: &CommitmentId, store: &CommitmentStore) {
-        if self
-            .table
-            .find_transfer(id)
-            .is_none_or(|transfer| transfer.lifecycle.get_client().is_none())
-        {
+        let is_for_peer = self.table.bodies.find_body(id).is_some_and(|body| body.is_for_peer())
+            && self.table.find_transfer(id).is_some_and(|it| it.lifecycle.get_client().is_some());
+        if !is_for_peer {
             self.table.store_body(id, store, &mut self.outbox);
         }
     }

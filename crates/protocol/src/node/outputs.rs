@@ -163,6 +163,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.report_body(id);
                     self.store_body(id);
                 }
+                TransferOutput::BodyDemanded(id) => self.store_body(id),
                 TransferOutput::BodyEvicted => self.counters.bodies_evicted += 1,
                 TransferOutput::DeferredChunkUsed { peer, len } => {
                     self.peers.refund_wasted(now, peer, len);

@@ -144,3 +144,16 @@ fn missed_body_is_stored_although_the_query_of_a_peer_started_its_download() {
     assert!(network.is_held(1, &block));
     assert!(network.hosts[1].stored_bodies.contains_key(&block.get_commitment_id()));
 }
+
+#[test]
+fn body_that_was_fetched_for_a_peer_is_stored_once_the_validator_reads_it() {
+    let (mut network, blocks) = overfill_caches(Network::configure_line(3));
+    network.hosts.iter_mut().for_each(|host| host.has_disk_cache = true);
+    network.demand_witness(2, &blocks[0]);
+    network.advance_time(5000);
+    let id = blocks[0].get_commitment_id();
+    assert!(network.is_held(1, &blocks[0]) && !network.hosts[1].stored_bodies.contains_key(&id));
+    network.demand_witness(1, &blocks[0]);
+    network.advance_time(100);
+    assert!(network.hosts[1].stored_bodies.contains_key(&id));
+}
