@@ -53,6 +53,8 @@ pub(crate) struct Admission {
     repeat_clock: FairClock,
     /// For the speculative witnesses of all signers.
     speculative_clock: FairClock,
+    /// Each signer's charges to that clock that no header has refunded, and the time of the latest.
+    speculative_charges: BTreeMap<PublicKey, (u64, Timestamp)>,
 }
 
 /// The limit keeps a moment of a slow link from being charged long after its end.
@@ -156,12 +158,22 @@ impl Admission {
         if let Some(clock) = self.signer_clocks.get_mut(producer) {
             *clock = clock.saturating_sub(get_speculative_cost_us(timing));
         }
+        if let Some((count @ 1.., _)) = self.speculative_charges.get_mut(producer) {
+            *count -= 1;
+            self.speculative_clock.refund_charge(SPECULATIVE_INTERVAL_US);
+        }
     }
 
     /// Returns true if the sum over all signers permits one more speculative witness of `producer`.
     pub fn admit_speculative(&mut self, now: Timestamp, producer: PublicKey) -> bool {
         let burst_us = SPECULATIVE_BURST_COUNT * SPECULATIVE_INTERVAL_US;
-        self.speculative_clock.try_charge(now, producer, SPECULATIVE_INTERVAL_US, burst_us)
+        let is_admitted =
+            self.speculative_clock.try_charge(now, producer, SPECULATIVE_INTERVAL_US, burst_us);
+        if is_admitted {
+            let charges = self.speculative_charges.entry(producer).or_default();
+            *charges = (charges.0 + 1, now);
+        }
+        is_admitted
     }
 
     /// Returns true if a missed witness may be fetched. Such downloads leave half of their signer's
@@ -227,6 +239,8 @@ impl Admission {
             !queries.is_empty()
         });
         self.demands.retain(|_, (until, _)| now < *until);
+        self.speculative_charges
+            .retain(|_, (_, charged_at)| now < *charged_at + timing.get_idle_us());
         self.signer_clocks.retain(|_, clock| now < *clock);
         self.searches.retain(|_, started_at| now < *started_at + 2 * timing.get_idle_us());
     }

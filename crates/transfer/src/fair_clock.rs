@@ -32,6 +32,11 @@ impl FairClock {
         self.by_identity.insert(identity, now + cost_us * (self.by_identity.len() as u64 + 1));
         true
     }
+
+    /// Takes an earlier charge of `cost_us` off the work of all identities.
+    pub fn refund_charge(&mut self, cost_us: u64) {
+        self.shared = self.shared.saturating_sub(cost_us);
+    }
 }
 
 #[cfg(test)]

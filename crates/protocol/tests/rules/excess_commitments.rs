@@ -254,3 +254,19 @@ fn live_witnesses_of_many_future_signers_exhaust_no_budget_between_honest_nodes(
     assert_useless_bytes_within(&network, 0);
     network.assert_on_time(&Block::new(PRODUCER, 2, 16 * MIB));
 }
+
+/// Every block is 20 heights above the latest header, and five times the shared rate arrive.
+#[test]
+fn blocks_of_a_fast_chain_with_lagging_headers_stay_live() {
+    let mut network = Network::start_line(3);
+    network.schedule_producer(0..3, 2, 1..=200, PRODUCER);
+    let blocks: Vec<_> = (1..=200).map(|height| Block::new(PRODUCER, height, KIB)).collect();
+    for (index, block) in blocks.iter().enumerate() {
+        network.publish_witness(block);
+        network.advance_time(50);
+        assert!(network.is_held(2, block), "node 2 lacks height {}", index + 1);
+        if let Some(header_index) = index.checked_sub(20) {
+            network.broadcast_header(&blocks[header_index]);
+        }
+    }
+}
