@@ -111,7 +111,7 @@ impl<S: ChunkScheme> Bodies<S> {
     }
 
     pub fn is_over_capacity(&self, commitment: &Commitment) -> bool {
-        self.get_excess_bytes(commitment, 0) > get_cost_bytes(commitment)
+        self.bodies.len() > 2 && self.get_excess_bytes(commitment, 0) > get_cost_bytes(commitment)
     }
 
     pub fn find_body(&self, id: &CommitmentId) -> Option<&Body<S::Verified>> {

@@ -328,12 +328,15 @@ impl<S: ChunkScheme> Table<S> {
                 ))
             })
             .collect();
+        candidates.sort_unstable();
+        // The latest body in use fits beside the new one, even if it is the larger of the two.
+        let retained_bytes = (candidates.iter().rfind(|(rank, ..)| *rank == EvictionRank::InUse))
+            .map_or(retained_bytes, |(.., cost_bytes)| retained_bytes.max(*cost_bytes));
         if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>()
             < self.bodies.get_excess_bytes(commitment, retained_bytes)
         {
             return false;
         }
-        candidates.sort_unstable();
         for (_, _, id, _) in candidates {
             if self.bodies.get_excess_bytes(commitment, retained_bytes) == 0 {
                 break;

@@ -157,3 +157,18 @@ fn body_that_was_fetched_for_a_peer_is_stored_once_the_validator_reads_it() {
     network.advance_time(100);
     assert!(network.hosts[1].stored_bodies.contains_key(&id));
 }
+
+#[test]
+fn smaller_witness_does_not_evict_the_previous_one_while_that_is_live() {
+    let mut network = Network::configure_line(3);
+    let host = &mut network.hosts[1];
+    (host.config.memory_cache_bytes, host.has_disk_cache) = (MIB as u64, false);
+    let mut network = network.start();
+    let blocks = [Block::new(PRODUCER, 1, 6 * MIB), Block::new(PRODUCER, 2, 2 * MIB)];
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(300);
+        assert!(network.is_delivered(1, block));
+    }
+    assert!(network.is_delivered(1, &blocks[0]), "node 1 has evicted the first witness");
+}
