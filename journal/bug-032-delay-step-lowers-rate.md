@@ -63,5 +63,8 @@ with the long path from the start. In a traced run the estimates stayed at the f
 **Still open.** The windows open only as fast as slow start allows, and a sender needs up to a second to detect the step of a peer that sends it little.
 With 310 ms from the start, blocks take 1,273 to 1,549. With `congestion_control = "cubic"`, recovery from a large step still takes many blocks.
 
+A trace of the step from 2 to 162 ms (3,903; 2,499) shows two parts. For 2.1 s the step is undetected on most connections, and the downlink's estimate falls to 2 MB/s: up to then,
+a link that has become very slow gives the same samples. Slow start then needs 1.4 s to fill the link. So the block at the step would be late even with instant detection. No further change was tried.
+
 **Tests.** `short_paths_that_lengthen_do_not_delay_the_next_block` in `estimates.rs`, two tests of steps in `link/tests.rs`, and
-`lengthened_path_gets_the_congestion_control_of_a_long_one` in `crates/relay/src/transport/socket.rs`. Two expected failures in `estimates.rs` show the rest.
+`lengthened_path_gets_the_congestion_control_of_a_long_one` in `crates/relay/src/transport/socket.rs`. Three expected failures in `estimates.rs` show the rest.

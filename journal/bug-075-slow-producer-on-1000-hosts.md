@@ -13,3 +13,6 @@ A simulated producer stayed at 18 MB/s for seconds that way. Whether that happen
 **Fix.** All four are fixed. The run with 1,000 processes on one machine has not been repeated since.
 
 **Test.** `peers_in_slow_start_raise_a_lowered_rate` in `crates/transfer/src/link/tests.rs` covers the fourth. No test shows the miss itself, because nothing reproduces it.
+
+Two conditions of those hosts were simulated with 60 nodes and two blocks of 60 MiB, one seed each. With 700 ms of extra delay to half of the nodes until 1 s before the first block,
+the worst took 802 ms. With tunnels and cores of half the speed, it took 1,462. Neither shows the miss. Repeated short pauses, as a model of steal time, left no node due, and gave no result.

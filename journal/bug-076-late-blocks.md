@@ -12,9 +12,8 @@
 | `hosts/1000/mesh-faults` | about 1,600 | A restarted node has six connections of over 210 ms, all in slow start |
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
 | The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
-| `failures/producer-restart` | 1,662, at every node | The restarted producer's announcement leaves 700 ms late, probably because its catch-up waits for paused peers |
-| `sentries/late-schedule-and-crash` | 1,725, at four nodes | The three latest each got the whole witness from a single peer. Why that took so long was not traced |
-| `mesh/slow-servers` | 1,559 at three nodes; 1,854 at all before the fixes below | Not traced. The block follows an equivocation, and the busiest nodes begin to corrupt during it |
+| `failures/producer-restart` | 1,662, at every node | The producer is back 350 ms before its block, and P1 makes it wait 1 s for paused peers. With 60 nodes and none paused, the block still takes 1,545: it is signed 650 ms late, after the handshakes and replies of distant peers. A shorter wait would weaken P1 |
+| `mesh/slow-servers` | 1,559 at three nodes; 1,854 at all before the fixes below | A fifth is faulty, and the median node needs about 1,330. The traced node received at 80% of its link up to 1,200, and waited 350 ms for its last 30 chunks. The preceding equivocation had ended by 200. No faulty rule was found |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 
 [Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
@@ -25,8 +24,22 @@ a second request for each last chunk before any loss shows (1,465, and still thr
 **The file's own seed is within a few ms of the deadline, so any change to the core can flip it.**
 A limit on a node's padding over all its connections has not been tried.
 
-**Tests.** `.ci/late-scenarios` marks the six files as expected failures. The last three and `attacks/flood-replays` had been removed, and are restored with their seeds,
-up to the late block. No fix was tried for those three. `attacks/flood-replays` took 1,897 before the fixes below, and takes 961.
+**Tests.** `.ci/late-scenarios` marks the five files as expected failures. The last two, `sentries/late-schedule-and-crash` ([bug 219](bug-219-stalled-witness-delays-next-block.md), fixed)
+and `attacks/flood-replays` had been removed, and are restored with their seeds, up to the late block. `attacks/flood-replays` took 1,897 before the fixes below, and takes 961.
+
+## A sweep of 2,000 seeds from 9100000
+
+41 scenarios had a late block, and none broke another promise. Those that took over 3.5 s:
+
+| Seeds | Worst | Cause |
+|---|---|---|
+| 9100031, 9100277, 9100573, 9100626, 9101437 | 27,015, and never at two nodes | CUBIC is configured on a long path with 0.1% loss, in a line or a ring. With `auto`, or without the loss, each block whose header is on time takes at most 1,522 |
+| 9100077, 9100234, 9100838, 9101615, 9101655, 9101899, and probably 9100170 | 11,332 | A link is throttled: [bug 222](bug-222-link-falls-to-half-a-megabit.md) |
+| 9100148 | 8,521 | 16 MiB hold 128 bodies, there is no disk cache, and the headers are up to 160 blocks late. It passes with 256 MiB |
+| 9100425 | 6,790 | The only path leads through the producer of a bogus commitment. After its invalid chunks, it gets one request at a time |
+
+Seed 3002520 of [bug 41](bug-041-backlog-drains-slowly.md) delivers every block, but 101 of 2,106 are late, by up to 2.5 s. It is a ring with 227 ms hops, loss, CUBIC and a block every 50 ms.
+64 are late with `auto`. They were not traced.
 
 ## Fixed: cases that passed by chance
 

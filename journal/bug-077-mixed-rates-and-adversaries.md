@@ -36,6 +36,7 @@ With a third of the nodes, seeds 1 to 3 took 1,543 to 1,599 before and 1,433 to 
 | Five kinds at once, aimed at the producer's peers and the busiest of 600 nodes: `attacks/simultaneous-adversaries` | 1,149 |
 | Three kinds take 90% of the producer's region, and then its peers | 1,184 |
 | Two kinds take 97% of a distant region, and two take the producer's peers in mid-block | 1,174 |
+| The first row's adversaries among 60 nodes, from 0 to 500 ms into the first block: eight seeds from 9300001 | 1,010 |
 | `sim-mixed-adversaries` and `sim-adversaries-at-rotation` of `d7c1c22`, with 1,000 nodes | 1,107; 1,138 |
 
 So this half has no known cause and no expected failure. [Bug 119](bug-119-chunks-pushed-to-flooders.md) is a regression of the same period that slowed blocks beside flooders, but it is not shown to be the cause.

@@ -7,9 +7,11 @@
 **Cause.** When all 64 response slots are taken, a waiting request closes a response that has been idle for 2 s. The idle time included the time in
 which the relay itself did not run, and so gave the client nothing to read.
 
-**Fix.** The waiting request measures the lateness of its own timer, and takes it off every response's idle time (`deduct_pause` in
-`crates/relay/src/api/response_slots.rs`). With the same pauses, the test then passed in 6 of 6 runs.
+**Fix.** Idle time is measured on a clock to which a pause adds at most 200 ms (`RunTimeClock` in `crates/relay/src/api/pauses.rs`).
+
+**Failed attempt.** At first the waiting request took the lateness of its own timer off every response's idle time. With the same pauses, the test then passed in 6 of 6 runs.
+That missed a pause during which no request waited, or at whose end a slot was free.
 
 **Cost.** After a pause, a client that has really stalled keeps its slot for up to 2 s more.
 
-**Test.** `pause_of_the_relay_does_not_count_as_idle_time`, in the same file.
+**Tests.** `pause_of_the_relay_does_not_count_as_idle_time` and `pause_without_a_waiting_request_does_not_count_as_idle_time` in `crates/relay/src/api/response_slots.rs`.

@@ -13,3 +13,9 @@
 **Cost.** None.
 
 **Test.** `missed_body_is_stored_although_the_query_of_a_peer_started_its_download` in `crates/protocol/tests/rules/evicted_bodies.rs`.
+
+## Second fix
+
+A language model testing storage found that a returning holder never stored an older witness that a peer had read just before its own validator: four of ten were on disk.
+A read made the download the node's own only while that was incomplete. The first read of such a body now offers it to the disk cache, and all ten are stored.
+`body_that_was_fetched_for_a_peer_is_stored_once_the_validator_reads_it`, in the same file, shows it.

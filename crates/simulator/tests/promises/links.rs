@@ -114,3 +114,19 @@ fn node_on_a_slow_link_keeps_up() {
         assert!(block.last_node_ms.is_some_and(|time_ms| time_ms < 4000.0), "{block:?}");
     }
 }
+
+/// An expected failure: one copy of the chunk takes 1.1 s, and the node requests several before any
+/// reply can show that its own link is slow.
+#[test]
+#[should_panic(expected = "MissedDeadline")]
+fn single_chunk_is_on_time_after_a_link_falls_to_half_a_megabit() {
+    check_scenario(
+        r#"
+        seed = 1
+        chain = { block_count = 1, witness_kib = [64], producer_indexes = [0] }
+        groups = [{ region = "eu", node_count = 8, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        links = [{ between = ["eu", "eu"], rtt_ms = 16 }]
+        faults = [{ kind = "throttle", mbit = 0.5, at_ms = -100, duration_ms = 8000, nodes.indexes = [1] }]
+        "#,
+    );
+}
