@@ -10,6 +10,6 @@ being older, filled the request window. The sentry served it as catch-up, at a t
 **Fix.** A download that is stalled at or after its deadline is missed, whatever the peers hold (`update_class` in `crates/transfer/src/lifecycle.rs`). The block takes 1,002.
 
 **Cost.** If a producer stalls beyond the deadline and resumes, its next witness now goes first. On 18 corpus cases of 60 nodes from seed 9200000, no family's median moved by 2%, and
-goodput under overload stayed at 0.86 and 0.70. Of 2,000 sweep seeds from 9100000, the same 41 have a late block.
+goodput under overload stayed at 0.86 and 0.70. Of 2,000 sweep seeds from 9100000, the same 41 have a late block; 182 of 44,318 blocks were late before, and 187 with this fix and that of bug 204.
 
 **Tests.** That scenario, and `stalled-witness-behind-a-sentry` in `crates/simulator/tests/promises/regressions`: 1,729 before, 1,126 after.
