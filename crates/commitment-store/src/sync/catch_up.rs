@@ -67,6 +67,8 @@ pub(crate) struct CatchUp {
     is_ready: bool,
     /// The node has started with [`DiskState::Intact`].
     has_history: bool,
+    /// It has started with [`DiskState::Empty`].
+    is_first_start: bool,
     /// It has started with [`DiskState::Lost`], and has yet to confirm all of `list_recovery_heights`.
     is_recovering: bool,
     /// The heights that the node had yet to recover from an empty disk when it started.
@@ -104,6 +106,7 @@ impl CatchUp {
             quorum_at: None,
             is_ready: false,
             has_history,
+            is_first_start: disk_state == DiskState::Empty,
             is_recovering: disk_state == DiskState::Lost,
             skipped_heights: match disk_state {
                 DiskState::Intact => unrecovered_heights.intersection(&final_heights),
@@ -272,6 +275,18 @@ impl CatchUp {
         &self.skipped_heights
     }
 
+    /// Returns the heights whose lost choices this node could not fetch, because they were final here
+    /// or at its peers. In a new network, one false finality would then keep every node from signing.
+    pub(super) fn compute_unfetched_heights(&self) -> HeightSet {
+        if self.is_first_start {
+            return self.skipped_heights.clone();
+        }
+        let ranges = self.votes.values().flat_map(|vote| vote.ready_final_heights.to_ranges());
+        self.compute_peer_final_heights()
+            .intersection(&ranges.collect())
+            .union(&self.skipped_heights)
+    }
+
     pub(super) fn get_scheduled_heights(&self) -> &HeightSet {
         &self.scheduled_heights
     }
@@ -303,7 +318,7 @@ impl CatchUp {
     /// Returns where a peer may accept on this node's reply, but not sign. The operator's command
     /// cannot make an empty disk a source for other nodes.
     pub(super) fn compute_reported_forced_heights(&self) -> HeightSet {
-        let skipped = self.skipped_heights.difference(&self.unconfirmed_heights);
+        let skipped = self.compute_unfetched_heights().difference(&self.unconfirmed_heights);
         if self.has_history {
             return self.forced_heights.union(&skipped);
         }

@@ -52,10 +52,11 @@ pub(super) fn add_report(
     let final_heights = ready.union(&majority).difference(&chain.get_open_heights().into());
     let forced =
         catch_up.compute_reported_forced_heights().difference(&removed).union(&final_heights);
+    let unfetched = catch_up.compute_unfetched_heights();
     reply.catch_up = Some(CatchUpReport {
         is_ready: catch_up.is_ready(),
-        ready_heights: encode_subset(ready.difference(catch_up.get_skipped_heights())),
-        majority_heights: encode_subset(majority.difference(catch_up.get_skipped_heights())),
+        ready_heights: encode_subset(ready.difference(&unfetched)),
+        majority_heights: encode_subset(majority.difference(&unfetched)),
         unlisted_heights: encode_superset(seen.union(&reported)),
         lost_heights: encode_superset(lost),
         private_wait_hop_limit: catch_up.get_private_wait_hop_limit(chain),

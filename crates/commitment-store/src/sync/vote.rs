@@ -61,6 +61,8 @@ pub(super) struct Vote {
     pub forced_heights: HeightSet,
     /// The `majority_heights` that are final at the peer, which may never have fetched their commitments.
     pub final_heights: HeightSet,
+    /// Where its latest reply was both ready and final. `final_heights` also has those of a forced peer.
+    pub ready_final_heights: HeightSet,
     /// The `final_heights` from an earlier connection. A reset may have reopened them.
     pub stale_final_heights: HeightSet,
     /// Where it may hold a commitment that this node could not record.
@@ -180,10 +182,12 @@ impl Vote {
         add_covered_heights(&mut self.majority_heights, &majority);
         add_covered_heights(&mut self.ready_heights, &ready);
         self.final_heights = self.final_heights.difference(&majority);
+        self.ready_final_heights = self.ready_final_heights.difference(heights);
         if let Some(report) = &reply.catch_up {
             let forced = parse_ranges(&report.forced_heights).intersection(&self.heard_heights);
             add_covered_heights(&mut self.forced_heights, &forced.difference(&majority));
             self.final_heights = self.final_heights.union(&forced.intersection(&majority));
+            self.ready_final_heights.insert_bounded(&forced.intersection(&ready));
         }
         self.stale_final_heights = self.stale_final_heights.difference(&majority);
         self.final_heights.merge_ranges(HEIGHT_RANGES_MAX);

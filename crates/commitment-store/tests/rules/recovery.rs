@@ -379,3 +379,37 @@ fn false_finality_of_one_peer_does_not_keep_a_wiped_node_from_signing() {
     network.start_node(2);
     network.wait_until(|it| can_publish(it, 0, HEIGHT));
 }
+
+/// Node 2 has missed the block and finalized it. Nodes 0 and 1 have lost it, and node 3 is its holder.
+#[test]
+fn wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers() {
+    for links in [&[(0, 1), (1, 2), (2, 3)][..], &[(0, 1), (0, 2), (1, 2), (2, 3)]] {
+        let mut network = Network::configure(4, links).start();
+        let earlier_disk = network.hosts[2].disk.clone();
+        network.publish_block(sign_block(HEIGHT));
+        network.hosts[2].disk = Restored { finalized_height: Some(HEIGHT + 1), ..earlier_disk };
+        for node in 0..2 {
+            let schedule = build_schedule(100);
+            network.restore_node(node, Restored { schedule, ..Restored::default() });
+        }
+        network.restart_node(2);
+        for _ in 0..2 {
+            (0..2).for_each(|node| network.crash_node(node));
+            (0..2).for_each(|node| network.start_node(node));
+            assert_invariant(&mut network, 5000, "the block is final at node 2");
+            assert!(network.is_ready(0) && can_publish(&network, 0, HEIGHT + 2));
+        }
+        network.hosts[2].disk.finalized_height = None;
+        network.restart_node(2);
+        assert_invariant(&mut network, 5000, "node 2 was reset");
+        assert!(can_publish(&network, 0, HEIGHT + 1));
+    }
+}
+
+#[test]
+fn false_finality_of_one_peer_does_not_keep_a_new_network_from_signing() {
+    let mut network = Network::configure_full_mesh(4);
+    network.hosts[3].disk.finalized_height = Some(100);
+    let mut network = network.start();
+    network.wait_until(|it| (0..3).all(|node| can_publish(it, node, HEIGHT)));
+}

@@ -1,0 +1,23 @@
+# Bug 225: a second wiped node reported a final height as open
+
+**Found by** a language model testing the fix of [bug 192](bug-192-signature-at-peers-final-height.md) on real processes.
+
+**Symptom.** A producer and its standby lost their disks, and the signing record. Their gateway had missed block 11 and finalized it. The producer
+signed that block again, while three holders were running.
+
+**Cause.** The standby could not sign at height 11, but reported it as ready and open. That cancelled the gateway's mark at the producer.
+
+**Fix.** A node reports such a height like one that it has skipped, so a peer may accept there but not sign. It does not pass the mark on, so a
+reset of the gateway ends the wait.
+
+**Failed attempt.** Acting on every mark deadlocked seed 191 of the recovery test: a forced peer that has heard a majority looks final too, and the
+node's own report kept that peer forced. Only the latest reply of a ready peer counts now.
+
+**Limit.** A node on its first start does not do this, because one false finality would then keep every node of a new network from signing. A new disk
+without the start marker looks the same. No peer that the producer reaches knows the block, so that case is part of
+[bug 15](bug-015-signing-record-tied-to-path.md).
+
+**Cost.** A node whose only peer withholds its lowest open heights polls that peer once a second, until its own finality passes them.
+
+**Tests.** `wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers` and
+`false_finality_of_one_peer_does_not_keep_a_new_network_from_signing` in `crates/commitment-store/tests/rules/recovery.rs`.
