@@ -11,6 +11,9 @@ After a restart, a lone relay had those commitments and no witnesses.
 lowers the observed limit and evicts, like a failed write. That limit now also bounds the unfinalized witnesses. For the early warning,
 a probe after the write checks that twice the unfinalized witnesses fit, whenever they have grown by an eighth beyond the last check.
 
+A first version probed one byte unless the file system had twice the space free, so the bug remained on a nearly full volume. The probe
+before the signature is now skipped only where `statvfs` already shows the shortage. The early warning still needs that spare space.
+
 **Rejected.** `quotactl_fd` would give the exact quota, but the systemd unit forbids privileged system calls.
 
 **Cost.** The probe of 60 MiB takes 1.7 ms instead of 0.1 ms (medians of 100, ext4, a busy machine). A probe that fails briefly occupies the rest of the quota.
@@ -18,4 +21,4 @@ Without `fallocate`, only a write can find the quota: one publish is signed and 
 The same holds if another process takes the space between the probe and the write.
 
 **Tests.** `reserves_no_space_after_pinned_bodies_have_filled_a_quota` in `crates/relay/src/storage/body_cache.rs`, and the tests in
-`crates/relay/src/storage/disk_quota.rs`. The original case passes with the preloaded library. No kernel quota was tried: the test machine's kernel has no quota format.
+`crates/relay/src/storage/disk_quota.rs`. The original case passes with the preloaded library, and so does one with a btrfs quota group.

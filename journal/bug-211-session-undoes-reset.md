@@ -17,4 +17,5 @@ new reset, the session discards its finality and the delivered headers above tha
 stopped are still delivered, because they may belong to the new branch.
 
 **Tests.** `resends_no_failover_header_or_finality_above_a_reset` and `resends_reset_turns_with_version_0_and_later_updates_unchanged` in
-`crates/relay/tests/node/session_faults.rs`.
+`crates/relay/tests/node/session_faults.rs`. `a_reset_creates_a_removed_data_directory_for_the_user_of_the_relay` in
+`crates/relay/tests/node/durability.rs` covers the marker of a reset that runs as root.

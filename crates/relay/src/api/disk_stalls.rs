@@ -1,10 +1,10 @@
-//! Detects a commit that neither succeeds nor fails, as on a frozen file system.
+//! Detects a commit, or a write of a publish, that neither succeeds nor fails, as on a frozen file system.
 //!
 //! The relay then accepts no commitment, and no failed write says why.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -16,12 +16,28 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// More than two blocks.
 const STALL_DURATION_MIN: Duration = Duration::from_secs(5);
 
-const WARNING: &str = "a write to data_directory does not finish, and no commitment is accepted \
-                       until it does: check the disk";
+const WARNING: &str = "a write to data_directory does not finish, and commitments or publishes \
+                       wait for it: check the disk";
 
 impl Api {
     pub(super) fn get_stall_warning(&self) -> Option<String> {
-        self.is_disk_stalled.load(Ordering::Relaxed).then(|| WARNING.to_owned())
+        (self.stalled_write_count.load(Ordering::Relaxed) > 0).then(|| WARNING.to_owned())
+    }
+
+    /// Awaits `write`, and reports it while it is overdue. This future must not be cancelled.
+    pub(super) async fn watch_write<T>(&self, write: impl Future<Output = T>) -> T {
+        let was_stalled = AtomicBool::new(false);
+        let report_stall = |is_stalled| {
+            match (was_stalled.swap(is_stalled, Ordering::Relaxed), is_stalled) {
+                (false, true) => _ = self.stalled_write_count.fetch_add(1, Ordering::Relaxed),
+                (true, false) => _ = self.stalled_write_count.fetch_sub(1, Ordering::Relaxed),
+                _ => {}
+            }
+            if is_stalled {
+                self.relay.metrics.record_storage_error();
+            }
+        };
+        watch_commit(write, report_stall).await
     }
 }
 
@@ -29,35 +45,31 @@ impl Api {
 pub(super) async fn detect_stalls(api: Arc<Api>) {
     loop {
         sleep(PROBE_INTERVAL).await;
-        let report_stall = |is_stalled| {
-            api.is_disk_stalled.store(is_stalled, Ordering::Relaxed);
-            if is_stalled {
-                api.relay.metrics.record_storage_error();
-            }
-        };
-        watch_commit(api.sync_records(), report_stall).await;
+        _ = api.watch_write(api.sync_records()).await;
     }
 }
 
 /// Reports true for each `STALL_DURATION_MIN` that `commit` takes, and false when it ends.
-async fn watch_commit(commit: impl Future, report_stall: impl Fn(bool)) {
+async fn watch_commit<T>(commit: impl Future<Output = T>, report_stall: impl Fn(bool)) -> T {
     let (mut commit, mut is_stalled) = (pin!(commit), false);
-    while timeout(STALL_DURATION_MIN, &mut commit).await.is_err() {
+    let output = loop {
+        if let Ok(output) = timeout(STALL_DURATION_MIN, &mut commit).await {
+            break output;
+        }
         if !std::mem::replace(&mut is_stalled, true) {
             error!("{WARNING}");
         }
         report_stall(true);
-    }
+    };
     if is_stalled {
         info!("the stalled write to data_directory has finished");
     }
     report_stall(false);
+    output
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -21,7 +21,7 @@ mod waiters;
 mod witness_body;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
@@ -69,7 +69,7 @@ struct Api {
     read_times: ReadTimes,
     pauses: Pauses,
     disk_available_bytes: Mutex<Option<u64>>,
-    is_disk_stalled: AtomicBool,
+    stalled_write_count: AtomicUsize,
     is_readiness_forced: AtomicBool,
     last_reset: Option<FinalityReset>,
 }
@@ -106,7 +106,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
         disk_available_bytes: Mutex::default(),
-        is_disk_stalled: AtomicBool::default(),
+        stalled_write_count: AtomicUsize::default(),
         is_readiness_forced: AtomicBool::default(),
         last_reset: config.read_reset_marker(),
     });

@@ -91,7 +91,7 @@ async fn publish_upload(
     let relay = api.relay.clone();
     let reservation =
         run_blocking(move || relay.body_queue.reserve_space(&commitment, BodySource::Publish));
-    let reservation = reservation.await.map_err(ApiError::storage_failed)?;
+    let reservation = api.watch_write(reservation).await.map_err(ApiError::storage_failed)?;
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
     let is_repeat = target.existing.is_some() || target.tombstone_digest.is_some();
@@ -131,7 +131,7 @@ async fn publish_upload(
         drop((upload, reservation));
         result
     });
-    body_result.await.map_err(|error| {
+    api.watch_write(body_result).await.map_err(|error| {
         ApiError::storage_failed(format!("the witness is signed, but cannot be stored: {error}"))
     })?;
     record_result?;

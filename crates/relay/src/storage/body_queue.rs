@@ -228,7 +228,7 @@ impl BodyQueue {
         self.queue_repairs(ids, Duration::ZERO);
     }
 
-    /// Evicts bodies after a write to the commitment store has exceeded a disk quota.
+    /// Evicts bodies after a write to the commitment store has found the disk or a quota full.
     pub(crate) fn release_quota(&self) {
         if self.cache.is_on_parent_device() {
             self.update_finality();

@@ -180,7 +180,7 @@ impl BodyCache {
             if exceeds_limit {
                 self.raise_observed_limit(new_bytes, ProbeFallback::WriteAllBytes)?;
             }
-            let len = Some(new_bytes + RECORD_BYTES).filter(|len| self.has_spare_space(*len));
+            let len = Some(new_bytes + RECORD_BYTES).filter(|len| self.has_free_space(*len));
             match (self.quota.probe)(&self.directory, len.unwrap_or(1), ProbeFallback::WriteOneByte)
             {
                 // `statvfs` reports this limit, and the write of the body evicts for it.
@@ -209,9 +209,8 @@ impl BodyCache {
     fn raise_observed_limit(&self, new_bytes: u64, fallback: ProbeFallback) -> io::Result<()> {
         let used_bytes = self.get_used_bytes();
         let len = new_bytes + compute_reserved_bytes(used_bytes);
-        let is_confirmed = (self.space_probe)(&self.directory)
-            .is_none_or(|space| space.available_bytes >= len + space.reserved_bytes / 4)
-            && (self.quota.probe)(&self.directory, len, fallback)?;
+        let is_confirmed =
+            self.has_free_space(len) && (self.quota.probe)(&self.directory, len, fallback)?;
         self.quota.raise_limit(if is_confirmed { used_bytes + new_bytes } else { u64::MAX });
         Ok(())
     }
@@ -246,6 +245,12 @@ impl BodyCache {
                 }
             }
         }
+    }
+
+    /// Returns false if `statvfs` already shows that a probe of `len` bytes leaves too little space.
+    fn has_free_space(&self, len: u64) -> bool {
+        (self.space_probe)(&self.directory)
+            .is_none_or(|space| space.available_bytes >= len + space.reserved_bytes / 4)
     }
 
     /// Returns true if a probe of `len` bytes leaves so much space that a concurrent measurement of
@@ -357,6 +362,16 @@ mod tests {
         disk.quota_bytes.store(1 << 30, Ordering::Relaxed);
         assert!(disk.publish_body(4));
         assert!(disk.cache.check_unfinalized_space().is_none());
+    }
+
+    #[test]
+    fn probes_a_quota_on_a_file_system_with_little_free_space() {
+        let mut disk = QuotaCache::new(3);
+        disk.cache.space_probe = Box::new(|_| {
+            let (available_bytes, reserved_bytes) = (4 * WITNESS_LEN, WITNESS_LEN);
+            Some(DiskSpace { available_bytes, reserved_bytes, excess_file_count: 0 })
+        });
+        assert_eq!([1, 2, 3].map(|height| disk.publish_body(height)), [true, true, false]);
     }
 
     #[test]

@@ -33,7 +33,7 @@ impl Config {
         let has_store = path.try_exists().with_context(|| describe_failure(&path))?;
         let mut report = ResetReport::default();
         if has_store {
-            self.reset_store(&path, height, &mut report)
+            self.write_with_eviction(&[&path], || self.reset_store(&path, height, &mut report))
                 .with_context(|| describe_failure(&path))?;
         } else if self.get_body_directory().exists() {
             let list_bodies = || {

@@ -27,6 +27,7 @@ mod signing_record_file;
 mod signing_record_location;
 mod signing_record_paths;
 mod startup;
+mod store_space;
 
 pub(crate) use body_cache::{BodyCache, BodySource};
 pub(crate) use body_file::{READ_RETRY_DELAY, is_transient_error};

@@ -3,7 +3,6 @@
 //! The driver queues records without waiting. The store's thread commits all that are queued with
 //! one fsync, and after a failure keeps the latest record of each key and retries.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,7 +14,7 @@ use witness_protocol::{Record, StoreRecord, StoredState};
 use super::database::{Changes, Database, DatabaseError, Rows, check_lock_file, inspect_rows};
 use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
 use crate::data_directory::write_chain_marker;
-use crate::files::{check_writable_directory, get_parent_directory};
+use crate::files::{check_writable_directory, get_parent_directory, is_out_of_space};
 use crate::metrics::Metrics;
 
 pub(super) const FILE_NAME: &str = "state.redb";
@@ -72,7 +71,7 @@ impl RecordStore {
 
     /// Commits batches until `queue` is closed. Fails only if the store is damaged while in use.
     /// `handle_durable` gets each record when it is on disk. `handle_quota_error` runs before a commit
-    /// that exceeded a disk quota is retried.
+    /// that found no space is retried.
     pub(crate) fn run(
         mut self,
         queue: &RecordQueue,
@@ -93,7 +92,7 @@ impl RecordStore {
                     Ok(())
                 }
                 Err(DatabaseError::Io(error)) => {
-                    if error.kind() == ErrorKind::QuotaExceeded {
+                    if is_out_of_space(&error) {
                         handle_quota_error();
                     }
                     metrics.record_storage_error();

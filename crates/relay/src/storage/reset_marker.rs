@@ -13,7 +13,8 @@ use crate::Config;
 use crate::files::create_directory;
 
 impl Config {
-    /// Records a reset to `height`. A missing `data_directory` gets the owner of `owned_path`.
+    /// Records a reset to `height`. A missing `data_directory` is created only if the start marker or
+    /// `owned_path` shows the relay's user.
     pub fn write_reset_marker(&self, height: u64, owned_path: Option<&Path>) -> Result<()> {
         let unix_time_us = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
         let next_id = self.read_reset_marker().map_or(0, |reset| reset.id.saturating_add(1));
@@ -21,11 +22,13 @@ impl Config {
         let path = self.get_reset_marker();
         let write_marker = || -> io::Result<()> {
             if !self.data_directory.try_exists()? {
+                let metadata = self.get_start_marker().metadata().ok();
+                let Some(metadata) = metadata.or_else(|| owned_path?.metadata().ok()) else {
+                    return Ok(());
+                };
                 create_directory(&self.data_directory)?;
-                if let Some(metadata) = owned_path.and_then(|path| path.metadata().ok()) {
-                    // Only root may do this. Any other user keeps the directory.
-                    _ = chown(&self.data_directory, Some(metadata.uid()), Some(metadata.gid()));
-                }
+                // Only root may do this. Any other user keeps the directory.
+                _ = chown(&self.data_directory, Some(metadata.uid()), Some(metadata.gid()));
             }
             replace_file(&path, &serde_json::to_vec(&reset)?)
         };

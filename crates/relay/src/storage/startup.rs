@@ -31,22 +31,28 @@ impl Storage {
         let keys = config.producer_key_files.iter().zip(&files.producer_keys);
         let record_directory = config.signing_record_directory.as_deref();
         // A refusal must precede the conversion of any store, so that the earlier release still starts.
-        check_signing_records(keys.clone(), record_directory, &config.chain_id)?;
+        let record_paths = check_signing_records(keys.clone(), record_directory, &config.chain_id)?;
+        let record_paths = Vec::from_iter(record_paths.into_iter().map(|(paths, _)| paths.record));
         let start_marker = config.get_start_marker();
         let body_directory = config.get_body_directory();
         let has_existed = start_marker.exists()
             || read_entries(&body_directory).is_ok_and(|entries| !entries.is_empty());
-        let (record_store, mut stored) = RecordStore::open(
-            &config.data_directory,
-            &config.chain_id,
-            has_existed,
-            &start_marker,
-        )?;
+        let (record_store, mut stored) =
+            config.write_with_eviction(&[&config.data_directory], || {
+                RecordStore::open(
+                    &config.data_directory,
+                    &config.chain_id,
+                    has_existed,
+                    &start_marker,
+                )
+            })?;
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
+        let signing_records = config.write_with_eviction(&record_paths, || {
+            open_signing_records(keys.clone(), record_directory, &config.chain_id)
+        })?;
         let mut body_cache = BodyCache::open(&body_directory, &config.storage)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
-        let signing_records = open_signing_records(keys, record_directory, &config.chain_id)?;
         let records = RecordQueue::new(
             stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
         );
@@ -82,7 +88,10 @@ impl Config {
     /// relay runs. Returns the stored roster with the highest version.
     pub fn check_storage(&self, files: &ConfigFiles) -> Result<Option<Arc<Roster>>> {
         let check_copy = |path: &Path| {
-            check_space(path).with_context(|| format!("cannot rewrite {}", path.display()))
+            let result =
+                check_space(path).with_context(|| format!("cannot rewrite {}", path.display()));
+            result
+                .or_else(|error| if self.can_evict_for(path, &error) { Ok(()) } else { Err(error) })
         };
         let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
         let body_directory = self.get_body_directory();

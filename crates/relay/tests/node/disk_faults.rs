@@ -1,10 +1,15 @@
 //! Stalled, failed and unreadable disks, and the limits on stored bytes.
 
 use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::process::Command;
 
 use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use crate::durability::{check_config, run_command};
 use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
@@ -155,4 +160,96 @@ async fn stops_at_a_signal_while_its_start_waits_for_the_disk() {
     network[0].spawn_process();
     wait_until("the store is locked", async || directory.join("state.redb.lock").exists()).await;
     network[0].stop().await;
+}
+
+#[tokio::test]
+async fn reports_a_publish_whose_write_hangs() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 100));
+    let id = block.sign(&get_producer_key()).0.commitment.compute_id();
+    // The write blocks until this FIFO has a reader, and then fails.
+    let fifo_path = node.get_data_directory().join(format!("bodies/{id}-100-0.published.partial"));
+    mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+    let has_warning = async || {
+        let warnings = node.client.get_status().await.unwrap().warnings;
+        warnings.iter().any(|warning| warning.contains("does not finish"))
+    };
+    let ((status, ..), _reader) = tokio::join!(try_publish(node, &block), async {
+        wait_until("the status has the warning", &has_warning).await;
+        File::options().read(true).write(true).open(&fifo_path).unwrap()
+    });
+    assert_eq!(status, 507);
+    wait_until("the warning has ended", async || !has_warning().await).await;
+}
+
+/// A tmpfs of 32 MiB that only this thread and its child processes see.
+struct SmallVolume(PathBuf);
+
+impl SmallVolume {
+    /// Returns `None` if this process may not mount.
+    fn mount_directory(path: PathBuf) -> Option<Self> {
+        fs::create_dir(&path).unwrap();
+        // SAFETY: the table of file descriptors stays shared.
+        let is_mounted = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok()
+            && (Command::new("sh").arg("-c"))
+                .arg("mount --make-rprivate / && mount -t tmpfs -o size=32m tmpfs \"$0\"")
+                .arg(&path)
+                .status()
+                .is_ok_and(|status| status.success());
+        if !is_mounted {
+            eprintln!("skipped: a mount needs root");
+        }
+        is_mounted.then(|| Self(path))
+    }
+
+    fn fill_space(&self) {
+        let mut file =
+            File::options().create(true).append(true).open(self.0.join("other")).unwrap();
+        let error = io::copy(&mut io::repeat(1), &mut file).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    }
+}
+
+impl Drop for SmallVolume {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+/// Starts a relay on a small volume with 16 final witnesses, and returns a later one that is not final.
+async fn start_on_small_volume() -> Option<(SmallVolume, Network, Block)> {
+    let mut network = Network::create(1);
+    let volume = SmallVolume::mount_directory(network[0].get_data_directory())?;
+    network.start_all().await;
+    for height in 1..=17 {
+        network[0].publish_witness(&Block::generate(height, 1 << 20)).await.unwrap();
+    }
+    network[0].client.put_finalized(16).await.unwrap();
+    Some((volume, network, Block::generate(17, 1 << 20)))
+}
+
+#[tokio::test]
+async fn evicts_final_witnesses_for_a_start_or_a_reset_on_a_full_disk() {
+    let Some((volume, mut network, block)) = start_on_small_volume().await else { return };
+    let node = &mut network[0];
+    node.stop().await;
+    volume.fill_space();
+    check_config(node).unwrap();
+    node.start_ready().await;
+    node.assert_delivers(&block).await;
+    node.stop().await;
+    volume.fill_space();
+    run_command(node, "finality reset --height 15").unwrap();
+    node.wait_for_body_file(&block).await;
+}
+
+#[tokio::test]
+async fn evicts_final_witnesses_for_a_commit_on_a_full_disk() {
+    let Some((volume, network, block)) = start_on_small_volume().await else { return };
+    let node = &network[0];
+    volume.fill_space();
+    // The relay keeps the removed file open, so the next commit needs space for a new one.
+    fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
+    wait_until("a commit succeeds", async || node.client.put_finalized(16).await.is_ok()).await;
+    node.wait_for_body_file(&block).await;
 }

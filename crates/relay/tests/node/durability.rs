@@ -407,3 +407,17 @@ async fn a_reset_without_a_store_leaves_a_lock_file_of_the_directory_owner() {
     run_command(node, "finality reset --height 2").unwrap();
     assert_eq!(directory.join("state.redb.lock").metadata().unwrap().uid(), 1);
 }
+
+#[tokio::test]
+async fn a_reset_creates_a_removed_data_directory_for_the_user_of_the_relay() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: the change of owner needs root");
+    }
+    let mut network = Network::start_line(2).await;
+    let node = &mut network[1];
+    node.stop().await;
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    list_files(&node.directory).iter().for_each(|path| chown(path, Some(1), Some(1)).unwrap());
+    run_command(node, "finality reset --height 2").unwrap();
+    assert_eq!(node.get_data_directory().metadata().unwrap().uid(), 1);
+}
