@@ -32,6 +32,13 @@ const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// its startup phase, BBR would follow that by only a quarter in eight round trips.
 const MESH_BBR_RESTART_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How often a connection that uses BBR compares its round trip with the kernel's minimum.
+const RTT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// BBR's window is this multiple of rate times minimum round trip, so it shrinks on a longer path.
+const BBR_WINDOW_GAIN: u32 = 2;
+/// A longer round trip that lasts this long is a new path, and not the queue of one block.
+const STALE_RTT_DURATION: Duration = Duration::from_secs(1);
+
 /// Room for every node of a large roster to dial at once. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -193,6 +200,10 @@ impl ReceiveBuffer {
 /// last achieved, which is a small share of the link. Neither is needed here: every path drains
 /// between blocks, and the core paces the whole uplink by queueing delay. Selecting the algorithm
 /// anew resets both and keeps the window (`tcp_reinit_congestion_control`, `bbr_init`).
+///
+/// A restart takes its minimum round trip from the socket, which keeps that for 300 s
+/// (`tcp_min_rtt_wlen`). While the path is much longer, BBR's window would shrink to a few packets.
+/// Each restart then ends in CUBIC, which begins in slow start because `bbr_init` resets `ssthresh`.
 #[derive(Debug)]
 pub(super) struct BbrRestarter {
     /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
@@ -200,6 +211,12 @@ pub(super) struct BbrRestarter {
     interval: Duration,
     /// The connection began with CUBIC only because its path was short.
     has_short_path_default: bool,
+    /// BBR is configured, and must not be replaced.
+    is_configured: bool,
+    sample_at: Instant,
+    /// Since when every sample has been too long for the kernel's minimum round trip.
+    long_rtt_since: Option<Instant>,
+    is_min_rtt_stale: bool,
 }
 
 impl BbrRestarter {
@@ -212,14 +229,20 @@ impl BbrRestarter {
             interval,
             has_short_path_default: options.congestion_control.is_none()
                 && rtt < options.bbr_rtt_min,
+            is_configured: options.congestion_control.is_some(),
+            sample_at: Instant::now(),
+            long_rtt_since: None,
+            is_min_rtt_stale: false,
         }
     }
 
     /// CUBIC leaves slow start for good at the window of a short path, and would need many seconds
-    /// to fill a longer one. BBR keeps the old round trip until its restart.
+    /// to fill a longer one.
     pub(super) fn handle_path_change(&mut self, socket: SockRef, is_lengthened: bool) {
         if is_lengthened && (self.has_short_path_default || self.restart_at.is_some()) {
-            self.restart_at = Some(Instant::now());
+            // The core has ruled out a queue, so the next sample decides at once.
+            let now = Instant::now();
+            (self.restart_at, self.sample_at, self.is_min_rtt_stale) = (Some(now), now, true);
             self.restart_if_due(SockRef::from(&*socket));
         }
         // A refused restart may have left Reno selected.
@@ -232,11 +255,39 @@ impl BbrRestarter {
 
     /// A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
     pub(super) fn restart_if_due(&mut self, socket: SockRef) {
-        if self.restart_at.is_some_and(|restart_at| Instant::now() >= restart_at) {
-            // Selecting the current algorithm does nothing.
-            let result =
-                [&b"reno"[..], b"bbr"].iter().try_for_each(|name| socket.set_tcp_congestion(name));
-            self.restart_at = result.is_ok().then(|| Instant::now() + self.interval);
+        let now = Instant::now();
+        if self.restart_at.is_some()
+            && now >= self.sample_at
+            && let Ok(info) = get_tcp_info(&*socket)
+        {
+            self.record_rtt(now, info.tcpi_rtt, info.tcpi_min_rtt);
+        }
+        if self.restart_at.is_some_and(|restart_at| now >= restart_at) {
+            let mut names = self.list_restart_algorithms().iter();
+            let result = names.try_for_each(|name| socket.set_tcp_congestion(name.as_bytes()));
+            self.restart_at = result.is_ok().then(|| now + self.interval);
+        }
+    }
+
+    /// Makes a restart due if the sample changes whether `min_rtt_us` is stale.
+    fn record_rtt(&mut self, now: Instant, rtt_us: u32, min_rtt_us: u32) {
+        self.sample_at = now + RTT_SAMPLE_INTERVAL;
+        let is_long = rtt_us > min_rtt_us.saturating_mul(BBR_WINDOW_GAIN);
+        self.long_rtt_since = is_long.then(|| self.long_rtt_since.unwrap_or(now));
+        let is_stale = (self.long_rtt_since)
+            .is_some_and(|since| self.is_min_rtt_stale || now >= since + STALE_RTT_DURATION);
+        if std::mem::replace(&mut self.is_min_rtt_stale, is_stale) != is_stale {
+            self.restart_at = Some(now);
+        }
+    }
+
+    /// Lists the algorithms that a restart selects in turn. Selecting the current one does nothing.
+    fn list_restart_algorithms(&self) -> &'static [&'static str] {
+        match (self.is_min_rtt_stale, self.is_configured) {
+            (false, _) => &["reno", "bbr"],
+            (true, false) => &["reno", "bbr", "cubic"],
+            // Without restarts, BBR measures the minimum anew after 10 s.
+            (true, true) => &[],
         }
     }
 }
@@ -244,18 +295,21 @@ impl BbrRestarter {
 /// Returns the kernel's smoothed round-trip time. Unlike a timer around the handshake, it excludes
 /// the time that either process waits for a core.
 pub(super) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
+    Ok(Duration::from_micros(get_tcp_info(stream)?.tcpi_rtt.into()))
+}
+
+fn get_tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
     let mut info_len = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the kernel writes at most `info_len` bytes to `info`, which has that size, and
     // `tcp_info` consists of integers, so zeroed or partly overwritten memory is a valid value.
-    let info = unsafe {
-        let (fd, output) = (stream.as_raw_fd(), info.as_mut_ptr().cast());
+    unsafe {
+        let (fd, output) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
         if libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut info_len) != 0 {
             return Err(io::Error::last_os_error());
         }
-        info.assume_init()
-    };
-    Ok(Duration::from_micros(info.tcpi_rtt.into()))
+        Ok(info.assume_init())
+    }
 }
 
 #[cfg(test)]
@@ -299,14 +353,36 @@ mod tests {
     }
 
     #[test]
+    fn restart_avoids_bbr_while_the_minimum_round_trip_is_stale() {
+        for (configured, stale) in [(None, &["reno", "bbr", "cubic"][..]), (Some("bbr"), &[])] {
+            let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
+            let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
+            let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
+            let (started_at, fresh) = (Instant::now(), &["reno", "bbr"][..]);
+            // The queue of one block, then a longer path, and then the end of the kernel's window.
+            for (time_ms, rtt_us, min_rtt_us, expected) in [
+                (0, 25_000, 2000, fresh),
+                (600, 25_000, 2000, fresh),
+                (700, 3000, 2000, fresh),
+                (2000, 25_000, 2000, fresh),
+                (3000, 25_000, 2000, stale),
+                (302_000, 25_000, 25_000, fresh),
+            ] {
+                let now = started_at + Duration::from_millis(time_ms);
+                restarter.record_rtt(now, rtt_us, min_rtt_us);
+                assert_eq!(restarter.list_restart_algorithms(), expected, "at {time_ms} ms");
+                assert_eq!(restarter.restart_at == Some(now), time_ms >= 3000, "at {time_ms} ms");
+            }
+        }
+    }
+
+    #[test]
     fn stops_restarting_bbr_after_a_refusal() {
         // A UDP socket refuses every TCP option, whatever the privileges of this process.
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let mut restarter = BbrRestarter {
-            restart_at: Some(Instant::now()),
-            interval: BBR_RESTART_INTERVAL,
-            has_short_path_default: false,
-        };
+        let options = SocketOptions::probe(None).unwrap();
+        let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
+        restarter.restart_at = Some(Instant::now());
         restarter.restart_if_due((&socket).into());
         assert_eq!(restarter.restart_at, None);
     }
