@@ -20,10 +20,19 @@ The same reading found that a cast of the daemon's clock saturated, so that all 
 
 **Failed attempt.** Counting misses alone left the first block at 1,871 ms (simulated). Eighteen requests were enough to fill the plan. With the second rule it takes 805.
 
-**Limit.** Well-formed forecasts within the allowance still count as useful, whether true or not. They are at most 0.7% of a live witness's bytes,
-which is about 200 KiB/s for 60 MiB every 2 s. Honest nodes may use half of that.
+**Well-formed forecasts.** Within the allowance they counted as useful, true or not: a relay read 192 KiB/s of them. They are now charged when their
+witness is complete (`crates/protocol/src/forecast_ledger.rs`). Chunks in either direction pay first, then a quarter of the control budget, then a part
+of the wasted one. Beyond that, the node tells the peer by `LinkUse` that it accepts no forecasts for a while. An honest peer of either release
+then stops, so it is never paused. A flooder's further forecasts are control frames, and the relay read 38 KiB/s.
+
+Honest peers sent 22 KiB/s on the median link, and at most 23 KiB/s on one without useful chunks (200 nodes of degree 10, 60 MiB every 2 s, simulated).
+A first attempt allowed 12 KiB/s. It suspended links 52 times in 28 blocks, and raised the worst block from 1,144 to 1,234 ms. The 36 KiB/s now allowed suspended none there.
+
+**Still open.** Forecasts of a witness that never arrives are not charged. Honest peers send them too and can supply no chunk, so a faulty producer
+could otherwise suspend every link before the next turn.
 
 **Cost.** When a node upstream fails, an honest peer's forecasts can be passed over until it has delivered a few chunks.
+With 20 MiB every 0.3 s, 8 suspensions occurred on 300 link directions in 60 blocks. A suspended link takes a round trip more for each chunk.
 
-**Tests.** `crates/protocol/tests/rules/forecast_floods.rs`; `false_forecasts_do_not_delay_a_mesh` in `crates/simulator/tests/estimates.rs`, with the new adversary
+**Tests.** `crates/protocol/tests/rules/forecast_floods.rs`, in which `forecasts_of_withheld_witnesses_count_toward_the_cap` is expected to fail; `false_forecasts_do_not_delay_a_mesh` in `crates/simulator/tests/estimates.rs`, with the new adversary
 `falsify_forecasts`; `nodes_with_unix_clocks_begin_with_different_chunks` in `crates/transfer/src/forecast/tests.rs`.

@@ -23,6 +23,11 @@ const BACKLOG_ANNOUNCEMENT_COUNT: u32 = 8192;
 const PROVISIONAL_BYTES_MAX: u64 = 128 * KIB;
 /// A sent chunk pays for one part in this many of its length: several frames for a full chunk.
 const PROVISIONAL_REFUND_DIVISOR: u64 = 64;
+/// A sent chunk pays for forecasts of one part in this many of its length. A client's reports on 60 MiB
+/// take about 20 KB.
+const FORECAST_REFUND_DIVISOR: u64 = 2048;
+/// The part of the control burst that forecasts leave to other frames.
+const CONTROL_RESERVED_BYTES: u64 = CONTROL_BURST_BYTES * 3 / 4;
 /// A peer floods if it sends useless bytes while this share of their budget is used.
 const FLOODING_PERCENT: u64 = 50;
 /// How long a peer is out of good standing after a flood, and after an offense.
@@ -49,6 +54,10 @@ pub(crate) struct Account {
     /// Pays for wasted bytes before `wasted` does.
     earned_bytes: u64,
     provisional_bytes: u64,
+    forecasts: TokenBucket<FORECAST_BURST_BYTES, FORECAST_BYTES_PER_S>,
+    /// Pays for forecasts before `control` and `forecasts` do.
+    earned_forecast_bytes: u64,
+    forecasts_suspended_until: Timestamp,
     /// The height of the latest excess announcement, and how many in a row have had it.
     excess_run: (u64, u32),
     /// Reads pause until then because the shared budget of useless bytes is exhausted.
@@ -129,6 +138,39 @@ impl Account {
         self.earned_bytes = self.earned_bytes.saturating_sub(len);
     }
 
+    /// Returns true if `len` bytes of forecasts exhaust their budget, or the wasted one.
+    pub fn charge_forecasts(&mut self, now: Timestamp, len: u64) -> bool {
+        let earned_len = len.min(self.earned_forecast_bytes);
+        self.earned_forecast_bytes -= earned_len;
+        let spare_len = self.control.get_balance(now).saturating_sub(CONTROL_RESERVED_BYTES);
+        let control_len = (len - earned_len).min(spare_len);
+        self.control.charge(now, control_len);
+        let excess_len = len - earned_len - control_len;
+        if excess_len == 0 {
+            return false;
+        }
+        self.counters.wasted_bytes_received += excess_len;
+        self.forecasts.charge(now, excess_len);
+        self.wasted.charge(now, excess_len);
+        let is_exhausted = self.forecasts.get_debt_end().max(self.wasted.get_debt_end()) > now;
+        if is_exhausted {
+            self.forecasts_suspended_until = (self.forecasts)
+                .get_refill_time(FORECAST_BURST_BYTES / 2)
+                .max(self.wasted.get_refill_time(WASTED_BURST_BYTES - FORECAST_BURST_BYTES / 2));
+        }
+        is_exhausted
+    }
+
+    /// Forecasts resume early once the chunks on the link have paid for the rest of the refill.
+    pub fn are_forecasts_suspended(&self, now: Timestamp) -> bool {
+        let remaining_us = self.forecasts_suspended_until.saturating_sub(now);
+        remaining_us * FORECAST_BYTES_PER_S / SECOND_US > self.earned_forecast_bytes
+    }
+
+    fn pay_for_forecasts(&mut self, len: u64) {
+        self.earned_forecast_bytes = (self.earned_forecast_bytes + len).min(EARNED_BYTES_MAX);
+    }
+
     fn suspend_standing(&mut self, until: Timestamp) {
         self.in_good_standing_from = self.in_good_standing_from.max(until);
     }
@@ -141,6 +183,7 @@ impl Account {
             self.wasted.refund(earned_bytes - self.earned_bytes);
         }
         self.padding.refund(len);
+        self.pay_for_forecasts(len / 2);
     }
 
     pub fn charge_padding(&mut self, now: Timestamp, len: u64) {
@@ -153,6 +196,7 @@ impl Account {
 
     pub fn record_sent_chunk(&mut self, len: u64) {
         self.counters.chunk_bytes_sent += len;
+        self.pay_for_forecasts(len / FORECAST_REFUND_DIVISOR);
         self.provisional_bytes =
             self.provisional_bytes.saturating_sub(len / PROVISIONAL_REFUND_DIVISOR);
     }

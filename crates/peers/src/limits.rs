@@ -61,6 +61,10 @@ pub const PROBE_BURST_BYTES: u64 = 2 * CHUNK_LEN as u64;
 pub const PROBE_BYTES_PER_S: u64 = 8 * KIB;
 /// What useful chunks can add to the wasted budget, at half of their length.
 pub const EARNED_BYTES_MAX: u64 = 8 * MIB;
+/// Forecasts that neither chunks nor the spare control budget have paid for. They are also charged as
+/// wasted. At zero, the link has no forecasts until half of the burst is refilled.
+pub const FORECAST_BURST_BYTES: u64 = 256 * KIB;
+pub const FORECAST_BYTES_PER_S: u64 = 12 * KIB;
 /// Padding in both directions, which each new connection would otherwise repeat. Useful chunks
 /// refill it. At zero, new connections carry none.
 pub const PADDING_BURST_BYTES: u64 = 24 * MIB;

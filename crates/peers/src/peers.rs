@@ -487,6 +487,19 @@ impl Peers {
         }
     }
 
+    /// Charges the `len` bytes of forecasts that `identity` has sent for a witness which is now
+    /// complete. Returns true if that suspends its forecasts.
+    pub fn charge_forecasts(&mut self, now: Timestamp, identity: &PublicKey, len: u64) -> bool {
+        let account =
+            self.accounts.find_key(identity).and_then(|it| self.accounts.get_account_mut(it));
+        account.is_some_and(|account| account.charge_forecasts(now, len))
+    }
+
+    /// Returns true while the link must use offers and requests only. That is no penalty.
+    pub fn are_forecasts_suspended(&self, now: Timestamp, peer: PeerKey) -> bool {
+        self.get_account(peer).is_some_and(|account| account.are_forecasts_suspended(now))
+    }
+
     /// Returns the credit of a chunk of `len` bytes that was charged as wasted, and then used.
     pub fn refund_wasted(&mut self, now: Timestamp, peer: PeerKey, len: u64) {
         self.charge_account(now, peer, |account| account.refund_wasted(now, len));

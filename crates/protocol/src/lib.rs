@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod chain_feed;
+mod forecast_ledger;
 mod interface;
 mod node;
 mod publish_watch;

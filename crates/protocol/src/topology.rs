@@ -149,6 +149,10 @@ impl Topology {
         configured.chain(self.strategy.list_neighbors()).collect()
     }
 
+    pub fn invalidate_plan(&mut self, now: Timestamp) {
+        self.next_plan_at = now;
+    }
+
     pub fn get_plan_time(&self) -> Timestamp {
         self.next_plan_at
     }
@@ -182,9 +186,12 @@ impl Topology {
             .for_each(|identity| peers.add_target(now, *identity));
         self.targets = targets;
         let mut changes = Vec::new();
-        for ((peer, session), (policy, is_neighbor)) in
+        for ((peer, session), (mut policy, is_neighbor)) in
             self.sessions.iter_mut().zip(self.strategy.plan_links(view))
         {
+            if peers.are_forecasts_suspended(now, peer) {
+                (policy.accepts_forecasts, policy.sends_forecasts) = (false, false);
+            }
             if session.policy.replace(policy) != Some(policy) {
                 transfers.set_policy(now, peer, policy);
             }

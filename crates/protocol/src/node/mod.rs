@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
 use witness_commitment_store::limits::COMMITMENTS_MAX;
-use witness_commitment_store::{CommitmentStore, StoreConfig, WitnessLimits};
+use witness_commitment_store::{BodyState, CommitmentStore, StoreConfig, WitnessLimits};
 use witness_peers::{Peers, PeersConfig};
 use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
 use witness_roster_exchange::RosterExchange;
@@ -23,6 +23,7 @@ use witness_wire::{
 };
 
 use crate::chain_feed::ChainFeed;
+use crate::forecast_ledger::ForecastLedger;
 use crate::publish_watch::PublishWatch;
 use crate::timelines::Timelines;
 use crate::topology::Topology;
@@ -47,6 +48,7 @@ pub struct Node<S: ChunkScheme> {
     /// Why the latest schedule of a trusted peer was refused.
     trusted_schedule_error: Option<(PublicKey, ScheduleError)>,
     publish_watch: PublishWatch,
+    forecast_ledger: ForecastLedger,
     timelines: Timelines,
     counters: Counters,
     actions: VecDeque<Action<S>>,
@@ -105,6 +107,7 @@ impl<S: ChunkScheme> Node<S> {
             chain_feed: ChainFeed::default(),
             trusted_schedule_error: None,
             publish_watch: PublishWatch::default(),
+            forecast_ledger: ForecastLedger::default(),
             timelines: Timelines::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -208,6 +211,15 @@ impl<S: ChunkScheme> Node<S> {
                 let (id, index) = (progress.id, S::get_index(chunk));
                 let outcome = self.transfers.handle_message(now, peer, message, &self.store);
                 self.count_received_chunk(now, peer, (id, index), outcome.as_ref().ok());
+                outcome
+            }
+            Message::Forecast(ref forecast) => {
+                let (id, sender) = (forecast.offer.progress.id, self.peers.get_identity(peer));
+                let outcome = self.transfers.handle_message(now, peer, message, &self.store);
+                if matches!(outcome, Ok(FrameClass::Useful)) {
+                    let wire_len = (len + RECORD_OVERHEAD_LEN) as u64;
+                    self.forecast_ledger.add_forecast(now, id, sender, wire_len);
+                }
                 outcome
             }
             Message::Padding { len } => {
@@ -327,6 +339,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.counters.publishes_unreached += 1;
                 self.actions.push_back(Action::PublishUnreached(id.height));
             }
+            self.charge_forecasts(now);
             self.route_outputs(now);
             for peer in self.peers.iter_peers().collect::<Vec<_>>() {
                 self.update_standing(now, peer);
@@ -336,6 +349,15 @@ impl<S: ChunkScheme> Node<S> {
         }
         if now >= self.topology.get_plan_time() {
             self.apply_plan(now);
+        }
+    }
+
+    fn charge_forecasts(&mut self, now: Timestamp) {
+        let is_held = |id: &CommitmentId| self.transfers.get_body_state(id) == BodyState::Held;
+        for (identity, len) in self.forecast_ledger.take_due_bytes(now, is_held) {
+            if self.peers.charge_forecasts(now, &identity, len) {
+                self.topology.invalidate_plan(now);
+            }
         }
     }
 

@@ -57,7 +57,6 @@ fn reconnect_does_not_renew_the_forecast_allowance() {
 }
 
 #[test]
-#[should_panic(expected = "no forecast is charged as useless")]
 fn well_formed_forecasts_without_a_chunk_count_toward_the_cap() {
     let mut network = Network::start_line(3);
     network.hosts[2].is_faulty = true;
@@ -72,4 +71,65 @@ fn well_formed_forecasts_without_a_chunk_count_toward_the_cap() {
     }
     assert!(network.hosts[1].read_byte_counts[&2] > MIB as u64);
     assert!(network.get_peer(1, 2).useless_bytes_received > 0, "no forecast is charged as useless");
+}
+
+/// Returns true if node 1 has last told node 2 that it accepts forecasts.
+fn accepts_forecasts(network: &Network) -> bool {
+    let messages = network.hosts[1].sent_messages.iter().flatten();
+    let mut link_uses = messages.filter_map(|message| match message {
+        Message::LinkUse(link_use) => Some(link_use),
+        _ => None,
+    });
+    link_uses.next_back().is_none_or(|it| it.accepts_forecasts)
+}
+
+/// Node 2 is honest until it adds 470 KiB of forecasts to those of `block`.
+fn exceed_forecast_budget(network: &mut Network, block: &Block) {
+    network.record_messages(1);
+    network.publish_block(block);
+    network.advance_time(100);
+    (0..5).for_each(|_| _ = send_forecasts(network, block, |index| index));
+    network.advance_time(DEADLINE_MS);
+}
+
+#[test]
+fn link_with_suspended_forecasts_delivers_on_time_and_resumes_them() {
+    let mut network = Network::start_line(3);
+    exceed_forecast_budget(&mut network, &Block::new(PRODUCER, 1, 80 * MIB));
+    assert!(!accepts_forecasts(&network));
+    network.assert_on_time(&Block::new(PRODUCER, 2, 20 * MIB));
+    network.advance_time(25_000);
+    assert!(accepts_forecasts(&network));
+    network.assert_on_time(&Block::new(PRODUCER, 3, 20 * MIB));
+    assert_eq!(network.get_peer(1, 2).useless_bytes_received, 0);
+}
+
+/// Returns a line whose producer announces, and sends no chunk.
+fn start_with_withholding_producer() -> Network {
+    let mut network = Network::start_line(3);
+    network.hosts[PRODUCER].is_faulty = true;
+    network.set_filter(PRODUCER, |_, message| !matches!(message, Message::Chunk { .. }));
+    network
+}
+
+#[test]
+fn withheld_witness_suspends_no_forecasts() {
+    let mut network = start_with_withholding_producer();
+    exceed_forecast_budget(&mut network, &Block::new(PRODUCER, 1, 80 * MIB));
+    assert!(accepts_forecasts(&network));
+}
+
+/// Expected failure: honest peers also send forecasts of such a witness, and can supply no chunk.
+#[test]
+#[should_panic(expected = "no forecast of a withheld witness is charged")]
+fn forecasts_of_withheld_witnesses_count_toward_the_cap() {
+    let mut network = start_with_withholding_producer();
+    network.hosts[2].is_faulty = true;
+    network.set_filter(2, |_, message| matches!(message, Message::Heartbeat(_)));
+    for height in 1..=6 {
+        exceed_forecast_budget(&mut network, &Block::new(PRODUCER, height, 80 * MIB));
+    }
+    assert!(network.hosts[1].read_byte_counts[&2] > 3 * MIB as u64 / 2);
+    let useless_bytes = network.get_peer(1, 2).useless_bytes_received;
+    assert!(useless_bytes > 0, "no forecast of a withheld witness is charged");
 }
