@@ -3,6 +3,7 @@
 //! Each delivery is a task of its own, so a caller that is cancelled or no longer polled holds no
 //! lock and reorders no request. There are two queues: the inputs that reads and publishes depend
 //! on (rosters, schedules, headers), and the results (verdicts, finality), which they never wait for.
+//! No call waits for the turns below finality.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -32,12 +33,13 @@ pub(crate) struct Delivery {
     state: Mutex<ValidatorState>,
     input_lock: tokio::sync::Mutex<()>,
     result_lock: tokio::sync::Mutex<()>,
+    final_turn_lock: tokio::sync::Mutex<()>,
 }
 
 impl Delivery {
     pub fn new(client: Client) -> Self {
-        let (state, input_lock, result_lock) = Default::default();
-        Self { client, state, input_lock, result_lock }
+        let (state, input_lock, result_lock, final_turn_lock) = Default::default();
+        Self { client, state, input_lock, result_lock, final_turn_lock }
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, ValidatorState> {
@@ -56,21 +58,60 @@ impl Delivery {
         let result = self.send_inputs().await;
         drop(guard);
         let kinds = [UpdateKind::Verdict, UpdateKind::Finalized];
-        match result {
-            Err(error) => _ = reply.send(Err(error)),
-            Ok(instance) if stage == Stage::Inputs => {
+        let instance = match result {
+            Ok(instance) => instance,
+            Err(error) => {
+                let _ = reply.send(Err(error));
+                return;
+            }
+        };
+        match stage {
+            Stage::Inputs => {
                 let _ = reply.send(Ok(()));
                 if let Ok(_guard) = self.result_lock.try_lock() {
                     // What fails is left for the next delivery.
                     let _ = self.send_updates(&instance, &kinds).await;
                 }
             }
-            Ok(instance) => {
+            Stage::Results => {
                 if let Some(_guard) = acquire_lock(&self.result_lock, &mut reply).await {
                     let _ = reply.send(self.send_updates(&instance, &kinds).await);
                 }
             }
         }
+        if let Ok(_guard) = self.final_turn_lock.try_lock() {
+            // What fails is left for the next delivery.
+            let _ = self.send_final_turns(&instance).await;
+        }
+    }
+
+    /// Sends the final turns that `instance` lacks. Its finality comes first, so that it does not
+    /// catch up on their heights.
+    async fn send_final_turns(&self, instance: &Option<String>) -> Result<()> {
+        let is_due = |state: MutexGuard<'_, ValidatorState>| {
+            state.are_final_turns_due && state.list_unsent_ids(&[UpdateKind::Finalized]).is_empty()
+        };
+        if !is_due(self.lock_instance_state(instance)?) {
+            return Ok(());
+        }
+        let Some(finalized_height) = self.client.get_status().await?.finalized_height else {
+            return Ok(());
+        };
+        let stored = self.client.get_schedule().await?;
+        let missing = self
+            .lock_instance_state(instance)?
+            .final_turns
+            .list_missing(&stored.turns, finalized_height);
+        for schedule in missing {
+            if let Err(error) = self.client.put_schedule(&schedule).await
+                && error.is_retryable()
+            {
+                return Err(error);
+            }
+            drop(self.lock_instance_state(instance)?);
+        }
+        self.lock_instance_state(instance)?.are_final_turns_due = false;
+        Ok(())
     }
 
     /// Returns the instance that has received the inputs.

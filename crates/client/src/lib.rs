@@ -26,6 +26,7 @@ mod connection;
 mod delivery;
 mod error;
 mod event_follower;
+mod final_turns;
 mod session;
 mod turns;
 pub mod types;

@@ -56,7 +56,8 @@ impl Session {
         self.deliver_state(Stage::Inputs).await
     }
 
-    /// Declares finality, and discards the headers and schedules that end at or below `height`.
+    /// Declares finality, and discards the headers at or below `height`. The last 4,096 final turns
+    /// are kept for a relay that loses them.
     ///
     /// It is not sent again to a relay that restarts with a lower one, as after `finality reset`.
     /// It fails retryably while an `invalid` verdict at or below `height` waits for the relay's

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::final_turns::FinalTurns;
 use crate::turns::{
     list_uncovered_turns, merge_schedules, sort_turns, split_schedule, subtract_turns,
 };
@@ -86,6 +87,10 @@ pub(crate) struct ValidatorState {
     reads: BTreeMap<(u64, Hash), Read>,
     /// Why an `invalid` verdict was discarded after its call had ended, until that is reported.
     blame_error: Option<Error>,
+    /// The confirmed schedules that finality has removed from `entries`.
+    pub final_turns: FinalTurns,
+    /// The current instance has yet to be compared with `final_turns`.
+    pub are_final_turns_due: bool,
 }
 
 impl Update {
@@ -220,6 +225,7 @@ impl ValidatorState {
             self.apply_reset(reset.height);
         }
         (self.instance, self.sent_header_sequence) = (instance, 0);
+        self.are_final_turns_due = !self.final_turns.is_empty();
         self.entries.values_mut().for_each(|it| (it.is_sent, it.conflicts) = (false, None));
     }
 
@@ -228,6 +234,7 @@ impl ValidatorState {
     fn apply_reset(&mut self, height: u64) {
         let last_sequence = self.confirmed_header_sequence;
         self.headers.retain(|sequence, it| *sequence > last_sequence || it.height <= height);
+        self.final_turns.remove_from(height.saturating_add(1));
         let mut revoked = Vec::new();
         self.entries.retain(|id, entry| {
             let (is_applied, is_awaited) =
@@ -395,7 +402,12 @@ impl ValidatorState {
         let active_version = self.entries.values().filter_map(get_effective_version).max();
         self.entries.retain(|&(_, sequence), entry| match &entry.update {
             Update::Schedule(schedule) => {
-                schedule.turns.iter().any(|turn| is_needed(sequence, turn.last_height))
+                let is_open = schedule.turns.iter().any(|it| is_needed(sequence, it.last_height));
+                if !is_open && entry.is_confirmed {
+                    self.final_turns.add_schedule(schedule);
+                    self.are_final_turns_due |= !entry.is_sent;
+                }
+                is_open
             }
             Update::Verdict { height, .. } => is_needed(sequence, *height),
             Update::Roster(roster) => {

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use witness_commitment::{ChainId, PublicKey};
 
 use crate::limits::EVIDENCE_ITEMS_MAX;
-use crate::{Evidence, Offense, Output, StoreRecord};
+use crate::{CommitmentKey, Evidence, Offense, Output, StoreRecord};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Class {
@@ -23,6 +23,13 @@ fn classify_item(item: &Evidence) -> Class {
     }
 }
 
+fn get_proof_key(offense: &Offense) -> Option<CommitmentKey> {
+    match offense {
+        Offense::Equivocation(proof) => Some(proof.into()),
+        _ => None,
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct EvidenceLog {
     chain_id: ChainId,
@@ -36,17 +43,22 @@ impl EvidenceLog {
         Self { chain_id, items, last_id }
     }
 
+    /// Ignores a second proof for one key, which a recall finds after the first was pruned.
     pub fn add_item(
         &mut self,
         offender: PublicKey,
         offense: Offense,
         outputs: &mut VecDeque<Output>,
     ) {
+        let proof_key = get_proof_key(&offense);
+        let is_proof = proof_key.is_some();
+        if is_proof && self.items.values().any(|item| get_proof_key(&item.offense) == proof_key) {
+            return;
+        }
         if self.items.len() >= EVIDENCE_ITEMS_MAX {
             self.remove_excess_item(outputs);
         }
         self.last_id += 1;
-        let is_proof = matches!(offense, Offense::Equivocation(_));
         let evidence = Evidence {
             id: self.last_id,
             chain_id: self.chain_id.clone(),

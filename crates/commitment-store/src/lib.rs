@@ -25,6 +25,7 @@ mod evidence;
 mod evidence_log;
 mod heights;
 mod interface;
+mod lazy_announcement;
 pub mod limits;
 mod lookups;
 mod quota;

@@ -16,6 +16,11 @@ pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
 pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;
 /// The default of `StoreConfig::commitment_count_max`: three days of blocks without finality.
 pub const COMMITMENTS_MAX: usize = 131_072;
+/// The highest restored commitments, which a start verifies. Lower ones are verified at their first
+/// use, or else at the following rate, which takes 3 ms of each 50 ms.
+pub const START_VERIFICATIONS_MAX: usize = 64;
+pub const VERIFICATION_BURST_COMMITMENTS: u64 = 32;
+pub const VERIFICATION_COMMITMENTS_PER_S: u64 = 640;
 /// Finalized commitments are kept for `FINALIZED_HEIGHTS_RETAINED` heights, and for as long as their bodies.
 pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
 /// Beyond it, the oldest item of the offender with the most items is removed. A proof is removed

@@ -97,7 +97,7 @@ pub enum StoreRecord {
     UnrecoveredHeights(Vec<RangeInclusive<u64>>),
 }
 
-/// What the store starts from. It verifies every signature again.
+/// What the store starts from. It verifies each signature again before it uses it.
 #[derive(Clone, Debug, Default)]
 pub struct Restored {
     pub commitments: BTreeMap<CommitmentKey, Announcement>,

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
+use witness_commitment::{CommitmentId, PublicKey};
 use witness_wire::{BUCKET_HEIGHT_COUNT, BucketDigest};
 
 use crate::chain::Chain;
 use crate::heights::Heights;
+use crate::lazy_announcement::LazyAnnouncement;
 use crate::tombstones::{RemovedChoices, Tombstones};
 use crate::{BlockId, CommitmentKey, Equivocation, Pin};
 
@@ -25,7 +26,7 @@ pub(crate) enum Acceptance {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Choice {
     pub id: CommitmentId,
-    pub announcement: VerifiedAnnouncement,
+    pub announcement: LazyAnnouncement,
     pub acceptance: Acceptance,
     pub is_body_held: bool,
     /// The whole body is held, or was since the start.
@@ -89,6 +90,8 @@ pub(crate) struct Table {
     /// The digests of whole buckets, by index, and whether each has an entry that is descheduled.
     /// The second map also covers the removed choices.
     digest_caches: [BTreeMap<u64, ([u8; 24], bool)>; 2],
+    /// Every choice above it is verified.
+    last_unverified_key: Option<CommitmentKey>,
 }
 
 impl Table {
@@ -110,6 +113,15 @@ impl Table {
 
     pub fn find_key(&self, id: &CommitmentId) -> Option<CommitmentKey> {
         self.keys.get(id).copied()
+    }
+
+    /// Returns the highest key whose choice is not verified.
+    pub fn find_unverified_key(&mut self) -> Option<CommitmentKey> {
+        let mut entries = self.entries.range(..=self.last_unverified_key?);
+        self.last_unverified_key = entries
+            .rfind(|(_, entry)| entry.choice.is_some_and(|it| !it.announcement.is_verified()))
+            .map(|(key, _)| *key);
+        self.last_unverified_key
     }
 
     /// `blocks` must not be empty.
@@ -144,10 +156,14 @@ impl Table {
     /// The key must have no choice. Only a restored choice is inserted as `Accepted`.
     pub fn insert_choice(
         &mut self,
-        announcement: VerifiedAnnouncement,
+        announcement: impl Into<LazyAnnouncement>,
         acceptance: Acceptance,
     ) -> CommitmentId {
+        let announcement = announcement.into();
         let (id, key) = (announcement.commitment.compute_id(), (&announcement.commitment).into());
+        if !announcement.is_verified() {
+            self.last_unverified_key = self.last_unverified_key.max(Some(key));
+        }
         let choice = Choice {
             id,
             announcement,

@@ -195,6 +195,7 @@ impl CommitmentStore {
     ) -> Result<FrameClass, Box<Offense>> {
         let commitment = &announcement.commitment;
         let key = CommitmentKey::from(commitment);
+        self.verify_choice(now, key);
         let entry = self.table.get_entry(&key);
         let chosen = entry.and_then(|entry| entry.choice).map(|choice| choice.announcement);
         if chosen.is_some_and(|chosen| chosen.commitment == *commitment) {

@@ -154,7 +154,10 @@ impl CommitmentStore {
         for choice @ Choice { id, announcement, .. } in entries.filter_map(|(_, it)| it.choice) {
             let was_oversize = choice.acceptance == Acceptance::Tentative
                 && announcement.commitment.witness_len > previous.get_limit(id.height);
-            if was_oversize && !self.is_oversize(&choice) {
+            if was_oversize
+                && !self.is_oversize(&choice)
+                && let Some(announcement) = announcement.get_verified(&self.chain_id)
+            {
                 self.catch_up.mark_dropped(None, Heights::from_height(id.height));
                 let (source, should_forward) = (None, false);
                 self.outputs.push_back(Output::Reserved {

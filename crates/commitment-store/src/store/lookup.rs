@@ -29,6 +29,7 @@ impl CommitmentStore {
     /// at least every 2 s.
     pub fn demand_commitment(&mut self, now: Timestamp, block: BlockId, body: BodyState) {
         let Some(key) = self.chain.get_scheduled_key(block) else { return };
+        self.verify_choice(now, key);
         let is_needed = match self.table.get_choice(&key) {
             // The peers may have removed the commitment, and then cannot fetch the body.
             Some(_) => body == BodyState::Stalled,
@@ -63,6 +64,7 @@ impl CommitmentStore {
             return FrameClass::Useless;
         }
         let key = CommitmentKey::from(request.header);
+        self.verify_choice(now, key);
         if self.chain.is_scheduled(&key) {
             if let (LookupService::Follow, Some(witness_root)) = (service, request.pinned_root) {
                 self.follow_pin(now, key, Pin { witness_root, witness_len: request.pinned_len });
@@ -317,7 +319,8 @@ impl CommitmentStore {
             header: key.into(),
             is_final: self.chain.is_finalized(key.height),
             equivocation: entry.and_then(|it| Some(it.conflict.as_ref()?.proof)),
-            announcement: entry.and_then(|it| Some(*it.choice?.announcement)),
+            announcement: entry
+                .and_then(|it| Some(*it.choice?.announcement.get_verified(&self.chain_id)?)),
             removed_announcements,
         };
         self.outputs.push_back(Output::Send(peer, StoreMessage::LookupReply(Box::new(reply))));

@@ -7,16 +7,21 @@ mod query;
 mod retention;
 mod validator;
 mod verdicts;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
-use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp};
+use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp, TokenBucket};
 use witness_wire::SyncRequest;
 
 use crate::chain::Chain;
 use crate::evidence_log::EvidenceLog;
 use crate::heights::Heights;
+use crate::lazy_announcement::LazyAnnouncement;
+use crate::limits::{
+    START_VERIFICATIONS_MAX, VERIFICATION_BURST_COMMITMENTS, VERIFICATION_COMMITMENTS_PER_S,
+};
 use crate::lookups::Lookups;
 use crate::quota::Quota;
 use crate::sync::{CatchUp, DiskState, HeightSet, Queries, SyncClient, SyncServer};
@@ -46,6 +51,8 @@ pub struct CommitmentStore {
     /// The highest schedule version that each trusted peer has sent since the start or its reset.
     peer_schedule_versions: BTreeMap<PublicKey, u64>,
     table: Table,
+    verification_budget:
+        TokenBucket<VERIFICATION_BURST_COMMITMENTS, VERIFICATION_COMMITMENTS_PER_S>,
     /// The [`Restored::candidates`] whose heights catch-up has not confirmed.
     candidates: Vec<witness_commitment::VerifiedAnnouncement>,
     quota: Quota,
@@ -75,11 +82,15 @@ impl CommitmentStore {
     pub fn new(now: Timestamp, config: StoreConfig, restored: Restored) -> Self {
         let StoreConfig { chain_id, witness_limits, private_peers, commitment_count_max } = config;
         let (mut table, mut quota) = (Table::default(), Quota::default());
-        for announcement in restored.commitments.into_values() {
+        let deferred_count = restored.commitments.len().saturating_sub(START_VERIFICATIONS_MAX);
+        for (index, announcement) in restored.commitments.into_values().enumerate() {
             let key = CommitmentKey::from(&announcement.commitment);
-            if let (Ok(verified), None) = (announcement.verify(&chain_id), table.get_choice(&key)) {
+            let mut announcement = LazyAnnouncement::Unverified(announcement);
+            if (index < deferred_count || announcement.verify_once(&chain_id).is_some())
+                && table.get_choice(&key).is_none()
+            {
                 quota.observe_key(&key);
-                table.insert_choice(verified, Acceptance::Accepted);
+                table.insert_choice(announcement, Acceptance::Accepted);
             }
         }
         for (key, proof) in restored.equivocations {
@@ -124,6 +135,7 @@ impl CommitmentStore {
             reporting_peers: BTreeSet::new(),
             peer_schedule_versions: BTreeMap::new(),
             table,
+            verification_budget: TokenBucket::default(),
             candidates: restored
                 .candidates
                 .iter()
@@ -250,6 +262,7 @@ impl CommitmentStore {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.chain.handle_timeout(now);
+        self.verify_restored_choices(now);
         self.confirm_heights(now);
         self.make_room(now);
         let (chain, table) = (&self.chain, &self.table);

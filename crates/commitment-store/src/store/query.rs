@@ -33,15 +33,19 @@ impl CommitmentStore {
     }
 
     fn build_servable(&self, key: &CommitmentKey) -> Option<Servable> {
-        let choice = self.table.get_choice(key)?;
-        (choice.acceptance == Acceptance::Accepted && self.chain.is_scheduled(key))
-            .then_some(Servable { id: choice.id, announcement: choice.announcement })
+        let choice = (self.table.get_choice(key))
+            .filter(|it| it.acceptance == Acceptance::Accepted && self.chain.is_scheduled(key))?;
+        Some(Servable {
+            id: choice.id,
+            announcement: choice.announcement.get_verified(&self.chain_id)?,
+        })
     }
 
     /// Returns the choice with this ID, accepted or not, if its signer is scheduled.
     pub fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
         let key = self.table.find_key(id).filter(|key| self.chain.is_scheduled(key))?;
-        Some(self.table.get_choice(&key).filter(|it| !self.is_oversize(it))?.announcement)
+        let choice = self.table.get_choice(&key).filter(|it| !self.is_oversize(it))?;
+        choice.announcement.get_verified(&self.chain_id)
     }
 
     /// Returns true if `id` is a choice of this node, also of a descheduled signer.
@@ -52,7 +56,14 @@ impl CommitmentStore {
     /// Returns the choice, accepted or not, of the producer that is scheduled for `block`.
     pub fn find_choice(&self, block: BlockId) -> Option<(CommitmentId, VerifiedAnnouncement)> {
         let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;
-        (!self.is_oversize(choice)).then_some((choice.id, choice.announcement))
+        let announcement = choice.announcement.get_verified(&self.chain_id)?;
+        (!self.is_oversize(choice)).then_some((choice.id, announcement))
+    }
+
+    /// Like [`Self::find_choice`], but never verifies a restored choice.
+    pub fn find_choice_id(&self, block: BlockId) -> Option<CommitmentId> {
+        let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;
+        (!self.is_oversize(choice)).then_some(choice.id)
     }
 
     /// Returns known blocks of the producer of `block`. A signing record that lacks one of them may also
@@ -123,7 +134,7 @@ impl CommitmentStore {
             }
             Some(entry) if entry.needs_pin() => WitnessState::Equivocated,
             _ if is_header_other => WitnessState::HeaderMismatch,
-            Some(_) if self.find_choice(block).is_none() => WitnessState::AwaitingCommitment,
+            Some(_) if self.find_choice_id(block).is_none() => WitnessState::AwaitingCommitment,
             None => WitnessState::AwaitingCommitment,
             Some(_) if !has_header => WitnessState::AwaitingHeader,
             Some(_) if body == BodyState::Stalled => WitnessState::Unavailable,

@@ -256,6 +256,7 @@ impl CommitmentStore {
     ) -> Result<(), PinError> {
         let not_equivocated = PinError::NotEquivocated { state: self.get_known_state(block) };
         let key = self.chain.get_scheduled_key(block).ok_or(not_equivocated)?;
+        self.verify_choice(now, key);
         // A tentative choice can still be discarded, and a conflict can still be found.
         let is_oversize = self.table.get_choice(&key).is_some_and(|it| self.is_oversize(it));
         if !self.chain.is_finalized(block.height)
@@ -325,7 +326,11 @@ impl CommitmentStore {
             self.chain.get_scheduled_key(block).ok_or(PublishError::Unscheduled { height })?;
         let limit = self.retention.get_count_max();
         let existing = match self.table.get_entry(&key) {
-            Some(entry) => Some(entry.choice.ok_or(PublishError::Equivocated)?.announcement),
+            Some(entry) => {
+                let announcement = entry.choice.ok_or(PublishError::Equivocated)?.announcement;
+                // Catch-up replaces a restored choice whose signature is invalid.
+                Some(announcement.get_verified(&self.chain_id).ok_or(PublishError::NotReady)?)
+            }
             None if self.may_be_dropped_sibling(&key) => {
                 return Err(PublishError::TooManyBlocks { height, limit: BLOCKS_PER_HEIGHT_MAX });
             }
@@ -348,6 +353,7 @@ impl CommitmentStore {
         announcement: VerifiedAnnouncement,
     ) -> Option<CommitmentId> {
         let key = CommitmentKey::from(&announcement.commitment);
+        self.verify_choice(now, key);
         if self.table.get_entry(&key).is_none()
             && !self.tombstones.excludes_commitment(&announcement.commitment)
         {

@@ -95,9 +95,10 @@ impl CommitmentStore {
         let mut subjects: Vec<_> = self.list_invalid_witnesses(block).map(|(_, it)| it).collect();
         for (_, entry) in self.table.list_entries(block..=block) {
             let choice = entry.choice.filter(|it| witness_root.is_some() || it.may_be_executed());
-            subjects.extend(choice.map(|it| *it.announcement));
+            let choice = choice.and_then(|it| it.announcement.get_verified(&self.chain_id));
+            subjects.extend(choice.map(|it| *it));
             // The other side may have the same root with another length, and was then not executed.
-            let chosen_root = choice.map(|it| it.announcement.commitment.witness_root);
+            let chosen_root = choice.map(|it| it.commitment.witness_root);
             if let Some(conflict) = &entry.conflict
                 && witness_root.is_some_and(|root| Some(root) != chosen_root)
             {
@@ -128,7 +129,7 @@ impl CommitmentStore {
             && let Some(choice) =
                 self.table.get_choice(&key).filter(|it| it.is_read || !has_complete_read)
         {
-            subjects.push(*choice.announcement);
+            subjects.extend(choice.announcement.get_verified(&self.chain_id).map(|it| *it));
         }
         subjects.retain(|it| witness_root.is_none_or(|root| it.commitment.witness_root == root));
         subjects

@@ -205,11 +205,14 @@ fn build_reply(
             }
             let is_listed = if is_scheduled { !is_equal } else { is_named(request, &key) };
             if is_listed {
+                let choice = table.get_choice_mut(&key).and_then(|choice| {
+                    verification_count += usize::from(!choice.announcement.is_verified());
+                    Some(*choice.announcement.verify_once(chain_id)?)
+                });
                 let (entry, removed) = (table.get_entry(&key), removed.get(&key));
                 verification_count += removed.map_or(0, |it| it.count_unverified());
                 let removed = removed.filter(|it| it.verify_signatures(chain_id));
                 let proof = entry.and_then(|it| Some(it.conflict.as_ref()?.proof));
-                let choice = entry.and_then(|it| Some(*it.choice?.announcement));
                 reply.equivocations.extend(proof.or_else(|| removed?.proof.as_deref().copied()));
                 reply.announcements.extend(choice.or(removed.map(|it| it.announcement)));
             }

@@ -258,3 +258,28 @@ fn sides_that_meet_after_finality_get_the_proof() {
     network.advance_time(500);
     assert_eq!(count_evidence(&network), [1; 4]);
 }
+
+#[test]
+fn recall_of_a_pruned_equivocation_adds_no_second_evidence() {
+    let (mut network, block) = (Network::configure_line(3), sign_block(1));
+    for (node, side) in [(0, block), (2, sign_conflict(1))] {
+        network.hosts[node].disk.commitments.insert((&side.commitment).into(), *side);
+    }
+    network.start_node(1);
+    network.call_store(1, |store, now| store.set_finalized_height(now, 2000));
+    network.crash_node(1);
+    let mut network = network.start();
+    network.call_store(1, |store, now| store.set_finalized_height(now, 2001));
+    network.enable_lookups();
+    let header = CommitmentKey::from(&block.commitment).into();
+    let request =
+        witness_wire::LookupRequest { header, hop_limit: 1, pinned_root: None, pinned_len: None };
+    for _ in 0..2 {
+        let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
+        network.inject_frame(0, 1, frame).unwrap();
+        network.wait_until(|network| network.get_store(1).count_commitments() == 1);
+        network.advance_time(61_000);
+        assert_eq!(network.get_store(1).count_commitments(), 0);
+        assert_eq!(network.get_store(1).count_evidence(), 1);
+    }
+}

@@ -3,6 +3,8 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
+use witness_commitment::Announcement;
+
 use crate::harness::*;
 
 const COMMITMENT_COUNT: u32 = 2048;
@@ -14,19 +16,62 @@ fn measure_duration(run: impl FnOnce()) -> Duration {
     started_at.elapsed()
 }
 
-/// The limit is relative to the fastest of many verifications, so it holds on any machine and load.
+/// It compares the fastest of many starts and verifications, so it holds on any machine and load.
 #[test]
-#[should_panic(expected = "the start waits for the verification of every stored signature")]
 fn a_start_takes_a_fraction_of_the_time_to_verify_all_commitments() {
     let mut network = Network::configure_line(1);
     network.fill_disks(1..=COMMITMENT_COUNT.into());
     let (announcement, chain_id) = (*sign_block(1), network.hosts[0].config.chain_id.clone());
     let verify_signature = || assert!(black_box(announcement).verify(&chain_id).is_ok());
     let verify_duration = (0..200).map(|_| measure_duration(verify_signature)).min().unwrap();
-    let start_duration = measure_duration(|| network.start_node(0));
+    let start_duration = (0..50)
+        .map(|_| {
+            network.crash_node(0);
+            measure_duration(|| network.start_node(0))
+        })
+        .min()
+        .unwrap();
     assert!(
         start_duration < verify_duration * COMMITMENT_COUNT / 5,
         "the start waits for the verification of every stored signature: start_duration \
          {start_duration:?}, verify_duration {verify_duration:?}"
     );
+}
+
+/// Starts node 0 beside a peer. `damage` alters its record of height 1, which is verified last.
+fn start_with_damaged_record(damage: fn(&mut Announcement)) -> Network {
+    let mut network = Network::configure_line(2);
+    network.fill_disks(1..=COMMITMENT_COUNT.into());
+    damage(network.hosts[0].disk.commitments.values_mut().next().unwrap());
+    network.start_node(0);
+    let (store, block) = (network.get_store(0), get_block(&sign_block(1)));
+    assert_eq!(store.count_commitments(), COMMITMENT_COUNT as usize);
+    assert!(store.get_accepted(block).is_none() && store.find_choice(block).is_none());
+    assert!(network.is_accepted(0, &sign_block(2)));
+    network
+}
+
+const DAMAGES: [fn(&mut Announcement); 2] =
+    [|it| it.signature.0[0] ^= 1, |it| it.commitment.witness_root.0[0] ^= 1];
+
+#[test]
+fn damaged_stored_commitment_is_replaced_and_proves_no_equivocation() {
+    for damage in DAMAGES {
+        let mut network = start_with_damaged_record(damage);
+        network.start_node(1);
+        network.wait_until(|network| network.is_accepted(0, &sign_block(1)));
+        assert!((0..2).all(|node| network.get_store(node).count_evidence() == 0));
+    }
+}
+
+#[test]
+fn damaged_stored_commitment_is_not_sent_to_a_peer() {
+    for damage in DAMAGES {
+        let mut network = start_with_damaged_record(damage);
+        network.wipe_node(1);
+        network.start_node(1);
+        // The harness panics at an offense.
+        network.wait_until(|network| network.is_accepted(1, &sign_block(2)));
+        assert_eq!(network.get_accepted(1, &sign_block(1)), None);
+    }
 }

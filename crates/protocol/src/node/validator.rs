@@ -162,7 +162,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn get_body_state(&self, block: BlockId) -> BodyState {
-        let body = self.store.find_choice(block).map(|(id, _)| self.transfers.get_body_state(&id));
+        let body = self.store.find_choice_id(block).map(|id| self.transfers.get_body_state(&id));
         body.unwrap_or(BodyState::Downloading)
     }
 

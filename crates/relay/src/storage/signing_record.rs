@@ -161,18 +161,18 @@ impl SigningRecord {
         let mut file = self.file.lock();
         self.record_result(file.refresh_state(&self.state, Some(block.height)))?;
         let state = self.state.lock();
+        // A repeat adds no signature, so the finality that another relay has recorded does not apply.
+        // It needs no commit, so a retry succeeds however slow the disk is.
+        if state.commitments.get(&block) == Some(&commitment) {
+            return Ok(commitment.sign(&self.chain_id, &self.secret_key));
+        }
         let Summary { finalized_height: recorded_height, pruned_height, .. } = state.summary;
         let closed_height = finalized_height.max(recorded_height).max(pruned_height);
         if let Some(closed_height) = closed_height.filter(|height| block.height <= *height) {
             return Err(SignError::Finalized(closed_height));
         }
-        match state.commitments.get(&block) {
-            // A repeat needs no commit, so a retry succeeds however slow the disk is.
-            Some(signed) if *signed == commitment => {
-                return Ok(commitment.sign(&self.chain_id, &self.secret_key));
-            }
-            Some(signed) => return Err(SignError::Conflict(signed.witness_root)),
-            None => {}
+        if let Some(signed) = state.commitments.get(&block) {
+            return Err(SignError::Conflict(signed.witness_root));
         }
         let update = state.plan_update(commitment, finalized_height, is_repeat);
         drop(state);

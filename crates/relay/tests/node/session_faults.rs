@@ -472,3 +472,29 @@ async fn resends_reset_turns_with_version_0_and_later_updates_unchanged() {
     session.synchronize_state().await.unwrap();
     assert_eq!(session.client().get_schedule().await.unwrap(), expected);
 }
+
+#[tokio::test]
+async fn resends_a_final_turn_to_a_producer_that_has_lost_its_store() {
+    let mut network = Network::create(1);
+    network[0].start().await;
+    let (session, block) = (Session::new(network[0].client.clone()), Block::generate(5, 1000));
+    let producer = get_producer_key().get_public_key();
+    for (first_height, last_height) in [(1, 9), (10, 99)] {
+        let turns = vec![Turn { first_height, last_height, producer }];
+        session.put_schedule(&ScheduleUpdate { version: 1, turns }).await.unwrap();
+    }
+    session.publish_witness(5, block.hash, block.witness.clone(), TIMEOUT).await.unwrap();
+    session.put_finalized(20).await.unwrap();
+
+    network[0].kill().await;
+    std::fs::remove_file(network[0].get_data_directory().join("state.redb")).unwrap();
+    network[0].start().await;
+    wait_until("the final turn is sent", async || {
+        session.synchronize_state().await.is_ok()
+            && session.client().get_schedule().await.unwrap().turns[0].first_height == 1
+    })
+    .await;
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    let witness = session.wait_for_witness(5, block.hash, TIMEOUT).await.unwrap();
+    assert_eq!(witness.bytes, block.witness);
+}

@@ -6,7 +6,7 @@ use std::process::{Child, Command};
 
 use rustix::process::{Pid, Signal};
 use witness_client::types::Header;
-use witness_commitment::{PublicKey, SecretKey};
+use witness_commitment::{Hash, PublicKey, SecretKey};
 use witness_relay::config::{PeerAddress, RemoteSignerConfig};
 use witness_relay::keys::write_key_file;
 use witness_relay::signer::SignerConfig;
@@ -149,13 +149,17 @@ async fn standby_cannot_sign_below_the_finality_of_the_primary_until_a_reset() {
     }
     let (status, code, _) = try_publish(&network[1], &blocks[0].with_other_witness()).await;
     assert_eq!((status, code.as_str()), (409, "finalized"));
+    let sibling = Block { hash: Hash([7; 32]), ..Block::generate(1, 1000) };
+    assert_eq!(try_publish(&network[1], &sibling).await.1, "finalized");
+    // The same bytes need no new signature.
+    network[1].publish_witness(&blocks[0]).await.unwrap();
 
     signer.kill_process();
     let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
     command.args(["finality", "reset", "--height", "0", "--signer-config"]);
     assert!(command.arg(signer.directory.join("signer.toml")).output().unwrap().status.success());
     signer.restart().await;
-    network[1].publish_witness(&blocks[0]).await.unwrap();
+    network[1].publish_witness(&sibling).await.unwrap();
 }
 
 #[tokio::test]
