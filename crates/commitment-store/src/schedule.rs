@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 
 pub use self::reset::TurnSource;
-use self::reset::is_reset;
+use self::reset::{PeerReset, is_reset};
 use self::segments::list_segments;
 use crate::VersionedTurn;
 use crate::heights::Heights;
@@ -78,6 +78,9 @@ pub struct Schedule {
     /// update replaces one, it is also in `turns`, with version 0.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     reset_turns: Vec<VersionedTurn>,
+    /// On a sentry, by the identity of each trusted peer that has reset turns.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    peer_resets: BTreeMap<PublicKey, PeerReset>,
 }
 
 impl Schedule {
@@ -121,7 +124,11 @@ impl Schedule {
         added: &Self,
         retained_height: u64,
     ) -> Result<Self, ScheduleError> {
-        let mut merged = Self { turns: Vec::new(), reset_turns: self.reset_turns.clone() };
+        let mut merged = Self {
+            turns: Vec::new(),
+            reset_turns: self.reset_turns.clone(),
+            peer_resets: self.peer_resets.clone(),
+        };
         for [old, new, reset] in list_segments([&self.turns, &added.turns, &self.reset_turns]) {
             if let (Some(old), Some(new)) = (old, new)
                 && old.version == new.version
@@ -137,6 +144,7 @@ impl Schedule {
         }
         merged.turns.retain(|turn| turn.last_height >= retained_height);
         merged.reset_turns.retain(|turn| turn.last_height >= retained_height);
+        merged.peer_resets.retain(|_, reset| reset.retain_heights(retained_height));
         Ok(merged)
     }
 

@@ -86,7 +86,15 @@ impl ChainFeed {
             return;
         }
         let previous = std::mem::replace(&mut self.schedule, schedule.clone());
-        if previous.get_reset_turns() != schedule.get_reset_turns() {
+        // A follower drops a turn for a lower version only if the reset turns precede that version.
+        let is_revoked = |old: &VersionedTurn| {
+            (schedule.list_turns_from(old.first_height))
+                .take_while(|new| new.first_height <= old.last_height)
+                .any(|new| new.version < old.version)
+        };
+        if previous.get_reset_turns() != schedule.get_reset_turns()
+            || previous.get_turns().iter().any(is_revoked)
+        {
             for follower in self.followers.values_mut() {
                 (follower.next_reset_index, follower.next_turn_height) = (0, Some(0));
             }

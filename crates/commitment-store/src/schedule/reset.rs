@@ -3,6 +3,7 @@
 //! A reset turn stays in force with version 0 until any update replaces it. Its former version orders
 //! it among the reset turns of trusted peers, and identifies the copy that a sentry has.
 
+use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 
 use super::Schedule;
@@ -34,11 +35,30 @@ fn build_mask(first_height: Option<u64>) -> Vec<VersionedTurn> {
     }))
 }
 
+/// What a sentry needs of a trusted peer's reset after that peer has disconnected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PeerReset {
+    reset_turns: Vec<VersionedTurn>,
+    /// The `reset_turns` that the new branch has repeated. Another peer's copy does not revoke them.
+    repeated_turns: Vec<VersionedTurn>,
+}
+
+impl PeerReset {
+    /// Removes the turns that end below `first_height`. Returns true if any are left.
+    pub fn retain_heights(&mut self, first_height: u64) -> bool {
+        self.reset_turns.retain(|turn| turn.last_height >= first_height);
+        self.repeated_turns.retain(|turn| turn.last_height >= first_height);
+        !self.reset_turns.is_empty()
+    }
+}
+
 impl Schedule {
     /// Lets an update of any version replace the turns from `first_height`. The producers stay.
     /// Returns true if anything has changed.
     pub fn reset_versions(&mut self, first_height: u64) -> bool {
-        self.reset_versions_up_to(first_height, u64::MAX)
+        let had_repeats = self.peer_resets.values().any(|reset| !reset.repeated_turns.is_empty());
+        self.peer_resets.values_mut().for_each(|reset| reset.repeated_turns.clear());
+        self.reset_versions_up_to(first_height, u64::MAX) || had_repeats
     }
 
     /// Like [`Self::reset_versions`], but a turn with a version above `max_version` keeps it.
@@ -55,33 +75,66 @@ impl Schedule {
         !revoked.is_empty()
     }
 
-    /// Returns this schedule after a trusted peer has revoked `revoked`. Where it has the same turn or
+    /// Returns this schedule with the turns that the trusted peer `identity` has repeated since its
+    /// reset, or `None` if they are unchanged.
+    pub(crate) fn record_repeated_turns(
+        &self,
+        identity: PublicKey,
+        source: &TurnSource,
+    ) -> Option<Self> {
+        let repeated_turns =
+            combine_turns([&source.turns, &source.reset_turns], |[turn, reset]| {
+                turn.filter(|turn| Some(*turn) == reset)
+            });
+        let previous = self.peer_resets.get(&identity).map_or(&[][..], |it| &it.repeated_turns);
+        (repeated_turns != previous).then(|| {
+            let mut schedule = self.clone();
+            schedule.peer_resets.entry(identity).or_default().repeated_turns = repeated_turns;
+            schedule
+        })
+    }
+
+    /// Returns this schedule after the trusted peer `identity` has revoked `revoked`. Where it has the same turn or
     /// a reset one, the highest reset turn applies, unless one of `sources` has a current turn.
     /// At or below `finalized_height`, only missing turns are added.
     pub(crate) fn merge_reset_turns<'a>(
         &self,
+        identity: PublicKey,
         revoked: &[VersionedTurn],
         sources: impl Iterator<Item = &'a TurnSource>,
         finalized_height: Option<u64>,
     ) -> Self {
         let mask = build_mask(finalized_height.map_or(Some(0), |height| height.checked_add(1)));
+        let mut peer_resets = self.peer_resets.clone();
+        let previous = &mut peer_resets.entry(identity).or_default().reset_turns;
+        // A reset turn that the peer has replaced belongs to an earlier rollback.
+        let retained = combine_turns([&self.reset_turns, previous, revoked], |[own, old, new]| {
+            own.filter(|_| own != old || new.is_none())
+        });
+        *previous = combine_turns([revoked, previous], |[new, old]| new.or(old));
         let revoked = combine_turns([revoked, &self.turns, &mask], |[revoked, turn, mask]| {
             revoked.filter(|_| mask.is_some() || turn.is_none())
         });
-        let reset_turns = combine_turns([&self.reset_turns, &revoked], select_higher);
+        let reset_turns =
+            combine_turns([&retained, &revoked, &self.reset_turns], |[retained, revoked, own]| {
+                select_higher([retained, revoked]).or(own)
+            });
         let remaining =
             combine_turns([&self.turns, &self.reset_turns, &revoked], |[turn, reset, revoked]| {
                 turn.filter(|turn| Some(*turn) != revoked && !is_reset(turn, reset))
             });
-        let current = sources.fold(remaining, |current, source| {
-            combine_turns([&current, &source.turns, &mask], |[turn, added, mask]| {
+        let repeated = self.peer_resets.values().map(|reset| &reset.repeated_turns);
+        let add_turns = |current: Vec<_>, turns: &Vec<_>| {
+            combine_turns([&current, turns, &mask], |[turn, added, mask]| {
                 select_higher([turn, mask.and(added)])
             })
-        });
+        };
+        let current = sources.map(|source| &source.turns).fold(remaining, add_turns);
+        let current = repeated.fold(current, add_turns);
         let turns = combine_turns([&current, &reset_turns], |[turn, reset]| {
             turn.or(reset.map(clear_version))
         });
-        Self { turns, reset_turns }
+        Self { turns, reset_turns, peer_resets }
     }
 }
 

@@ -31,16 +31,25 @@ impl CommitmentStore {
         Ok(self.get_schedule().list_overriding_turns(added))
     }
 
+    /// Stores which reset turns the trusted peer `identity` has repeated. Call it after each update of `source`.
+    pub fn record_repeated_turns(&mut self, identity: PublicKey, source: &TurnSource) {
+        if let Some(schedule) = self.get_schedule().record_repeated_turns(identity, source) {
+            self.persist_record(StoreRecord::Schedule(schedule.clone()));
+            self.chain.replace_schedule(schedule);
+        }
+    }
+
     /// Revokes the turns that a trusted peer's reset has revoked, and applies `sources` again.
     pub fn merge_reset_turns<'a>(
         &mut self,
         now: Timestamp,
+        identity: PublicKey,
         reset_turns: &[VersionedTurn],
         sources: impl Iterator<Item = &'a TurnSource>,
     ) -> Result<(), ScheduleError> {
         let revoked = Schedule::from_turns(reset_turns.to_vec())?;
         let merged = (self.get_schedule())
-            .merge_reset_turns(revoked.get_turns(), sources, self.get_finalized_height())
+            .merge_reset_turns(identity, revoked.get_turns(), sources, self.get_finalized_height())
             .merge_schedule(&Schedule::default(), self.find_retained_turn_height())?;
         self.apply_schedule(now, merged)
     }

@@ -126,11 +126,12 @@ impl<S: ChunkScheme> Node<S> {
             let source = self.chain_feed.get_source_mut(peer);
             let own_finalized_height = self.store.get_finalized_height();
             turns = source.record_update(&update.turns, &update.reset_turns, own_finalized_height);
+            self.store.record_repeated_turns(identity, source);
         }
         // A peer that has lost its store has no reset turns, but a fall of its finality revokes its turns.
         if !update.reset_turns.is_empty() || (was_reset && finalized_height.is_some()) {
             let sources = self.chain_feed.list_sources();
-            let result = self.store.merge_reset_turns(now, &update.reset_turns, sources);
+            let result = self.store.merge_reset_turns(now, identity, &update.reset_turns, sources);
             // After its reset turns, the peer sends all turns again, and so repeats an error of its own.
             let is_repeated = !update.reset_turns.is_empty()
                 && self.trusted_schedule_error.is_some_and(|(sender, _)| sender == identity);

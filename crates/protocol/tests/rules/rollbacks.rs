@@ -141,3 +141,63 @@ fn sentry_drops_the_abandoned_failover_of_a_peer_that_is_never_reset() {
     schedule_signer(&mut network, &[PRIMARY], 1, PRODUCER);
     assert!(has_signer(&network, PRODUCER), "the sentry keeps the abandoned failover");
 }
+
+/// Resets every node after a failover to `signer` with `version`, and continues with version 1.
+fn start_after_rollback(version: u64, signer: usize) -> Network {
+    let mut network = start_network(20);
+    schedule_signer(&mut network, &[PRIMARY, STANDBY], version, signer);
+    [PRIMARY, STANDBY, SENTRY].into_iter().for_each(|node| reset_node(&mut network, node));
+    schedule_signer(&mut network, &[PRIMARY, STANDBY], 1, PRODUCER);
+    network
+}
+
+#[test]
+fn reconnect_of_a_standby_keeps_a_failover_that_the_new_branch_has_repeated() {
+    let mut network = start_after_rollback(2, 7);
+    schedule_signer(&mut network, &[PRIMARY], 2, 7);
+    network.crash_node(PRIMARY);
+    for node in [STANDBY, SENTRY] {
+        network.restart_node(node);
+        assert!(has_signer(&network, 7), "restarted {node}");
+    }
+}
+
+#[test]
+fn second_rollback_revokes_a_repeated_failover() {
+    for order in list_reset_orders() {
+        let mut network = start_after_rollback(2, 7);
+        schedule_signer(&mut network, &[PRIMARY], 2, 7);
+        order.into_iter().for_each(|node| reset_node(&mut network, node));
+        schedule_signer(&mut network, &[STANDBY], 1, 8);
+        assert!(has_signer(&network, 8), "order {order:?}");
+    }
+}
+
+#[test]
+fn second_rollback_does_not_restore_the_producer_of_the_first() {
+    for order in list_reset_orders() {
+        let mut network = start_after_rollback(2, 7);
+        order.into_iter().for_each(|node| reset_node(&mut network, node));
+        assert!(has_signer(&network, PRODUCER), "order {order:?}");
+    }
+}
+
+#[test]
+fn outer_sentry_drops_the_failover_of_a_standby_that_is_reset_last() {
+    const OUTER_SENTRY: usize = 4;
+    let mut network = Network::configure_mesh(5, &[(0, OUTER_SENTRY)]);
+    for (node, sentry) in [(PRIMARY, SENTRY), (STANDBY, SENTRY), (SENTRY, OUTER_SENTRY)] {
+        network.hosts[node].add_peer(sentry);
+        network.hosts[sentry].config.private_peers.push(get_identity(node));
+        network.hosts[sentry].config.trusted_peers.push(get_identity(node));
+    }
+    let mut network = network.start();
+    network.schedule_updates[0].turns.clear();
+    schedule_signer(&mut network, &[PRIMARY, STANDBY], 2, 7);
+    [PRIMARY, SENTRY, OUTER_SENTRY].into_iter().for_each(|node| reset_node(&mut network, node));
+    schedule_signer(&mut network, &[PRIMARY], 1, PRODUCER);
+    reset_node(&mut network, STANDBY);
+    network.advance_time(100);
+    let producer = network.get_node(OUTER_SENTRY).get_schedule().get_producer(5000);
+    assert_eq!(producer, Some(get_producer_key(PRODUCER).get_public_key()));
+}
