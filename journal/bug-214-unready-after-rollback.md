@@ -7,8 +7,10 @@
 **Cause.** Its schedule reached further than its peers', so height 61 was unconfirmed. Any commitment at height 60 counted as proof that the chain
 had reached it, also one of the abandoned branch.
 
-**Fix.** That commitment counts only if its signer is scheduled and, while headers are fresh, if it is within 16 heights of the latest one.
+**Fix.** That commitment counts only if its signer is scheduled and, while headers are fresh, if it is within 16 heights of the latest one. With a
+finality, which a reset needs, the node must also have seen that height announced since its start. The first fix lacked this, and failed until the chain resumed.
 
-**Cost.** None.
+**Cost.** A node that restarts just below an unconfirmed height reports that only at its next header or announcement.
 
-**Test.** `commitment_of_an_abandoned_branch_does_not_end_readiness` in `crates/commitment-store/tests/rules/catch_up_delays.rs`.
+**Tests.** `commitment_of_an_abandoned_branch_does_not_end_readiness` and `stored_commitment_does_not_end_readiness_after_a_reset` in
+ `crates/commitment-store/tests/rules/catch_up_delays.rs`.

@@ -7,7 +7,7 @@ retryable for good. If the height was final at the relay, it got 409 `pruned`. P
 
 **Cause.** A verdict started a lookup only for a descheduled signer at an open height.
 
-**Fix.** Every verdict with a root starts a lookup for a missing commitment, at a final height only an `invalid` one. It is retryable meanwhile. The
+**Fix.** Every verdict with a root starts a lookup for a missing commitment, at a final height only an `invalid` one. It is retryable meanwhile, and the replies stay for 60 s. The
 signed [tombstones](bug-180-wiped-node-far-behind.md) of the relay and of its peers count too.
 
 **Cost.** An `invalid` verdict on a final block that nobody knows is now retryable.

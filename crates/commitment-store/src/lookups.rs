@@ -38,7 +38,7 @@ pub(crate) struct Lookup {
     pub disputing_sides: Vec<VerifiedAnnouncement>,
     /// The peers without the extension that are asked by `SyncRequest`.
     pub sync_peers: BTreeSet<PeerKey>,
-    /// When a configured or private peer first replied with a proof and without a choice.
+    /// When a configured or private peer first replied that it needs a pin.
     pub peer_undecided_at: Option<Timestamp>,
     /// The height is final at a peer.
     pub is_final_at_peer: bool,
@@ -113,10 +113,17 @@ impl Lookups {
 
     /// Opens or renews a lookup for the commitment of a descheduled signer.
     pub fn add_verdict_demand(&mut self, now: Timestamp, key: CommitmentKey) {
+        self.add_retained_demand(now, key);
+        self.open.get_mut(&key).into_iter().for_each(|lookup| lookup.is_for_verdict = true);
+    }
+
+    /// Like [`Self::add_demand`], and keeps the replies until the next attempt of a verdict.
+    pub fn add_retained_demand(&mut self, now: Timestamp, key: CommitmentKey) {
         self.add_demand(now, key);
-        if let Some(lookup) = self.open.get_mut(&key) {
-            (lookup.is_for_verdict, lookup.expires_at) = (true, now + VERDICT_LIFETIME_US);
-        }
+        self.open
+            .get_mut(&key)
+            .into_iter()
+            .for_each(|it| it.expires_at = now + VERDICT_LIFETIME_US);
     }
 
     pub fn get_lookup_mut(&mut self, key: &CommitmentKey) -> Option<&mut Lookup> {
@@ -138,7 +145,8 @@ impl Lookups {
     pub fn add_demand(&mut self, now: Timestamp, key: CommitmentKey) {
         if self.open.len() < LOOKUPS_MAX || self.is_open(&key) {
             let lookup = self.open.entry(key).or_default();
-            (lookup.repeat_until, lookup.expires_at) = (now + LIFETIME_US, now + LIFETIME_US);
+            lookup.repeat_until = now + LIFETIME_US;
+            lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
             lookup.is_for_roster_peer = false;
             lookup.next_round.get_or_insert((now + FIRST_DELAY_US, LOOKUP_HOP_LIMIT));
         }

@@ -25,10 +25,19 @@ pub struct LookupReply {
     pub header: Header,
     /// The height is final at the sender, which may have removed the commitment.
     pub is_final: bool,
+    /// The sender, or a configured or private peer on its way to the body, has both sides and no choice.
+    pub needs_pin: bool,
     pub equivocation: Option<Equivocation>,
     pub announcement: Option<Announcement>,
     /// The choice that the sender has removed, and both sides of its proof. It serves none of them.
     pub removed_announcements: Vec<Announcement>,
 }
 
-impl_field!(LookupReply { header, is_final, equivocation, announcement, removed_announcements });
+impl_field!(LookupReply {
+    header,
+    is_final,
+    needs_pin,
+    equivocation,
+    announcement,
+    removed_announcements
+});

@@ -16,10 +16,12 @@ impl CommitmentStore {
         self.get_waiting_for().or_else(|| {
             let height = self.catch_up.get_blocked_heights(&self.chain).get_bounds()?.first;
             let previous = Heights::from_height(height.saturating_sub(1));
-            // After a rollback, the commitments above the chain are those of the abandoned branch.
+            // After a reset, the stored commitments above the chain are those of the abandoned branch.
             let is_on_chain = |key: &CommitmentKey| {
                 self.chain.is_scheduled(key)
                     && (self.get_fresh_header_height().is_none() || self.chain.is_near_header(key))
+                    && (self.get_finalized_height().is_none()
+                        || self.client.get_announced_height() >= Some(key.height))
             };
             let is_reached = height == self.catch_up.get_first_open_height(&self.chain)
                 || self.chain.get_header_height() >= Some(previous.first)

@@ -107,7 +107,7 @@ impl CommitmentStore {
             return Ok(FrameClass::Control);
         };
         lookup.is_final_at_peer |= reply.is_final;
-        if !is_roster_peer && reply.equivocation.is_some() && reply.announcement.is_none() {
+        if !is_roster_peer && reply.needs_pin {
             lookup.peer_undecided_at.get_or_insert(now);
         }
         // Catch-up has not returned a lost choice that only more distant nodes have.
@@ -315,9 +315,16 @@ impl CommitmentStore {
         removed_announcements: Vec<Announcement>,
     ) {
         let entry = self.table.get_entry(&key);
+        let is_peer_undecided =
+            self.lookups.get_lookup_mut(&key).is_some_and(|it| it.peer_undecided_at.is_some());
+        let needs_pin = entry.is_some_and(|entry| match entry.choice {
+            Some(choice) => is_peer_undecided && !choice.is_body_held,
+            None => true,
+        });
         let reply = LookupReply {
             header: key.into(),
             is_final: self.chain.is_finalized(key.height),
+            needs_pin,
             equivocation: entry.and_then(|it| Some(it.conflict.as_ref()?.proof)),
             announcement: entry
                 .and_then(|it| Some(*it.choice?.announcement.get_verified(&self.chain_id)?)),

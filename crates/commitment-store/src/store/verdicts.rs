@@ -40,11 +40,11 @@ impl CommitmentStore {
                 self.lookups.add_verdict_demand(now, key);
                 state = WitnessState::AwaitingCommitment;
             } else if !self.chain.is_finalized(block.height) {
-                self.lookups.add_demand(now, key);
+                self.lookups.add_retained_demand(now, key);
             } else if !self.tombstones.contains_key(&key)
                 && !self.tombstones.is_forgotten(key.height)
             {
-                self.lookups.add_demand(now, key);
+                self.lookups.add_retained_demand(now, key);
                 state = WitnessState::AwaitingCommitment;
             }
             let sides =

@@ -228,6 +228,10 @@ impl SyncClient {
         self.announced_height = Some(height);
     }
 
+    pub fn get_announced_height(&self) -> Option<u64> {
+        self.announced_height
+    }
+
     /// Keeps the open passes from covering `heights`, at which other items are admissible now.
     pub fn invalidate_heights(&mut self, heights: Heights) {
         for session in self.sessions.values_mut() {

@@ -69,6 +69,22 @@ fn commitment_of_an_abandoned_branch_does_not_end_readiness() {
 }
 
 #[test]
+fn stored_commitment_does_not_end_readiness_after_a_reset() {
+    let mut network = start_triangle();
+    network.publish_block(sign_block(100));
+    network.update_schedule(0, &build_update(1, 101, 200, PRODUCER));
+    network.crash_node(2);
+    network.hosts[0].disk.finalized_height = Some(90);
+    network.restart_node(0);
+    assert!(!can_publish(&network, 0, 101));
+    assert_eq!(network.get_store(0).get_next_block_waiting_for(), None);
+    network.add_header(0, &sign_sibling(91, 0));
+    assert_eq!(network.get_store(0).get_next_block_waiting_for(), None);
+    network.inject_announcement(1, 0, sign_sibling(100, 0));
+    assert_eq!(network.get_store(0).get_next_block_waiting_for(), Some(WaitingFor::Peers));
+}
+
+#[test]
 fn publish_at_a_far_height_delays_no_other_turn() {
     let mut network = start_triangle();
     network.update_schedule(0, &build_update(1, 1_000_000, 1_000_000, PRODUCER));

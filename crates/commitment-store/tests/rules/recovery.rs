@@ -242,6 +242,7 @@ fn false_tombstone_is_an_offense_and_does_not_keep_a_wiped_node_from_recalling()
     let reply = LookupReply {
         header,
         is_final: true,
+        needs_pin: false,
         equivocation: None,
         announcement: None,
         removed_announcements: vec![forged],

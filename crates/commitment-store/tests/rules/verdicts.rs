@@ -173,7 +173,7 @@ fn assert_recorded_after_lookup(mut network: Network) {
     let (witness_root, state) = (block.commitment.witness_root, WitnessState::AwaitingCommitment);
     let result = submit_verdict(&mut network, Some(block), Verdict::Invalid);
     assert_eq!(result, Err(VerdictError::UnknownRoot { witness_root, state }));
-    network.advance_time(2000);
+    network.advance_time(20_000);
     submit_verdict(&mut network, Some(sign_conflict(1)), Verdict::Invalid).unwrap_err();
     submit_verdict(&mut network, Some(block), Verdict::Invalid).unwrap();
     assert_eq!(list_offenders(&network), [block.commitment.producer]);

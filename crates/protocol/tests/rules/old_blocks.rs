@@ -168,23 +168,40 @@ fn sentry_follows_the_pin_of_a_trusted_peer_only() {
 
 #[test]
 fn sentry_without_a_choice_gets_the_accepted_side_of_a_trusted_peer_only_by_a_pin() {
-    let mut network = Network::configure_mesh(3, &[(0, 1)]);
-    attach_private_node(&mut network, 1, 2);
-    network.hosts[2].has_disk_cache = false;
+    assert_pin_is_requested(2);
+}
+
+#[test]
+fn outer_sentry_without_a_choice_asks_for_a_pin_through_an_inner_one() {
+    assert_pin_is_requested(3);
+}
+
+/// Node 1 loses its disk. Each node from there is the sentry of the next, up to `reader`.
+fn assert_pin_is_requested(reader: usize) {
+    let mut network = Network::configure_mesh(reader + 1, &[(0, 1)]);
+    for node in 2..=reader {
+        attach_private_node(&mut network, node - 1, node);
+        network.hosts[node].has_disk_cache = false;
+    }
     let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, MIB));
     network.assert_on_time(&block);
     network.inject_message(1, 0, &block.build_conflict().build_announce());
     network.advance_time(10_000);
-    (1..3).for_each(|node| network.crash_node(node));
+    (1..=reader).for_each(|node| network.crash_node(node));
     network.hosts[1].wipe_disk();
-    (1..3).for_each(|node| network.restart_node(node));
+    (1..=reader).for_each(|node| network.restart_node(node));
     assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
-    assert!(!read_witness(&mut network, 2, &block), "a read has pinned the sentry");
-    assert_eq!([1, 2].map(|node| network.get_state(node, &block)), [WitnessState::Equivocated; 2]);
+    assert!(!read_witness(&mut network, reader, &block), "a read has pinned the sentry");
+    assert_eq!(
+        [1, reader].map(|node| network.get_state(node, &block)),
+        [WitnessState::Equivocated; 2]
+    );
 
     let pin = Pin { witness_root: block.get_commitment().witness_root, witness_len: None };
-    network.call_node(2, |core, now| core.pin_commitment(now, block.get_block_id(), pin)).unwrap();
-    assert!(read_witness(&mut network, 2, &block));
+    network
+        .call_node(reader, |core, now| core.pin_commitment(now, block.get_block_id(), pin))
+        .unwrap();
+    assert!(read_witness(&mut network, reader, &block));
 }
 
 #[test]
