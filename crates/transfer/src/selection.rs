@@ -272,12 +272,13 @@ impl<S: ChunkScheme> Selection<'_, S> {
 
     /// Fetches a witness of one of the latest headers that this node has only just learned of.
     pub fn fetch_if_missed(&mut self, now: Timestamp, block: BlockId) {
-        let is_missed = |(id, announcement): (CommitmentId, VerifiedAnnouncement)| {
-            self.admission.is_recent(&id)
-                && self.store.get_relevance(&announcement.commitment) < Relevance::Superseded
+        let is_missed = |(_, announcement): (CommitmentId, VerifiedAnnouncement)| {
+            self.store.get_relevance(&announcement.commitment) < Relevance::Superseded
         };
         if self.store.has_header(block)
             && !self.is_backfill(block)
+            // `find_choice` may verify a restored signature, which would delay a long list of headers.
+            && self.store.find_choice_id(block).is_some_and(|id| self.admission.is_recent(&id))
             && self.store.find_choice(block).is_some_and(is_missed)
         {
             self.admission.add_demand(now, block, false);

@@ -1,41 +1,24 @@
 //! How the duration of a start depends on the number of stored commitments.
 
-use std::hint::black_box;
-use std::time::{Duration, Instant};
-
 use witness_commitment::Announcement;
 
 use crate::harness::*;
 
 const COMMITMENT_COUNT: u32 = 2048;
 
-#[expect(clippy::disallowed_methods, reason = "virtual time does not cover computation")]
-fn measure_duration(run: impl FnOnce()) -> Duration {
-    let started_at = Instant::now();
-    run();
-    started_at.elapsed()
-}
-
-/// It compares the fastest of many starts and verifications, so it holds on any machine and load.
+/// Every signature is invalid, so each verification removes one commitment.
 #[test]
 fn a_start_takes_a_fraction_of_the_time_to_verify_all_commitments() {
     let mut network = Network::configure_line(1);
     network.fill_disks(1..=COMMITMENT_COUNT.into());
-    let (announcement, chain_id) = (*sign_block(1), network.hosts[0].config.chain_id.clone());
-    let verify_signature = || assert!(black_box(announcement).verify(&chain_id).is_ok());
-    let verify_duration = (0..200).map(|_| measure_duration(verify_signature)).min().unwrap();
-    let start_duration = (0..50)
-        .map(|_| {
-            network.crash_node(0);
-            measure_duration(|| network.start_node(0))
-        })
-        .min()
-        .unwrap();
+    network.hosts[0].disk.commitments.values_mut().for_each(|it| it.signature.0[0] ^= 1);
+    network.start_node(0);
+    let verified_count = COMMITMENT_COUNT - network.get_store(0).count_commitments() as u32;
     assert!(
-        start_duration < verify_duration * COMMITMENT_COUNT / 5,
-        "the start waits for the verification of every stored signature: start_duration \
-         {start_duration:?}, verify_duration {verify_duration:?}"
+        verified_count < COMMITMENT_COUNT / 5,
+        "the start waits for the verification of {verified_count} stored signatures"
     );
+    network.wait_until(|network| network.get_store(0).count_commitments() == 0);
 }
 
 /// Starts node 0 beside a peer. `damage` alters its record of height 1, which is verified last.
