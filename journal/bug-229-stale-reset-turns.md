@@ -1,0 +1,18 @@
+# Bug 229: the reset turns of a completed rollback changed a sentry's schedule
+
+**Found by** a language model testing the fix of [bug 202](bug-202-reset-undoes-failover.md) on real processes. No release had that fix.
+
+**Symptom.** The new branch repeated the abandoned failover, and its primary stopped. The reconnect of a standby then undid that failover on
+their sentry. Separately, a second rollback gave the sentry the producer of the first abandoned branch.
+
+**Cause.** A peer sends its reset turns on each connection. The sentry forgot a peer's turns at its disconnect, and compared the former versions
+of different rollbacks.
+
+**Fix.** A sentry stores each trusted peer's reset turns, and those among them that the peer has been given again. Another peer's copy does not
+revoke the latter; that peer's next reset or the sentry's own does. A reset turn that its peer has replaced no longer counts.
+
+**Cost.** Two lists for each trusted peer in the stored schedule, after a rollback only. A failover of the first abandoned branch that no trusted
+peer had can still return in a second rollback, until the validators send their schedule as the manual requires.
+
+**Tests.** `reconnect_of_a_standby_keeps_a_failover_that_the_new_branch_has_repeated` and `second_rollback_does_not_restore_the_producer_of_the_first`
+in `crates/protocol/tests/rules/rollbacks.rs`. `second_rollback_revokes_a_repeated_failover` guards against the opposite mistake.
