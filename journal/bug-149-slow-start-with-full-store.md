@@ -13,7 +13,8 @@ invalid signature is removed, and catch-up is repeated for its height. A header 
 
 **Rejected.** Skipping the verification would break P4. Parallel verification would leave 6 s on two cores.
 
-**Cost.** With a full store, 6% of a core for 200 s after a start. The start still reads and rewrites the whole store: MEASUREMENT
+**Cost.** With a full store, 6% of a core for 200 s after a start. A start still reads and rewrites the whole store. With 131,000
+commitments on a RAM disk, a release build opened its API after 2.2 to 2.6 s instead of 10.9 to 11.8 s (three alternating starts each, on an overloaded machine).
 
 **Tests.** `crates/commitment-store/tests/rules/start_duration.rs`. Its first test compared wall-clock times, and failed in 6 of 20 runs on two
 overloaded cores after the fix. It now counts the verifications, with the same limit of one fifth.
