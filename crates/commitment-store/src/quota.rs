@@ -6,14 +6,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::PublicKey;
-use witness_primitives::{Timestamp, TokenBucket};
+use witness_primitives::{PeerKey, SECOND_US, Timestamp, TokenBucket};
 
 use crate::chain::Chain;
 use crate::limits::*;
 use crate::{BlockId, CommitmentKey};
 
+/// A sibling beyond `BLOCKS_PER_HEIGHT_MAX` is admitted only this long after the previous one: half of
+/// the block interval.
+const SIBLING_INTERVAL_US: u64 = SECOND_US;
+
 #[derive(Debug, Default)]
 struct Signer {
+    /// The earliest time for a sibling beyond the limit.
+    next_sibling_at: Timestamp,
+    /// The same for the last peer that has sent one too early. Its signature was not verified.
+    early_sibling: Option<(PeerKey, Timestamp)>,
     highest_height: Option<u64>,
     /// For heights up to `highest_height`, and for those above. A peer that replays old
     /// announcements therefore cannot use up the budget of the signer's next block.
@@ -34,6 +42,8 @@ impl Signer {
 pub(crate) struct Quota {
     /// Only a signer that was scheduled has an item.
     signers: BTreeMap<PublicKey, Signer>,
+    /// `Signer::next_sibling_at` of all signers together, for a node that has no header.
+    next_sibling_at: Timestamp,
     shared_forward_budget:
         TokenBucket<SHARED_FORWARD_BURST_COMMITMENTS, SHARED_FORWARD_COMMITMENTS_PER_S>,
 }
@@ -51,6 +61,33 @@ impl Quota {
             key.height > latest && signer.early_blocks.len() >= EARLY_COMMITMENTS_MAX
         });
         !is_full && signer.budgets[signer.get_budget_index(key.height)].get_debt_end() <= now
+    }
+
+    /// Returns true if `peer` announces a sibling beyond the limit as an honest producer would, whose
+    /// blocks the chain rejects: at the chain's height, and no faster than its blocks.
+    pub fn check_sibling_rate(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        peer: PeerKey,
+        key: &CommitmentKey,
+    ) -> bool {
+        let signer = self.signers.entry(key.producer).or_default();
+        let is_early = now < signer.next_sibling_at
+            || signer.early_sibling.is_some_and(|(sender, until)| sender == peer && now < until);
+        if is_early {
+            signer.early_sibling = Some((peer, now + SIBLING_INTERVAL_US));
+        }
+        let is_first_header_missing = chain.get_header_height().is_none();
+        !is_early
+            && (chain.is_near_header(key)
+                || (is_first_header_missing && now >= self.next_sibling_at))
+    }
+
+    /// Counts a new `key` whose signature is valid, and whose signer has another block at its height.
+    pub fn charge_sibling(&mut self, now: Timestamp, key: &CommitmentKey) {
+        self.next_sibling_at = now + SIBLING_INTERVAL_US;
+        self.signers.entry(key.producer).or_default().next_sibling_at = self.next_sibling_at;
     }
 
     /// Counts a new `key` whose signature is valid.

@@ -132,6 +132,13 @@ impl CommitmentStore {
         self.may_be_dropped_sibling(key) || self.has_unconfirmed_siblings(key, count_max)
     }
 
+    /// Returns true if the limit on siblings does not apply to the announcement of `key` by `peer`.
+    fn is_paced_sibling(&mut self, now: Timestamp, peer: PeerKey, key: &CommitmentKey) -> bool {
+        !self.may_be_dropped_sibling(key)
+            && !self.has_unconfirmed_siblings(key, SENTRY_BLOCKS_PER_HEIGHT_MAX)
+            && self.quota.check_sibling_rate(now, &self.chain, peer, key)
+    }
+
     /// Returns true if `key` has an entry or may get one. What catch-up has to drop is marked, so
     /// that a round is repeated before any commitment for it becomes final.
     fn is_admissible(
@@ -154,7 +161,11 @@ impl CommitmentStore {
         if !self.chain.is_scheduled(key) || !self.make_room(now) {
             self.mark_dropped(peer, key, channel);
             false
-        } else if self.exceeds_sibling_limit(key) {
+        } else if self.exceeds_sibling_limit(key)
+            && !peer.is_some_and(|peer| {
+                channel == Channel::Flood && !is_proof && self.is_paced_sibling(now, peer, key)
+            })
+        {
             if is_catch_up {
                 self.catch_up.mark_overflow(key.height);
             }
@@ -183,6 +194,9 @@ impl CommitmentStore {
     fn charge_quota(&mut self, now: Timestamp, key: &CommitmentKey, channel: Channel) {
         if channel != Channel::CatchUp && self.table.get_entry(key).is_none() {
             self.quota.charge_key(now, &self.chain, key);
+            if self.table.list_siblings(key).next().is_some() {
+                self.quota.charge_sibling(now, key);
+            }
         }
     }
 

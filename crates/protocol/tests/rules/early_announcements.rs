@@ -240,10 +240,24 @@ fn fifth_sibling_is_delivered_after_its_header() {
     network.assert_delivered(&block);
 }
 
-/// A known failure: a node admits only `BLOCKS_PER_HEIGHT_MAX` siblings without a header.
 #[test]
-#[should_panic(expected = "the fifth sibling is not held")]
 fn fifth_sibling_is_fetched_before_its_header() {
     let (network, block) = publish_five_siblings();
     assert!(network.is_held(2, &block), "the fifth sibling is not held");
+}
+
+#[test]
+fn siblings_at_the_rate_of_the_chain_are_fetched_only_near_the_latest_header() {
+    for (height, expected_count) in [(2, 12), (100, limits::BLOCKS_PER_HEIGHT_MAX)] {
+        let mut network = Network::start_line(3);
+        network.assert_on_time(&Block::new(PRODUCER, 1, KIB));
+        let block = Block::new(PRODUCER, height, KIB);
+        let held_count = (1..=12).filter(|index| {
+            network.advance_time(2000 - DEADLINE_MS);
+            network.publish_witness(&block.build_sibling(*index));
+            network.advance_time(DEADLINE_MS);
+            network.is_held(2, &block.build_sibling(*index))
+        });
+        assert_eq!(held_count.count(), expected_count, "height is {height}");
+    }
 }
