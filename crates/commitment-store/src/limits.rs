@@ -10,7 +10,8 @@ pub const SCHEDULE_TURNS_MAX: usize = 65_536;
 /// Announcements that wait for the schedule. Beyond it, the oldest one of the sender with the most
 /// is removed, and left to reconciliation.
 pub const UNSCHEDULED_ANNOUNCEMENTS_MAX: usize = 4096;
-/// Block hashes without a header per (height, signer). Further ones wait for their headers.
+/// Block hashes without a header per (height, signer). Further ones wait for their headers, unless they
+/// are announced near the latest header and at least 1 s apart.
 pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
 /// The same at a sentry without fresh headers, whose private peers have no other source.
 pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;

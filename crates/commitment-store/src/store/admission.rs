@@ -158,7 +158,10 @@ impl CommitmentStore {
             return false;
         }
         let is_catch_up = channel == Channel::CatchUp;
-        if !self.chain.is_scheduled(key) || !self.make_room(now) {
+        let is_live = channel == Channel::Flood || self.chain.is_near_header(key);
+        if !self.chain.is_scheduled(key)
+            || !(self.make_room(now) || (is_live && self.has_reserve(key)))
+        {
             self.mark_dropped(peer, key, channel);
             false
         } else if self.exceeds_sibling_limit(key)

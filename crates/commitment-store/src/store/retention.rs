@@ -189,6 +189,15 @@ impl CommitmentStore {
         self.make_room(now);
     }
 
+    /// Returns true if the live `key` may exceed the limit, because old commitments from catch-up fill
+    /// the store and cannot expire yet.
+    pub(super) fn has_reserve(&self, key: &CommitmentKey) -> bool {
+        let count_max = self.retention.count_max;
+        !self.catch_up.is_ready()
+            && self.table.count_entries() < count_max + count_max / BATCH_DIVISOR
+            && !self.catch_up.get_dropped_heights().contains(key.height)
+    }
+
     /// Returns true if the store is below its limit, after freeing what it may.
     pub(super) fn make_room(&mut self, now: Timestamp) -> bool {
         let count_max = self.retention.count_max;

@@ -431,7 +431,7 @@ impl CatchUp {
         votes.for_each(|(_, vote)| vote.dropped_heights.insert_bounded(&heights));
     }
 
-    pub(super) fn get_dropped_heights(&self) -> &HeightSet {
+    pub fn get_dropped_heights(&self) -> &HeightSet {
         &self.dropped_heights
     }
 

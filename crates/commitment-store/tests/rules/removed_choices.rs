@@ -108,3 +108,24 @@ fn removed_choice_is_verified_after_a_restart_before_it_is_sent() {
     network.advance_time(2000);
     assert_eq!(network.get_state(0, &block), WitnessState::AwaitingCommitment);
 }
+
+#[test]
+fn catch_up_that_fills_the_store_leaves_room_for_live_blocks() {
+    let mut network = Network::configure_line(2);
+    network.fill_disks(1..=3000);
+    let mut network = network.start();
+    network.call_store(1, |store, now| store.set_finalized_height(now, 3000));
+    network.wipe_node(0);
+    (network.hosts[0].config.commitment_count_max, network.hosts[0].delay_ms) = (256, 100);
+    network.start_node(0);
+    network.advance_time(1500);
+    assert!(!network.is_ready(0) && network.get_store(0).count_commitments() == 256);
+
+    network.inject_announcement(1, 0, sign_block(3001));
+    assert!(network.is_accepted(0, &sign_block(3001)), "the live block is refused");
+    assert!(network.get_store(0).is_caught_up(2700));
+    network.add_header(0, &sign_block(2700));
+    network.inject_announcement(1, 0, sign_conflict(2700));
+    assert_eq!(network.get_accepted(0, &sign_block(2700)), None, "catch-up has dropped its choice");
+    network.wait_until(|it| it.is_accepted(0, &sign_block(2700)));
+}
