@@ -3,12 +3,12 @@
 **Found by** a language model testing small memory caches on real processes.
 
 **How it showed.** A sentry with `memory_cache_mib = 16` got 20 MiB directly after 60 MiB. It evicted the first witness and downloaded it again for its private nodes,
-which took up to 2.3 s on a loaded machine. It completed 22 bodies for 16 blocks.
+which took up to 2.3 s on a loaded machine. It completed 22 bodies for 16 blocks. Another model saw back-to-back blocks of up to 12 MiB stall for 2 to 8 s between two such relays.
 
-**Cause.** Two bodies always fit, but the room for the other one was the length of the new one.
+**Cause.** Two bodies always fit, but the room for the other one was the length of the new one. If the new one could not evict the old one, it got no memory, and its scattered chunks were discarded.
 
-**Fix.** The latest body in use fits beside the new one, whichever is larger (`evict_bodies` in `crates/transfer/src/table.rs`). The sentry completes 16 bodies.
+**Fix.** The latest body in use fits beside a live one, whichever is larger (`evict_bodies` in `crates/transfer/src/table.rs`). The sentry completes 16 bodies.
 
 **Cost.** A cache below two witnesses holds the larger one for longer. Its peak is still two of the largest.
 
-**Test.** `smaller_witness_does_not_evict_the_previous_one_while_that_is_live` in `crates/protocol/tests/rules/evicted_bodies.rs`.
+**Tests.** The two tests `smaller_witness_does_not_` in `crates/protocol/tests/rules/evicted_bodies.rs`.

@@ -329,9 +329,16 @@ impl<S: ChunkScheme> Table<S> {
             })
             .collect();
         candidates.sort_unstable();
-        // The latest body in use fits beside the new one, even if it is the larger of the two.
-        let retained_bytes = (candidates.iter().rfind(|(rank, ..)| *rank == EvictionRank::InUse))
-            .map_or(retained_bytes, |(.., cost_bytes)| retained_bytes.max(*cost_bytes));
+        // The latest body in use fits beside a live one, even if it is the larger of the two.
+        let is_in_use = |(id, body): &(&CommitmentId, &Body<S::Verified>)| {
+            priority.0.is_live()
+                && body.is_complete()
+                && (now < body.get_use_time() + outbox.timing.get_stall_us()
+                    || self.find_transfer(id).is_some_and(|it| it.lifecycle.is_live()))
+        };
+        let retained_bytes = (self.bodies.list_bodies().filter(is_in_use))
+            .max_by_key(|(_, body)| body.get_use_time())
+            .map_or(retained_bytes, |(_, body)| retained_bytes.max(body.get_cost_bytes()));
         if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>()
             < self.bodies.get_excess_bytes(commitment, retained_bytes)
         {

@@ -172,3 +172,17 @@ fn smaller_witness_does_not_evict_the_previous_one_while_that_is_live() {
     }
     assert!(network.is_delivered(1, &blocks[0]), "node 1 has evicted the first witness");
 }
+
+/// The headers do not expect height 3, so it may not evict height 1.
+#[test]
+fn smaller_witness_does_not_wait_for_the_memory_of_the_previous_one() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].config.memory_cache_bytes = MIB as u64;
+    let mut network = network.start();
+    network.publish_block(&Block::new(PRODUCER, 1, 6 * MIB));
+    network.advance_time(200);
+    let block = Block::new(PRODUCER, 3, 2 * MIB);
+    network.publish_witness(&block);
+    network.advance_time(200);
+    assert!(network.is_held(1, &block));
+}
