@@ -12,3 +12,6 @@ which took up to 2.3 s on a loaded machine. It completed 22 bodies for 16 blocks
 **Cost.** A cache below two witnesses holds the larger one for longer. Its peak is still two of the largest.
 
 **Tests.** The two tests `smaller_witness_does_not_` in `crates/protocol/tests/rules/evicted_bodies.rs`.
+
+**Not cured.** A private producer that is cut off for 9 s publishes five witnesses of 12 MiB meanwhile, on links of 200 Mbit/s. The deadline does not cover them, and all arrive.
+But the slowest takes 9 to 21 s after its return with caches of 24 MiB (three runs), and 7 s with 256 MiB. In one trace, its sentries fetched the oldest one last. The cause was not traced further.
