@@ -2,6 +2,7 @@
 
 import random
 import re
+import shutil
 from pathlib import Path
 from subprocess import STDOUT
 
@@ -29,6 +30,8 @@ def check_delivery(network: Network) -> None:
 def test_cargo_installs_the_committed_relay_from_git(network: Network) -> None:
     # Sharing the checkout's build directory would replace the binaries that other tests run.
     build_directory = RELEASE_DIRECTORY.parent / "install"
+    # Cargo would reuse the crates that it has built there from another commit.
+    shutil.rmtree(build_directory, ignore_errors=True)
     arguments = ["--git", REPOSITORY.as_uri(), "--target-dir", build_directory, "witness-relay"]
     root = network.directory / "root"
     run_command("cargo", "install", "--locked", "--root", root, *arguments)
