@@ -595,7 +595,10 @@ components:
         ready: { type: boolean }
         waiting_for: { enum: [schedule, peers, null] }
         last_reset:
-          description: The latest run of finality reset. A client must not send its earlier headers, schedules and finality above that height again.
+          description: >-
+            The latest run of finality reset. Its id is its Unix time in microseconds. If that is above the
+            started_at of the previous instance, a client must not send the abandoned headers, schedules
+            and finality above that height again.
           type: [object, "null"]
           required: [id, height]
           properties:
@@ -610,6 +613,7 @@ components:
         active_roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
         connected_peer_count: { $ref: "#/components/schemas/Unsigned" }
         uptime_s: { $ref: "#/components/schemas/Unsigned" }
+        started_at: { $ref: "#/components/schemas/Unsigned", description: The Unix time of the start in microseconds. }
         warnings: { type: array, items: { type: string } }
         counters:
           description: Totals since the start, for diagnosis. Their names are not stable.

@@ -27,7 +27,8 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 /// call fails with a retryable error or is cancelled, a later call delivers it. Such a call takes at
 /// most 30 s, and one with a `timeout` ends at most 0.5 s after that. Clones share their state.
 ///
-/// After `finality reset`, the headers, schedule versions and finality above its height are forgotten.
+/// After `finality reset`, the schedule versions and finality above its height are forgotten. An earlier
+/// header above it is sent again only when [`Session::wait_for_witness`] is called for its block.
 #[derive(Clone)]
 pub struct Session {
     delivery: Arc<Delivery>,
@@ -90,6 +91,9 @@ impl Session {
         timeout: Duration,
     ) -> Result<Witness> {
         let read = self.retry_call(timeout, |remaining_time| async move {
+            if self.delivery.lock_state().resume_header(height, block_hash) {
+                self.deliver_state(Stage::Inputs).await?;
+            }
             let wait = remaining_time.min(REQUEST_WAIT_MAX);
             self.client().stream_witness(height, block_hash, wait).await?.read_all().await
         });

@@ -147,6 +147,9 @@ pub struct Status {
     pub active_roster_version: Option<u64>,
     pub connected_peer_count: usize,
     pub uptime_s: u64,
+    /// The Unix time of the start in microseconds, or 0 for an earlier release.
+    #[serde(default)]
+    pub started_at: Timestamp,
     /// Conditions that cost latency or availability, each with its fix.
     pub warnings: Vec<String>,
     pub counters: Counters,
@@ -155,7 +158,7 @@ pub struct Status {
 /// One run of `witness-relay finality reset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinalityReset {
-    /// Greater for each later reset.
+    /// The Unix time of the reset in microseconds, or one more than the previous ID if that is greater.
     pub id: u64,
     pub height: u64,
 }

@@ -80,9 +80,10 @@ pub(crate) struct ValidatorState {
     sent_header_sequence: u64,
     /// Some instance has had the headers up to this sequence number.
     confirmed_header_sequence: u64,
-    /// The identity of the current instance, and the ID of the latest reset that it has reported.
-    identity: Option<PublicKey>,
-    reset_id: Option<u64>,
+    /// The identity of the current instance, and the later one of its start and its latest reset.
+    instance_start: Option<(PublicKey, Timestamp)>,
+    /// The headers above a reset, by height and block hash. Only a read shows that one is not abandoned.
+    suspended_headers: BTreeMap<(u64, Hash), Header>,
     /// By height and block hash.
     reads: BTreeMap<(u64, Hash), Read>,
     /// Why an `invalid` verdict was discarded after its call had ended, until that is reported.
@@ -185,12 +186,19 @@ impl ValidatorState {
         let blocks: BTreeSet<_> = headers.iter().map(get_block).collect();
         self.headers.retain(|_, header| !blocks.contains(&get_block(header)));
         for header in headers {
+            self.suspended_headers.remove(&get_block(header));
             self.last_sequence += 1;
             self.headers.insert(self.last_sequence, *header);
         }
         while self.headers.len() > BLOCK_COUNT_MAX.max(headers.len()) {
             self.headers.pop_first();
         }
+    }
+
+    /// Queues the block's header again if a reset has suspended it, and then returns true.
+    pub fn resume_header(&mut self, height: u64, block_hash: Hash) -> bool {
+        let header = self.suspended_headers.remove(&(height, block_hash));
+        header.inspect(|header| self.add_headers(&[*header])).is_some()
     }
 
     pub fn record_read(&mut self, height: u64, block_hash: Hash, witness_root: Hash) {
@@ -217,11 +225,14 @@ impl ValidatorState {
 
     /// A new instance lacks everything, because its data directory may be empty.
     pub fn set_instance(&mut self, instance: Option<String>, status: &Status) {
-        // The reset of a relay that this session has not used may be older than all of its state.
-        if self.identity.replace(status.identity) != Some(status.identity) {
-            self.reset_id = status.last_reset.map(|reset| reset.id);
-        } else if let Some(reset) = status.last_reset.filter(|it| Some(it.id) > self.reset_id) {
-            self.reset_id = Some(reset.id);
+        let start_time = status.started_at.max(status.last_reset.map_or(0, |reset| reset.id));
+        // Another relay, or a restored directory, may report a reset that is older than this state.
+        if let Some((identity, started_at)) =
+            self.instance_start.replace((status.identity, start_time))
+            && let Some(reset) = status.last_reset
+            && identity == status.identity
+            && reset.id > started_at
+        {
             self.apply_reset(reset.height);
         }
         (self.instance, self.sent_header_sequence) = (instance, 0);
@@ -229,11 +240,15 @@ impl ValidatorState {
         self.entries.values_mut().for_each(|it| (it.is_sent, it.conflicts) = (false, None));
     }
 
-    /// Discards the headers and the finality above `height`, and gives the turns there version 0, as
+    /// Above `height`, suspends the headers, discards the finality, and gives the turns version 0, as
     /// the relay has done. Headers and schedules that it has not had may be of the new branch, and stay.
     fn apply_reset(&mut self, height: u64) {
         let last_sequence = self.confirmed_header_sequence;
-        self.headers.retain(|sequence, it| *sequence > last_sequence || it.height <= height);
+        let suspended = self.headers.extract_if(..=last_sequence, |_, it| it.height > height);
+        self.suspended_headers.extend(suspended.map(|(_, it)| ((it.height, it.block_hash), it)));
+        while self.suspended_headers.len() > BLOCK_COUNT_MAX {
+            self.suspended_headers.pop_last();
+        }
         self.final_turns.remove_from(height.saturating_add(1));
         let mut revoked = Vec::new();
         self.entries.retain(|id, entry| {
@@ -380,6 +395,7 @@ impl ValidatorState {
     /// Discards what ends at or below `finalized_height`, and was said before `last_sequence`.
     fn prune_finalized(&mut self, finalized_height: u64, last_sequence: u64) {
         let is_needed = |sequence, height| sequence > last_sequence || height > finalized_height;
+        self.suspended_headers.retain(|(height, _), _| *height > finalized_height);
         self.headers.retain(|sequence, header| is_needed(*sequence, header.height));
         let get_effective_version = |entry: &Entry| match &entry.update {
             Update::Roster(roster)

@@ -425,3 +425,24 @@ fn new_offers_with_oversized_bitmaps_are_capped() {
     let read_bytes = network.hosts[1].read_byte_counts[&2];
     assert!(read_bytes <= FIRST_MINUTE_BYTES_MAX, "{read_bytes} bytes");
 }
+
+#[test]
+#[should_panic(expected = "a block is late behind a cache of 1 MiB")]
+fn burst_of_witnesses_passes_a_small_memory_cache_within_the_deadline() {
+    for memory_cache_mib in [256, 1] {
+        let mut network = Network::configure_line(3);
+        let host = &mut network.hosts[1];
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (memory_cache_mib << 20, false);
+        let mut network = network.start();
+        let blocks = Vec::from_iter((1..=6).map(|height| Block::new(PRODUCER, height, MIB)));
+        blocks.iter().for_each(|block| network.broadcast_header(block));
+        network.pause_node(2, 300);
+        for block in &blocks {
+            network.publish_witness(block);
+            network.advance_time(30);
+        }
+        network.advance_time(1500);
+        let is_on_time = blocks.iter().all(|block| network.is_delivered(2, block));
+        assert!(is_on_time, "a block is late behind a cache of {memory_cache_mib} MiB");
+    }
+}

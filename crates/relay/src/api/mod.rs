@@ -32,7 +32,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use witness_client::types::{CommitmentBody, FinalityReset, INSTANCE_HEADER};
+use witness_client::types::{CommitmentBody, FinalityReset, INSTANCE_HEADER, Timestamp};
 use witness_commitment::Announcement;
 use witness_protocol::{BlockId, Roster};
 
@@ -72,6 +72,7 @@ struct Api {
     stalled_write_count: AtomicUsize,
     is_readiness_forced: AtomicBool,
     last_reset: Option<FinalityReset>,
+    started_at: Timestamp,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -96,6 +97,7 @@ impl ApiHandle {
 pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Result<ApiHandle> {
     let token = read_or_create_token_file(&config.api.token_file)?;
     let api = Arc::new(Api {
+        started_at: relay.engine.clock.get_time(),
         relay,
         token_hash: watch::Sender::new(blake3::hash(token.as_bytes())),
         instance: format!("{:016x}", rand::random::<u64>()),

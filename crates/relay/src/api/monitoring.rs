@@ -145,6 +145,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         active_roster_version: rosters.active_version,
         connected_peer_count: status.connected_peer_count,
         uptime_s: api.relay.engine.clock.get_uptime_s(),
+        started_at: api.started_at,
         warnings: list_warnings(&api, &status),
         counters,
     })

@@ -498,3 +498,38 @@ async fn resends_a_final_turn_to_a_producer_that_has_lost_its_store() {
     let witness = session.wait_for_witness(5, block.hash, TIMEOUT).await.unwrap();
     assert_eq!(witness.bytes, block.witness);
 }
+
+#[tokio::test]
+async fn reads_a_block_of_the_new_branch_whose_header_preceded_the_reset() {
+    let (mut network, session, _) = start_with_block().await;
+    let (node, block) = (&mut network[0], Block::generate(11, 1000));
+    session.put_finalized(20).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    node.stop().await;
+    run_command(node, "finality reset --height 10").unwrap();
+    node.start_ready().await;
+    node.publish_witness(&block).await.unwrap();
+    session.wait_for_witness(11, block.hash, TIMEOUT / 4).await.unwrap();
+}
+
+#[tokio::test]
+async fn ignores_the_earlier_reset_of_a_data_directory_that_returns() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    node.stop().await;
+    run_command(node, "finality reset --height 10").unwrap();
+    let (directory, backup) = (node.get_data_directory(), node.directory.join("backup"));
+    std::fs::rename(&directory, &backup).unwrap();
+    node.start().await;
+    let session = Session::new(node.client.clone());
+    let turn = Turn { first_height: 22, last_height: 100, producer: PublicKey([1; 32]) };
+    session.put_schedule(&ScheduleUpdate { version: 2, turns: vec![turn] }).await.unwrap();
+    session.post_headers(&[Block::generate(21, 1).get_header()]).await.unwrap();
+    node.kill().await;
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(backup, directory).unwrap();
+    node.start().await;
+    session.synchronize_state().await.unwrap();
+    assert_eq!(session.client().get_schedule().await.unwrap().version, 2);
+    assert_eq!(session.client().get_status().await.unwrap().header_height, Some(21));
+}
