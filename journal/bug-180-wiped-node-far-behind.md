@@ -10,6 +10,7 @@ validator read the block again, and got the other side.
 **Fix.** A tombstone of a final choice keeps the announcement, and its proof if there was one. Catch-up lists these like stored commitments, and
 its digests cover them. It runs at every start, so a new disk and a snapshot are covered too, and one honest peer suffices. A peer cannot forge a
 tombstone, and claims nothing about live blocks. A restarted node verifies a tombstone when it first sends it, at most 2,000 a second.
+Long histories needed two more fixes: bugs [231](bug-231-catch-up-fills-store.md) and [233](bug-233-paging-timeout-skips-tombstones.md).
 
 **Failed attempt.** The first fix made a node that knew of its loss collect the sides of a lookup for a whole round, and compare them with its peers' digests.
 It missed a new disk, an announced side and a further restart, and a false digest blocked the read. The collection remains, for nodes beyond the direct peers.

@@ -509,6 +509,7 @@ impl CatchUp {
             height,
             is_scheduled,
             is_recovering: self.is_recovering,
+            is_unrecovered: self.unrecovered_heights.contains(height),
         }
     }
 

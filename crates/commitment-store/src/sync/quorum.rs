@@ -43,7 +43,7 @@ const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
 /// A running private peer has dialed this node within this time of its start: it retries every 0.4 s.
 const PRIVATE_DIAL_US: u64 = 600 * MILLISECOND_US;
 /// How long pages can extend the timeout, unless they bring new commitments to a node that has
-/// fewer than `READY_PEER_COUNT` ready peers.
+/// fewer than `READY_PEER_COUNT` ready peers, or has yet to recover the height.
 const PAGING_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
 const PRIVATE_WAIT_HOPS_MAX: u8 = 3;
@@ -60,6 +60,8 @@ pub(super) struct Tally<'a> {
     pub is_scheduled: bool,
     /// This node knows that it has lost data, and has not caught up since.
     pub is_recovering: bool,
+    /// This node's store was empty or restored, and it has not recovered the height since.
+    pub is_unrecovered: bool,
 }
 
 /// The clock of catch-up, and its value at the first quorum. No timeout starts before that.
@@ -188,7 +190,8 @@ impl Tally<'_> {
             };
             let is_paging = (timer.is_running(vote.progress_at, TIMEOUT_US)
                 && timer.is_running(vote.wait_started_at, PAGING_TIMEOUT_US))
-                || (!has_ready_peers && timer.is_running(vote.new_entries_at, TIMEOUT_US));
+                || ((!has_ready_peers || self.is_unrecovered)
+                    && timer.is_running(vote.new_entries_at, TIMEOUT_US));
             is_missing
                 && (timer.is_running(vote.wait_started_at, timeout_us)
                     || (is_paging && !vote.heard_heights.contains(self.height)))

@@ -129,3 +129,27 @@ fn catch_up_that_fills_the_store_leaves_room_for_live_blocks() {
     assert_eq!(network.get_accepted(0, &sign_block(2700)), None, "catch-up has dropped its choice");
     network.wait_until(|it| it.is_accepted(0, &sign_block(2700)));
 }
+
+#[test]
+fn wiped_node_waits_for_all_pages_of_a_long_history_beside_three_ready_peers() {
+    let mut network =
+        Network::configure(5, &[(0, 1), (0, 2), (0, 3), (0, 4), (2, 3), (3, 4), (2, 4)]).start();
+    network.wipe_node(0);
+    network.crash_node(1);
+    let history = (HEIGHT..HEIGHT + 5000).map(sign_block);
+    network.hosts[1].disk.commitments.extend(history.map(|it| ((&it.commitment).into(), *it)));
+    let conflict = sign_short_conflict();
+    (2..5).for_each(|node| {
+        _ = network.hosts[node].disk.commitments.insert((&conflict.commitment).into(), *conflict)
+    });
+    network.hosts[1].disk.finalized_height = Some(FINALIZED_HEIGHT - 1);
+    network.hosts[1].delay_ms = 150;
+    (2..5).for_each(|node| network.crash_node(node));
+    network.start_node(1);
+    remove_choices(&mut network, 1);
+    (2..5).for_each(|node| network.start_node(node));
+    (2..5).for_each(|node| _ = network.wait_until_ready(node));
+    network.start_node(0);
+    assert_invariant(&mut network, 15_000, "node 1 sends pages for 12 s");
+    assert_eq!(network.get_state(0, &sign_block(HEIGHT)), WitnessState::Equivocated);
+}
