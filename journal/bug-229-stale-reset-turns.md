@@ -11,8 +11,14 @@ of different rollbacks.
 **Fix.** A sentry stores each trusted peer's reset turns, and those among them that the peer has been given again. Another peer's copy does not
 revoke the latter; that peer's next reset or the sentry's own does. A reset turn that its peer has replaced no longer counts.
 
-**Cost.** Two lists for each trusted peer in the stored schedule, after a rollback only. A failover of the first abandoned branch that no trusted
-peer had can still return in a second rollback, until the validators send their schedule as the manual requires.
+**Cost.** Two lists for each trusted peer in the stored schedule, after a rollback only.
+
+**Still open.** A failover of the first abandoned branch that only the sentry had returns in a second rollback, if the sentry is reset after all of its
+trusted peers. It ends when a validator sends its schedule, as the manual requires. This was reproduced in the protocol harness, not on real processes.
+The sentry's own reset turn has the highest former version, and nothing says which rollback it belongs to. Dropping it once a peer's turn has replaced it
+was rejected: a sentry that is reset first gets the same frames from a standby that has missed a failover, which must
+[survive](bug-202-reset-undoes-failover.md). A fix needs an identifier of the rollback that all nodes share.
 
 **Tests.** `reconnect_of_a_standby_keeps_a_failover_that_the_new_branch_has_repeated` and `second_rollback_does_not_restore_the_producer_of_the_first`
 in `crates/protocol/tests/rules/rollbacks.rs`. `second_rollback_revokes_a_repeated_failover` guards against the opposite mistake.
+`second_rollback_does_not_restore_a_failover_that_no_trusted_peer_had` is the expected failure.

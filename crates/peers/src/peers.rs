@@ -171,6 +171,15 @@ impl Peers {
         }
     }
 
+    /// Stores `witness_len_max` as the limit of an expired roster, if it raises the limit below the
+    /// oldest roster.
+    pub fn raise_expired_limit(&mut self, witness_len_max: u64) {
+        if self.rosters.raise_expired_limit(witness_len_max) {
+            self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));
+            self.outputs.push_back(Output::RosterChanged);
+        }
+    }
+
     pub fn store_addresses(&mut self, addresses: StoredAddresses) {
         if self.rosters.set_stored_addresses(addresses) {
             self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));
@@ -241,6 +250,10 @@ impl Peers {
 
     pub fn is_target(&self, identity: &PublicKey) -> bool {
         self.dialer.is_target(identity)
+    }
+
+    pub fn count_targets(&self) -> usize {
+        self.dialer.iter_targets().count()
     }
 
     pub fn handle_dial_failure(&mut self, now: Timestamp, identity: PublicKey) {

@@ -49,7 +49,7 @@ pub struct StoredRosters {
     /// The highest version that has expired. Neither it nor a lower one is admitted again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expired_version: Option<u64>,
-    /// The highest `max_witness_mib` of the expired rosters.
+    /// The highest `max_witness_mib` of the expired rosters, including those that only peers had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     expired_witness_mib: Option<u64>,
     /// A roster file that was older than all stored rosters, and may have expired long ago. It
@@ -190,7 +190,7 @@ pub struct Rosters {
     height_reported_at: Option<Timestamp>,
     /// What a private node's peers report. Unless it is empty, it replaces the rosters' limits.
     reported_limits: WitnessLimitMap,
-    /// What most chosen peers report, by the first height of each of `list_uncertain_heights`.
+    /// What chosen peers report, by the first height of each of `list_uncertain_heights`.
     inferred_limits: WitnessLimitMap,
 }
 
@@ -233,6 +233,17 @@ impl Rosters {
         let previous_limits = self.list_own_limits();
         self.inferred_limits = limits;
         self.list_own_limits() != previous_limits
+    }
+
+    /// Returns true if `witness_len_max` has raised the stored limit below the oldest roster.
+    pub(crate) fn raise_expired_limit(&mut self, witness_len_max: u64) -> bool {
+        let limit_mib = (witness_len_max / MIB).min(WITNESS_MIB_MAX);
+        let is_raised = limit_mib * MIB > self.get_stored_limit(0)
+            && Some(limit_mib) > self.stored.expired_witness_mib;
+        if is_raised {
+            self.stored.expired_witness_mib = Some(limit_mib);
+        }
+        is_raised
     }
 
     /// Lists the heights at which a roster that this node lacks may have applied: those below the

@@ -19,12 +19,14 @@ use crate::download::Download;
 use crate::limits::{OFFERS_MAX, get_status_len};
 use crate::neighbor::Neighbor;
 use crate::upload::Uploads;
-use crate::witness_limits::{decode_limits, encode_limits, find_majority_limit, merge_limits};
+use crate::witness_limits::{decode_limits, encode_limits, find_quorum_limit, merge_limits};
 
 /// A peer that failed to supply a roster is asked again after this time.
 const RETRY_DELAY_US: u64 = 30 * SECOND_US;
 /// A node that no roster lists dials another roster node after this time.
 const BOOTSTRAP_INTERVAL_US: u64 = 2 * SECOND_US;
+/// The number of peers that must report a limit, so that one faulty peer cannot raise it.
+const LIMIT_QUORUM_MIN: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExchangeConfig {
@@ -174,23 +176,46 @@ impl RosterExchange {
         }
     }
 
-    /// Takes the limits of rosters that this node may have missed from most of the peers that it has
-    /// chosen. Faulty nodes can be the majority of the others. With too few peers, the last result stays.
+    /// Takes the limits of rosters that this node may have missed from the peers that it has chosen.
+    /// Faulty nodes can be the majority of the others. With too few peers, the last result stays.
     fn infer_missed_limits(&self, peers: &mut Peers) {
         let rosters = peers.get_rosters();
         let uncertain_heights = rosters.list_uncertain_heights();
         let Some(latest) = rosters.get_latest().filter(|_| !uncertain_heights.is_empty()) else {
             return;
         };
-        let reports: Vec<_> = (self.neighbors.iter())
+        let chosen: Vec<_> = (self.neighbors.iter())
             .filter(|(peer, it)| it.has_status() && peers.is_target(&peers.get_identity(*peer)))
-            .map(|(_, it)| it.limits.as_ref())
+            .map(|(_, it)| it)
             .collect();
         // The first peer to connect does not decide alone, unless there is no second.
-        if reports.len() >= latest.nodes.len().saturating_sub(1).clamp(1, 2) {
-            let find_limit =
-                |heights: Range<u64>| (heights.start, find_majority_limit(&reports, heights));
-            peers.set_inferred_limits(uncertain_heights.into_iter().map(find_limit).collect());
+        if chosen.len() < latest.nodes.len().saturating_sub(1).clamp(1, LIMIT_QUORUM_MIN) {
+            return;
+        }
+        let reports: Vec<_> = chosen.iter().map(|it| it.limits.as_ref()).collect();
+        let majority_size = chosen.len() / 2 + 1;
+        let find_limit = |heights: Range<u64>| {
+            // Once the rosters of `heights` have expired, a lower report only shows that its sender
+            // has missed one too. Until then, `heights` may include the next block.
+            let next = rosters.iter_rosters().find(|it| it.effective_height == heights.end);
+            let expired_count = (chosen.iter())
+                .filter_map(|it| it.offers.first().zip(next))
+                .filter(|(oldest, next)| oldest.digest.version >= next.version)
+                .count();
+            let is_expired = 2 * expired_count >= chosen.len();
+            let quorum_size =
+                if is_expired { majority_size.min(LIMIT_QUORUM_MIN) } else { majority_size };
+            (heights.start, find_quorum_limit(&reports, heights, quorum_size))
+        };
+        let inferred_limits = uncertain_heights.into_iter().map(find_limit).collect();
+        // A stored limit is permanent and is reported to peers, so unconnected targets count too.
+        let quorum_size = (peers.count_targets() / 2 + 1).max(LIMIT_QUORUM_MIN);
+        let expired_limit = (rosters.iter_rosters().next())
+            .filter(|oldest| oldest.effective_height > 0)
+            .map(|oldest| find_quorum_limit(&reports, 0..oldest.effective_height, quorum_size));
+        peers.set_inferred_limits(inferred_limits);
+        if let Some(limit) = expired_limit {
+            peers.raise_expired_limit(limit);
         }
     }
 

@@ -32,11 +32,11 @@ pub(crate) fn merge_limits(reports: &[&WitnessLimitMap]) -> WitnessLimitMap {
     reports.iter().flat_map(|report| report.keys()).filter_map(find_highest).collect()
 }
 
-/// Returns the highest limit that more than half of `reports` reach somewhere in `heights`. A missing
-/// report counts as 0.
-pub(crate) fn find_majority_limit(
+/// Returns the highest limit that `quorum_size` of `reports` reach somewhere in `heights`, or 0.
+pub(crate) fn find_quorum_limit(
     reports: &[Option<&WitnessLimitMap>],
     heights: Range<u64>,
+    quorum_size: usize,
 ) -> u64 {
     let find_highest = |report: &WitnessLimitMap| {
         let first = report.range(..=heights.start).next_back();
@@ -44,5 +44,5 @@ pub(crate) fn find_majority_limit(
     };
     let mut limits: Vec<_> = reports.iter().map(|it| it.and_then(find_highest)).collect();
     limits.sort_unstable();
-    limits.into_iter().rev().nth(reports.len() / 2).flatten().unwrap_or(0)
+    limits.into_iter().rev().nth(quorum_size - 1).flatten().unwrap_or(0)
 }

@@ -182,6 +182,39 @@ fn second_rollback_does_not_restore_the_producer_of_the_first() {
     }
 }
 
+/// Returns the orders of a second rollback in which the sentry restores a failover that only its own
+/// validator had sent before the first. With `is_resent`, the primary sends its schedule afterwards.
+fn list_orders_that_restore_failover(is_resent: bool) -> Vec<[usize; 3]> {
+    let is_restored = |order: &[usize; 3]| {
+        let mut network = start_network(20);
+        schedule_signer(&mut network, &[SENTRY], 2, 7);
+        [PRIMARY, STANDBY, SENTRY].into_iter().for_each(|node| reset_node(&mut network, node));
+        schedule_signer(&mut network, &[PRIMARY, STANDBY], 1, 8);
+        assert!(has_signer(&network, 8));
+        order.iter().for_each(|node| reset_node(&mut network, *node));
+        if is_resent {
+            schedule_signer(&mut network, &[PRIMARY], 1, 8);
+        }
+        assert!(has_signer(&network, 7) || has_signer(&network, 8), "order {order:?}");
+        has_signer(&network, 7)
+    };
+    list_reset_orders().filter(is_restored).collect()
+}
+
+/// Reset turns do not identify their rollback, so the sentry compares the versions of two branches.
+#[test]
+#[should_panic(expected = "the sentry restores the abandoned failover")]
+fn second_rollback_does_not_restore_a_failover_that_no_trusted_peer_had() {
+    let orders = list_orders_that_restore_failover(false);
+    assert!(orders.is_empty(), "the sentry restores the abandoned failover: {orders:?}");
+}
+
+#[test]
+fn schedule_after_a_second_rollback_replaces_a_failover_that_no_trusted_peer_had() {
+    let orders = list_orders_that_restore_failover(true);
+    assert!(orders.is_empty(), "{orders:?}");
+}
+
 #[test]
 fn outer_sentry_drops_the_failover_of_a_standby_that_is_reset_last() {
     const OUTER_SENTRY: usize = 4;

@@ -1,5 +1,7 @@
 //! A node that lacks a part of the rosters' history admits the same identities as its peers.
 
+use std::ops::Range;
+
 use super::*;
 
 fn is_admitted(network: &mut Network, host: usize, index: usize) -> bool {
@@ -153,4 +155,88 @@ fn limit_that_was_inferred_from_lagging_peers_ends_when_they_catch_up() {
         network.run_for(SECOND_US);
     }
     assert_eq!([0, 1, 2, 3].map(|host| get_limit_mib(&mut network, host, 8)), [16; 4]);
+}
+
+/// Starts five nodes, of which `absent_hosts` are stopped while version 2 allows 160 MiB at height 4.
+fn start_with_expired_roster(absent_hosts: Range<usize>) -> Network {
+    let mut network = Network::start_line(5);
+    absent_hosts.for_each(|host| network.stop_host(host));
+    for (version, effective_height, limit_mib) in [(2, 3, 160), (3, 6, 16), (4, 9, 16)] {
+        let unsigned = build_roster(version, 5, &[]);
+        let mut roster = Roster { effective_height, max_witness_mib: Some(limit_mib), ..unsigned };
+        AUTHORITIES.iter().for_each(|it| sign_roster(&mut roster, &get_chain_id(), &get_key(*it)));
+        network.apply_roster(0, roster);
+        network.run_for(2 * SECOND_US);
+        set_height(&mut network, effective_height);
+    }
+    network
+}
+
+/// Starts `hosts` together with empty disks. Each chooses all other nodes as peers.
+fn replace_disks(network: &mut Network, hosts: Range<usize>, height: u64) {
+    hosts.clone().for_each(|host| network.start_host(host, 5, None));
+    for host in hosts.clone() {
+        let now = network.now;
+        (0..5).for_each(|it| network.get_host(host).peers.add_target(now, get_identity(it)));
+    }
+    network.run_for(5 * SECOND_US);
+    hosts.for_each(|host| network.get_host(host).peers.set_height(0, height));
+    network.run_for(SECOND_US);
+}
+
+#[test]
+fn limit_of_an_expired_roster_survives_the_replacement_of_every_disk_and_a_restart() {
+    let mut network = start_with_expired_roster(0..0);
+    (0..5).for_each(|host| replace_disks(&mut network, host..host + 1, 9));
+    (0..5).for_each(|host| network.restart_host(host, 5, None));
+    for host in 0..5 {
+        assert_eq!([4, 6].map(|it| get_limit_mib(&mut network, host, it)), [160, 16]);
+    }
+}
+
+#[test]
+fn peers_that_missed_an_expired_roster_do_not_outvote_those_that_had_it() {
+    // At height 3, the validator of host 4 is catching up, and version 1 covers height 4.
+    for height in [3, 9] {
+        let mut network = start_with_expired_roster(2..5);
+        replace_disks(&mut network, 2..4, 9);
+        replace_disks(&mut network, 4..5, height);
+        assert_eq!([4, 6].map(|it| get_limit_mib(&mut network, 4, it)), [160, 16]);
+    }
+}
+
+#[test]
+fn faulty_minority_cannot_store_a_limit_and_one_peer_cannot_raise_it() {
+    for (faulty_count, expected_mib) in [(1, 160), (2, 1024)] {
+        let mut network = start_with_expired_roster(4..5);
+        for host in 0..faulty_count {
+            network.get_host(host).filter = |mut message| {
+                if let RosterMessage::Limits(limits) = &mut message {
+                    limits.iter_mut().for_each(|it| it.witness_len_max = 1 << 30);
+                }
+                Some(message)
+            };
+        }
+        // The faulty peers are the first to connect.
+        (2..4).for_each(|host| network.stop_host(host));
+        replace_disks(&mut network, 4..5, 9);
+        (2..4).for_each(|host| network.restart_host(host, 5, None));
+        network.run_for(30 * SECOND_US);
+        assert_eq!([4, 6].map(|it| get_limit_mib(&mut network, 4, it)), [expected_mib, 16]);
+        network.restart_host(4, 5, None);
+        assert_eq!(get_limit_mib(&mut network, 4, 4), 160);
+    }
+}
+
+/// The node cannot distinguish that peer from a faulty one.
+#[test]
+#[should_panic(expected = "the limit of the expired roster is unknown")]
+fn node_takes_the_limit_of_an_expired_roster_that_only_one_peer_had() {
+    let mut network = start_with_expired_roster(1..5);
+    replace_disks(&mut network, 1..5, 9);
+    assert_eq!(
+        get_limit_mib(&mut network, 4, 4),
+        160,
+        "the limit of the expired roster is unknown"
+    );
 }
