@@ -399,7 +399,12 @@ impl<S: ChunkScheme> Table<S> {
                 Class::Demanded => {
                     (!is_recent || self.bodies.is_stored(id)) && self.has_only_live_bodies()
                 }
-                Class::Background => false,
+                // So does a fetch for a peer, but not at the expense of this node's validator.
+                Class::Background => {
+                    !is_recent
+                        && (body.is_consumed() || self.bodies.is_stored(id))
+                        && self.has_only_live_bodies()
+                }
             };
             is_evictable.then_some(EvictionRank::InUse)
         } else if body.is_consumed() || self.bodies.is_stored(id) {

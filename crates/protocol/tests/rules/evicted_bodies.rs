@@ -186,3 +186,30 @@ fn smaller_witness_does_not_wait_for_the_memory_of_the_previous_one() {
     network.advance_time(200);
     assert!(network.is_held(1, &block));
 }
+
+#[test]
+fn old_witness_passes_a_node_whose_memory_is_full_of_live_ones() {
+    for witness_lens in [[3 * MIB, KIB], [3 * MIB; 2]] {
+        let mut network = Network::configure_line(3);
+        let host = &mut network.hosts[1];
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (MIB as u64, false);
+        network.hosts[2].has_disk_cache = false;
+        let mut network = network.start();
+        let build_block = |height| Block::new(PRODUCER, height, witness_lens[height as usize % 2]);
+        let old_block = build_block(1);
+        for height in 1..=20 {
+            if height == 10 {
+                network.restart_node(2);
+                network.submit_header(2, &old_block);
+            }
+            if height >= 10 {
+                network.demand_witness(2, &old_block);
+            }
+            let block = build_block(height);
+            network.publish_block(&block);
+            network.advance_time(400);
+            assert!(network.is_delivered(1, &block));
+        }
+        assert!(network.is_delivered(2, &old_block), "witness_lens is {witness_lens:?}");
+    }
+}
