@@ -1,12 +1,12 @@
 //! Stalled, failed and unreadable disks, and the limits on stored bytes.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::process::Command;
 
 use futures_util::future::join_all;
-use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::durability::{check_config, run_command};
@@ -186,26 +186,32 @@ async fn reports_a_publish_whose_write_hangs() {
 struct SmallVolume(PathBuf);
 
 impl SmallVolume {
-    /// Returns `None` if this process may not mount.
+    const SIZE_BYTES: u64 = 32 << 20;
+
+    /// Returns `None` if this process may not mount, or if the kernel ignores the size.
     fn mount_directory(path: PathBuf) -> Option<Self> {
         fs::create_dir(&path).unwrap();
         // SAFETY: the table of file descriptors stays shared.
         let is_mounted = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok()
             && (Command::new("sh").arg("-c"))
-                .arg("mount --make-rprivate / && mount -t tmpfs -o size=32m tmpfs \"$0\"")
+                .arg("mount --make-rprivate / && mount -t tmpfs -o size=$1 tmpfs \"$0\"")
                 .arg(&path)
+                .arg(Self::SIZE_BYTES.to_string())
                 .status()
                 .is_ok_and(|status| status.success());
-        if !is_mounted {
-            eprintln!("skipped: a mount needs root");
+        let volume = is_mounted.then(|| Self(path)).filter(|volume| {
+            statvfs(&volume.0).is_ok_and(|it| it.f_blocks * it.f_frsize == Self::SIZE_BYTES)
+        });
+        if volume.is_none() {
+            report_skip("mounting a tmpfs of a fixed size needs root with CAP_SYS_ADMIN");
         }
-        is_mounted.then(|| Self(path))
+        volume
     }
 
     fn fill_space(&self) {
         let mut file =
             File::options().create(true).append(true).open(self.0.join("other")).unwrap();
-        let error = io::copy(&mut io::repeat(1), &mut file).unwrap_err();
+        let error = io::copy(&mut io::repeat(1).take(Self::SIZE_BYTES + 1), &mut file).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 }

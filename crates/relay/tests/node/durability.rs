@@ -391,8 +391,8 @@ async fn config_check_agrees_with_a_start_on_inaccessible_files() {
 
 #[tokio::test]
 async fn a_reset_without_a_store_leaves_a_lock_file_of_the_directory_owner() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: the change of owner needs root");
+    if !can_change_owner() {
+        return;
     }
     let mut network = Network::start_line(1).await;
     let node = &mut network[0];
@@ -410,8 +410,8 @@ async fn a_reset_without_a_store_leaves_a_lock_file_of_the_directory_owner() {
 
 #[tokio::test]
 async fn a_reset_creates_a_removed_data_directory_for_the_user_of_the_relay() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: the change of owner needs root");
+    if !can_change_owner() {
+        return;
     }
     let mut network = Network::start_line(2).await;
     let node = &mut network[1];

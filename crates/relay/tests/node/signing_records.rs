@@ -158,10 +158,8 @@ async fn a_reset_needs_a_store_and_keeps_its_owner() {
     assert!(run_command(&node, reset).unwrap_err().contains("state.redb does not exist"));
     unpack_store_format_1(&node);
     let path = node.get_data_directory().join("state.redb");
-    if rustix::process::geteuid().is_root() {
+    if can_change_owner() {
         chown(&path, Some(1), Some(1)).unwrap();
-    } else {
-        eprintln!("skipped the change of owner: it needs root");
     }
     let get_ownership = || path.metadata().map(|it| (it.uid(), it.gid())).unwrap();
     let expected = get_ownership();

@@ -5,9 +5,11 @@
 pub mod http;
 pub mod peer;
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
+use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -32,6 +34,27 @@ use witness_relay::keys::write_key_file;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const TOKEN: &str = "test-token";
+
+/// Writes to the standard error directly, because the test harness captures `eprintln!`.
+pub fn report_skip(reason: &str) {
+    let thread = std::thread::current();
+    let line = format!("SKIPPED in {}: {reason}\n", thread.name().unwrap_or("a test"));
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+/// Returns true if this process may give a directory to user 1 and still use it, and otherwise
+/// reports a skip. Root in a container may lack the capabilities, or that user.
+pub fn can_change_owner() -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let result = chown(&directory, Some(1), Some(1))
+        .and_then(|()| fs::set_permissions(&directory, Permissions::from_mode(0o700)))
+        .and_then(|()| fs::write(directory.path().join("file"), ""));
+    let can_change = result.is_ok() && rustix::process::geteuid().is_root();
+    if !can_change {
+        report_skip("a change of owner needs root with CAP_CHOWN, CAP_FOWNER and CAP_DAC_OVERRIDE");
+    }
+    can_change
+}
 
 pub fn get_chain_id() -> ChainId {
     "test-1".parse().unwrap()
