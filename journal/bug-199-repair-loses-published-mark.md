@@ -14,7 +14,9 @@ from `unfinalized_limit_mib`, like the ones that have files.
 The signing record cannot serve as the mark: a signer may be shared with a standby, and the record also lists refused publishes.
 
 **Cost.** One row per published block, and a new kind of record in store format 2. If `state.redb` and `bodies` are both lost while the
-relay is stopped, its witnesses return as replicas (bug 144).
+relay is stopped, its witnesses return as replicas (bug 144). That is the documented rule, and no remainder of this bug: the copies that the
+publishes confirmed were lost with the directory, and these came from peers. One is displaced only if this relay publishes another branch at
+its height or below and lacks space. The relay cannot tell this case from that of bug 144, where keeping them refuses the chain's next block.
 
 **Tests.** `repair_of_a_missing_file_keeps_its_published_mark` in `crates/relay/src/storage/body_cache.rs`. In
 `crates/relay/tests/node/own_bodies.rs`: `publishes_that_are_repaired_after_a_restart_are_not_displaced`,

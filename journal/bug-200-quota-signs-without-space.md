@@ -17,8 +17,13 @@ before the signature is now skipped only where `statvfs` already shows the short
 **Rejected.** `quotactl_fd` would give the exact quota, but the systemd unit forbids privileged system calls.
 
 **Cost.** The probe of 60 MiB takes 1.7 ms instead of 0.1 ms (medians of 100, ext4, a busy machine). A probe that fails briefly occupies the rest of the quota.
-Without `fallocate`, only a write can find the quota: one publish is signed and not stored, and later ones write their length as a probe.
-The same holds if another process takes the space between the probe and the write.
+Without `fallocate`, the probe of a publish writes and syncs its length, unless the evictable witnesses are at least as large. So it delays
+only the first blocks of an empty cache, and those after stalled finality has displaced the cache. Such a publish of 60 MiB takes
+199 ms instead of 56 ms (medians of 7, tmpfs, a busy machine).
+A publish is still signed and not stored if another process takes the space between the probe and the write.
+
+**Open.** Without `fallocate`, no warning precedes the quota: that probe would have to write as much as all unfinalized witnesses.
+`warns_of_a_quota_without_fallocate` is the expected failure.
 
 **Tests.** `reserves_no_space_after_pinned_bodies_have_filled_a_quota` in `crates/relay/src/storage/body_cache.rs`, and the tests in
 `crates/relay/src/storage/disk_quota.rs`. The original case passes with the preloaded library, and so does one with a btrfs quota group.

@@ -185,7 +185,7 @@ impl BodyQueue {
         self.restore_directory().map_err(record_error)?;
         // Until the reservation exists, so that the next probe includes it.
         let _probe_guard = self.cache.quota.probe_lock.lock();
-        let mut probe_result = match self.cache.probe_write(commitment, report_loss) {
+        let mut probe_result = match self.cache.probe_write(commitment, source, report_loss) {
             Err(error) if !is_out_of_space(&error) => return Err(record_error(error)),
             result => result,
         };
@@ -208,7 +208,7 @@ impl BodyQueue {
                 reservation = self.cache.reserve_space(commitment);
             }
             if reservation.is_ok() && probe_result.is_err() {
-                probe_result = self.cache.probe_write(commitment, report_loss);
+                probe_result = self.cache.probe_write(commitment, source, report_loss);
             }
         }
         probe_result.map_err(record_error)?;

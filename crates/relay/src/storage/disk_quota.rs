@@ -15,10 +15,10 @@ use rustix::fs::{FallocateFlags, fallocate, fstatfs};
 use tracing::warn;
 use witness_commitment::{Commitment, CommitmentId};
 
-use super::BodyCache;
 use super::body_cache::RECLAIM_TIMEOUT;
 use super::body_index::{Entry, get_disk_len};
 use super::disk_space::compute_reserved_bytes;
+use super::{BodyCache, BodySource};
 use crate::files::{is_out_of_space, is_unsupported};
 
 /// What a publish needs beside its body, for its commitment and its signing record.
@@ -165,6 +165,7 @@ impl BodyCache {
     pub(super) fn probe_write(
         &self,
         commitment: &Commitment,
+        source: BodySource,
         handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
         let (id, witness_len) = (commitment.compute_id(), commitment.witness_len);
@@ -176,13 +177,22 @@ impl BodyCache {
             let new_bytes = index.get_unwritten_bytes() + added_bytes;
             let exceeds_limit = !is_counted
                 && index.get_pinned_bytes() + added_bytes > self.quota.get_limit_bytes();
+            let evictable_bytes =
+                index.get_total_bytes() + index.get_unwritten_bytes() - index.get_pinned_bytes();
             drop(index);
             if exceeds_limit {
                 self.raise_observed_limit(new_bytes, ProbeFallback::WriteAllBytes)?;
             }
             let len = Some(new_bytes + RECORD_BYTES).filter(|len| self.has_free_space(*len));
-            match (self.quota.probe)(&self.directory, len.unwrap_or(1), ProbeFallback::WriteOneByte)
-            {
+            // A signature follows, so the write must not be the first to find a quota, unless it can
+            // evict enough.
+            let fallback = match len {
+                Some(len) if source == BodySource::Publish && evictable_bytes < len => {
+                    ProbeFallback::WriteAllBytes
+                }
+                _ => ProbeFallback::WriteOneByte,
+            };
+            match (self.quota.probe)(&self.directory, len.unwrap_or(1), fallback) {
                 // `statvfs` reports this limit, and the write of the body evicts for it.
                 Err(error)
                     if len.is_none()
@@ -270,7 +280,6 @@ mod tests {
 
     use super::*;
     use crate::config::StorageConfig;
-    use crate::storage::BodySource;
     use crate::storage::disk_space::DiskSpace;
 
     const WITNESS_LEN: u64 = 1 << 20;
@@ -316,10 +325,25 @@ mod tests {
             Self { cache, quota_bytes, _directory: directory }
         }
 
+        /// Like a file system without `fallocate`. Returns the number of probes that wrote all bytes.
+        fn disable_allocation(&mut self) -> Arc<AtomicU64> {
+            let probe = std::mem::replace(&mut self.cache.quota.probe, Box::new(probe_quota));
+            let write_count = Arc::new(AtomicU64::new(0));
+            let probe_write_count = write_count.clone();
+            self.cache.quota.probe = Box::new(move |directory, len, fallback| match fallback {
+                ProbeFallback::WriteOneByte => probe(directory, 1, fallback).map(|_| false),
+                ProbeFallback::WriteAllBytes => {
+                    probe_write_count.fetch_add(1, Ordering::Relaxed);
+                    probe(directory, len, fallback)
+                }
+            });
+            write_count
+        }
+
         /// Returns false if the publish is refused before its signature.
         fn publish_body(&self, height: u64) -> bool {
             let (cache, commitment) = (&self.cache, build_commitment(height));
-            if cache.probe_write(&commitment, drop).is_err() {
+            if cache.probe_write(&commitment, BodySource::Publish, drop).is_err() {
                 return false;
             }
             let _reservation = cache.reserve_space(&commitment).unwrap();
@@ -390,6 +414,33 @@ mod tests {
         disk.quota_bytes.store(quota_bytes, Ordering::Relaxed);
         (33..=62).for_each(|height| assert!(disk.publish_final_body(height)));
         assert!(disk.cache.list_ids().len() >= 17);
+    }
+
+    #[test]
+    fn refuses_the_first_publish_beyond_a_quota_without_fallocate() {
+        let mut disk = QuotaCache::new(3);
+        disk.disable_allocation();
+        assert_eq!(
+            [1, 2, 3, 4].map(|height| disk.publish_body(height)),
+            [true, true, false, false]
+        );
+    }
+
+    #[test]
+    fn writes_no_probe_without_fallocate_if_evictions_can_free_the_space() {
+        let mut disk = QuotaCache::new(20);
+        let write_count = disk.disable_allocation();
+        (1..=10).for_each(|height| assert!(disk.publish_final_body(height)));
+        assert_eq!(write_count.load(Ordering::Relaxed), 2);
+    }
+
+    #[test]
+    #[should_panic(expected = "no warning precedes the quota")]
+    fn warns_of_a_quota_without_fallocate() {
+        let mut disk = QuotaCache::new(21);
+        disk.disable_allocation();
+        (1..=15).for_each(|height| assert!(disk.publish_body(height)));
+        assert!(disk.cache.check_unfinalized_space().is_some(), "no warning precedes the quota");
     }
 
     #[test]
