@@ -604,6 +604,15 @@ components:
           properties:
             id: { $ref: "#/components/schemas/Unsigned" }
             height: { $ref: "#/components/schemas/Unsigned" }
+        earlier_resets:
+          description: The runs before last_reset whose height is below that of every later one, oldest first. The same rule applies to each.
+          type: array
+          items:
+            type: object
+            required: [id, height]
+            properties:
+              id: { $ref: "#/components/schemas/Unsigned" }
+              height: { $ref: "#/components/schemas/Unsigned" }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         header_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         tip_height: { $ref: "#/components/schemas/OptionalUnsigned" }

@@ -10,7 +10,7 @@ stored finality.
 
 **Fix.** The command writes `last-reset` in the data directory, and `status` reports it. If that reset is later than the start of the
 previous instance, the session discards its finality above that height, keeps the delivered turns there with version 0, and sends a
-delivered header there again only when its block is read.
+delivered header there again only when its block is read. Bugs 234 to 236 are variants.
 
 **Failed attempt.** The first version discarded those headers, also the ones of a validator that had been rolled back before its relay, whose
 reads then hung. It also applied any reset that it had not seen, such as the old one of a restored directory. A language model testing the fix found both.

@@ -1,6 +1,7 @@
 //! A validator's view of its relay, which survives restarts of that relay.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use crate::delivery::{Delivery, Stage};
 use crate::event_follower::EventFollower;
 use crate::types::*;
 use crate::validator_state::Update;
-use crate::{Client, Result, Witness};
+use crate::{Client, Error, Result, Witness};
 
 /// Short against the block interval, so that a restarted relay soon has its headers again.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -84,20 +85,29 @@ impl Session {
     /// Waits up to `timeout` for the whole witness, across restarts of the relay.
     ///
     /// Post the block's header first. An error's [`crate::Error::state`] says what is missing.
+    /// A `finality reset` below `height` during the wait ends it with a retryable error: call it again
+    /// only if the block is on the new branch.
     pub async fn wait_for_witness(
         &self,
         height: u64,
         block_hash: Hash,
         timeout: Duration,
     ) -> Result<Witness> {
+        let has_attempt = &AtomicBool::new(false);
         let read = self.retry_call(timeout, |remaining_time| async move {
+            // A read from before the reset does not show that its block is on the new branch.
+            if has_attempt.swap(true, Ordering::Relaxed)
+                && self.delivery.lock_state().is_header_suspended(height, block_hash)
+            {
+                return Ok(None);
+            }
             if self.delivery.lock_state().resume_header(height, block_hash) {
                 self.deliver_state(Stage::Inputs).await?;
             }
             let wait = remaining_time.min(REQUEST_WAIT_MAX);
-            self.client().stream_witness(height, block_hash, wait).await?.read_all().await
+            self.client().stream_witness(height, block_hash, wait).await?.read_all().await.map(Some)
         });
-        let witness = read.await?;
+        let witness = read.await?.ok_or_else(|| describe_suspended_header(height))?;
         self.delivery.lock_state().record_read(height, block_hash, witness.witness_root);
         Ok(witness)
     }
@@ -177,4 +187,20 @@ impl Session {
     pub(crate) async fn deliver_state(&self, stage: Stage) -> Result<()> {
         apply_timeout(RESPONSE_TIMEOUT, self.delivery.deliver_state(stage)).await?
     }
+}
+
+/// Returns the relay's answer to a read without a header, with the reason why it has none.
+fn describe_suspended_header(height: u64) -> Error {
+    let body = ErrorBody {
+        code: "witness_not_available".to_owned(),
+        message: format!(
+            "a `finality reset` below height {height} has discarded the header: read again if the \
+             block is on the new branch"
+        ),
+        retryable: true,
+        state: Some(WitnessState::AwaitingHeader),
+        signed: None,
+        waiting_for: None,
+    };
+    Error::Api { status: 404, body }
 }

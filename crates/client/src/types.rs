@@ -135,6 +135,9 @@ pub struct Status {
     pub finalized_height: Option<u64>,
     #[serde(default)]
     pub last_reset: Option<FinalityReset>,
+    /// The resets before `last_reset` whose height is below that of every later one, oldest first.
+    #[serde(default)]
+    pub earlier_resets: Vec<FinalityReset>,
     /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
     /// The chain's height, from headers or, after 10 s without one, from the latest live witness.

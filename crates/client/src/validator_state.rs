@@ -82,6 +82,8 @@ pub(crate) struct ValidatorState {
     confirmed_header_sequence: u64,
     /// The identity of the current instance, and the later one of its start and its latest reset.
     instance_start: Option<(PublicKey, Timestamp)>,
+    /// The heights of the resets that any instance has reported.
+    reset_heights: BTreeSet<u64>,
     /// The headers above a reset, by height and block hash. Only a read shows that one is not abandoned.
     suspended_headers: BTreeMap<(u64, Hash), Header>,
     /// By height and block hash.
@@ -195,6 +197,10 @@ impl ValidatorState {
         }
     }
 
+    pub fn is_header_suspended(&self, height: u64, block_hash: Hash) -> bool {
+        self.suspended_headers.contains_key(&(height, block_hash))
+    }
+
     /// Queues the block's header again if a reset has suspended it, and then returns true.
     pub fn resume_header(&mut self, height: u64, block_hash: Hash) -> bool {
         let header = self.suspended_headers.remove(&(height, block_hash));
@@ -226,15 +232,22 @@ impl ValidatorState {
     /// A new instance lacks everything, because its data directory may be empty.
     pub fn set_instance(&mut self, instance: Option<String>, status: &Status) {
         let start_time = status.started_at.max(status.last_reset.map_or(0, |reset| reset.id));
-        // Another relay, or a restored directory, may report a reset that is older than this state.
+        let resets = status.earlier_resets.iter().chain(&status.last_reset);
         if let Some((identity, started_at)) =
             self.instance_start.replace((status.identity, start_time))
-            && let Some(reset) = status.last_reset
-            && identity == status.identity
-            && reset.id > started_at
         {
-            self.apply_reset(reset.height);
+            // Another relay, or a restored directory, may report a reset that is older than this state.
+            // Another relay may also have been reset later than its predecessor, for the same rollback.
+            let new_resets = resets.clone().filter(|reset| {
+                reset.id > started_at
+                    && (identity == status.identity
+                        || (started_at > 0 && !self.reset_heights.contains(&reset.height)))
+            });
+            if let Some(height) = new_resets.map(|reset| reset.height).min() {
+                self.apply_reset(height);
+            }
         }
+        self.reset_heights.extend(resets.map(|reset| reset.height));
         (self.instance, self.sent_header_sequence) = (instance, 0);
         self.are_final_turns_due = !self.final_turns.is_empty();
         self.entries.values_mut().for_each(|it| (it.is_sent, it.conflicts) = (false, None));

@@ -71,7 +71,7 @@ struct Api {
     disk_available_bytes: Mutex<Option<u64>>,
     stalled_write_count: AtomicUsize,
     is_readiness_forced: AtomicBool,
-    last_reset: Option<FinalityReset>,
+    resets: Vec<FinalityReset>,
     started_at: Timestamp,
 }
 
@@ -110,7 +110,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         disk_available_bytes: Mutex::default(),
         stalled_write_count: AtomicUsize::default(),
         is_readiness_forced: AtomicBool::default(),
-        last_reset: config.read_reset_marker(),
+        resets: config.read_reset_marker(),
     });
     tokio::spawn(disk_stalls::detect_stalls(api.clone()));
     tokio::spawn(monitoring::sample_disk_space(api.clone()));

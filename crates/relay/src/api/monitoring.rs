@@ -63,6 +63,17 @@ fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64,
     matches!(node.check_publish(block), Err(PublishError::NotReady)).then_some((height, is_next))
 }
 
+/// Returns the key that produces the next block and the height up to which its signing record refuses
+/// new blocks, if that includes the next one.
+fn find_closed_height(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)> {
+    // Without a tip, the next height is unknown.
+    status.tip_height?;
+    let (height, producer, is_next) =
+        api.relay.engine.query_node(|node| find_own_height(node, status))?;
+    let closed_height = api.relay.signers.get_closed_height(producer)?;
+    (is_next && height <= closed_height).then_some((producer, closed_height))
+}
+
 /// The core is ready when it accepts the next block. That block's producer must also be able to sign it.
 fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
     let mut status = node.get_status();
@@ -83,7 +94,8 @@ fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
         // This needs no token, so the message has no address or path.
         Some((height, producer, true))
             if !api.is_readiness_forced.load(Ordering::Relaxed)
-                && api.relay.signers.get_error(producer).is_some() =>
+                && (api.relay.signers.get_error(producer).is_some()
+                    || find_closed_height(api, status).is_some()) =>
         {
             let message = format!(
                 "the relay cannot sign at height {height}: see the warnings of `witness-relay status`"
@@ -136,7 +148,8 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         ready: check_readiness(&api, &status).is_ok(),
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
-        last_reset: api.last_reset,
+        last_reset: api.resets.last().copied(),
+        earlier_resets: api.resets[..api.resets.len().saturating_sub(1)].to_vec(),
         header_height: status.header_height,
         tip_height: status.tip_height,
         schedule_last_height: status.schedule_last_height,
@@ -158,6 +171,13 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     warnings.extend(api.relay.body_queue.get_error());
     warnings.extend(api.relay.body_queue.get_space_warning());
     warnings.extend(api.relay.signers.get_warning());
+    warnings.extend(find_closed_height(api, status).map(|(producer, closed_height)| {
+        format!(
+            "the signing record of the key {producer} refuses new blocks up to height \
+             {closed_height}, which includes the next one: send the current headers, or after a \
+             rollback of the chain, see `witness-relay finality reset`"
+        )
+    }));
     warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));
     warnings
         .extend(list_roster_warnings(api.relay.engine.query_node(|node| node.describe_rosters())));

@@ -1,6 +1,6 @@
 //! A relay's connections to its signer. They are opened ahead, so a signature takes one round trip.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -45,6 +45,8 @@ pub(crate) struct SignerClient {
     idle_connections: Mutex<VecDeque<Connection>>,
     /// The blocks above finality for which the signer has, or may have, made a signature.
     signed_blocks: Mutex<BTreeSet<CommitmentKey>>,
+    /// For each key of the signer, the result of the latest successful probe.
+    closed_heights: Mutex<BTreeMap<PublicKey, Option<u64>>>,
     last_error: Mutex<Option<String>>,
 }
 
@@ -61,6 +63,7 @@ impl SignerClient {
             addresses: Arc::default(),
             idle_connections: Mutex::default(),
             signed_blocks: Mutex::default(),
+            closed_heights: Mutex::default(),
             last_error: Mutex::new(Some("the signer has not replied yet".to_owned())),
         })
     }
@@ -68,6 +71,10 @@ impl SignerClient {
     /// Returns why the latest probe failed, if it did.
     pub(super) fn get_error(&self) -> Option<String> {
         self.last_error.lock().clone()
+    }
+
+    pub(super) fn get_closed_height(&self, producer: PublicKey) -> Option<u64> {
+        *self.closed_heights.lock().get(&producer)?
     }
 
     /// Returns false only if the signer confirms that `producer` has signed nothing for `block`.
@@ -155,8 +162,13 @@ impl SignerClient {
             (connections.len() >= IDLE_CONNECTION_COUNT).then(|| connections.pop_front()).flatten()
         };
         let reply = self.call_signer(connection, Call::ListProducers, &mut false).await?;
-        let Reply::Producers(producers) = reply else { bail!("unexpected reply {reply:?}") };
-        match self.config.producers.iter().find(|producer| !producers.contains(producer)) {
+        let mut closed_heights = self.closed_heights.lock();
+        *closed_heights = match reply {
+            Reply::ClosedHeights(heights) => heights.into_iter().collect(),
+            Reply::Producers(producers) => producers.into_iter().map(|it| (it, None)).collect(),
+            reply => bail!("unexpected reply {reply:?}"),
+        };
+        match self.config.producers.iter().find(|it| !closed_heights.contains_key(it)) {
             Some(producer) => bail!("it has no key for producer {producer}"),
             None => Ok(()),
         }
@@ -171,7 +183,11 @@ impl SignerClient {
         is_unanswered: &mut bool,
     ) -> Result<Reply> {
         let mut exchange = async |mut connection: Connection, reply_timeout| {
-            let request = Request { chain_id: self.chain_id.clone(), call: call.clone() };
+            let request = Request {
+                chain_id: self.chain_id.clone(),
+                call: call.clone(),
+                accepts_closed_heights: true,
+            };
             let steps = async {
                 write_message(&mut connection, &request).await?;
                 read_message::<Reply>(&mut connection).await

@@ -151,6 +151,15 @@ impl Signers {
         }
     }
 
+    /// Returns the height up to which the record of `producer` refuses new blocks. For a signer
+    /// process, that is the result of the latest probe.
+    pub(crate) fn get_closed_height(&self, producer: PublicKey) -> Option<u64> {
+        match self.by_producer.get(&producer)? {
+            Signer::Local(record) => record.get_closed_height(),
+            Signer::Remote(client) => client.get_closed_height(producer),
+        }
+    }
+
     /// Returns why a signing record or the signer process cannot be used, if one cannot.
     pub(crate) fn get_warning(&self) -> Option<String> {
         let local_error = self.by_producer.values().find_map(|signer| match signer {

@@ -20,6 +20,9 @@ const ALPN_PROTOCOL: &[u8] = b"witness-signer/1";
 pub(super) struct Request {
     pub chain_id: ChainId,
     pub call: Call,
+    /// `ListProducers` may get `ClosedHeights`. A signer of an earlier release ignores this.
+    #[serde(default)]
+    pub accepts_closed_heights: bool,
 }
 
 /// Every call can be repeated.
@@ -53,6 +56,8 @@ pub(super) enum Call {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Reply {
     Producers(Vec<PublicKey>),
+    /// Each producer, with the height up to which its record refuses new blocks.
+    ClosedHeights(Vec<(PublicKey, Option<u64>)>),
     Signed(Signature),
     /// The block is signed with this `witness_root`.
     Conflict(Hash),

@@ -126,7 +126,7 @@ impl Server {
         relay: PublicKey,
     ) -> Result<()> {
         loop {
-            let Request { chain_id, call } =
+            let Request { chain_id, call, accepts_closed_heights } =
                 timeout(IDLE_TIMEOUT, read_message(&mut stream)).await??;
             let reply = match call {
                 _ if chain_id != self.config.chain_id => Reply::Refused(format!(
@@ -137,6 +137,9 @@ impl Server {
                 // Relays probe with this call, and show a refusal as a warning.
                 Call::ListProducers => match self.records.values().find_map(|it| it.get_error()) {
                     Some(error) => Reply::Refused(error),
+                    None if accepts_closed_heights => Reply::ClosedHeights(Vec::from_iter(
+                        self.records.iter().map(|(key, record)| (*key, record.get_closed_height())),
+                    )),
                     None => Reply::Producers(self.records.keys().copied().collect()),
                 },
                 Call::QuerySigned { producer, height, block_hash } => {

@@ -1,4 +1,4 @@
-//! The latest `finality reset`, which tells a validator's client that its older state is abandoned.
+//! The runs of `finality reset`, which tell a validator's client that its older state is abandoned.
 
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
@@ -17,8 +17,11 @@ impl Config {
     /// `owned_path` shows the relay's user.
     pub fn write_reset_marker(&self, height: u64, owned_path: Option<&Path>) -> Result<()> {
         let unix_time_us = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-        let next_id = self.read_reset_marker().map_or(0, |reset| reset.id.saturating_add(1));
-        let reset = FinalityReset { id: unix_time_us.max(next_id), height };
+        let mut resets = self.read_reset_marker();
+        let next_id = resets.last().map_or(0, |reset| reset.id.saturating_add(1));
+        // A client that has missed several resets needs the lowest height among them.
+        resets.retain(|reset| reset.height < height);
+        resets.push(FinalityReset { id: unix_time_us.max(next_id), height });
         let path = self.get_reset_marker();
         let write_marker = || -> io::Result<()> {
             if !self.data_directory.try_exists()? {
@@ -30,14 +33,15 @@ impl Config {
                 // Only root may do this. Any other user keeps the directory.
                 _ = chown(&self.data_directory, Some(metadata.uid()), Some(metadata.gid()));
             }
-            replace_file(&path, &serde_json::to_vec(&reset)?)
+            replace_file(&path, &serde_json::to_vec(&resets)?)
         };
         write_marker().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// An unreadable marker counts as none.
-    pub(crate) fn read_reset_marker(&self) -> Option<FinalityReset> {
-        serde_json::from_slice(&fs::read(self.get_reset_marker()).ok()?).ok()
+    /// Returns the resets in ascending order of ID and height. An unreadable marker counts as none.
+    pub(crate) fn read_reset_marker(&self) -> Vec<FinalityReset> {
+        let json = fs::read(self.get_reset_marker()).unwrap_or_default();
+        serde_json::from_slice(&json).unwrap_or_default()
     }
 
     fn get_reset_marker(&self) -> PathBuf {

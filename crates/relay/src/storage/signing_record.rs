@@ -113,6 +113,12 @@ impl SigningRecord {
         self.state.lock().find_unrecorded_block(block, signed_blocks)
     }
 
+    /// Returns the height up to which the record refuses new blocks.
+    pub(crate) fn get_closed_height(&self) -> Option<u64> {
+        let Summary { finalized_height, pruned_height, .. } = self.state.lock().summary;
+        finalized_height.max(pruned_height)
+    }
+
     /// Returns why the record cannot be written, if it cannot.
     pub(crate) fn get_error(&self) -> Option<String> {
         let health = self.health.lock();

@@ -533,3 +533,104 @@ async fn ignores_the_earlier_reset_of_a_data_directory_that_returns() {
     assert_eq!(session.client().get_schedule().await.unwrap().version, 2);
     assert_eq!(session.client().get_status().await.unwrap().header_height, Some(21));
 }
+
+/// Sends a failover from height 11 and the header of block 12.
+async fn send_failover(session: &Session) {
+    let turn = Turn { first_height: 11, last_height: 100, producer: PublicKey([1; 32]) };
+    session.put_schedule(&ScheduleUpdate { version: 2, turns: vec![turn] }).await.unwrap();
+    session.post_headers(&[Block::generate(12, 1).get_header()]).await.unwrap();
+}
+
+/// Returns the highest schedule version and the header height that the relay gets from `session`.
+async fn get_delivered_state(session: &Session) -> (Option<u64>, Option<u64>) {
+    session.synchronize_state().await.unwrap();
+    let turns = session.client().get_schedule().await.unwrap().turns;
+    let header_height = session.client().get_status().await.unwrap().header_height;
+    (turns.iter().map(|turn| turn.version).max(), header_height)
+}
+
+#[tokio::test]
+async fn applies_the_lowest_of_the_resets_since_the_previous_instance() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    let session = Session::new(node.client.clone());
+    for (heights, expected) in [(&[10, 15][..], (Some(1), None)), (&[100], (Some(2), Some(12)))] {
+        send_failover(&session).await;
+        node.stop().await;
+        for height in heights {
+            run_command(node, &format!("finality reset --height {height}")).unwrap();
+        }
+        node.start().await;
+        assert_eq!(get_delivered_state(&session).await, expected, "resets to {heights:?}");
+    }
+}
+
+/// Resets node 1 to height 10, and gives it the API address of node 0.
+async fn switch_to_reset_standby(network: &mut Network) {
+    network[1].stop().await;
+    run_command(&network[1], "finality reset --height 10").unwrap();
+    network[0].stop().await;
+    network[1].config.api.listen_address = network[0].config.api.listen_address.clone();
+    network[1].start().await;
+}
+
+#[tokio::test]
+async fn applies_the_reset_of_a_standby_that_takes_over_the_address() {
+    let mut network = Network::start_line(2).await;
+    let session = Session::new(network[0].client.clone());
+    send_failover(&session).await;
+    switch_to_reset_standby(&mut network).await;
+    assert_eq!(get_delivered_state(&session).await, (Some(1), None));
+}
+
+#[tokio::test]
+async fn ignores_the_later_reset_of_a_standby_for_the_same_rollback() {
+    let mut network = Network::start_line(2).await;
+    network[0].stop().await;
+    run_command(&network[0], "finality reset --height 10").unwrap();
+    network[0].start().await;
+    let session = Session::new(network[0].client.clone());
+    send_failover(&session).await;
+    switch_to_reset_standby(&mut network).await;
+    assert_eq!(get_delivered_state(&session).await, (Some(2), Some(12)));
+}
+
+#[tokio::test]
+async fn ends_a_read_that_preceded_a_reset_without_resending_its_header() {
+    let (mut network, session, _) = start_with_block().await;
+    let (node, block) = (&mut network[0], Block::generate(21, 1));
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    let mut read = pin!(session.wait_for_witness(21, block.hash, TIMEOUT));
+    tokio::select! {
+        biased;
+        result = &mut read => panic!("the read ended before the reset: {:?}", result.err()),
+        () = async {
+            // Deliveries are ordered, so the read has reached the relay when this one ends.
+            session.synchronize_state().await.unwrap();
+            node.stop().await;
+            run_command(node, "finality reset --height 10").unwrap();
+        } => {}
+    }
+    let (result, ()) = tokio::join!(read, node.start());
+    let error = result.map(drop).unwrap_err();
+    assert_eq!(node.client.get_status().await.unwrap().header_height, Some(5));
+    assert!(error.is_retryable() && error.to_string().contains("finality reset"), "{error}");
+    node.publish_witness(&block).await.unwrap();
+    session.wait_for_witness(21, block.hash, TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the session sent the abandoned failover")]
+async fn applies_a_second_rollback_to_the_same_height_at_a_standby() {
+    let mut network = Network::start_line(2).await;
+    for node in &mut network.nodes {
+        node.stop().await;
+        run_command(node, "finality reset --height 10").unwrap();
+        node.start().await;
+    }
+    let session = Session::new(network[0].client.clone());
+    send_failover(&session).await;
+    switch_to_reset_standby(&mut network).await;
+    let (version, _) = get_delivered_state(&session).await;
+    assert_ne!(version, Some(2), "the session sent the abandoned failover");
+}
