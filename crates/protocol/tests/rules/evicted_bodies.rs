@@ -213,3 +213,47 @@ fn old_witness_passes_a_node_whose_memory_is_full_of_live_ones() {
         assert!(network.is_delivered(2, &old_block), "witness_lens is {witness_lens:?}");
     }
 }
+
+/// Node 1 has memory for three witnesses, and gets one every 400 ms. Node 2 starts to read the
+/// first witness `read_offset_ms` after a publish. Returns true if it has it within 8 s.
+fn is_old_witness_read_beside_live_ones(read_offset_ms: u64) -> bool {
+    let mut network = Network::configure_line(3);
+    let host = &mut network.hosts[1];
+    (host.config.memory_cache_bytes, host.has_disk_cache) = (16 * MIB as u64, false);
+    let mut network = network.start();
+    network.crash_node(2);
+    let old_block = Block::new(PRODUCER, 1, 5 * MIB);
+    let read_at_ms = 4000 + read_offset_ms;
+    let mut block = old_block.clone();
+    for time_ms in (0..read_at_ms + 8000).step_by(50) {
+        if time_ms == 3200 {
+            network.start_node(2);
+        }
+        if time_ms % 400 == 0 {
+            block = old_block.sign_edited(PRODUCER, |it| it.height = time_ms / 400 + 1);
+            network.publish_block(&block);
+        } else if time_ms % 400 == 350 {
+            assert!(network.is_delivered(1, &block), "a live block is late at {time_ms} ms");
+        }
+        if time_ms >= read_at_ms {
+            network.submit_header(2, &old_block);
+            network.demand_witness(2, &old_block);
+            if network.is_delivered(2, &old_block) {
+                return true;
+            }
+        }
+        network.advance_time(50);
+    }
+    false
+}
+
+/// An expected failure: the next live witness evicts the download for node 2, and node 1 then
+/// refuses to fetch that witness again for 15 s.
+#[test]
+#[should_panic(expected = "the old read times out with read_offset_ms 250")]
+fn old_read_succeeds_after_a_live_witness_evicts_its_download_at_a_relay() {
+    for read_offset_ms in [0, 250] {
+        let is_read = is_old_witness_read_beside_live_ones(read_offset_ms);
+        assert!(is_read, "the old read times out with read_offset_ms {read_offset_ms}");
+    }
+}

@@ -131,3 +131,61 @@ fn roster_without_an_effective_height_limits_the_blocks_after_the_next_live_one(
         network.restart_node(3);
     }
 }
+
+/// The private producer publishes 12 MiB every 2 s at 200 Mbit/s, and is cut off for the first 9 s.
+/// Returns the ms from its return until every public node has each of those five witnesses.
+fn measure_backlog_delays_ms(memory_cache_mib: u64) -> [u64; 5] {
+    let mut network = Network::configure_mesh(5, &[]);
+    let mut roster = Roster::clone(&Network::build_roster(1, 0..PRIVATE));
+    roster.nodes.iter_mut().for_each(|node| node.uplink_mbit = 200);
+    roster.nodes[SENTRIES[0]].producers.push(get_producer_key(PRIVATE).get_public_key());
+    for host in &mut network.hosts {
+        host.config.roster = Some(Arc::new(roster.clone()));
+        host.config.memory_cache_bytes = memory_cache_mib << 20;
+        host.config.uplink_mbit = Some(200);
+    }
+    move_behind_sentries(&mut network);
+    let mut network = network.start();
+    network.schedule_producer(0..=PRIVATE, 2, 1..=100, PRIVATE);
+    let first_block = Block::new(PRIVATE, 1, 12 * MIB);
+    network.assert_on_time(&first_block);
+    let (mut blocks, mut delays_ms) = (Vec::new(), [None; 5]);
+    for time_ms in (0..30_000).step_by(200) {
+        network.hosts[PRIVATE].is_cut_off = time_ms < 9000;
+        if time_ms % 2000 == 0 {
+            let block = first_block.sign_edited(PRIVATE, |it| it.height = time_ms / 2000 + 2);
+            network.publish_block(&block);
+            blocks.push(block);
+        }
+        for (block, delay_ms) in blocks.iter().zip(&mut delays_ms) {
+            let readers = Vec::from_iter((0..PRIVATE).filter(|it| !network.is_held(*it, block)));
+            readers.iter().for_each(|node| network.demand_witness(*node, block));
+            if readers.is_empty() {
+                delay_ms.get_or_insert(time_ms - 9000);
+            }
+        }
+        if delays_ms.iter().all(Option::is_some) {
+            break;
+        }
+        network.advance_time(200);
+    }
+    delays_ms.map(|delay_ms| delay_ms.expect("a witness is missing 21 s after the return"))
+}
+
+/// An expected failure: one copy of the backlog and of two new witnesses takes 3.7 s, but both
+/// sentries download the backlog from the producer.
+#[test]
+#[should_panic(expected = "the backlog takes over 5 s")]
+fn backlog_of_a_private_producer_drains_at_the_rate_of_its_uplink() {
+    let delays_ms = measure_backlog_delays_ms(256);
+    assert!(delays_ms.iter().all(|it| *it <= 5000), "the backlog takes over 5 s: {delays_ms:?}");
+}
+
+/// An expected failure: a live witness evicts the oldest download, which then reopens as the last.
+#[test]
+#[should_panic(expected = "the oldest witness arrives last")]
+fn oldest_witness_of_a_backlog_keeps_its_priority_in_a_small_memory_cache() {
+    let delays_ms = measure_backlog_delays_ms(24);
+    let is_oldest_last = delays_ms[1..].iter().all(|it| *it < delays_ms[0]);
+    assert!(!is_oldest_last, "the oldest witness arrives last: {delays_ms:?}");
+}

@@ -376,6 +376,28 @@ mod tests {
         }
     }
 
+    /// An expected failure: configured BBR keeps its minimum of 2 ms until its own filter expires
+    /// after 10 s. The samples are given, so the resulting rate is not measured.
+    #[test]
+    #[should_panic(expected = "the stale minimum stays in use with congestion_control bbr")]
+    fn connection_stops_using_a_stale_minimum_round_trip_within_one_block_interval() {
+        for configured in [None, Some("bbr")] {
+            let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
+            let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
+            let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
+            let started_at = Instant::now();
+            for time_ms in (0..=2000).step_by(100) {
+                restarter.record_rtt(started_at + Duration::from_millis(time_ms), 25_000, 2000);
+            }
+            assert!(restarter.is_min_rtt_stale);
+            assert!(
+                restarter.list_restart_algorithms().last().is_some_and(|name| *name != "bbr"),
+                "the stale minimum stays in use with congestion_control {}",
+                configured.unwrap_or("auto")
+            );
+        }
+    }
+
     #[test]
     fn stops_restarting_bbr_after_a_refusal() {
         // A UDP socket refuses every TCP option, whatever the privileges of this process.

@@ -1,6 +1,6 @@
 //! Links that differ from each other, or from their configured rate, in virtual time.
 
-use witness_checker::{Report, check_history};
+use witness_checker::{Report, Rule, check_history};
 use witness_scenario::Plan;
 use witness_simulator::run_scenario;
 
@@ -129,4 +129,71 @@ fn single_chunk_is_on_time_after_a_link_falls_to_half_a_megabit() {
         faults = [{ kind = "throttle", mbit = 0.5, at_ms = -100, duration_ms = 8000, nodes.indexes = [1] }]
         "#,
     );
+}
+
+/// Simulates `scenario`, and returns the details of its late blocks. Any other violation panics.
+fn list_late_blocks(scenario: &str) -> Vec<String> {
+    let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
+    let violations = check_history(&history).unwrap().violations;
+    assert!(violations.iter().all(|it| it.rule == Rule::MissedDeadline), "{violations:?}");
+    violations.into_iter().map(|violation| violation.detail).collect()
+}
+
+/// An expected failure, reduced from sweep seed 9100031. With `auto`, each block takes 0.4 s.
+#[test]
+#[should_panic(expected = "blocks are late with congestion_control cubic")]
+fn long_lossy_path_meets_the_deadline_with_each_congestion_control() {
+    for algorithm in ["auto", "cubic"] {
+        let late_blocks = list_late_blocks(&format!(
+            r#"
+            seed = 1
+            chain = {{ block_count = 3, witness_kib = [4096], producer_indexes = [0] }}
+            topology.kind = "line"
+            transport.congestion_control = "{algorithm}"
+            groups = [
+                {{ region = "eu", node_count = 1, uplink_mbit = 1000, downlink_mbit = 1000 }},
+                {{ region = "ap", node_count = 1, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            ]
+            links = [{{ between = ["eu", "ap"], rtt_ms = 227, loss_percent = 0.1 }}]
+            "#
+        ));
+        assert!(
+            late_blocks.is_empty(),
+            "blocks are late with congestion_control {algorithm}: {late_blocks:?}"
+        );
+    }
+}
+
+/// An expected failure: the first 60 blocks of sweep seed 3002520, with the default congestion
+/// control. They are on time without the pause.
+#[test]
+#[should_panic(expected = "blocks are late while node 11 is paused")]
+fn ring_of_long_paths_meets_the_deadline_while_one_node_is_paused() {
+    let scenario = r#"
+        seed = 3002520
+        topology = { kind = "random", degree = 2 }
+        relay = { disk_cache_mib = 16, base_protocol_fraction = 0.5 }
+        groups = [
+            { region = "eu", node_count = 5, uplink_mbit = 1000, downlink_mbit = 1000 },
+            { region = "us", node_count = 9 },
+        ]
+        links = [
+            { between = ["eu", "eu"], rtt_ms = 2, jitter_ms = 10, loss_percent = 0.1 },
+            { between = ["eu", "us"], rtt_ms = 227, jitter_ms = 10, loss_percent = 0.1 },
+            { between = ["us", "us"], rtt_ms = 0, jitter_ms = 10, loss_percent = 0.1 },
+        ]
+        [chain]
+        block_count = 60
+        block_interval_ms = 50
+        rotation_block_count = 90
+        execution_ms = 500
+        schedule_lead_ms = 100
+        finality_lag_block_count = 60
+        witness_kib = { min = 1, max = 8 }
+        header_delay_ms = { min = 0, max = 3000 }
+        "#;
+    check_scenario(scenario);
+    let fault = "kind = 'pause'\nat_ms = 1610\nduration_ms = 10906\nnodes.indexes = [11]";
+    let late_blocks = list_late_blocks(&format!("{scenario}[[faults]]\n{fault}"));
+    assert!(late_blocks.is_empty(), "blocks are late while node 11 is paused: {late_blocks:?}");
 }
