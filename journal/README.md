@@ -269,4 +269,40 @@ The [known issues](../README.md#known-issues) are those that are still open. Num
 | [201](bug-201-quota-limit-outlives-fault.md) | A brief excess of a quota shrinks the disk cache for an hour |
 | [202](bug-202-reset-undoes-failover.md) | After a reset, a standby that missed a failover undoes it on its sentry |
 | [203](bug-203-late-reset-restores-schedule.md) | A standby that was reset last restored the abandoned schedule on its sentry |
-| [204](bug-204-late-replies-charged-to-pusher.md) | A peer's late replies are charged to honest pushers |
+| [204](bug-204-late-replies-charged-to-pusher.md) | A peer's late replies were charged to honest pushers |
+| [205](bug-205-truncated-announcement.md) | An own file that had lost part of its announcement was not repaired |
+| [206](bug-206-outdated-roster-file-prevents-start.md) | An outdated roster file prevented the start after a change of authorities |
+| [207](bug-207-renamed-record-called-damaged.md) | An intact signing record was refused as damaged after a rename |
+| [208](bug-208-record-signs-below-known-block.md) | An incomplete record signed below a known block that it lacked |
+| [209](bug-209-repeated-reset-fails.md) | A repeated `finality reset` failed if the data directory had been emptied |
+| [210](bug-210-session-drops-refused-verdict.md) | `Session` dropped an `invalid` verdict that had been refused retryably |
+| [211](bug-211-session-undoes-reset.md) | A running `Session` undid `finality reset` |
+| [212](bug-212-ready-without-signer.md) | `/readyz` was 200 at the next producer, although its signer was down |
+| [213](bug-213-config-check-ignores-lock-files.md) | `config check` passed although a start could not open a file |
+| [214](bug-214-unready-after-rollback.md) | `/readyz` stayed 503 for a height of the abandoned branch |
+| [215](bug-215-reads-missing-from-metrics.md) | Reads after a restart were missing from the metrics |
+| [216](bug-216-verdict-lacks-old-commitment.md) | A verdict on an old or final block was refused after a disk loss |
+| [217](bug-217-limit-of-missed-roster.md) | A node refused the witnesses that a missed roster had allowed |
+| [218](bug-218-read-pins-sentry.md) | A read at a trusted private node pinned its sentry |
+| [219](bug-219-stalled-witness-delays-next-block.md) | A stalled witness delayed the next block at a private node |
+| [220](bug-220-speculative-limit-refuses-fast-chain.md) | The shared limit on speculative witnesses refused those of a fast chain |
+| [221](bug-221-smaller-witness-evicts-previous.md) | A smaller witness evicted the previous one while peers still requested it |
+| [222](bug-222-link-falls-to-half-a-megabit.md) | Small witnesses take seconds after a link falls to 0.5 Mbit/s |
+| [223](bug-223-recall-duplicates-evidence.md) | Each recall of a pruned equivocation added duplicate evidence |
+| [224](bug-224-standby-repeat-refused.md) | A shared signer refused a standby's repeat as `finalized` |
+| [225](bug-225-second-wiped-node-reopens-final-height.md) | A second wiped node reported a final height as open |
+| [226](bug-226-full-cache-prevents-start.md) | A cache that had filled a quota prevented every start |
+| [227](bug-227-hung-publish-unreported.md) | A producer's hung data disk was not reported |
+| [228](bug-228-outer-sentry-keeps-failover.md) | The outer of two chained sentries kept an abandoned failover |
+| [229](bug-229-stale-reset-turns.md) | The reset turns of a completed rollback changed a sentry's schedule |
+| [230](bug-230-stale-minimum-round-trip.md) | After a path lengthened, restarts of BBR starved its connections |
+| [231](bug-231-catch-up-fills-store.md) | A catch-up that filled the store refused live blocks |
+| [232](bug-232-burst-behind-small-cache.md) | A burst of witnesses is late behind a small memory cache |
+| [233](bug-233-paging-timeout-skips-tombstones.md) | The paging timeout cut off the only peer that knew a lost choice |
+| [234](bug-234-second-reset-hides-first.md) | A second reset hid the first from a `Session` |
+| [235](bug-235-reset-of-a-standby.md) | A `Session` ignored the reset of a standby |
+| [236](bug-236-read-from-before-a-reset.md) | A read from before a reset sent its abandoned header again |
+| [239](bug-239-evicted-search-not-repeated.md) | A relay refuses a search for 15 s after a live witness evicts its download |
+| [240](bug-240-private-backlog-sent-twice.md) | The backlog of a private producer drains slower than its uplink permits |
+| [241](bug-241-evicted-download-loses-priority.md) | An evicted download of an old witness reopens with the lowest priority |
+| [242](bug-242-cubic-on-long-lossy-path.md) | Configured CUBIC is late on a long, lossy path |
