@@ -27,7 +27,11 @@ impl CommitmentStore {
         announcement: &Announcement,
     ) -> Result<FrameClass, Box<Offense>> {
         self.hold_if_unscheduled(now, peer, announcement);
-        self.receive_announcement(now, Some(peer), announcement, Channel::Flood)
+        let class = self.receive_announcement(now, Some(peer), announcement, Channel::Flood)?;
+        if matches!(class, FrameClass::Useful | FrameClass::Control) {
+            self.client.record_announcement(&(&announcement.commitment).into());
+        }
+        Ok(class)
     }
 
     fn hold_if_unscheduled(&mut self, now: Timestamp, peer: PeerKey, announcement: &Announcement) {

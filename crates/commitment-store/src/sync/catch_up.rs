@@ -486,6 +486,15 @@ impl CatchUp {
         vote.record_page(page, self.clock.0);
     }
 
+    pub(super) fn record_delaying_page(&mut self, identity: PublicKey) {
+        self.votes.entry(identity).or_default().delaying_page_count += 1;
+    }
+
+    /// Returns true while pages with new commitments extend the wait for `identity`.
+    pub(super) fn has_recent_new_entries(&self, identity: &PublicKey) -> bool {
+        self.get_timer().has_recent_new_entries(self.get_vote(identity))
+    }
+
     pub fn advance_clock(&mut self, now: Timestamp) {
         self.clock = (self.clock.0 + (now - self.clock.1).min(CLOCK_STEP_US_MAX), now);
     }
@@ -509,7 +518,6 @@ impl CatchUp {
             height,
             is_scheduled,
             is_recovering: self.is_recovering,
-            is_unrecovered: self.unrecovered_heights.contains(height),
         }
     }
 

@@ -8,6 +8,7 @@ use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp}
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::pass::Pass;
+use super::probe::LiveHeights;
 use super::vote::Progress;
 use super::{
     ANNOUNCEMENT_COST, CatchUp, FRAME_COST, HeightSet, RANGE_COST, ReadBudget, count_signatures,
@@ -28,7 +29,7 @@ const RETRY_US: u64 = 4 * SECOND_US;
 /// A pass over fewer heights than this does not wait for the end of a longer one.
 const URGENT_HEIGHT_COUNT: u64 = 64;
 /// Such a pass fits in this many pages. Beyond it, only new commitments count as the peer's progress.
-const URGENT_PAGES_MAX: usize = 3;
+pub(super) const URGENT_PAGES_MAX: usize = 3;
 /// Unconfirmed heights near the latest block are requested again after this time.
 const URGENT_POLL_US: u64 = 100 * MILLISECOND_US;
 /// Retries and such polls stop at this use of the budget, which leaves the rest to queries.
@@ -62,6 +63,7 @@ struct Session {
     /// Its requests alternate with those of `pass`.
     urgent_pass: Option<Pass>,
     was_urgent: bool,
+    probe_count: usize,
     outstanding: Option<OpenRequest>,
     queued: Option<Heights>,
     /// Final heights, which are compared when no other pass is due.
@@ -83,6 +85,22 @@ impl Session {
     fn queue_retry(&mut self, now: Timestamp, heights: Heights) {
         let (queued, due_at) = self.retry.unwrap_or((heights, now + RETRY_US));
         self.retry = Some((heights.join(Some(queued)), due_at));
+    }
+
+    fn get_probe_height(&self) -> Option<u64> {
+        Some(self.urgent_pass.as_ref().filter(|pass| pass.is_probe)?.last_block.height)
+    }
+
+    /// Replaces `urgent_pass` with a probe of `height`. `None` ends an open probe.
+    fn set_probe_height(&mut self, height: Option<u64>) {
+        if height == self.get_probe_height() {
+            return;
+        }
+        self.probe_count += usize::from(height.is_some());
+        let replaced = std::mem::replace(&mut self.urgent_pass, height.map(Pass::build_probe));
+        if let Some(pass) = replaced.filter(|pass| !pass.is_probe) {
+            self.queued = Some(pass.get_heights().join(self.queued));
+        }
     }
 
     /// Starts the passes that are due. Catch-up goes before other passes, and the part of `urgent`
@@ -133,6 +151,7 @@ pub(crate) struct SyncClient {
     /// By identity, so that they survive a reconnect. A full one is removed.
     budgets: BTreeMap<PublicKey, ReadBudget>,
     announced_height: Option<u64>,
+    live_heights: LiveHeights,
 }
 
 impl SyncClient {
@@ -149,6 +168,7 @@ impl SyncClient {
             pass: None,
             urgent_pass: None,
             was_urgent: false,
+            probe_count: 0,
             outstanding: None,
             queued: heights,
             queued_final: None,
@@ -228,6 +248,11 @@ impl SyncClient {
         self.announced_height = Some(height);
     }
 
+    /// Call it for each announcement of a recorded commitment, also for a repeat.
+    pub fn record_announcement(&mut self, key: &CommitmentKey) {
+        self.live_heights.record_announcement(key);
+    }
+
     pub fn get_announced_height(&self) -> Option<u64> {
         self.announced_height
     }
@@ -286,6 +311,11 @@ impl SyncClient {
             true => needed.clone(),
             false => needed.difference(&catch_up.get_vote(&session.identity).heard_heights),
         };
+        session.set_probe_height(self.live_heights.find_probe_height(
+            &session.identity,
+            (session.get_probe_height(), session.probe_count % 2 == 1),
+            (chain, table, catch_up),
+        ));
         session.start_passes(now, &needed, (&urgent, &live_heights));
         if session.pass.is_none() && budget.get_used_percent(now) < REPEAT_BUDGET_PERCENT / 2 {
             session.pass = session.queued_final.take().map(Pass::build_comparison);
@@ -380,6 +410,11 @@ impl SyncClient {
             };
             let previous_hop_limit = catch_up.get_vote(&identity).private_wait_hop_limit;
             catch_up.record_page(identity, &pass.build_page(chain, reply, next_block, progress));
+            if progress == Progress::NewEntries
+                && self.live_heights.is_any_delayed(&identity, (chain, table, catch_up))
+            {
+                catch_up.record_delaying_page(identity);
+            }
             // The end of a wait takes one poll for each hop.
             if catch_up.is_recovering()
                 && catch_up.get_vote(&identity).private_wait_hop_limit < previous_hop_limit

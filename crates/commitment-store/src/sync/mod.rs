@@ -11,6 +11,7 @@ mod catch_up;
 mod client;
 mod height_set;
 mod pass;
+mod probe;
 mod queries;
 mod quorum;
 mod report;

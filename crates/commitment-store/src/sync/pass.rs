@@ -22,6 +22,8 @@ pub(super) struct Pass {
     /// The highest block that is not covered yet.
     pub last_block: BlockId,
     pub is_catch_up: bool,
+    /// See [`super::probe`].
+    pub is_probe: bool,
     /// The replies so far.
     pub page_count: usize,
     /// Otherwise the pass ends at finality.
@@ -40,6 +42,7 @@ impl Pass {
             first_height: heights.first,
             last_block: BlockId::build_last(heights.last),
             is_catch_up,
+            is_probe: false,
             page_count: 0,
             covers_final_heights: false,
             stale_heights: HeightSet::default(),
@@ -64,6 +67,10 @@ impl Pass {
 
     pub fn build_comparison(heights: Heights) -> Self {
         Self { covers_final_heights: true, ..Self::new(heights, false) }
+    }
+
+    pub fn build_probe(height: u64) -> Self {
+        Self { is_probe: true, ..Self::new(Heights::from_height(height), true) }
     }
 
     pub fn build_request(
@@ -150,7 +157,9 @@ impl Pass {
         };
         let heights = HeightSet::from_iter(first_height.map(|it| it..=self.last_block.height));
         let unnamed_heights = self.unnamed_heights.clone();
-        Page { reply, heights: heights.difference(&self.stale_heights), unnamed_heights, progress }
+        let heights = heights.difference(&self.stale_heights);
+        let probe = self.is_probe.then_some((self.first_height, next_block.is_none()));
+        Page { reply, heights, unnamed_heights, progress, probe }
     }
 }
 

@@ -14,7 +14,7 @@
 //!
 //! Each known, private or connected peer is awaited until it has sent what it holds for the height.
 //! With fewer than three ready peers and no majority, it is awaited until it is ready. Every wait
-//! has a timeout, so that no single peer can stop the node.
+//! has a timeout, which only new commitments extend without a limit, and not at the live heights.
 //!
 //! The exception is a node that knows that it has lost data, while no public peer is ready. Any peer
 //! may then be the last holder, so it waits for each chosen one, and for those of its peers. A node
@@ -42,8 +42,8 @@ const QUEUED_REPEAT_TIMEOUT_US: u64 = 600 * MILLISECOND_US;
 const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
 /// A running private peer has dialed this node within this time of its start: it retries every 0.4 s.
 const PRIVATE_DIAL_US: u64 = 600 * MILLISECOND_US;
-/// How long pages can extend the timeout, unless they bring new commitments to a node that has
-/// fewer than `READY_PEER_COUNT` ready peers, or has yet to recover the height.
+/// How long pages can extend the timeout, unless they bring new commitments. Any store may be a
+/// snapshot, so those are awaited without a limit, and [`super::probe`] covers the live heights.
 const PAGING_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
 const PRIVATE_WAIT_HOPS_MAX: u8 = 3;
@@ -60,8 +60,6 @@ pub(super) struct Tally<'a> {
     pub is_scheduled: bool,
     /// This node knows that it has lost data, and has not caught up since.
     pub is_recovering: bool,
-    /// This node's store was empty or restored, and it has not recovered the height since.
-    pub is_unrecovered: bool,
 }
 
 /// The clock of catch-up, and its value at the first quorum. No timeout starts before that.
@@ -74,6 +72,10 @@ pub(super) struct Timer {
 impl Timer {
     pub fn has_expired(self) -> bool {
         !self.is_running(0, TIMEOUT_US)
+    }
+
+    pub fn has_recent_new_entries(self, vote: &Vote) -> bool {
+        self.is_running(vote.new_entries_at, TIMEOUT_US)
     }
 
     fn is_running(self, started_at: Timestamp, timeout_us: u64) -> bool {
@@ -190,8 +192,8 @@ impl Tally<'_> {
             };
             let is_paging = (timer.is_running(vote.progress_at, TIMEOUT_US)
                 && timer.is_running(vote.wait_started_at, PAGING_TIMEOUT_US))
-                || ((!has_ready_peers || self.is_unrecovered)
-                    && timer.is_running(vote.new_entries_at, TIMEOUT_US));
+                || timer.has_recent_new_entries(vote);
+            let is_paging = is_paging && !vote.failed_probe_heights.contains(self.height);
             is_missing
                 && (timer.is_running(vote.wait_started_at, timeout_us)
                     || (is_paging && !vote.heard_heights.contains(self.height)))

@@ -7,10 +7,16 @@ use witness_wire::{SyncReply, SyncStage};
 
 use super::{HEIGHT_RANGES_MAX, HeightSet};
 use crate::heights::Heights;
+use crate::limits::{SENTRY_BLOCKS_PER_HEIGHT_MAX, SYNC_PAGE_SIGNATURES_MAX};
 
 /// Ranges in each set of heights that a peer has covered. A page that would exceed it does not
 /// count, and is requested again.
 const COVERED_RANGES_MAX: usize = 4 * HEIGHT_RANGES_MAX;
+/// The same for the page of a probe, so that a peer's other pages cannot make it void.
+const PROBED_RANGES_MAX: usize = 4 * COVERED_RANGES_MAX;
+/// Pages that may leave a peer's probes incomplete, in total. An honest sentry needs them for the
+/// blocks of a signer that this node's schedule excludes.
+const INCOMPLETE_PROBE_PAGES_MAX: usize = SENTRY_BLOCKS_PER_HEIGHT_MAX / SYNC_PAGE_SIGNATURES_MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Role {
@@ -42,6 +48,8 @@ pub(super) struct Page<'a> {
     /// The scheduled heights for which the request did not name the producer.
     pub unnamed_heights: HeightSet,
     pub progress: Progress,
+    /// For the reply to a probe: its height, and whether the page completes it.
+    pub probe: Option<(u64, bool)>,
 }
 
 /// It outlives the connection. Its times are those of the clock of catch-up.
@@ -88,6 +96,11 @@ pub(super) struct Vote {
     pub progress_at: Timestamp,
     /// The last page with `Progress::NewEntries`.
     pub new_entries_at: Timestamp,
+    /// The pages with `Progress::NewEntries` after which a live height still waited for the peer.
+    pub delaying_page_count: usize,
+    pub incomplete_probe_page_count: usize,
+    /// Where a probe has exceeded `INCOMPLETE_PROBE_PAGES_MAX`, so that no page extends the wait.
+    pub failed_probe_heights: HeightSet,
 }
 
 impl Vote {
@@ -107,7 +120,7 @@ impl Vote {
         let Self { heard_heights, majority_heights, ready_heights, .. } = self;
         [heard_heights, majority_heights, ready_heights, &self.lagging_heights, &self.lost_heights]
             .into_iter()
-            .chain([&self.forced_heights])
+            .chain([&self.forced_heights, &self.failed_probe_heights])
             .flat_map(HeightSet::list_ranges)
             .chain([Heights::new(0, self.last_scheduled_height)])
     }
@@ -130,6 +143,7 @@ impl Vote {
             &mut self.majority_heights,
             &mut self.ready_heights,
             &mut self.forced_heights,
+            &mut self.failed_probe_heights,
         ] {
             *set = set.difference(heights);
         }
@@ -140,7 +154,21 @@ impl Vote {
     }
 
     pub fn record_page(&mut self, page: &Page, clock: Timestamp) {
-        let Page { reply, heights, unnamed_heights, progress } = page;
+        let Page { reply, heights, unnamed_heights, progress, probe } = page;
+        let range_count_max = if probe.is_some() { PROBED_RANGES_MAX } else { COVERED_RANGES_MAX };
+        let add_covered_heights = |set: &mut HeightSet, heights: &HeightSet| {
+            let union = set.union(heights);
+            if union.count_ranges() <= range_count_max.max(set.count_ranges()) {
+                *set = union;
+            }
+        };
+        if let Some((height, false)) = *probe {
+            self.incomplete_probe_page_count += 1;
+            if self.incomplete_probe_page_count > INCOMPLETE_PROBE_PAGES_MAX {
+                let heights = Heights::from_height(height).into();
+                add_covered_heights(&mut self.failed_probe_heights, &heights);
+            }
+        }
         let parse_ranges = |ranges: &[RangeInclusive<u64>]| {
             heights.intersection(&ranges.iter().take(HEIGHT_RANGES_MAX).cloned().collect())
         };
@@ -203,12 +231,5 @@ impl Vote {
         if *progress == Progress::NewEntries {
             self.new_entries_at = clock;
         }
-    }
-}
-
-fn add_covered_heights(set: &mut HeightSet, heights: &HeightSet) {
-    let union = set.union(heights);
-    if union.count_ranges() <= COVERED_RANGES_MAX.max(set.count_ranges()) {
-        *set = union;
     }
 }

@@ -349,6 +349,15 @@ impl Network {
         self.handle_frame(node, self.find_key(node, sender).unwrap(), &frame)
     }
 
+    /// Discards the frames that wait for the paused `node`, and returns the request of `sender` among them.
+    pub fn take_request(&mut self, node: usize, sender: usize) -> Option<SyncRequest> {
+        let (sender_key, inbox) = (self.find_key(node, sender)?, &mut self.hosts[node].inbox);
+        std::mem::take(inbox).into_iter().find_map(|(_, key, frame)| match frame {
+            Frame::Store(StoreMessage::SyncRequest(request)) if key == sender_key => Some(request),
+            _ => None,
+        })
+    }
+
     pub fn inject_announcement(
         &mut self,
         sender: usize,

@@ -4,6 +4,7 @@ mod catch_up;
 mod catch_up_delays;
 mod choices;
 mod harness;
+mod hostile_pages;
 mod lagging_peers;
 mod lookup_floods;
 mod lost_choices;

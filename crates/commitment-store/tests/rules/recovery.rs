@@ -407,6 +407,20 @@ fn wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers(
     }
 }
 
+/// The same with new disks. To nodes 0 and 1 it equals a new network in which node 2 lies.
+#[test]
+#[should_panic(expected = "node 0 signs a second witness: the block is final at node 2")]
+fn node_with_a_new_disk_permits_no_signature_at_a_height_that_is_final_at_its_other_peers() {
+    let mut network = Network::configure(4, &[(0, 1), (0, 2), (1, 2), (2, 3)]).start();
+    let earlier_disk = network.hosts[2].disk.clone();
+    network.publish_block(sign_block(HEIGHT));
+    network.hosts[2].disk = Restored { finalized_height: Some(HEIGHT + 1), ..earlier_disk };
+    (0..2).for_each(|node| network.wipe_node(node));
+    network.restart_node(2);
+    (0..2).for_each(|node| network.start_node(node));
+    assert_invariant(&mut network, 5000, "the block is final at node 2");
+}
+
 #[test]
 fn false_finality_of_one_peer_does_not_keep_a_new_network_from_signing() {
     let mut network = Network::configure_full_mesh(4);

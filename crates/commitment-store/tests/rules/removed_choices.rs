@@ -132,9 +132,22 @@ fn catch_up_that_fills_the_store_leaves_room_for_live_blocks() {
 
 #[test]
 fn wiped_node_waits_for_all_pages_of_a_long_history_beside_three_ready_peers() {
+    start_beside_long_history(false);
+}
+
+#[test]
+fn snapshot_waits_for_all_pages_of_a_long_history_beside_three_ready_peers() {
+    start_beside_long_history(true);
+}
+
+fn start_beside_long_history(is_snapshot: bool) {
     let mut network =
         Network::configure(5, &[(0, 1), (0, 2), (0, 3), (0, 4), (2, 3), (3, 4), (2, 4)]).start();
-    network.wipe_node(0);
+    if is_snapshot {
+        network.crash_node(0)
+    } else {
+        network.wipe_node(0)
+    }
     network.crash_node(1);
     let history = (HEIGHT..HEIGHT + 5000).map(sign_block);
     network.hosts[1].disk.commitments.extend(history.map(|it| ((&it.commitment).into(), *it)));

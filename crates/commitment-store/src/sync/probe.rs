@@ -1,0 +1,85 @@
+//! Requests for one live height, to a peer whose pages of new commitments keep that height unconfirmed.
+//!
+//! Such pages are awaited without a limit, and a producer can sign them itself. A *probe* is a pass over
+//! one height, which an honest peer covers with one page, however long its other passes are.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use witness_commitment::PublicKey;
+
+use super::CatchUp;
+use super::client::URGENT_PAGES_MAX;
+use crate::CommitmentKey;
+use crate::chain::Chain;
+use crate::heights::Heights;
+use crate::limits::BLOCKS_PER_HEIGHT_MAX;
+use crate::table::Table;
+
+/// The highest height that was announced for each signer, so that one signer cannot hide the others.
+#[derive(Debug, Default)]
+pub(super) struct LiveHeights(BTreeMap<PublicKey, u64>);
+
+impl LiveHeights {
+    /// `key` must belong to a verified commitment.
+    pub fn record_announcement(&mut self, key: &CommitmentKey) {
+        let height = self.0.entry(key.producer).or_default();
+        *height = key.height.max(*height);
+    }
+
+    /// Lists the height of the latest header and the announced ones from the highest down, each with
+    /// its successor. With `defers_highest`, the highest one comes last: it may be a hostile signer's.
+    fn list_heights(&self, chain: &Chain, defers_highest: bool) -> impl Iterator<Item = u64> {
+        let mut heights = Vec::from_iter(self.0.values().copied());
+        heights.sort_unstable_by_key(|height| Reverse(*height));
+        if defers_highest && !heights.is_empty() {
+            heights.rotate_left(1);
+        }
+        (chain.get_fresh_header_height().into_iter().chain(heights))
+            .flat_map(|height| [height, height.saturating_add(1)])
+    }
+
+    /// Returns the height for which `identity` is to be probed. That is `open_height`, of the probe in
+    /// progress, for as long as it qualifies.
+    pub fn find_probe_height(
+        &self,
+        identity: &PublicKey,
+        (open_height, defers_highest): (Option<u64>, bool),
+        (chain, table, catch_up): (&Chain, &Table, &CatchUp),
+    ) -> Option<u64> {
+        if catch_up.get_vote(identity).delaying_page_count <= URGENT_PAGES_MAX
+            || !catch_up.has_recent_new_entries(identity)
+        {
+            return None;
+        }
+        (open_height.into_iter())
+            .chain(self.list_heights(chain, defers_highest))
+            .find(|height| is_delayed(identity, *height, (chain, table, catch_up)))
+    }
+
+    /// Returns true if a live height of the header or of the two highest signers waits for `identity`.
+    pub fn is_any_delayed(
+        &self,
+        identity: &PublicKey,
+        (chain, table, catch_up): (&Chain, &Table, &CatchUp),
+    ) -> bool {
+        (self.list_heights(chain, false).take(2 * 3))
+            .any(|height| is_delayed(identity, height, (chain, table, catch_up)))
+    }
+}
+
+/// A height with many blocks is excluded, because an honest peer may need many pages for it.
+fn is_delayed(
+    identity: &PublicKey,
+    height: u64,
+    (chain, table, catch_up): (&Chain, &Table, &CatchUp),
+) -> bool {
+    let vote = catch_up.get_vote(identity);
+    let mut entries = table.list_entries(Heights::from_height(height).to_blocks());
+    !catch_up.is_confirmed(height)
+        && !vote.heard_heights.contains(height)
+        && !vote.failed_probe_heights.contains(height)
+        && !chain.is_finalized(height)
+        && chain.get_schedule().get_producer(height).is_some()
+        && entries.nth(BLOCKS_PER_HEIGHT_MAX - 1).is_none()
+}
