@@ -11,6 +11,7 @@ use base64ct::{Base64, Encoding};
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 
+use crate::lazy_announcement::LazyAnnouncement;
 use crate::{BlockId, CommitmentKey, Equivocation, StoreRecord, verify_equivocation};
 
 const BATCH_LEN: usize = 64;
@@ -28,7 +29,7 @@ type Index = BTreeMap<(u64, [u8; KEY_DIGEST_LEN]), [u8; 24]>;
 pub(crate) struct RemovedChoice {
     pub announcement: Announcement,
     pub proof: Option<Box<Equivocation>>,
-    /// Empty after a start, which verifies none of these signatures.
+    /// Empty after a start, which verifies none of these signatures, and for an unverified choice.
     is_valid: OnceCell<bool>,
 }
 
@@ -220,11 +221,11 @@ impl Tombstones {
     }
 
     /// Without a `choice`, every commitment for `key` is excluded. An existing tombstone stays.
-    /// `choice` and `proof` must be verified.
+    /// `proof` must be verified.
     pub fn add_tombstone(
         &mut self,
         key: &CommitmentKey,
-        choice: Option<Announcement>,
+        choice: Option<LazyAnnouncement>,
         proof: Option<Equivocation>,
         is_final: bool,
     ) {
@@ -248,8 +249,9 @@ impl Tombstones {
         if is_final {
             batch.last_final_height = batch.last_final_height.max(Some(key.height));
         }
-        if let Some(announcement) = choice.filter(|_| is_final) {
-            let (proof, is_valid) = (proof.map(Box::new), true.into());
+        if let Some(choice) = choice.filter(|_| is_final) {
+            let is_valid = if choice.is_verified() { true.into() } else { OnceCell::new() };
+            let (announcement, proof) = (*choice, proof.map(Box::new));
             batch.removed_choices.push(RemovedChoice { announcement, proof, is_valid });
             self.locations.insert((key.height, batch.sequence));
         } else {

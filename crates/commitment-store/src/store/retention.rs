@@ -127,7 +127,7 @@ impl CommitmentStore {
                     self.table.get_entry(key).and_then(|it| Some(it.conflict.as_ref()?.proof));
                 self.tombstones.add_tombstone(
                     key,
-                    choice.map(|it| *it.announcement),
+                    choice.map(|it| it.announcement),
                     proof,
                     is_final,
                 );

@@ -13,8 +13,11 @@ use super::client::URGENT_PAGES_MAX;
 use crate::CommitmentKey;
 use crate::chain::Chain;
 use crate::heights::Heights;
-use crate::limits::BLOCKS_PER_HEIGHT_MAX;
+use crate::limits::{BLOCKS_PER_HEIGHT_MAX, NEAR_HEIGHT_COUNT};
 use crate::table::Table;
+
+/// The current producer, and one that announces blocks of a later turn.
+const SIGNER_COUNT: usize = 2;
 
 /// The highest height that was announced for each signer, so that one signer cannot hide the others.
 #[derive(Debug, Default)]
@@ -27,16 +30,20 @@ impl LiveHeights {
         *height = key.height.max(*height);
     }
 
-    /// Lists the height of the latest header and the announced ones from the highest down, each with
-    /// its successor. With `defers_highest`, the highest one comes last: it may be a hostile signer's.
+    /// Lists the heights around the latest header and around the highest announcements of
+    /// `SIGNER_COUNT` signers: first each with its successor, then the `NEAR_HEIGHT_COUNT` below each.
+    /// With `defers_highest`, the highest announcement comes last: it may be a hostile signer's.
     fn list_heights(&self, chain: &Chain, defers_highest: bool) -> impl Iterator<Item = u64> {
         let mut heights = Vec::from_iter(self.0.values().copied());
         heights.sort_unstable_by_key(|height| Reverse(*height));
-        if defers_highest && !heights.is_empty() {
-            heights.rotate_left(1);
+        heights.truncate(SIGNER_COUNT);
+        if defers_highest {
+            heights.reverse();
         }
-        (chain.get_fresh_header_height().into_iter().chain(heights))
-            .flat_map(|height| [height, height.saturating_add(1)])
+        let latest = chain.get_header_height().into_iter().chain(heights);
+        let list_below = |height: u64| (height.saturating_sub(NEAR_HEIGHT_COUNT)..height).rev();
+        (latest.clone().flat_map(|height| [height, height.saturating_add(1)]))
+            .chain(latest.flat_map(list_below))
     }
 
     /// Returns the height for which `identity` is to be probed. That is `open_height`, of the probe in
@@ -57,13 +64,13 @@ impl LiveHeights {
             .find(|height| is_delayed(identity, *height, (chain, table, catch_up)))
     }
 
-    /// Returns true if a live height of the header or of the two highest signers waits for `identity`.
+    /// Returns true if a live height waits for `identity`.
     pub fn is_any_delayed(
         &self,
         identity: &PublicKey,
         (chain, table, catch_up): (&Chain, &Table, &CatchUp),
     ) -> bool {
-        (self.list_heights(chain, false).take(2 * 3))
+        self.list_heights(chain, false)
             .any(|height| is_delayed(identity, height, (chain, table, catch_up)))
     }
 }

@@ -16,7 +16,7 @@ const STEP_MS: u64 = 400;
 enum Evasion {
     /// Pages without end at the highest height.
     EndlessPages,
-    /// A report that it holds commitments which it has not sent, and a page for one height.
+    /// Pages of one height, which report commitments that it has not sent.
     OneHeightPerPage,
 }
 
@@ -87,6 +87,7 @@ fn pages_of_a_hostile_producer_delay_only_the_first_live_blocks() {
                     "height {height} waits: evasion is {evasion:?}, has_headers is {has_headers}"
                 );
             }
+            assert!((100..120).all(|height| attack.network.is_accepted(NODE, &sign_block(height))));
             assert!(!attack.network.get_store(NODE).is_caught_up(50), "the attack has ended");
         }
     }

@@ -58,3 +58,17 @@ fn damaged_stored_commitment_is_not_sent_to_a_peer() {
         assert_eq!(network.get_accepted(1, &sign_block(1)), None);
     }
 }
+
+#[test]
+fn damaged_stored_commitment_is_not_sent_after_it_was_pruned_unverified() {
+    for damage in DAMAGES {
+        let mut network = start_with_damaged_record(damage);
+        network.call_store(0, |store, now| store.set_finalized_height(now, 10_000));
+        assert_eq!(network.get_store(0).count_commitments(), 0);
+        network.wipe_node(1);
+        network.start_node(1);
+        // The harness panics at an offense.
+        network.wait_until(|network| network.is_accepted(1, &sign_block(2)));
+        assert_eq!(network.get_accepted(1, &sign_block(1)), None);
+    }
+}
