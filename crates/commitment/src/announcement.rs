@@ -1,5 +1,6 @@
 //! Signing a commitment and verifying the signature.
 
+use std::cell::Cell;
 use std::ops::Deref;
 
 use ed25519_dalek::VerifyingKey;
@@ -88,6 +89,7 @@ impl Announcement {
     /// Verifies the signature strictly: an unreduced scalar or a point of small order is invalid,
     /// and for a secp256k1 producer a high `s`.
     pub fn verify(&self, chain_id: &ChainId) -> Result<VerifiedAnnouncement, SignatureError> {
+        VERIFICATION_COUNT.set(VERIFICATION_COUNT.get() + 1);
         let producer = self.commitment.producer;
         let message = self.commitment.encode_signed_message(chain_id);
         if producer.get_address().is_some() {
@@ -101,6 +103,16 @@ impl Announcement {
             .map_err(|_| SignatureError::InvalidSignature(producer))?;
         Ok(VerifiedAnnouncement(*self))
     }
+
+    /// Returns the number of calls of [`Self::verify`] on this thread, for tests that bound it.
+    #[doc(hidden)]
+    pub fn get_verification_count() -> u64 {
+        VERIFICATION_COUNT.get()
+    }
+}
+
+thread_local! {
+    static VERIFICATION_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
 impl Deref for VerifiedAnnouncement {

@@ -198,6 +198,12 @@ impl CommitmentStore {
             && !self.catch_up.get_dropped_heights().contains(key.height)
     }
 
+    /// Returns true if [`Self::make_room`] would remove a final entry at once.
+    pub(super) fn can_prune_final_entry(&self) -> bool {
+        let lowest = self.table.list_entries(Heights::ALL.to_blocks()).next();
+        !self.retention.was_full() && lowest.is_some_and(|it| self.chain.is_finalized(it.0.height))
+    }
+
     /// Returns true if the store is below its limit, after freeing what it may.
     pub(super) fn make_room(&mut self, now: Timestamp) -> bool {
         let count_max = self.retention.count_max;

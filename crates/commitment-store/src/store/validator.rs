@@ -343,7 +343,9 @@ impl CommitmentStore {
             None if self.may_be_dropped_sibling(&key) => {
                 return Err(PublishError::TooManyBlocks { height, limit: BLOCKS_PER_HEIGHT_MAX });
             }
-            None if self.table.count_entries() >= limit || self.is_pruned(&key) => {
+            None if self.is_pruned(&key) => return Err(PublishError::StoreFull { limit }),
+            None if self.chain.is_near_header(&key) && self.has_reserve(&key) => None,
+            None if self.table.count_entries() >= limit && !self.can_prune_final_entry() => {
                 return Err(PublishError::StoreFull { limit });
             }
             // Catch-up has yet to ask again for what the full store refused.

@@ -109,8 +109,8 @@ fn removed_choice_is_verified_after_a_restart_before_it_is_sent() {
     assert_eq!(network.get_state(0, &block), WitnessState::AwaitingCommitment);
 }
 
-#[test]
-fn catch_up_that_fills_the_store_leaves_room_for_live_blocks() {
+/// Returns when catch-up has filled the store of node 0, which is not ready yet.
+fn fill_store_by_catch_up() -> Network {
     let mut network = Network::configure_line(2);
     network.fill_disks(1..=3000);
     let mut network = network.start();
@@ -120,7 +120,23 @@ fn catch_up_that_fills_the_store_leaves_room_for_live_blocks() {
     network.start_node(0);
     network.advance_time(1500);
     assert!(!network.is_ready(0) && network.get_store(0).count_commitments() == 256);
+    network
+}
 
+#[test]
+fn catch_up_that_fills_the_store_leaves_room_for_own_blocks() {
+    let mut network = fill_store_by_catch_up();
+    network.add_header(0, &sign_block(3000));
+    network.get_store(0).check_publish(get_block(&sign_block(3001))).unwrap();
+    network.publish_block(sign_block(3001));
+    assert!(network.is_accepted(0, &sign_block(3001)));
+    network.add_header(0, &sign_block(2700));
+    assert!(network.get_store(0).check_publish(get_block(&sign_block(2700))).is_err());
+}
+
+#[test]
+fn catch_up_that_fills_the_store_leaves_room_for_live_blocks() {
+    let mut network = fill_store_by_catch_up();
     network.inject_announcement(1, 0, sign_block(3001));
     assert!(network.is_accepted(0, &sign_block(3001)), "the live block is refused");
     assert!(network.get_store(0).is_caught_up(2700));

@@ -224,3 +224,18 @@ fn reset_below_the_retention_of_store_format_1_permits_no_second_witness() {
     let is_accepted = network.is_accepted(1, &sign_conflict(1));
     assert!(!is_accepted, "store format 1 has no trace of the first witness");
 }
+
+#[test]
+fn final_commitments_at_the_limit_do_not_refuse_a_publish() {
+    let mut network = start_small_line(1);
+    network.publish_block(sign_block(1));
+    network.call_store(0, |store, now| store.set_finalized_height(now, 1));
+    // No time passes, so no timeout makes room.
+    for block in (2..=COUNT_MAX as u64 + 1).map(sign_block) {
+        network.get_store(0).check_publish(get_block(&block)).unwrap();
+        network.call_store(0, |store, now| store.add_own_announcement(now, block)).unwrap();
+    }
+    assert_eq!(network.get_store(0).count_commitments(), COUNT_MAX);
+    let error = network.get_store(0).check_publish(get_block(&sign_block(1000))).err();
+    assert_eq!(error, Some(PublishError::StoreFull { limit: COUNT_MAX }));
+}

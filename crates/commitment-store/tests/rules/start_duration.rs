@@ -6,18 +6,26 @@ use crate::harness::*;
 
 const COMMITMENT_COUNT: u32 = 2048;
 
-/// Every signature is invalid, so each verification removes one commitment.
 #[test]
 fn a_start_takes_a_fraction_of_the_time_to_verify_all_commitments() {
     let mut network = Network::configure_line(1);
     network.fill_disks(1..=COMMITMENT_COUNT.into());
-    network.hosts[0].disk.commitments.values_mut().for_each(|it| it.signature.0[0] ^= 1);
+    let previous_count = Announcement::get_verification_count();
     network.start_node(0);
-    let verified_count = COMMITMENT_COUNT - network.get_store(0).count_commitments() as u32;
+    let verified_count = Announcement::get_verification_count() - previous_count;
     assert!(
-        verified_count < COMMITMENT_COUNT / 5,
+        (1..u64::from(COMMITMENT_COUNT) / 5).contains(&verified_count),
         "the start waits for the verification of {verified_count} stored signatures"
     );
+    assert_eq!(network.get_store(0).count_commitments(), COMMITMENT_COUNT as usize);
+}
+
+#[test]
+fn all_stored_commitments_are_verified_after_the_start() {
+    let mut network = Network::configure_line(1);
+    network.fill_disks(1..=COMMITMENT_COUNT.into());
+    network.hosts[0].disk.commitments.values_mut().for_each(|it| it.signature.0[0] ^= 1);
+    network.start_node(0);
     network.wait_until(|network| network.get_store(0).count_commitments() == 0);
 }
 
