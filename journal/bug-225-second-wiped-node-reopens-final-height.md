@@ -17,7 +17,12 @@ node's own report kept that peer forced. Only the latest reply of a ready peer c
 without the start marker looks the same. No peer that the producer reaches knows the block, so that case is part of
 [bug 15](bug-015-signing-record-tied-to-path.md).
 
+**Why no fix can cover it.** In run A, two nodes of a new network start for the first time, and their third peer falsely claims to be ready and final. In run B they have
+new disks, and the gateway is honest. Their files, API calls and frames are the same in both runs, because finality has no proof. A rule that refuses in B
+lets one peer keep a new network from signing in A. The signing record still refuses the second signature, unless it is lost too.
+
 **Cost.** A node whose only peer withholds its lowest open heights polls that peer once a second, until its own finality passes them.
 
 **Tests.** `wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers` and
 `false_finality_of_one_peer_does_not_keep_a_new_network_from_signing` in `crates/commitment-store/tests/rules/recovery.rs`.
+`node_with_a_new_disk_permits_no_signature_at_a_height_that_is_final_at_its_other_peers` is expected to fail, and shows run B.

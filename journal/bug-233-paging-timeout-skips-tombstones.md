@@ -7,12 +7,11 @@ and was still sending them.
 
 **Cause.** Beside three ready peers, a peer that sends pages was awaited for only 10 s, even if every page had new commitments.
 
-**Fix.** At the heights that a node has yet to recover from an empty or restored store, it waits for as long as the pages bring new commitments.
+**Fix.** A node waits for as long as the pages bring new commitments.
 
-**Limit.** A node with an intact store keeps the timeout, so that no producer can prolong an ordinary restart. That includes an unrecognized
-[snapshot](bug-012-private-peers-not-awaited.md).
+**Failed attempt.** The first fix applied only to an empty or restored store, so that no producer could prolong an ordinary restart. An unrecognized
+[snapshot](bug-012-private-peers-not-awaited.md) still took the other side.
 
-**Cost.** A hostile producer can delay a new or wiped neighbor by 1 s for every 32 commitments that it can sign, or 11 s for a turn of 90 heights.
-At a sentry without headers, which admits 1,024 blocks for each height, that is up to 48 minutes. A node with fewer than three ready peers already had this cost.
+**Cost.** A hostile producer can delay the readiness of a neighbor that starts: [bug 237](bug-237-hostile-pages-prolong-catch-up.md).
 
-**Test.** `wiped_node_waits_for_all_pages_of_a_long_history_beside_three_ready_peers` in `crates/commitment-store/tests/rules/removed_choices.rs`.
+**Tests.** The two tests `_waits_for_all_pages_of_a_long_history_beside_three_ready_peers` in `crates/commitment-store/tests/rules/removed_choices.rs`.
