@@ -18,7 +18,7 @@ off an honest sentry that a hostile producer has filled, which is bug 233 again.
 commitments sends the same pages, and may hold a lost choice below them, so any limit brings bug 233 back. The first live blocks wait for up to about 13 s.
 A sentry without headers probes no live height if two other signers have announced higher ones.
 
-**Cost.** An honest peer is cut off at a live height if its probes need more than eight further pages. That takes over 1,024 blocks of a signer that the node's schedule
-excludes there. Without a long history to send, such a peer was already cut off after three pages.
+**Cost.** An honest peer is cut off at a live height if its probes need more than eight further pages. That takes over 1,024 blocks, in total, of signers that the node's schedule
+excludes at the probed heights. Without a long history to send, such a peer was already cut off after three pages.
 
 **Tests.** `crates/commitment-store/tests/rules/hostile_pages.rs`. `pages_of_a_hostile_producer_do_not_delay_readiness` is expected to fail.

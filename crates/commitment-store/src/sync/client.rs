@@ -8,7 +8,7 @@ use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp}
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::pass::Pass;
-use super::probe::LiveHeights;
+use super::probe::{LiveHeights, has_many_blocks};
 use super::vote::Progress;
 use super::{
     ANNOUNCEMENT_COST, CatchUp, FRAME_COST, HeightSet, RANGE_COST, ReadBudget, count_signatures,
@@ -409,7 +409,9 @@ impl SyncClient {
                 false => Progress::None,
             };
             let previous_hop_limit = catch_up.get_vote(&identity).private_wait_hop_limit;
-            catch_up.record_page(identity, &pass.build_page(chain, reply, next_block, progress));
+            let mut page = pass.build_page(chain, reply, next_block, progress);
+            page.probe.take_if(|(height, _)| has_many_blocks(table, *height));
+            catch_up.record_page(identity, &page);
             if progress == Progress::NewEntries
                 && self.live_heights.is_any_delayed(&identity, (chain, table, catch_up))
             {

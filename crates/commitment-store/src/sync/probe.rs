@@ -75,18 +75,22 @@ impl LiveHeights {
     }
 }
 
-/// A height with many blocks is excluded, because an honest peer may need many pages for it.
+/// Such a height is not probed, because an honest peer may need many pages for it.
+pub(super) fn has_many_blocks(table: &Table, height: u64) -> bool {
+    let mut entries = table.list_entries(Heights::from_height(height).to_blocks());
+    entries.nth(BLOCKS_PER_HEIGHT_MAX - 1).is_some()
+}
+
 fn is_delayed(
     identity: &PublicKey,
     height: u64,
     (chain, table, catch_up): (&Chain, &Table, &CatchUp),
 ) -> bool {
     let vote = catch_up.get_vote(identity);
-    let mut entries = table.list_entries(Heights::from_height(height).to_blocks());
     !catch_up.is_confirmed(height)
         && !vote.heard_heights.contains(height)
         && !vote.failed_probe_heights.contains(height)
         && !chain.is_finalized(height)
         && chain.get_schedule().get_producer(height).is_some()
-        && entries.nth(BLOCKS_PER_HEIGHT_MAX - 1).is_none()
+        && !has_many_blocks(table, height)
 }

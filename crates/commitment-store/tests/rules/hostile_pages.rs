@@ -24,6 +24,8 @@ struct Attack {
     network: Network,
     evasion: Evasion,
     next_height: u64,
+    /// The blocks of `PRODUCER` on each of the `EndlessPages`.
+    sibling_count: u8,
 }
 
 impl Attack {
@@ -37,7 +39,7 @@ impl Attack {
         *schedule = schedule.merge_update(&update, 0).unwrap();
         network.hosts[HOSTILE].is_paused = true;
         network.start_node(NODE);
-        Self { network, evasion, next_height: LAST_HOSTILE_HEIGHT }
+        Self { network, evasion, next_height: LAST_HOSTILE_HEIGHT, sibling_count: 0 }
     }
 
     /// Answers the open request of `NODE` after `STEP_MS`.
@@ -55,6 +57,8 @@ impl Attack {
             let mut block = request.last_block;
             block.block_hash.0[31] -= 1;
             reply.next_block = Some(block);
+            reply.announcements =
+                (0..self.sibling_count).map(|it| *sign_sibling(height, it)).collect();
         } else {
             reply.next_block = height.checked_sub(1).map(BlockId::build_last);
             let unlisted_heights = vec![0..=u64::MAX];
@@ -99,4 +103,17 @@ fn pages_of_a_hostile_producer_do_not_delay_readiness() {
     let mut attack = Attack::start(Evasion::EndlessPages);
     (0..40_000 / STEP_MS).for_each(|_| attack.send_page());
     assert!(attack.network.is_ready(NODE), "the node is not ready after 40 s");
+}
+
+/// An honest sentry sends such pages if a hostile producer has filled it.
+#[test]
+fn peer_with_many_blocks_at_each_live_height_is_awaited_there() {
+    let mut attack = Attack::start(Evasion::EndlessPages);
+    attack.sibling_count = 4;
+    for height in 100..120 {
+        attack.network.add_header(NODE, &sign_block(height));
+        (0..5).for_each(|_| attack.send_page());
+    }
+    assert!(attack.network.get_store(NODE).find_choice(get_block(&sign_sibling(119, 0))).is_some());
+    assert!((100..120).all(|height| !attack.network.get_store(NODE).is_caught_up(height)));
 }
