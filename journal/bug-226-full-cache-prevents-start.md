@@ -16,3 +16,7 @@ A commit evicts after ENOSPC too.
 
 **Tests.** `evicts_final_witnesses_for_a_start_or_a_reset_on_a_full_disk` and `evicts_final_witnesses_for_a_commit_on_a_full_disk` in
 `crates/relay/tests/node/disk_faults.rs`. They mount a tmpfs, which needs root.
+
+**Open.** If `state.redb` is damaged or lost, finality is unknown, so a start evicts no own witness, and exits if that is all it could evict.
+The finality in a signing record is no safe substitute: a reset may have missed that record, and the eviction would then lose a published
+witness. `evicts_final_witnesses_for_a_damaged_store_on_a_full_disk` in `crates/relay/tests/node/disk_faults.rs` is the expected failure.

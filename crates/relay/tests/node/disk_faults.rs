@@ -259,3 +259,22 @@ async fn evicts_final_witnesses_for_a_commit_on_a_full_disk() {
     wait_until("a commit succeeds", async || node.client.put_finalized(16).await.is_ok()).await;
     node.wait_for_body_file(&block).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "no final witness was evicted")]
+async fn evicts_final_witnesses_for_a_damaged_store_on_a_full_disk() {
+    // A skip must end like the expected failure.
+    let (volume, mut network, _) =
+        start_on_small_volume().await.expect("skipped, so no final witness was evicted");
+    let node = &mut network[0];
+    node.stop().await;
+    fs::write(node.get_data_directory().join("state.redb"), "damaged").unwrap();
+    volume.fill_space();
+    node.spawn_process();
+    let is_running = async || node.client.check_health().await.is_ok();
+    wait_until("the start succeeds or finds no space", async || {
+        is_running().await || node.read_log().contains("No space left on device")
+    })
+    .await;
+    assert!(is_running().await, "no final witness was evicted");
+}
