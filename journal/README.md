@@ -302,7 +302,11 @@ The [known issues](../README.md#known-issues) are those that are still open. Num
 | [234](bug-234-second-reset-hides-first.md) | A second reset hid the first from a `Session` |
 | [235](bug-235-reset-of-a-standby.md) | A `Session` ignored the reset of a standby |
 | [236](bug-236-read-from-before-a-reset.md) | A read from before a reset sent its abandoned header again |
+| [237](bug-237-hostile-pages-prolong-catch-up.md) | A hostile producer prolonged catch-up with its own commitments |
+| [238](bug-238-unverified-tombstone-sent.md) | A commitment that was pruned before its verification was sent unverified |
 | [239](bug-239-evicted-search-not-repeated.md) | A relay refuses a search for 15 s after a live witness evicts its download |
 | [240](bug-240-private-backlog-sent-twice.md) | The backlog of a private producer drains slower than its uplink permits |
 | [241](bug-241-evicted-download-loses-priority.md) | An evicted download of an old witness reopens with the lowest priority |
 | [242](bug-242-cubic-on-long-lossy-path.md) | Configured CUBIC is late on a long, lossy path |
+| [243](bug-243-publish-refused-at-limit.md) | A publish was refused at the limit although finality had not stalled |
+| [244](bug-244-drained-queue-delays-last-chunk.md) | The last chunk waited for a queue that had drained |

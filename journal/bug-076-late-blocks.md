@@ -9,11 +9,11 @@
 | Case | Worst | Cause |
 |---|---|---|
 | `mesh/packet-loss` | about 1,550 | A long hop with loss takes three times its delay, and a chunk from Tokyo needs two of them |
-| `hosts/1000/mesh-faults` | about 1,600 before bugs 204 and 219 were fixed, and 1,453 since, perhaps by chance | A restarted node has six connections of over 210 ms, all in slow start |
+| `hosts/1000/mesh-faults` | about 1,600 before bugs 204 and 219 were fixed, and 1,453 to 1,498 since, perhaps by chance | A restarted node has six connections of over 210 ms, all in slow start |
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
 | The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
 | `failures/producer-restart` | 1,662, at every node | The producer is back 350 ms before its block, and P1 makes it wait 1 s for paused peers. With 60 nodes and none paused, the block still takes 1,545: it is signed 650 ms late, after the handshakes and replies of distant peers. A shorter wait would weaken P1 |
-| `mesh/slow-servers` | 1,559 at three nodes before bugs 204 and 219 were fixed, and 1,432 since | A fifth is faulty, and the median node needs about 1,330. The traced node received at 80% of its link up to 1,200, and waited 350 ms for its last 30 chunks. The preceding equivocation had ended by 200. No faulty rule was found, so it may pass by chance |
+| `mesh/slow-servers` | 1,432 to 1,854, as unrelated changes alter the run | A fifth is faulty, and the median node needs about 1,330. The traced node received at 80% of its link up to 1,200, and waited 350 ms for its last 30 chunks. The preceding equivocation had ended by 200. No faulty rule was found |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 
 [Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
@@ -24,7 +24,7 @@ a second request for each last chunk before any loss shows (1,465, and still thr
 **The file's own seed is within a few ms of the deadline, so any change to the core can flip it.**
 A limit on a node's padding over all its connections has not been tried.
 
-**Tests.** `.ci/late-scenarios` marks three of those files as expected failures. `failures/producer-restart`, `mesh/slow-servers`, `sentries/late-schedule-and-crash` ([bug 219](bug-219-stalled-witness-delays-next-block.md), fixed)
+**Tests.** `.ci/late-scenarios` marks the late files as expected failures. `failures/producer-restart`, `mesh/slow-servers`, `sentries/late-schedule-and-crash` ([bug 219](bug-219-stalled-witness-delays-next-block.md), fixed)
 and `attacks/flood-replays` had been removed, and are restored with their seeds, up to the late block. `attacks/flood-replays` took 1,897 before the fixes below, and takes 961.
 
 ## A sweep of 2,000 seeds from 9100000

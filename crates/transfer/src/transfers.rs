@@ -181,7 +181,7 @@ impl<S: ChunkScheme> Transfers<S> {
                 self.receive_report(now, peer, &progress.link);
                 self.activate(now);
                 if S::get_encoded_len(&chunk) >= witness_commitment::CHUNK_LEN {
-                    self.outbox.links.record_chunk_transit(peer, &self.outbox.timing);
+                    self.outbox.links.record_chunk_transit(now, peer, &self.outbox.timing);
                 }
                 let (id, identity) = (progress.id, self.outbox.links[peer].get_identity());
                 let arrival = Arrival { peer, progress, delivery, chunk };

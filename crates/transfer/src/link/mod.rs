@@ -78,6 +78,8 @@ pub(crate) struct Links {
     inbound_delay_us: u64,
     /// The downlink has delivered what reached it up to this time.
     drained_at: Timestamp,
+    /// When the latest full chunk arrived.
+    chunk_received_at: Timestamp,
     /// When `inbound_delay_us` was last 0, but at most one deadline ago.
     queue_started_at: Timestamp,
     /// When the downlink estimate expires, unless another chunk arrives.
@@ -100,6 +102,7 @@ impl Links {
             window_factor: 1.0,
             inbound_delay_us: 0,
             drained_at: 0,
+            chunk_received_at: 0,
             queue_started_at: 0,
             downlink_expires_at: 0,
             was_downloading: false,
@@ -218,7 +221,8 @@ impl Links {
     }
 
     /// A chunk from `peer` has arrived. The link is at least as fast as that chunk's transit shows.
-    pub fn record_chunk_transit(&mut self, peer: PeerKey, timing: &Timing) {
+    pub fn record_chunk_transit(&mut self, now: Timestamp, peer: PeerKey, timing: &Timing) {
+        self.chunk_received_at = now;
         let transit_us = self.links[peer].record_chunk_delay();
         if (transit_us as f64) < self.get_download_chunk_us() / 2.0
             && self.inbound_delay_us < timing.queue_us
@@ -303,6 +307,19 @@ impl Links {
             0 => now,
             _ => self.queue_started_at.max(now.saturating_sub(timing.deadline_us)),
         };
+    }
+
+    /// Discards the measured queue if a fast downlink is idle and its latest frame did not wait.
+    /// At the end of a download most peers fall silent, so their samples outlive the queue.
+    pub fn discard_drained_queue(&mut self, now: Timestamp, timing: &Timing) {
+        let is_idle =
+            now > self.chunk_received_at + timing.queue_us && !self.is_downlink_congested();
+        let voters = self.links.values().filter(|link| link.has_vote());
+        let latest = voters.max_by_key(|link| link.get_heard_time());
+        if is_idle && latest.is_some_and(|it| it.get_queue_delay_us(INBOUND) <= timing.queue_us / 2)
+        {
+            self.inbound_delay_us = 0;
+        }
     }
 
     /// Adjusts both rates, once in each period.

@@ -51,7 +51,9 @@ impl Fixture {
 
     /// Marks each peer's latest report as that of a chunk.
     fn record_chunks(&mut self) {
-        self.peers.iter().for_each(|peer| self.links.record_chunk_transit(*peer, &self.timing));
+        self.peers
+            .iter()
+            .for_each(|peer| self.links.record_chunk_transit(self.now, *peer, &self.timing));
     }
 
     fn finish_period(&mut self, is_downloading: bool) {
@@ -196,6 +198,23 @@ fn reply_clock_waits_up_to_a_deadline_for_a_slow_link_to_drain() {
     }
     (0..10).for_each(|_| fixture.finish_period(true));
     assert!(fixture.links.get_reply_clock() > requested_at);
+}
+
+#[test]
+fn reply_clock_catches_up_once_chunks_have_stopped_and_a_frame_did_not_wait() {
+    for (idle_us, latest_delay_us, has_drained) in
+        [(30_000, 0, true), (30_000, 60_000, false), (5000, 0, false)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.receive_reports(PEER_COUNT, [60_000, 0]);
+        fixture.record_chunks();
+        fixture.now += idle_us;
+        fixture.receive_reports(1, [latest_delay_us, 0]);
+        fixture.links.adjust_rates(fixture.now, true, &fixture.timing);
+        assert!(fixture.links.get_reply_clock() < fixture.now - 50_000);
+        fixture.links.discard_drained_queue(fixture.now, &fixture.timing);
+        assert_eq!(fixture.links.get_reply_clock() == fixture.now, has_drained, "{idle_us} us");
+    }
 }
 
 #[test]
