@@ -7,6 +7,7 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp, TokenBucket};
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
+use super::probe::find_probed_producer;
 use super::report::add_report;
 use super::{
     ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, HeightSet, REQUEST_TURNS_MAX, ReadBudget,
@@ -159,7 +160,7 @@ fn add_unscheduled(
 }
 
 /// Returns one page, the cost of the buckets, entries and signatures that were examined for it, and
-/// the heights at which it passed an entry of a descheduled signer.
+/// the heights at which it passed an entry of a descheduled signer, or one that a probe omits.
 fn build_reply(
     (chain, chain_id): (&Chain, &ChainId),
     table: &mut Table,
@@ -170,11 +171,14 @@ fn build_reply(
     let tombstones = request.catch_up.is_some().then_some(tombstones);
     let list_removed =
         |blocks: &_| tombstones.map(|it| it.list_removed(blocks)).unwrap_or_default();
+    let probed_producer = find_probed_producer(request);
+    let is_omitted = |key: &CommitmentKey| probed_producer.is_some_and(|it| it != key.producer);
+    let mut omitted_count = 0;
     // A height that is split between pages is reported with the last of them.
     let top_blocks = Heights::from_height(request.last_block.height).to_blocks();
     let top_keys = table.merge_keys(top_blocks.clone(), &list_removed(&top_blocks));
     let mut descheduled_heights: HeightSet = (top_keys.iter())
-        .filter(|key| !chain.is_scheduled(key))
+        .filter(|key| !chain.is_scheduled(key) || is_omitted(key))
         .map(|key| key.height..=key.height)
         .collect();
     let mut rest = Some(BlockId::build_first(request.first_height)..=request.last_block);
@@ -191,6 +195,10 @@ fn build_reply(
         }
         let removed = list_removed(&covered);
         for key in table.merge_keys(covered, &removed).into_iter().rev() {
+            if is_omitted(&key) {
+                omitted_count += 1;
+                continue;
+            }
             let is_full = count_signatures(&reply) >= SYNC_PAGE_SIGNATURES_MAX;
             if (is_full || step_count >= SYNC_PAGE_STEPS_MAX)
                 && key.get_block() < request.last_block
@@ -218,6 +226,7 @@ fn build_reply(
             }
         }
     }
-    let cost = step_count as u64 * DIGEST_COST + verification_count as u64 * VERIFICATION_COST;
+    let cost = (step_count + omitted_count) as u64 * DIGEST_COST
+        + verification_count as u64 * VERIFICATION_COST;
     (reply, cost, descheduled_heights)
 }

@@ -14,8 +14,8 @@ use crate::limits::{SENTRY_BLOCKS_PER_HEIGHT_MAX, SYNC_PAGE_SIGNATURES_MAX};
 const COVERED_RANGES_MAX: usize = 4 * HEIGHT_RANGES_MAX;
 /// The same for the page of a probe, so that a peer's other pages cannot make it void.
 const PROBED_RANGES_MAX: usize = 4 * COVERED_RANGES_MAX;
-/// Pages that may leave a peer's probes incomplete, in total. An honest sentry needs them for the
-/// blocks of a signer that this node's schedule excludes.
+/// Pages that may leave a peer's probes incomplete, in total. An honest sentry of an earlier release
+/// needs them for the blocks of a signer that this node's schedule excludes.
 const INCOMPLETE_PROBE_PAGES_MAX: usize = SENTRY_BLOCKS_PER_HEIGHT_MAX / SYNC_PAGE_SIGNATURES_MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

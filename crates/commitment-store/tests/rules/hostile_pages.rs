@@ -1,6 +1,6 @@
 //! A producer that answers catch-up with page after page of its own commitments stops no live block.
 
-use witness_wire::CatchUpReport;
+use witness_wire::{CatchUpReport, CatchUpRequest};
 
 use crate::harness::*;
 
@@ -116,4 +116,106 @@ fn peer_with_many_blocks_at_each_live_height_is_awaited_there() {
     }
     assert!(attack.network.get_store(NODE).find_choice(get_block(&sign_sibling(119, 0))).is_some());
     assert!((100..120).all(|height| !attack.network.get_store(NODE).is_caught_up(height)));
+}
+
+/// Returns the number of 20 live blocks that `NODE` accepts without headers, after `signer_count`
+/// signers have each announced a block of a later turn.
+fn count_accepted_blocks_below_later_signers(signer_count: u8) -> usize {
+    let mut attack = Attack::start(Evasion::EndlessPages);
+    for index in 0..signer_count {
+        let (signer, height) = (OTHER_PRODUCER + 1 + index, 500 + u64::from(index));
+        let update = build_update(3 + u64::from(index), height, height, signer);
+        (0..HOSTILE).for_each(|node| _ = attack.network.update_schedule(node, &update));
+        attack.network.inject_announcement(HOSTILE, NODE, sign_edited(signer, height, |_| {}));
+    }
+    for height in 100..120 {
+        attack.network.publish_block(sign_block(height));
+        (0..5).for_each(|_| attack.send_page());
+    }
+    assert!(!attack.network.get_store(NODE).is_caught_up(50), "the attack has ended");
+    (100..120).filter(|height| attack.network.is_accepted(NODE, &sign_block(*height))).count()
+}
+
+#[test]
+fn one_later_signer_does_not_hide_the_live_height() {
+    assert_eq!(count_accepted_blocks_below_later_signers(1), 20);
+}
+
+#[test]
+#[should_panic(expected = "accepted_count is 0 after 40 s")]
+fn two_later_signers_do_not_hide_the_live_height() {
+    let accepted_count = count_accepted_blocks_below_later_signers(2);
+    assert!(accepted_count == 20, "accepted_count is {accepted_count} after 40 s");
+}
+
+/// Wipes node 0, whose choice at height 101 only the honest node 1 has received. Three ready peers hold a
+/// conflict. Node 1 alone has a failover for heights 100 and 101, `excluded_count` blocks of its signer
+/// at each, and `history_count` higher commitments. Those make node 0 send probes.
+fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64) {
+    let links = [(0, 1), (0, 2), (0, 3), (0, 4), (2, 3), (3, 4), (2, 4)];
+    let mut network = Network::configure(5, &links);
+    let (choice, conflict) = (sign_block(101), sign_conflict(101));
+    let build_entry = |it: VerifiedAnnouncement| ((&it.commitment).into(), *it);
+    (2..5).for_each(|node| network.hosts[node].disk.commitments.extend([build_entry(conflict)]));
+    let mut network = network.start();
+    (0..2).for_each(|node| network.wipe_node(node));
+
+    let sign_excluded = |height: u64, index: u16| {
+        sign_edited(OTHER_PRODUCER, height, |commitment| {
+            commitment.block_hash = Hash([200; 32]);
+            commitment.block_hash.0[30..].copy_from_slice(&index.to_be_bytes());
+        })
+    };
+    let excluded =
+        (0..excluded_count).flat_map(|it| [100, 101].map(|height| sign_excluded(height, it)));
+    let history = (1000..1000 + history_count).map(sign_block);
+    let holder = &mut network.hosts[1];
+    let failover = build_update(2, 100, 101, OTHER_PRODUCER);
+    holder.disk.schedule = holder.disk.schedule.merge_update(&failover, 0).unwrap();
+    holder.disk.commitments.extend(excluded.chain(history).map(build_entry));
+    holder.delay_ms = 150;
+    (0..2).for_each(|node| network.start_node(node));
+    network.inject_announcement(0, 1, choice);
+    network.wipe_node(0);
+    network.start_node(0);
+    network.add_header(0, &sign_block(100));
+
+    network.wait_until(|it| it.get_store(0).is_caught_up(101));
+    assert!(!network.is_accepted(0, &conflict), "node 0 has accepted a second witness");
+    assert_eq!(network.get_state(0, &choice), WitnessState::Equivocated);
+}
+
+#[test]
+fn probed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
+    assert_lost_choice_is_recovered(1024, 4000);
+}
+
+/// The report makes the requester ask again after a failover.
+#[test]
+fn only_the_reply_to_a_probe_omits_and_reports_an_excluded_signer() {
+    for (version, expected) in [(1, (1, vec![])), (u64::MAX, (0, vec![100..=100]))] {
+        let mut network = Network::configure_line(2).start();
+        network.publish_block(sign_block(100));
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        network.hosts[0].reply_filter =
+            Some(Box::new(move |it| sender.try_send(it.clone()).unwrap()));
+        let producer = sign_edited(OTHER_PRODUCER, 100, |_| {}).commitment.producer;
+        let turns = vec![VersionedTurn { first_height: 100, last_height: 100, producer, version }];
+        let mut request = SyncRequest::new(100, BlockId::build_last(100));
+        request.catch_up = Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns }));
+        network.inject_frame(1, 0, Frame::Store(StoreMessage::SyncRequest(request))).unwrap();
+        let reply = receiver.try_recv().unwrap();
+        assert_eq!((reply.announcements.len(), reply.catch_up.unwrap().unlisted_heights), expected);
+    }
+}
+
+#[test]
+fn unprobed_peer_with_few_blocks_of_an_excluded_signer_is_awaited() {
+    assert_lost_choice_is_recovered(100, 0);
+}
+
+#[test]
+#[should_panic(expected = "node 0 has accepted a second witness")]
+fn unprobed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
+    assert_lost_choice_is_recovered(1024, 0);
 }
