@@ -9,7 +9,7 @@
 | Case | Worst | Cause |
 |---|---|---|
 | `mesh/packet-loss` | about 1,550 | A long hop with loss takes three times its delay, and a chunk from Tokyo needs two of them |
-| `hosts/1000/mesh-faults` | about 1,600 before bugs 204 and 219 were fixed, and 1,453 to 1,498 since, perhaps by chance | A restarted node has six connections of over 210 ms, all in slow start |
+| `hosts/1000/mesh-faults` | about 1,600 before bugs 204 and 219 were fixed, and within 60 of the deadline since, on either side | A restarted node has six connections of over 210 ms, all in slow start |
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
 | The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
 | `failures/producer-restart` | 1,662, at every node | The producer is back 350 ms before its block, and P1 makes it wait 1 s for paused peers. With 60 nodes and none paused, the block still takes 1,545: it is signed 650 ms late, after the handshakes and replies of distant peers. A shorter wait would weaken P1 |
