@@ -12,7 +12,7 @@ earlier instance has reported: relays are reset one by one, so that is taken for
 **Cost.** The comparison uses the clocks of two hosts.
 
 **Open.** A standby's reset is not applied if it is a second rollback to the same height, if the primary has restarted without a reset
-since, or if the primary is of an earlier release, which reports no start time. A rollback has no ID that relays share.
+or confirmed new state since ([bug 245](bug-245-late-standby-reset.md)), or if the primary is of an earlier release, which reports no start time. A rollback has no ID that relays share.
 `applies_a_second_rollback_to_the_same_height_at_a_standby` is the expected failure.
 
 **Tests.** `applies_the_reset_of_a_standby_that_takes_over_the_address` and `ignores_the_later_reset_of_a_standby_for_the_same_rollback`

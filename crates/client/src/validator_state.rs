@@ -1,7 +1,7 @@
 //! What a validator has said, and which part of it the current relay instance lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -84,6 +84,8 @@ pub(crate) struct ValidatorState {
     instance_start: Option<(PublicKey, Timestamp)>,
     /// The heights of the resets that any instance has reported.
     reset_heights: BTreeSet<u64>,
+    /// The latest time at which an instance was the first to confirm a header, schedule or finality.
+    last_confirmed_at: Timestamp,
     /// The headers above a reset, by height and block hash. Only a read shows that one is not abandoned.
     suspended_headers: BTreeMap<(u64, Hash), Header>,
     /// By height and block hash.
@@ -238,10 +240,13 @@ impl ValidatorState {
         {
             // Another relay, or a restored directory, may report a reset that is older than this state.
             // Another relay may also have been reset later than its predecessor, for the same rollback.
+            // If the validator kept using the predecessor after that reset, its state is not abandoned.
             let new_resets = resets.clone().filter(|reset| {
                 reset.id > started_at
                     && (identity == status.identity
-                        || (started_at > 0 && !self.reset_heights.contains(&reset.height)))
+                        || (started_at > 0
+                            && reset.id > self.last_confirmed_at
+                            && !self.reset_heights.contains(&reset.height)))
             });
             if let Some(height) = new_resets.map(|reset| reset.height).min() {
                 self.apply_reset(height);
@@ -298,7 +303,9 @@ impl ValidatorState {
 
     pub fn mark_headers_sent(&mut self, sequence: u64) {
         self.sent_header_sequence = sequence;
-        self.confirmed_header_sequence = self.confirmed_header_sequence.max(sequence);
+        if sequence > self.confirmed_header_sequence {
+            (self.confirmed_header_sequence, self.last_confirmed_at) = (sequence, get_unix_time());
+        }
     }
 
     pub fn list_unsent_ids(&self, kinds: &[UpdateKind]) -> Vec<UpdateId> {
@@ -345,6 +352,11 @@ impl ValidatorState {
         entry.refusal = None;
         match &answer {
             Ok(()) => {
+                if !entry.is_confirmed
+                    && matches!(id.0, UpdateKind::Schedule | UpdateKind::Finalized)
+                {
+                    self.last_confirmed_at = get_unix_time();
+                }
                 (entry.is_sent, entry.is_confirmed) = (true, true);
                 match &entry.update {
                     // An earlier verdict that was refused must not be delivered after this one.
@@ -445,6 +457,11 @@ impl ValidatorState {
             Update::Finalized(_) => true,
         });
     }
+}
+
+/// Returns the Unix time in microseconds, or 0 if the clock is before 1970.
+fn get_unix_time() -> Timestamp {
+    UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as Timestamp)
 }
 
 #[cfg(test)]

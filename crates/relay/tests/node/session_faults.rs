@@ -634,3 +634,38 @@ async fn applies_a_second_rollback_to_the_same_height_at_a_standby() {
     let (version, _) = get_delivered_state(&session).await;
     assert_ne!(version, Some(2), "the session sent the abandoned failover");
 }
+
+#[tokio::test]
+async fn ignores_a_standby_reset_after_which_the_primary_confirmed_new_state() {
+    for call in ["put_schedule", "post_headers", "put_finalized"] {
+        let mut network = Network::start_line(2).await;
+        let session = Session::new(network[0].client.clone());
+        send_failover(&session).await;
+        network[1].stop().await;
+        run_command(&network[1], "finality reset --height 10").unwrap();
+        match call {
+            "put_schedule" => session.put_schedule(&build_schedule()).await,
+            "post_headers" => session.post_headers(&[Block::generate(12, 1).get_header()]).await,
+            _ => session.put_finalized(11).await,
+        }
+        .unwrap();
+        network[0].stop().await;
+        network[1].config.api.listen_address = network[0].config.api.listen_address.clone();
+        network[1].start().await;
+        assert_eq!(get_delivered_state(&session).await, (Some(2), Some(12)), "after {call}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the session revoked the new branch's failover")]
+async fn ignores_a_late_standby_reset_after_the_last_call_to_a_primary_with_another_height() {
+    let mut network = Network::start_line(2).await;
+    network[0].stop().await;
+    run_command(&network[0], "finality reset --height 9").unwrap();
+    network[0].start().await;
+    let session = Session::new(network[0].client.clone());
+    send_failover(&session).await;
+    switch_to_reset_standby(&mut network).await;
+    let (version, _) = get_delivered_state(&session).await;
+    assert_eq!(version, Some(2), "the session revoked the new branch's failover");
+}
