@@ -50,6 +50,10 @@ pub const SHARED_FORWARD_COMMITMENTS_PER_S: u64 = 2 * SIGNER_COMMITMENTS_PER_S;
 pub const SYNC_PAGE_SIGNATURES_MAX: usize = 128;
 /// Commitments and buckets that one `SyncReply` examines. The rest is left to the next page.
 pub const SYNC_PAGE_STEPS_MAX: usize = 1024;
+/// A page ends with the bucket in which it has omitted this many entries that the requester's schedule excludes.
+pub const SYNC_PAGE_OMISSIONS_MAX: usize = 16 * SYNC_PAGE_STEPS_MAX;
+/// A page lists one such entry for each height, at up to this many heights.
+pub const SYNC_PAGE_EXCLUDED_SIGNATURES_MAX: usize = SYNC_PAGE_SIGNATURES_MAX / 2;
 /// Digests in one `SyncRequest`. Lower heights are left to the next request.
 pub const SYNC_DIGESTS_MAX: usize = 256;
 /// One identity's requests, and separately its replies without news. At zero, this node delays its

@@ -4,7 +4,6 @@ use witness_commitment::PublicKey;
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
-use super::probe::PROBE_TURN_VERSION;
 use super::vote::{Page, Progress};
 use super::{CatchUp, HeightSet, REQUEST_TURNS_MAX};
 use crate::chain::Chain;
@@ -113,13 +112,10 @@ impl Pass {
         let scheduled = catch_up.get_scheduled_heights().intersect_range(requested);
         let needed = catch_up.get_needed_heights(identity).intersection(&scheduled);
         let vote = catch_up.get_vote(identity);
-        let mut turns = match needed.intersection(&vote.dropped_heights) {
+        let turns = match needed.intersection(&vote.dropped_heights) {
             reported if reported.is_empty() => list_turns(chain, &needed, DEFAULT_TURN_COUNT),
             reported => list_turns(chain, &reported, REQUEST_TURNS_MAX),
         };
-        if self.is_probe {
-            turns.iter_mut().for_each(|turn| turn.version = PROBE_TURN_VERSION);
-        }
         let named: HeightSet = turns.iter().map(|it| it.first_height..=it.last_height).collect();
         // A height that is split between pages is named only if all of their requests name it.
         let height = self.last_block.height;

@@ -1,14 +1,12 @@
 //! Requests for one live height, to a peer whose pages of new commitments keep that height unconfirmed.
 //!
 //! Such pages are awaited without a limit, and a producer can sign them itself. A *probe* is a pass over
-//! one height, which an honest peer covers with one page, however long its other passes are. The reply
-//! omits the signers that the requester's schedule excludes, and only reports that they have blocks.
+//! one height, which an honest peer covers with one page, however long its other passes are.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use witness_commitment::PublicKey;
-use witness_wire::SyncRequest;
 
 use super::CatchUp;
 use super::client::URGENT_PAGES_MAX;
@@ -20,8 +18,6 @@ use crate::table::Table;
 
 /// The current producer, and one that announces blocks of a later turn.
 const SIGNER_COUNT: usize = 2;
-/// The `version` of the turn in a probe. That field has no other use in a request.
-pub(super) const PROBE_TURN_VERSION: u64 = u64::MAX;
 
 /// The highest height that was announced for each signer, so that one signer cannot hide the others.
 #[derive(Debug, Default)]
@@ -77,18 +73,6 @@ impl LiveHeights {
         self.list_heights(chain, false)
             .any(|height| is_delayed(identity, height, (chain, table, catch_up)))
     }
-}
-
-/// Returns the producer in the requester's schedule if `request` is a probe.
-pub(super) fn find_probed_producer(request: &SyncRequest) -> Option<PublicKey> {
-    let ([turn], height) = (request.catch_up.as_ref()?.turns.as_slice(), request.first_height)
-    else {
-        return None;
-    };
-    let is_probe = turn.version == PROBE_TURN_VERSION
-        && request.last_block.height == height
-        && (turn.first_height..=turn.last_height).contains(&height);
-    is_probe.then_some(turn.producer)
 }
 
 /// Such a height is not probed, because an honest peer may need many pages for it.

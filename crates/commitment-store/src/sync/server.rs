@@ -7,7 +7,6 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp, TokenBucket};
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
-use super::probe::find_probed_producer;
 use super::report::add_report;
 use super::{
     ANNOUNCEMENT_COST, CatchUp, DIGEST_COST, FRAME_COST, HeightSet, REQUEST_TURNS_MAX, ReadBudget,
@@ -122,14 +121,17 @@ fn limit_request(request: &SyncRequest) -> SyncRequest {
     request
 }
 
+/// Returns the producer at `height` in the requester's schedule, if `request` names that turn.
+fn find_named_producer(request: &SyncRequest, height: u64) -> Option<PublicKey> {
+    let turns = &request.catch_up.as_ref()?.turns;
+    let turn = turns.get(turns.partition_point(|turn| turn.last_height < height))?;
+    (turn.first_height <= height).then_some(turn.producer)
+}
+
 /// Returns true if `request` asks for `key` also where this node's schedule excludes it.
 fn is_named(request: &SyncRequest, key: &CommitmentKey) -> bool {
-    let Some(catch_up) = request.catch_up.as_ref().filter(|it| it.needs_unscheduled) else {
-        return false;
-    };
-    let index = catch_up.turns.partition_point(|turn| turn.last_height < key.height);
-    (catch_up.turns.get(index))
-        .is_some_and(|turn| turn.first_height <= key.height && turn.producer == key.producer)
+    request.catch_up.as_ref().is_some_and(|it| it.needs_unscheduled)
+        && find_named_producer(request, key.height) == Some(key.producer)
 }
 
 /// Adds to `reply` the announcements that wait for this node's schedule and match the requester's.
@@ -160,7 +162,8 @@ fn add_unscheduled(
 }
 
 /// Returns one page, the cost of the buckets, entries and signatures that were examined for it, and
-/// the heights at which it passed an entry of a descheduled signer, or one that a probe omits.
+/// the heights at which it passed an entry of a descheduled signer, or of one that the requester's
+/// schedule excludes. Most of the latter are omitted: pages of them do not extend the requester's wait.
 fn build_reply(
     (chain, chain_id): (&Chain, &ChainId),
     table: &mut Table,
@@ -171,14 +174,15 @@ fn build_reply(
     let tombstones = request.catch_up.is_some().then_some(tombstones);
     let list_removed =
         |blocks: &_| tombstones.map(|it| it.list_removed(blocks)).unwrap_or_default();
-    let probed_producer = find_probed_producer(request);
-    let is_omitted = |key: &CommitmentKey| probed_producer.is_some_and(|it| it != key.producer);
-    let mut omitted_count = 0;
+    let is_excluded = |key: &CommitmentKey| {
+        find_named_producer(request, key.height).is_some_and(|it| it != key.producer)
+    };
+    let (mut omitted_count, mut listed_excluded_heights) = (0, Vec::new());
     // A height that is split between pages is reported with the last of them.
     let top_blocks = Heights::from_height(request.last_block.height).to_blocks();
     let top_keys = table.merge_keys(top_blocks.clone(), &list_removed(&top_blocks));
     let mut descheduled_heights: HeightSet = (top_keys.iter())
-        .filter(|key| !chain.is_scheduled(key) || is_omitted(key))
+        .filter(|key| !chain.is_scheduled(key) || is_excluded(key))
         .map(|key| key.height..=key.height)
         .collect();
     let mut rest = Some(BlockId::build_first(request.first_height)..=request.last_block);
@@ -186,6 +190,10 @@ fn build_reply(
         && let Some((digest, covered)) =
             table.compute_last_digest(chain, tombstones, blocks.clone())
     {
+        if omitted_count >= SYNC_PAGE_OMISSIONS_MAX {
+            reply.next_block = Some(*blocks.end());
+            break;
+        }
         rest = get_blocks_below(&blocks, &covered);
         step_count += 1;
         // Digests cover scheduled signers only.
@@ -195,9 +203,17 @@ fn build_reply(
         }
         let removed = list_removed(&covered);
         for key in table.merge_keys(covered, &removed).into_iter().rev() {
-            if is_omitted(&key) {
-                omitted_count += 1;
-                continue;
+            if is_excluded(&key) {
+                descheduled_heights.insert(Heights::from_height(key.height));
+                // One entry makes the requester report its height to its own peers without a time limit.
+                if !chain.is_scheduled(&key)
+                    || listed_excluded_heights.last() == Some(&key.height)
+                    || listed_excluded_heights.len() == SYNC_PAGE_EXCLUDED_SIGNATURES_MAX
+                {
+                    omitted_count += 1;
+                    continue;
+                }
+                listed_excluded_heights.push(key.height);
             }
             let is_full = count_signatures(&reply) >= SYNC_PAGE_SIGNATURES_MAX;
             if (is_full || step_count >= SYNC_PAGE_STEPS_MAX)

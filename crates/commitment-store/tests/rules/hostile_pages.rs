@@ -151,7 +151,8 @@ fn two_later_signers_do_not_hide_the_live_height() {
 /// Wipes node 0, whose choice at height 101 only the honest node 1 has received. Three ready peers hold a
 /// conflict. Node 1 alone has a failover for heights 100 and 101, `excluded_count` blocks of its signer
 /// at each, and `history_count` higher commitments. Those make node 0 send probes.
-fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64) {
+/// Each of `turn_heights` is a turn in node 0's schedule. Those above 101 also have the failover and its blocks.
+fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64, turn_heights: &[u64]) {
     let links = [(0, 1), (0, 2), (0, 3), (0, 4), (2, 3), (3, 4), (2, 4)];
     let mut network = Network::configure(5, &links);
     let (choice, conflict) = (sign_block(101), sign_conflict(101));
@@ -166,19 +167,33 @@ fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64) {
             commitment.block_hash.0[30..].copy_from_slice(&index.to_be_bytes());
         })
     };
-    let excluded =
-        (0..excluded_count).flat_map(|it| [100, 101].map(|height| sign_excluded(height, it)));
+    let mut excluded_heights = vec![100, 101];
+    excluded_heights.extend(turn_heights.iter().filter(|height| **height > 101));
+    let excluded = (excluded_heights.iter())
+        .flat_map(|height| (0..excluded_count).map(|it| sign_excluded(*height, it)));
     let history = (1000..1000 + history_count).map(sign_block);
     let holder = &mut network.hosts[1];
     let failover = build_update(2, 100, 101, OTHER_PRODUCER);
     holder.disk.schedule = holder.disk.schedule.merge_update(&failover, 0).unwrap();
+    for &height in &excluded_heights[2..] {
+        let failover = build_update(2, height, height, OTHER_PRODUCER);
+        holder.disk.schedule = holder.disk.schedule.merge_update(&failover, 0).unwrap();
+    }
     holder.disk.commitments.extend(excluded.chain(history).map(build_entry));
     holder.delay_ms = 150;
     (0..2).for_each(|node| network.start_node(node));
     network.inject_announcement(0, 1, choice);
     network.wipe_node(0);
+    for &height in turn_heights {
+        let update = build_update(2 + height, height, height, PRODUCER);
+        let schedule = &mut network.hosts[0].disk.schedule;
+        *schedule = schedule.merge_update(&update, 0).unwrap();
+    }
     network.start_node(0);
-    network.add_header(0, &sign_block(100));
+    // A pass around the header would reach height 101 before the higher turns.
+    if excluded_heights.len() == 2 {
+        network.add_header(0, &sign_block(100));
+    }
 
     network.wait_until(|it| it.get_store(0).is_caught_up(101));
     assert!(!network.is_accepted(0, &conflict), "node 0 has accepted a second witness");
@@ -187,35 +202,50 @@ fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64) {
 
 #[test]
 fn probed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
-    assert_lost_choice_is_recovered(1024, 4000);
+    assert_lost_choice_is_recovered(1024, 4000, &[]);
 }
 
 /// The report makes the requester ask again after a failover.
 #[test]
-fn only_the_reply_to_a_probe_omits_and_reports_an_excluded_signer() {
-    for (version, expected) in [(1, (1, vec![])), (u64::MAX, (0, vec![100..=100]))] {
-        let mut network = Network::configure_line(2).start();
-        network.publish_block(sign_block(100));
+fn reply_omits_and_reports_a_signer_that_a_named_turn_excludes() {
+    let listed_count = limits::SYNC_PAGE_EXCLUDED_SIGNATURES_MAX;
+    for (last_height, expected_count) in [(10, 100), (100, listed_count)] {
+        let mut network = Network::configure_line(2);
+        network.fill_disks(1..=100);
+        let mut network = network.start();
         let (sender, receiver) = std::sync::mpsc::sync_channel(1);
         network.hosts[0].reply_filter =
             Some(Box::new(move |it| sender.try_send(it.clone()).unwrap()));
         let producer = sign_edited(OTHER_PRODUCER, 100, |_| {}).commitment.producer;
-        let turns = vec![VersionedTurn { first_height: 100, last_height: 100, producer, version }];
-        let mut request = SyncRequest::new(100, BlockId::build_last(100));
+        let turns = vec![VersionedTurn { first_height: 1, last_height, producer, version: 1 }];
+        let mut request = SyncRequest::new(0, BlockId::build_last(110));
         request.catch_up = Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns }));
         network.inject_frame(1, 0, Frame::Store(StoreMessage::SyncRequest(request))).unwrap();
         let reply = receiver.try_recv().unwrap();
-        assert_eq!((reply.announcements.len(), reply.catch_up.unwrap().unlisted_heights), expected);
+        assert_eq!(reply.announcements.len(), expected_count);
+        assert_eq!(reply.catch_up.unwrap().unlisted_heights, [1..=last_height]);
     }
 }
 
 #[test]
 fn unprobed_peer_with_few_blocks_of_an_excluded_signer_is_awaited() {
-    assert_lost_choice_is_recovered(100, 0);
+    assert_lost_choice_is_recovered(100, 0, &[]);
 }
 
 #[test]
-#[should_panic(expected = "node 0 has accepted a second witness")]
 fn unprobed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
-    assert_lost_choice_is_recovered(1024, 0);
+    assert_lost_choice_is_recovered(1024, 0, &[]);
+}
+
+/// The first request names only the lowest turns.
+#[test]
+fn peer_with_many_blocks_of_an_excluded_signer_in_a_later_turn_is_awaited() {
+    assert_lost_choice_is_recovered(1024, 0, &Vec::from_iter(1..=8));
+}
+
+/// Each turn takes one page, because a request names it only after the peer has sent or reported a block of it.
+#[test]
+#[should_panic(expected = "node 0 has accepted a second witness")]
+fn peer_with_many_blocks_of_an_excluded_signer_in_many_turns_is_awaited() {
+    assert_lost_choice_is_recovered(200, 0, &Vec::from_iter((1..=8).chain(200..230)));
 }

@@ -1,10 +1,22 @@
 //! How the duration of a start depends on the number of stored commitments.
 
+use std::hint::black_box;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 use witness_commitment::Announcement;
 
 use crate::harness::*;
 
 const COMMITMENT_COUNT: u32 = 2048;
+
+/// Returns the CPU time that this thread spends in `run`, which excludes waits for a busy core.
+fn measure_cpu_time(run: impl FnOnce()) -> Duration {
+    let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let started_at = get_cpu_time();
+    run();
+    get_cpu_time() - started_at
+}
 
 #[test]
 fn a_start_takes_a_fraction_of_the_time_to_verify_all_commitments() {
@@ -18,6 +30,23 @@ fn a_start_takes_a_fraction_of_the_time_to_verify_all_commitments() {
         "the start waits for the verification of {verified_count} stored signatures"
     );
     assert_eq!(network.get_store(0).count_commitments(), COMMITMENT_COUNT as usize);
+
+    let (announcement, chain_id) = (*sign_block(1), network.hosts[0].config.chain_id.clone());
+    let verify_signature = || assert!(black_box(announcement).verify(&chain_id).is_ok());
+    let (mut verify_duration, mut start_duration) = (Duration::MAX, Duration::MAX);
+    for _ in 0..5 {
+        let mut network = Network::configure_line(1);
+        network.fill_disks(1..=COMMITMENT_COUNT.into());
+        start_duration = start_duration.min(measure_cpu_time(|| network.start_node(0)));
+        verify_duration = (0..40)
+            .map(|_| measure_cpu_time(verify_signature))
+            .fold(verify_duration, Duration::min);
+    }
+    assert!(
+        start_duration < verify_duration * COMMITMENT_COUNT / 5,
+        "the start takes a fifth or more of the CPU time to verify every stored signature: \
+         start_duration {start_duration:?}, verify_duration {verify_duration:?}"
+    );
 }
 
 #[test]
