@@ -311,3 +311,4 @@ The [known issues](../README.md#known-issues) are those that are still open. Num
 | [243](bug-243-publish-refused-at-limit.md) | A publish was refused at the limit although finality had not stalled |
 | [244](bug-244-drained-queue-delays-last-chunk.md) | The last chunk waited for a queue that had drained |
 | [245](bug-245-late-standby-reset.md) | A `Session` revoked the new branch's failover at a standby that was reset late |
+| [246](bug-246-restarts-saturate-shared-cores.md) | After 200 restarts, 1,000 relays that share 32 cores fall behind |

@@ -10,7 +10,7 @@
 So does a fault that was found with them: connections in slow start had no vote, and without votes a lowered rate did not rise during an upload.
 A simulated producer stayed at 18 MB/s for seconds that way. Whether that happened on the hosts is a guess.
 
-**Fix.** All four are fixed. The run with 1,000 processes on one machine has not been repeated since.
+**Fix.** All four are fixed. With 1,000 processes on one machine, no producer's first block was slow before the faults, but the machine fell behind after the restarts: [bug 246](bug-246-restarts-saturate-shared-cores.md).
 
 **Test.** `peers_in_slow_start_raise_a_lowered_rate` in `crates/transfer/src/link/tests.rs` covers the fourth. No test shows the miss itself, because nothing reproduces it.
 
