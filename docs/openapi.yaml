@@ -596,9 +596,8 @@ components:
         waiting_for: { enum: [schedule, peers, null] }
         last_reset:
           description: >-
-            The latest run of finality reset. Its id is its Unix time in microseconds. If that is above the
-            started_at of the previous instance, a client must not send the abandoned headers, schedules
-            and finality above that height again.
+            The latest run of finality reset. Its id is its Unix time in microseconds. A client must not send the
+            abandoned headers, schedules and finality above that height again.
           type: [object, "null"]
           required: [id, height]
           properties:

@@ -17,8 +17,8 @@ reads then hung. It also applied any reset that it had not seen, such as the old
 
 **Rejected.** Inferring a reset from turns of version 0: a validator may use that version, or send no schedule.
 
-**Cost.** One `GET /v1/status` per restart, and two new fields in it. A reset after the relay's clock was set back before its last start is not noticed. Headers and schedules that the validator supplied while the relay was
-stopped are still delivered, because they may belong to the new branch.
+**Cost.** One `GET /v1/status` per restart, and two new fields in it. A reset after the relay's clock was set back before its last start may not be noticed. Headers and schedules that the validator supplied while the relay was
+stopped follow the rule of [bug 235](bug-235-reset-of-a-standby.md).
 
 **Tests.** `reads_a_block_of_the_new_branch_whose_header_preceded_the_reset`, `ignores_the_earlier_reset_of_a_data_directory_that_returns`,
 `resends_no_failover_header_or_finality_above_a_reset` and `resends_reset_turns_with_version_0_and_later_updates_unchanged` in

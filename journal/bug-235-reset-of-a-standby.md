@@ -6,14 +6,21 @@
 
 **Cause.** The session applied a reset only if the relay had the identity of the previous instance.
 
-**Fix.** It also applies another relay's reset that is later than the start of the previous instance. The exception is a height that an
-earlier instance has reported: relays are reset one by one, so that is taken for the same rollback.
+**Failed attempts.** Two versions guessed from the primary's history whether the standby's reset was a new rollback: from its start time and
+reset heights, and then also from its last confirmation. Each guess was wrong in some order of events, and the first caused
+[bug 245](bug-245-late-standby-reset.md). No guess can be right: a second rollback and a late reset for the first give the session the same answers.
 
-**Cost.** The comparison uses the clocks of two hosts.
+**Fix.** One rule, whatever the primary has reported. A reset withdraws what the validator said before it, above its height. That is safe on both
+branches for finality, which the next call restores, and for headers, which a read restores. A turn loses its version. If the reset relay never got that turn
+from the session, the session also remembers it as *withheld*. Where that relay has another producer, a publish and `synchronize_state` fail retryably with
+`schedule_withheld` until the validator sends a schedule for those heights. So does a read whose header names the withheld producer, until that turn
+itself is sent. The same now holds for an update that was still undelivered at the reset of the session's own relay.
 
-**Open.** A standby's reset is not applied if it is a second rollback to the same height, if the primary has restarted without a reset
-or confirmed new state since ([bug 245](bug-245-late-standby-reset.md)), or if the primary is of an earlier release, which reports no start time. A rollback has no ID that relays share.
-`applies_a_second_rollback_to_the_same_height_at_a_standby` is the expected failure.
+What the validator says after a reset is delivered as it is. A validator that goes on with the abandoned branch undoes the reset of its own relay too,
+with any client, so it must have left that branch before the first reset.
 
-**Tests.** `applies_the_reset_of_a_standby_that_takes_over_the_address` and `ignores_the_later_reset_of_a_standby_for_the_same_rollback`
-in `crates/relay/tests/node/session_faults.rs`.
+**Cost.** A standby that is reset after a failover of the new branch, and lacks it, needs another `put_schedule`. So does a schedule that failed retryably before
+the reset, if it changes a producer. The order of a call and a reset comes from the clocks of the validator and the relay.
+
+**Tests.** `crates/relay/tests/node/session_resets.rs` takes each history of the primary to both branches: no reset, a reset to the same or another height,
+an emptied directory, a restart or new state after the standby's reset, and no `started_at`, as in release `9b6254a`.

@@ -32,6 +32,7 @@ mod turns;
 pub mod types;
 mod upload;
 mod validator_state;
+mod withheld_turns;
 mod witness;
 
 pub use client::{Client, EventStream};

@@ -13,6 +13,7 @@ use crate::delivery::{Delivery, Stage};
 use crate::event_follower::EventFollower;
 use crate::types::*;
 use crate::validator_state::Update;
+use crate::withheld_turns::find_conflict_height;
 use crate::{Client, Error, Result, Witness};
 
 /// Short against the block interval, so that a restarted relay soon has its headers again.
@@ -28,8 +29,11 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 /// call fails with a retryable error or is cancelled, a later call delivers it. Such a call takes at
 /// most 30 s, and one with a `timeout` ends at most 0.5 s after that. Clones share their state.
 ///
-/// After `finality reset`, the schedule versions and finality above its height are forgotten. An earlier
-/// header above it is sent again only when [`Session::wait_for_witness`] is called for its block.
+/// A `finality reset` withdraws what was said before it, above its height: the schedule versions and
+/// finality are forgotten, and a header is sent again only when [`Session::wait_for_witness`] is called
+/// for its block. A turn that the reset relay never got from this session may be of the new branch, as
+/// when a standby is reset late. If that relay has another producer there, the calls that depend on the
+/// turn fail retryably with the code `schedule_withheld`, until [`Session::put_schedule`] sends it again.
 #[derive(Clone)]
 pub struct Session {
     delivery: Arc<Delivery>,
@@ -76,8 +80,10 @@ impl Session {
         witness: Bytes,
         timeout: Duration,
     ) -> Result<CommitmentBody> {
-        self.retry_call(timeout, |_| {
-            self.client().publish_witness(height, block_hash, witness.clone())
+        let witness = &witness;
+        self.retry_call(timeout, |_| async move {
+            self.check_withheld_turns(height, height).await?;
+            self.client().publish_witness(height, block_hash, witness.clone()).await
         })
         .await
     }
@@ -105,7 +111,16 @@ impl Session {
                 self.deliver_state(Stage::Inputs).await?;
             }
             let wait = remaining_time.min(REQUEST_WAIT_MAX);
-            self.client().stream_witness(height, block_hash, wait).await?.read_all().await.map(Some)
+            match self.client().stream_witness(height, block_hash, wait).await {
+                Ok(stream) => stream.read_all().await.map(Some),
+                Err(error)
+                    if error.state() == Some(WitnessState::HeaderMismatch)
+                        && self.delivery.lock_state().has_withheld_producer(height, block_hash) =>
+                {
+                    Err(describe_withheld_turn(height))
+                }
+                Err(error) => Err(error),
+            }
         });
         let witness = read.await?.ok_or_else(|| describe_suspended_header(height))?;
         self.delivery.lock_state().record_read(height, block_hash, witness.witness_root);
@@ -147,8 +162,23 @@ impl Session {
     pub async fn synchronize_state(&self) -> Result<()> {
         self.delivery.lock_state().mark_refused_unsent();
         self.deliver_state(Stage::Results).await?;
-        let mut state = self.delivery.lock_state();
-        state.take_blame_error().or_else(|| state.find_refusal()).map_or(Ok(()), Err)
+        let error = {
+            let mut state = self.delivery.lock_state();
+            state.take_blame_error().or_else(|| state.find_refusal())
+        };
+        error.map_or(Ok(()), Err)?;
+        apply_timeout(RESPONSE_TIMEOUT, self.check_withheld_turns(0, u64::MAX)).await?
+    }
+
+    /// Fails if the relay contradicts a withheld turn in `first_height..=last_height`.
+    async fn check_withheld_turns(&self, first_height: u64, last_height: u64) -> Result<()> {
+        let turns =
+            self.delivery.lock_state().withheld_turns.list_unanswered(first_height, last_height);
+        if turns.is_empty() {
+            return Ok(());
+        }
+        let stored = self.client().get_schedule().await?;
+        find_conflict_height(&turns, &stored.turns).map(describe_withheld_turn).map_or(Ok(()), Err)
     }
 
     /// Calls `call` with the remaining time until it succeeds, fails permanently or `timeout` passes.
@@ -187,6 +217,22 @@ impl Session {
     pub(crate) async fn deliver_state(&self, stage: Stage) -> Result<()> {
         apply_timeout(RESPONSE_TIMEOUT, self.delivery.deliver_state(stage)).await?
     }
+}
+
+fn describe_withheld_turn(height: u64) -> Error {
+    let body = ErrorBody {
+        code: "schedule_withheld".to_owned(),
+        message: format!(
+            "the session's turn for height {height} preceded a `finality reset` of the relay, which \
+             has another producer there: call `put_schedule` with the current branch's schedule and \
+             each of its failovers"
+        ),
+        retryable: true,
+        state: None,
+        signed: None,
+        waiting_for: None,
+    };
+    Error::Api { status: 409, body }
 }
 
 /// Returns the relay's answer to a read without a header, with the reason why it has none.

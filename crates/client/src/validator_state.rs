@@ -11,6 +11,7 @@ use crate::turns::{
     list_uncovered_turns, merge_schedules, sort_turns, split_schedule, subtract_turns,
 };
 use crate::types::*;
+use crate::withheld_turns::WithheldTurns;
 use crate::{Error, Result};
 
 /// Bounds the headers, the roots and each kind of update: 36 hours of blocks. The oldest are dropped
@@ -50,6 +51,7 @@ pub(crate) const RESET_SCHEDULE_ID: UpdateId = (UpdateKind::Schedule, 0);
 
 struct Entry {
     update: Update,
+    called_at: Timestamp,
     /// The current instance has applied it.
     is_sent: bool,
     /// Some instance has confirmed that it is on disk.
@@ -74,18 +76,17 @@ pub(crate) struct ValidatorState {
     instance: Option<String>,
     last_sequence: u64,
     entries: BTreeMap<UpdateId, Entry>,
-    /// By sequence number, because the relay takes the header that arrives last as the tip.
-    headers: BTreeMap<u64, Header>,
+    /// By sequence number, because the relay takes the header that arrives last as the tip. Each has
+    /// the time of its call.
+    headers: BTreeMap<u64, (Header, Timestamp)>,
     /// The current instance has the headers up to this sequence number.
     sent_header_sequence: u64,
     /// Some instance has had the headers up to this sequence number.
     confirmed_header_sequence: u64,
     /// The identity of the current instance, and the later one of its start and its latest reset.
     instance_start: Option<(PublicKey, Timestamp)>,
-    /// The heights of the resets that any instance has reported.
-    reset_heights: BTreeSet<u64>,
-    /// The latest time at which an instance was the first to confirm a header, schedule or finality.
-    last_confirmed_at: Timestamp,
+    /// The IDs of the resets that any instance has reported.
+    reset_ids: BTreeSet<u64>,
     /// The headers above a reset, by height and block hash. Only a read shows that one is not abandoned.
     suspended_headers: BTreeMap<(u64, Hash), Header>,
     /// By height and block hash.
@@ -96,6 +97,9 @@ pub(crate) struct ValidatorState {
     pub final_turns: FinalTurns,
     /// The current instance has yet to be compared with `final_turns`.
     pub are_final_turns_due: bool,
+    /// The time of the latest call whose finality an instance has confirmed.
+    finality_called_at: Timestamp,
+    pub withheld_turns: WithheldTurns,
 }
 
 impl Update {
@@ -111,7 +115,15 @@ impl Update {
 
 impl Entry {
     fn new(update: Update, reply: Option<oneshot::Sender<Result<()>>>) -> Self {
-        Self { update, is_sent: false, is_confirmed: false, refusal: None, conflicts: None, reply }
+        Self {
+            update,
+            called_at: get_unix_time(),
+            is_sent: false,
+            is_confirmed: false,
+            refusal: None,
+            conflicts: None,
+            reply,
+        }
     }
 
     fn is_awaited(&self) -> bool {
@@ -188,11 +200,11 @@ impl ValidatorState {
     pub fn add_headers(&mut self, headers: &[Header]) {
         let get_block = |header: &Header| (header.height, header.block_hash);
         let blocks: BTreeSet<_> = headers.iter().map(get_block).collect();
-        self.headers.retain(|_, header| !blocks.contains(&get_block(header)));
+        self.headers.retain(|_, (header, _)| !blocks.contains(&get_block(header)));
         for header in headers {
             self.suspended_headers.remove(&get_block(header));
             self.last_sequence += 1;
-            self.headers.insert(self.last_sequence, *header);
+            self.headers.insert(self.last_sequence, (*header, get_unix_time()));
         }
         while self.headers.len() > BLOCK_COUNT_MAX.max(headers.len()) {
             self.headers.pop_first();
@@ -201,6 +213,14 @@ impl ValidatorState {
 
     pub fn is_header_suspended(&self, height: u64, block_hash: Hash) -> bool {
         self.suspended_headers.contains_key(&(height, block_hash))
+    }
+
+    /// Returns true if the block's header names the producer of a withheld turn.
+    pub fn has_withheld_producer(&self, height: u64, block_hash: Hash) -> bool {
+        self.headers.values().any(|(header, _)| {
+            (header.height, header.block_hash) == (height, block_hash)
+                && self.withheld_turns.has_producer(header)
+        })
     }
 
     /// Queues the block's header again if a reset has suspended it, and then returns true.
@@ -234,54 +254,62 @@ impl ValidatorState {
     /// A new instance lacks everything, because its data directory may be empty.
     pub fn set_instance(&mut self, instance: Option<String>, status: &Status) {
         let start_time = status.started_at.max(status.last_reset.map_or(0, |reset| reset.id));
-        let resets = status.earlier_resets.iter().chain(&status.last_reset);
-        if let Some((identity, started_at)) =
-            self.instance_start.replace((status.identity, start_time))
-        {
-            // Another relay, or a restored directory, may report a reset that is older than this state.
-            // Another relay may also have been reset later than its predecessor, for the same rollback.
-            // If the validator kept using the predecessor after that reset, its state is not abandoned.
-            let new_resets = resets.clone().filter(|reset| {
-                reset.id > started_at
-                    && (identity == status.identity
-                        || (started_at > 0
-                            && reset.id > self.last_confirmed_at
-                            && !self.reset_heights.contains(&reset.height)))
-            });
-            if let Some(height) = new_resets.map(|reset| reset.height).min() {
-                self.apply_reset(height);
+        let previous = self.instance_start.replace((status.identity, start_time));
+        for &reset in status.earlier_resets.iter().chain(&status.last_reset) {
+            if self.reset_ids.insert(reset.id) {
+                let has_reset_previous = previous.is_some_and(|(identity, started_at)| {
+                    identity == status.identity && reset.id > started_at
+                });
+                self.apply_reset(reset, has_reset_previous);
             }
         }
-        self.reset_heights.extend(resets.map(|reset| reset.height));
         (self.instance, self.sent_header_sequence) = (instance, 0);
         self.are_final_turns_due = !self.final_turns.is_empty();
         self.entries.values_mut().for_each(|it| (it.is_sent, it.conflicts) = (false, None));
     }
 
-    /// Above `height`, suspends the headers, discards the finality, and gives the turns version 0, as
-    /// the relay has done. Headers and schedules that it has not had may be of the new branch, and stay.
-    fn apply_reset(&mut self, height: u64) {
-        let last_sequence = self.confirmed_header_sequence;
-        let suspended = self.headers.extract_if(..=last_sequence, |_, it| it.height > height);
-        self.suspended_headers.extend(suspended.map(|(_, it)| ((it.height, it.block_hash), it)));
+    /// Above the height of `reset`, withdraws what the validator has said before it: suspends the
+    /// headers, discards the finality, and gives the turns version 0.
+    ///
+    /// If `has_reset_previous`, it has reset the previous instance, and so revoked all that was delivered.
+    /// Any other turn may be of the new branch, because relays are reset one by one, and is withheld.
+    fn apply_reset(&mut self, reset: FinalityReset, has_reset_previous: bool) {
+        let (height, last_sequence) = (reset.height, self.confirmed_header_sequence);
+        let suspended = self.headers.extract_if(.., |sequence, (header, called_at)| {
+            header.height > height
+                && (*called_at < reset.id || (has_reset_previous && *sequence <= last_sequence))
+        });
+        self.suspended_headers
+            .extend(suspended.map(|(_, (it, _))| ((it.height, it.block_hash), it)));
         while self.suspended_headers.len() > BLOCK_COUNT_MAX {
             self.suspended_headers.pop_last();
         }
-        self.final_turns.remove_from(height.saturating_add(1));
+        if has_reset_previous || self.finality_called_at < reset.id {
+            self.final_turns.remove_from(height.saturating_add(1));
+        }
         let mut revoked = Vec::new();
         self.entries.retain(|id, entry| {
-            let (is_applied, is_awaited) =
-                (entry.is_confirmed || entry.is_sent, entry.is_awaited());
+            let is_revoked = has_reset_previous && (entry.is_confirmed || entry.is_sent);
+            // A call that still waits needs the relay's answer to its own update.
+            let is_awaited = entry.is_awaited();
+            let is_earlier = entry.called_at < reset.id && !is_awaited;
             match &mut entry.update {
-                Update::Schedule(schedule) if is_applied => {
-                    let first_height = match *id {
-                        RESET_SCHEDULE_ID => Some(0),
-                        _ => height.checked_add(1),
-                    };
-                    revoked.extend(first_height.map(|it| split_schedule(schedule, it)));
+                Update::Schedule(schedule) if *id == RESET_SCHEDULE_ID => {
+                    revoked.push(split_schedule(schedule, 0));
+                    false
+                }
+                Update::Schedule(schedule) if is_revoked || is_earlier => {
+                    let Some(first_height) = height.checked_add(1) else { return true };
+                    let upper = split_schedule(schedule, first_height);
+                    if !is_revoked {
+                        self.withheld_turns.add_schedule(&upper);
+                    }
+                    revoked.push(upper);
                     !schedule.turns.is_empty()
                 }
-                Update::Finalized(finalized_height) => *finalized_height <= height || is_awaited,
+                Update::Finalized(finalized_height) if *finalized_height > height => {
+                    is_awaited || !(has_reset_previous || is_earlier)
+                }
                 _ => true,
             }
         });
@@ -297,15 +325,13 @@ impl ValidatorState {
     pub fn get_header_batch(&self) -> Option<(Vec<Header>, u64)> {
         let unsent = self.headers.range(self.sent_header_sequence + 1..);
         let (sequences, headers): (Vec<u64>, Vec<Header>) =
-            unsent.take(HEADER_BATCH_COUNT_MAX).unzip();
+            unsent.take(HEADER_BATCH_COUNT_MAX).map(|(sequence, (it, _))| (sequence, it)).unzip();
         Some((headers, *sequences.last()?))
     }
 
     pub fn mark_headers_sent(&mut self, sequence: u64) {
         self.sent_header_sequence = sequence;
-        if sequence > self.confirmed_header_sequence {
-            (self.confirmed_header_sequence, self.last_confirmed_at) = (sequence, get_unix_time());
-        }
+        self.confirmed_header_sequence = self.confirmed_header_sequence.max(sequence);
     }
 
     pub fn list_unsent_ids(&self, kinds: &[UpdateKind]) -> Vec<UpdateId> {
@@ -352,11 +378,7 @@ impl ValidatorState {
         entry.refusal = None;
         match &answer {
             Ok(()) => {
-                if !entry.is_confirmed
-                    && matches!(id.0, UpdateKind::Schedule | UpdateKind::Finalized)
-                {
-                    self.last_confirmed_at = get_unix_time();
-                }
+                let is_new = !entry.is_confirmed;
                 (entry.is_sent, entry.is_confirmed) = (true, true);
                 match &entry.update {
                     // An earlier verdict that was refused must not be delivered after this one.
@@ -365,9 +387,15 @@ impl ValidatorState {
                         self.entries
                             .retain(|it, entry| *it > id || !entry.remove_replaced_part(&verdict));
                     }
-                    &Update::Finalized(height) => self.prune_finalized(height, id.1),
+                    &Update::Finalized(height) => {
+                        self.finality_called_at = entry.called_at;
+                        self.prune_finalized(height, id.1);
+                    }
                     Update::Schedule(schedule) => {
                         let turns = sort_turns(schedule);
+                        if is_new {
+                            self.withheld_turns.record_schedule(&turns);
+                        }
                         self.prune_schedules(&turns, id);
                     }
                     Update::Roster(_) => {}
@@ -421,7 +449,8 @@ impl ValidatorState {
     fn prune_finalized(&mut self, finalized_height: u64, last_sequence: u64) {
         let is_needed = |sequence, height| sequence > last_sequence || height > finalized_height;
         self.suspended_headers.retain(|(height, _), _| *height > finalized_height);
-        self.headers.retain(|sequence, header| is_needed(*sequence, header.height));
+        self.headers.retain(|sequence, (header, _)| is_needed(*sequence, header.height));
+        self.withheld_turns.prune_finalized(finalized_height);
         let get_effective_version = |entry: &Entry| match &entry.update {
             Update::Roster(roster)
                 if entry.is_confirmed && roster.effective_height <= finalized_height =>

@@ -22,6 +22,7 @@ mod rollbacks;
 mod rosters;
 mod session;
 mod session_faults;
+mod session_resets;
 mod signer;
 mod signing_records;
 mod storage;

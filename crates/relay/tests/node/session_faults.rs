@@ -257,7 +257,7 @@ async fn restores_the_active_roster_beside_a_pending_one() {
     assert_eq!((status.active_roster_version, status.roster_version), (Some(1), Some(2)));
 }
 
-fn get_successor_key() -> SecretKey {
+pub fn get_successor_key() -> SecretKey {
     SecretKey::from_bytes([0xbb; 32])
 }
 
@@ -542,7 +542,7 @@ async fn send_failover(session: &Session) {
 }
 
 /// Returns the highest schedule version and the header height that the relay gets from `session`.
-async fn get_delivered_state(session: &Session) -> (Option<u64>, Option<u64>) {
+pub async fn get_delivered_state(session: &Session) -> (Option<u64>, Option<u64>) {
     session.synchronize_state().await.unwrap();
     let turns = session.client().get_schedule().await.unwrap().turns;
     let header_height = session.client().get_status().await.unwrap().header_height;
@@ -563,36 +563,6 @@ async fn applies_the_lowest_of_the_resets_since_the_previous_instance() {
         node.start().await;
         assert_eq!(get_delivered_state(&session).await, expected, "resets to {heights:?}");
     }
-}
-
-/// Resets node 1 to height 10, and gives it the API address of node 0.
-async fn switch_to_reset_standby(network: &mut Network) {
-    network[1].stop().await;
-    run_command(&network[1], "finality reset --height 10").unwrap();
-    network[0].stop().await;
-    network[1].config.api.listen_address = network[0].config.api.listen_address.clone();
-    network[1].start().await;
-}
-
-#[tokio::test]
-async fn applies_the_reset_of_a_standby_that_takes_over_the_address() {
-    let mut network = Network::start_line(2).await;
-    let session = Session::new(network[0].client.clone());
-    send_failover(&session).await;
-    switch_to_reset_standby(&mut network).await;
-    assert_eq!(get_delivered_state(&session).await, (Some(1), None));
-}
-
-#[tokio::test]
-async fn ignores_the_later_reset_of_a_standby_for_the_same_rollback() {
-    let mut network = Network::start_line(2).await;
-    network[0].stop().await;
-    run_command(&network[0], "finality reset --height 10").unwrap();
-    network[0].start().await;
-    let session = Session::new(network[0].client.clone());
-    send_failover(&session).await;
-    switch_to_reset_standby(&mut network).await;
-    assert_eq!(get_delivered_state(&session).await, (Some(2), Some(12)));
 }
 
 #[tokio::test]
@@ -617,55 +587,4 @@ async fn ends_a_read_that_preceded_a_reset_without_resending_its_header() {
     assert!(error.is_retryable() && error.to_string().contains("finality reset"), "{error}");
     node.publish_witness(&block).await.unwrap();
     session.wait_for_witness(21, block.hash, TIMEOUT).await.unwrap();
-}
-
-#[tokio::test]
-#[should_panic(expected = "the session sent the abandoned failover")]
-async fn applies_a_second_rollback_to_the_same_height_at_a_standby() {
-    let mut network = Network::start_line(2).await;
-    for node in &mut network.nodes {
-        node.stop().await;
-        run_command(node, "finality reset --height 10").unwrap();
-        node.start().await;
-    }
-    let session = Session::new(network[0].client.clone());
-    send_failover(&session).await;
-    switch_to_reset_standby(&mut network).await;
-    let (version, _) = get_delivered_state(&session).await;
-    assert_ne!(version, Some(2), "the session sent the abandoned failover");
-}
-
-#[tokio::test]
-async fn ignores_a_standby_reset_after_which_the_primary_confirmed_new_state() {
-    for call in ["put_schedule", "post_headers", "put_finalized"] {
-        let mut network = Network::start_line(2).await;
-        let session = Session::new(network[0].client.clone());
-        send_failover(&session).await;
-        network[1].stop().await;
-        run_command(&network[1], "finality reset --height 10").unwrap();
-        match call {
-            "put_schedule" => session.put_schedule(&build_schedule()).await,
-            "post_headers" => session.post_headers(&[Block::generate(12, 1).get_header()]).await,
-            _ => session.put_finalized(11).await,
-        }
-        .unwrap();
-        network[0].stop().await;
-        network[1].config.api.listen_address = network[0].config.api.listen_address.clone();
-        network[1].start().await;
-        assert_eq!(get_delivered_state(&session).await, (Some(2), Some(12)), "after {call}");
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "the session revoked the new branch's failover")]
-async fn ignores_a_late_standby_reset_after_the_last_call_to_a_primary_with_another_height() {
-    let mut network = Network::start_line(2).await;
-    network[0].stop().await;
-    run_command(&network[0], "finality reset --height 9").unwrap();
-    network[0].start().await;
-    let session = Session::new(network[0].client.clone());
-    send_failover(&session).await;
-    switch_to_reset_standby(&mut network).await;
-    let (version, _) = get_delivered_state(&session).await;
-    assert_eq!(version, Some(2), "the session revoked the new branch's failover");
 }
