@@ -17,4 +17,5 @@ invalid signature is removed, and catch-up is repeated for its height. A header 
 commitments on a RAM disk, a release build opened its API after 2.2 to 2.6 s instead of 10.9 to 11.8 s (three alternating starts each, on an overloaded machine).
 
 **Tests.** `crates/commitment-store/tests/rules/start_duration.rs`. Its first test compared wall-clock times, and failed in 6 of 20 runs on two
-overloaded cores after the fix. It now counts the calls of `Announcement::verify`, with the same limit of one fifth.
+overloaded cores after the fix. It now counts the calls of `Announcement::verify`, and compares the thread's CPU time with that of
+verifying every signature. Both must stay below one fifth, the same limit.

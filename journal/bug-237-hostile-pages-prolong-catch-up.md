@@ -11,7 +11,7 @@ neighbor accepted no block: 1 s for every 32 commitments, or up to 48 minutes fo
 announcements of two signers. An honest peer answers such a *probe* with one page. After eight incomplete pages in total, each further one ends the wait for its
 height, and for no other. A height with four or more blocks is not probed, because an honest peer may need many pages there.
 
-Pages of signers that the node's schedule excludes extend no wait, with or without probes. An honest peer with 700 such blocks at each of two heights and a round trip
+Pages of signers that the node's schedule excludes extended no wait, with or without probes. An honest peer with 700 such blocks at each of two heights and a round trip
 of 300 ms was cut off after 3 s. In virtual time, the node then accepted a second witness. Within the turns that a request names, a page now lists one such commitment for
 each of up to 64 heights, and omits the rest. It reports all of those heights, so the node asks again when its schedule changes. After 16,384 omissions, a page ends with its bucket.
 
@@ -26,11 +26,24 @@ commitments sends the same pages, and may hold a lost choice below them, so any 
 A node without headers probes no live height if two other signers have announced higher ones: it accepted none of 20 live blocks in 40 s. That is a delay, and no wrong
 answer. Probing around the announcements of all signers passes the test. It was not kept: any peer could then divert the probes by replaying past producers' announcements.
 
-**Still open: a wrong answer with many turns.** The first request names only the four lowest turns. Each other turn with excluded blocks takes a page, which extends no wait. With 200
-such blocks in each of 30 turns above a lost choice, and no header near it, the node accepts a second witness in virtual time. A peer of an earlier release omits nothing, so one turn is
-enough there. Not tried: naming the turns below the page's first block once a peer has reported one. That would cover up to 32 turns with each page.
+**Many turns.** The first request names only the four lowest turns, and each other turn with excluded blocks took a page that extended no wait. With 200 such blocks in
+each of 30 turns above a lost choice, the node accepted a second witness in virtual time. It also did if the peer reported the choice in an unnamed turn at the end of a
+long pass: the next pass was due after 1 s, and so was the timeout. Now:
 
-**Cost.** Beyond 64 heights on a page, the node has only the peer's report to pass on. The omission was not run on real processes.
+- After a page that lacks new commitments or has an excluded signer, the next request also names the turns with which its page starts, up to 32 in all.
+- A pass that leaves reported heights uncovered is followed by the next one at once. Among more than 32 reported turns, that one names the uncovered ones.
+- Such pages and passes extend the wait for up to 10 s, but not while the latest block or its successor waits for that peer.
+- The time that pages of new commitments take does not count toward those 10 s.
 
-**Tests.** `crates/commitment-store/tests/rules/hostile_pages.rs`. These are expected to fail: `pages_of_a_hostile_producer_do_not_delay_readiness`,
-`two_later_signers_do_not_hide_the_live_height` and `peer_with_many_blocks_of_an_excluded_signer_in_many_turns_is_awaited`.
+**Still open: a wrong answer after 10 s.** A peer whose pages bring nothing new for longer is cut off. With a round trip of 300 ms, 1,000 turns with another producer
+are covered, and 1,200 are not. A peer of an earlier release omits nothing: 4,000 blocks of an excluded signer are covered, and 5,000 are not. With short round trips, the budget of
+1 MiB for replies without news ends the wait at about the same point. Any peer can send the same frames with a key of its own, and an honest store can fill 2,048 such pages. Awaiting
+all of them would let every peer send 47 MB beyond the flood cap or, within the cap, keep a starting neighbor waiting for three hours. Between nodes of this release, a
+request with the whole schedule would avoid the pages. It needs a new frame, and was not tried.
+
+**Cost.** Beyond 64 heights on a page, the node has only the peer's report to pass on. A hostile peer can delay readiness by 10 s also in a network without commitments.
+The omission and the named turns were not run on real processes.
+
+**Tests.** `hostile_pages.rs` and `other_schedules.rs` in `crates/commitment-store/tests/rules`. These are expected to fail: the two `pages_of_a_hostile_producer_do_not_delay_` tests,
+`two_later_signers_do_not_hide_the_live_height`, `peer_with_another_producer_in_1200_turns_is_awaited` and
+`peer_of_the_previous_release_with_5000_blocks_of_another_producer_is_awaited`.

@@ -486,6 +486,21 @@ impl CatchUp {
         vote.record_page(page, self.clock.0);
     }
 
+    /// Extends the wait for `identity` like a page with `Progress::KnownEntries`.
+    pub(super) fn record_progress(&mut self, identity: PublicKey) {
+        self.votes.entry(identity).or_default().progress_at = self.clock.0;
+    }
+
+    /// Returns true if `identity` has reported an unconfirmed height, and has yet to cover it.
+    pub(super) fn has_withheld_heights(&self, identity: &PublicKey) -> bool {
+        let vote = self.get_vote(identity);
+        let withheld = vote.dropped_heights.difference(&vote.heard_heights);
+        !withheld
+            .intersection(&self.unconfirmed_heights)
+            .intersection(&self.scheduled_heights)
+            .is_empty()
+    }
+
     pub(super) fn record_delaying_page(&mut self, identity: PublicKey) {
         self.votes.entry(identity).or_default().delaying_page_count += 1;
     }

@@ -7,8 +7,8 @@ use witness_commitment::PublicKey;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp};
 use witness_wire::{SyncReply, SyncRequest};
 
-use super::pass::Pass;
-use super::probe::{LiveHeights, has_many_blocks};
+use super::pass::{Pass, has_excluded_signer};
+use super::probe::{LiveHeights, has_many_blocks, is_delayed};
 use super::vote::Progress;
 use super::{
     ANNOUNCEMENT_COST, CatchUp, FRAME_COST, HeightSet, RANGE_COST, ReadBudget, count_signatures,
@@ -409,6 +409,7 @@ impl SyncClient {
                 false => Progress::None,
             };
             let previous_hop_limit = catch_up.get_vote(&identity).private_wait_hop_limit;
+            let previous_heard_heights = catch_up.get_vote(&identity).heard_heights.clone();
             let mut page = pass.build_page(chain, reply, next_block, progress);
             page.probe.take_if(|(height, _)| has_many_blocks(table, *height));
             catch_up.record_page(identity, &page);
@@ -424,7 +425,28 @@ impl SyncClient {
                 session.backoff_started_at = now;
             }
             let needed = catch_up.get_needed_heights(&identity);
-            if next_block.is_none() && !request.is_urgent && pass.has_requested(&needed) {
+            let vote = catch_up.get_vote(&identity);
+            pass.has_new_heights |= vote.heard_heights != previous_heard_heights;
+            pass.names_highest_turns =
+                progress != Progress::NewEntries || has_excluded_signer(chain, reply);
+            // Another schedule costs an honest peer further pages, and further passes for unnamed turns.
+            let needs_further_request = match next_block {
+                Some(block) => pass.is_cut_by_other_signers(chain, reply, block),
+                None => pass.has_new_heights && catch_up.has_withheld_heights(&identity),
+            };
+            let live_heights = [chain.get_header_height(), self.announced_height];
+            if needs_further_request
+                && !(live_heights.into_iter().flatten())
+                    .flat_map(|height| [height, height.saturating_add(1)])
+                    .any(|height| is_delayed(&identity, height, (chain, table, catch_up)))
+            {
+                catch_up.record_progress(identity);
+            }
+            if next_block.is_none()
+                && !request.is_urgent
+                && !needs_further_request
+                && pass.has_requested(&needed)
+            {
                 session.poll_at =
                     now + ((now - session.backoff_started_at) / 4).clamp(POLL_US_MIN, POLL_US_MAX);
             }

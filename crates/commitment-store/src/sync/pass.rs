@@ -16,6 +16,8 @@ use crate::{BlockId, VersionedTurn};
 /// The lowest turns that a request names before the peer has reported where it needs them.
 const DEFAULT_TURN_COUNT: usize = 4;
 
+const _: () = assert!(BUCKET_HEIGHT_COUNT.is_power_of_two());
+
 #[derive(Debug)]
 pub(super) struct Pass {
     first_height: u64,
@@ -34,6 +36,10 @@ pub(super) struct Pass {
     requested_height: u64,
     /// The scheduled heights of that request for which it did not ask for unscheduled commitments.
     unnamed_heights: HeightSet,
+    /// The next request also names the turns with which its page starts, so that the peer omits other signers there.
+    pub names_highest_turns: bool,
+    /// A page has added to the peer's `heard_heights`.
+    pub has_new_heights: bool,
 }
 
 impl Pass {
@@ -48,6 +54,8 @@ impl Pass {
             stale_heights: HeightSet::default(),
             requested_height: heights.first,
             unnamed_heights: HeightSet::default(),
+            names_highest_turns: false,
+            has_new_heights: false,
         }
     }
 
@@ -101,7 +109,8 @@ impl Pass {
         request
     }
 
-    /// Names the lowest turns in which the peer may hold what its own schedule excludes.
+    /// Names the lowest turns in which the peer may hold what its own schedule excludes. See also
+    /// `names_highest_turns`.
     fn select_turns(
         &mut self,
         identity: &PublicKey,
@@ -112,10 +121,20 @@ impl Pass {
         let scheduled = catch_up.get_scheduled_heights().intersect_range(requested);
         let needed = catch_up.get_needed_heights(identity).intersection(&scheduled);
         let vote = catch_up.get_vote(identity);
-        let turns = match needed.intersection(&vote.dropped_heights) {
-            reported if reported.is_empty() => list_turns(chain, &needed, DEFAULT_TURN_COUNT),
-            reported => list_turns(chain, &reported, REQUEST_TURNS_MAX),
+        let reported = needed.intersection(&vote.dropped_heights);
+        let mut turns = match reported.is_empty() {
+            true => list_turns(chain, &needed, DEFAULT_TURN_COUNT),
+            false => list_turns(chain, &reported, REQUEST_TURNS_MAX + 1),
         };
+        if turns.len() > REQUEST_TURNS_MAX {
+            // A peer that is not ready stays needed in the turns that it has covered.
+            let unheard = reported.difference(&vote.heard_heights);
+            let heights = if unheard.is_empty() { &reported } else { &unheard };
+            turns = list_turns(chain, heights, REQUEST_TURNS_MAX);
+        }
+        if self.names_highest_turns {
+            add_highest_turns(&mut turns, chain, requested);
+        }
         let named: HeightSet = turns.iter().map(|it| it.first_height..=it.last_height).collect();
         // A height that is split between pages is named only if all of their requests name it.
         let height = self.last_block.height;
@@ -142,6 +161,24 @@ impl Pass {
         (table.list_entries(next_block..=self.last_block)).any(|it| it.0.get_block() > next_block)
     }
 
+    /// Returns true if the page that ends above `next_block` may be short because of signers that this
+    /// node's schedule excludes. It lists one, or reports heights that were unnamed or reached the limit on omissions.
+    pub fn is_cut_by_other_signers(
+        &self,
+        chain: &Chain,
+        reply: &SyncReply,
+        next_block: BlockId,
+    ) -> bool {
+        let is_reported =
+            reply.catch_up.iter().flat_map(|it| &it.unlisted_heights).any(|heights| {
+                *heights.start() <= self.last_block.height && *heights.end() >= next_block.height
+            });
+        let ends_with_bucket =
+            next_block == BlockId::build_last(next_block.height | (BUCKET_HEIGHT_COUNT - 1));
+        has_excluded_signer(chain, reply)
+            || (is_reported && (ends_with_bucket || !self.unnamed_heights.is_empty()))
+    }
+
     pub fn build_page<'a>(
         &self,
         chain: &Chain,
@@ -161,6 +198,24 @@ impl Pass {
         let probe = self.is_probe.then_some((self.first_height, next_block.is_none()));
         Page { reply, heights, unnamed_heights, progress, probe }
     }
+}
+
+pub(super) fn has_excluded_signer(chain: &Chain, reply: &SyncReply) -> bool {
+    let proofs = reply.equivocations.iter().map(|proof| &proof.first);
+    reply.announcements.iter().chain(proofs).any(|it| !chain.is_scheduled(&(&it.commitment).into()))
+}
+
+/// Fills the ascending `turns` up to `REQUEST_TURNS_MAX` with the highest ones that have one of `heights`.
+fn add_highest_turns(turns: &mut Vec<VersionedTurn>, chain: &Chain, heights: Heights) {
+    let schedule = chain.get_schedule().get_turns();
+    let end_index = schedule.partition_point(|turn| turn.first_height <= heights.last);
+    let highest: Vec<_> = (schedule[..end_index].iter().rev())
+        .take_while(|turn| turn.last_height >= heights.first)
+        .filter(|turn| !turns.contains(turn))
+        .take(REQUEST_TURNS_MAX - turns.len())
+        .collect();
+    turns.extend(highest);
+    turns.sort_by_key(|turn| turn.first_height);
 }
 
 /// Returns the lowest `count_max` turns that have one of `heights`.

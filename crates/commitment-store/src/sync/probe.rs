@@ -81,7 +81,8 @@ pub(super) fn has_many_blocks(table: &Table, height: u64) -> bool {
     entries.nth(BLOCKS_PER_HEIGHT_MAX - 1).is_some()
 }
 
-fn is_delayed(
+/// Returns true if `height` waits for `identity`, and one page suffices for it.
+pub(super) fn is_delayed(
     identity: &PublicKey,
     height: u64,
     (chain, table, catch_up): (&Chain, &Table, &CatchUp),

@@ -30,7 +30,7 @@ use super::vote::{Role, Vote};
 
 const READY_PEER_COUNT: usize = 3;
 /// A peer that sends no page for this long counts as unreachable.
-const TIMEOUT_US: u64 = SECOND_US;
+pub(super) const TIMEOUT_US: u64 = SECOND_US;
 /// The same when a node with `READY_PEER_COUNT` ready peers asks a peer again for a dropped item:
 /// the longest round trip, with a margin.
 const REPEAT_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
@@ -43,7 +43,7 @@ const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
 /// A running private peer has dialed this node within this time of its start: it retries every 0.4 s.
 const PRIVATE_DIAL_US: u64 = 600 * MILLISECOND_US;
 /// How long pages can extend the timeout, unless they bring new commitments. Any store may be a
-/// snapshot, so those are awaited without a limit, and [`super::probe`] covers the live heights.
+/// snapshot, so those are awaited without a limit and do not count, and [`super::probe`] covers the live heights.
 const PAGING_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
 const PRIVATE_WAIT_HOPS_MAX: u8 = 3;
@@ -191,7 +191,10 @@ impl Tally<'_> {
                 _ => !vote.heard_heights.contains(self.height),
             };
             let is_paging = (timer.is_running(vote.progress_at, TIMEOUT_US)
-                && timer.is_running(vote.wait_started_at, PAGING_TIMEOUT_US))
+                && timer.is_running(
+                    vote.wait_started_at + vote.new_entries_wait_us,
+                    PAGING_TIMEOUT_US,
+                ))
                 || timer.has_recent_new_entries(vote);
             let is_paging = is_paging && !vote.failed_probe_heights.contains(self.height);
             is_missing

@@ -163,7 +163,7 @@ fn add_unscheduled(
 
 /// Returns one page, the cost of the buckets, entries and signatures that were examined for it, and
 /// the heights at which it passed an entry of a descheduled signer, or of one that the requester's
-/// schedule excludes. Most of the latter are omitted: pages of them do not extend the requester's wait.
+/// schedule excludes. Most of the latter are omitted: the requester awaits pages of them only for a limited time.
 fn build_reply(
     (chain, chain_id): (&Chain, &ChainId),
     table: &mut Table,

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use witness_primitives::Timestamp;
 use witness_wire::{SyncReply, SyncStage};
 
+use super::quorum::TIMEOUT_US;
 use super::{HEIGHT_RANGES_MAX, HeightSet};
 use crate::heights::Heights;
 use crate::limits::{SENTRY_BLOCKS_PER_HEIGHT_MAX, SYNC_PAGE_SIGNATURES_MAX};
@@ -96,6 +97,8 @@ pub(super) struct Vote {
     pub progress_at: Timestamp,
     /// The last page with `Progress::NewEntries`.
     pub new_entries_at: Timestamp,
+    /// For how long such pages have extended the wait since `wait_started_at`.
+    pub new_entries_wait_us: u64,
     /// The pages with `Progress::NewEntries` after which a live height still waited for the peer.
     pub delaying_page_count: usize,
     pub incomplete_probe_page_count: usize,
@@ -149,7 +152,7 @@ impl Vote {
         }
         if !heights.is_empty() {
             let reachable_at = if self.is_connected { Some(clock) } else { self.disconnected_at };
-            self.wait_started_at = reachable_at.unwrap_or(0);
+            (self.wait_started_at, self.new_entries_wait_us) = (reachable_at.unwrap_or(0), 0);
         }
     }
 
@@ -196,14 +199,15 @@ impl Vote {
         } else if reply.next_block.is_none() {
             self.lagging_heights = self.lagging_heights.difference(heights);
         }
-        self.lost_heights = self.lost_heights.difference(heights);
+        let withheld = unlisted.intersection(unnamed_heights);
+        // The peer can tell what it has lost only for a named turn.
+        self.lost_heights = self.lost_heights.difference(&heights.difference(&withheld));
         self.lost_heights.insert_bounded(&lost);
         self.dropped_heights.insert_bounded(&unlisted);
 
         if reply.catch_up.as_ref().map_or(reply.stage == SyncStage::Ready, |it| it.is_ready) {
             self.deferred_heights.insert_bounded(&heights.difference(&ready));
         }
-        let withheld = unlisted.intersection(unnamed_heights);
         add_covered_heights(&mut self.heard_heights, &heights.difference(&withheld));
         let ready = ready.intersection(&self.heard_heights);
         let majority = majority.intersection(&self.heard_heights).union(&ready);
@@ -229,6 +233,7 @@ impl Vote {
             self.progress_at = clock;
         }
         if *progress == Progress::NewEntries {
+            self.new_entries_wait_us += (clock - self.new_entries_at).min(TIMEOUT_US);
             self.new_entries_at = clock;
         }
     }

@@ -84,6 +84,8 @@ pub struct Host {
     pub outputs: Vec<Output>,
     /// Alters the replies of a faulty node.
     pub reply_filter: Option<ReplyFilter>,
+    /// It ignores the `catch_up` field of requests, like a release that lacks it.
+    pub is_previous_release: bool,
     pub is_paused: bool,
     pub is_disk_full: bool,
     /// The one-way delay of a link is the higher value of its two ends.
@@ -116,6 +118,7 @@ impl Network {
             store: None,
             outputs: Vec::new(),
             reply_filter: None,
+            is_previous_release: false,
             is_paused: false,
             is_disk_full: false,
             delay_ms: DELAY_MS,
@@ -319,13 +322,16 @@ impl Network {
         key: PeerKey,
         frame: &Frame,
     ) -> Result<FrameClass, Box<Offense>> {
+        let is_previous_release = self.hosts[node].is_previous_release;
         self.call_store(node, |store, now| match frame {
             Frame::Announce(announcement) => store.handle_announcement(now, key, announcement),
             Frame::Store(StoreMessage::Equivocation(proof)) => {
                 store.handle_equivocation(now, key, proof)
             }
             Frame::Store(StoreMessage::SyncRequest(request)) => {
-                store.handle_sync_request(now, key, request)
+                let mut request = request.clone();
+                request.catch_up.take_if(|_| is_previous_release);
+                store.handle_sync_request(now, key, &request)
             }
             Frame::Store(StoreMessage::LookupRequest(request)) => {
                 Ok(store.handle_lookup_request(now, key, LookupService::Forward, request))

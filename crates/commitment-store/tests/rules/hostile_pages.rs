@@ -1,5 +1,8 @@
 //! A producer that answers catch-up with page after page of its own commitments stops no live block.
 
+use std::cell::Cell;
+use std::ops::RangeInclusive;
+
 use witness_wire::{CatchUpReport, CatchUpRequest};
 
 use crate::harness::*;
@@ -105,6 +108,54 @@ fn pages_of_a_hostile_producer_do_not_delay_readiness() {
     assert!(attack.network.is_ready(NODE), "the node is not ready after 40 s");
 }
 
+#[test]
+#[should_panic(expected = "the first live block waits after 2 s")]
+fn pages_of_a_hostile_producer_do_not_delay_the_first_live_block() {
+    let (mut attack, block) = (Attack::start(Evasion::EndlessPages), sign_block(100));
+    attack.network.publish_block(block);
+    attack.network.add_header(NODE, &block);
+    (0..2000 / STEP_MS).for_each(|_| attack.send_page());
+    assert!(attack.network.is_accepted(NODE, &block), "the first live block waits after 2 s");
+}
+
+/// Restarts `NODE`, to which `HOSTILE` then sends page after page of a signer that no schedule has.
+fn restart_beside_excluded_pages() -> Network {
+    let mut network = Network::configure_full_mesh(5).start();
+    let (next_height, excluded) = (Cell::new(999_999), *sign_edited(OTHER_PRODUCER, 1, |_| {}));
+    network.hosts[HOSTILE].reply_filter = Some(Box::new(move |reply| {
+        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+        reply.announcements = vec![excluded];
+    }));
+    network.crash_node(NODE);
+    network.start_node(NODE);
+    network
+}
+
+#[test]
+fn pages_of_an_excluded_signer_delay_readiness_by_at_most_the_paging_timeout() {
+    let elapsed_ms = restart_beside_excluded_pages().wait_until_ready(NODE);
+    assert!((9000..=10_100).contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
+}
+
+#[test]
+fn pages_of_an_excluded_signer_extend_no_wait_for_a_live_height() {
+    let (mut network, block) = (restart_beside_excluded_pages(), sign_block(100));
+    network.advance_time(2000);
+    // Its pages never complete a height, also those for the live heights.
+    let (page_count, excluded) = (Cell::new(0_u16), *sign_edited(OTHER_PRODUCER, 1, |_| {}));
+    network.hosts[HOSTILE].reply_filter = Some(Box::new(move |reply| {
+        let is_near =
+            reply.catch_up.iter().flat_map(|it| &it.ready_heights).all(|it| *it.end() < 999);
+        let mut next_block = BlockId::build_last(if is_near { 101 } else { 900_000 });
+        let index = page_count.replace(page_count.get() + 1);
+        next_block.block_hash.0[30..].copy_from_slice(&(u16::MAX - index).to_be_bytes());
+        (reply.next_block, reply.announcements) = (Some(next_block), vec![excluded]);
+    }));
+    network.publish_block(block);
+    let elapsed_ms = network.wait_until(|network| network.is_accepted(NODE, &block));
+    assert!((900..=1200).contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
+}
+
 /// An honest sentry sends such pages if a hostile producer has filled it.
 #[test]
 fn peer_with_many_blocks_at_each_live_height_is_awaited_there() {
@@ -205,25 +256,59 @@ fn probed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
     assert_lost_choice_is_recovered(1024, 4000, &[]);
 }
 
+/// Returns the reply of a node that has `sibling_count` blocks of `PRODUCER` at each of `stored_heights`.
+/// The request gives the heights up to `last_turn_height` to `OTHER_PRODUCER`.
+fn request_named_turn(
+    (stored_heights, sibling_count): (RangeInclusive<u64>, u8),
+    requested_heights: RangeInclusive<u64>,
+    last_turn_height: u64,
+) -> SyncReply {
+    let mut network = Network::configure_line(2);
+    let blocks = stored_heights
+        .flat_map(|height| (0..sibling_count).map(move |index| *sign_sibling(height, index)));
+    let commitments = Vec::from_iter(blocks.map(|it| ((&it.commitment).into(), it)));
+    network.hosts.iter_mut().for_each(|host| host.disk.commitments.extend(commitments.clone()));
+    let mut network = network.start();
+    let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+    network.hosts[0].reply_filter = Some(Box::new(move |it| sender.try_send(it.clone()).unwrap()));
+    let producer = sign_edited(OTHER_PRODUCER, 1, |_| {}).commitment.producer;
+    let turn =
+        VersionedTurn { first_height: 1, last_height: last_turn_height, producer, version: 1 };
+    let (first_height, last_height) = requested_heights.into_inner();
+    let mut request = SyncRequest::new(first_height, BlockId::build_last(last_height));
+    request.catch_up =
+        Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns: vec![turn] }));
+    network.inject_frame(1, 0, Frame::Store(StoreMessage::SyncRequest(request))).unwrap();
+    receiver.try_recv().unwrap()
+}
+
 /// The report makes the requester ask again after a failover.
 #[test]
 fn reply_omits_and_reports_a_signer_that_a_named_turn_excludes() {
-    let listed_count = limits::SYNC_PAGE_EXCLUDED_SIGNATURES_MAX;
-    for (last_height, expected_count) in [(10, 100), (100, listed_count)] {
-        let mut network = Network::configure_line(2);
-        network.fill_disks(1..=100);
-        let mut network = network.start();
-        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
-        network.hosts[0].reply_filter =
-            Some(Box::new(move |it| sender.try_send(it.clone()).unwrap()));
-        let producer = sign_edited(OTHER_PRODUCER, 100, |_| {}).commitment.producer;
-        let turns = vec![VersionedTurn { first_height: 1, last_height, producer, version: 1 }];
-        let mut request = SyncRequest::new(0, BlockId::build_last(110));
-        request.catch_up = Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns }));
-        network.inject_frame(1, 0, Frame::Store(StoreMessage::SyncRequest(request))).unwrap();
-        let reply = receiver.try_recv().unwrap();
+    for (last_height, expected_count) in [(10, 100), (100, 64)] {
+        let reply = request_named_turn((1..=100, 1), 0..=110, last_height);
         assert_eq!(reply.announcements.len(), expected_count);
         assert_eq!(reply.catch_up.unwrap().unlisted_heights, [1..=last_height]);
+    }
+}
+
+#[test]
+fn reply_for_one_height_lists_one_of_its_excluded_siblings() {
+    let reply = request_named_turn((99..=101, 5), 100..=100, 200);
+    assert_eq!((reply.announcements.len(), reply.next_block), (1, None));
+    assert_eq!(reply.catch_up.unwrap().unlisted_heights, [100..=100]);
+}
+
+/// The two highest buckets have 128 heights, and 64 of their blocks are listed.
+#[test]
+fn page_ends_with_the_bucket_in_which_it_reaches_16384_omissions() {
+    for (sibling_count, next_height) in [(128, None), (129, Some(63))] {
+        let reply = request_named_turn((63..=191, sibling_count), 0..=200, 200);
+        assert_eq!(reply.next_block, next_height.map(BlockId::build_last));
+        assert_eq!(
+            reply.catch_up.unwrap().unlisted_heights,
+            [next_height.map_or(63, |it| it + 1)..=191]
+        );
     }
 }
 
@@ -243,9 +328,7 @@ fn peer_with_many_blocks_of_an_excluded_signer_in_a_later_turn_is_awaited() {
     assert_lost_choice_is_recovered(1024, 0, &Vec::from_iter(1..=8));
 }
 
-/// Each turn takes one page, because a request names it only after the peer has sent or reported a block of it.
 #[test]
-#[should_panic(expected = "node 0 has accepted a second witness")]
 fn peer_with_many_blocks_of_an_excluded_signer_in_many_turns_is_awaited() {
     assert_lost_choice_is_recovered(200, 0, &Vec::from_iter((1..=8).chain(200..230)));
 }

@@ -8,6 +8,7 @@ mod hostile_pages;
 mod lagging_peers;
 mod lookup_floods;
 mod lost_choices;
+mod other_schedules;
 mod reconciliation;
 mod recovery;
 mod removed_choices;

@@ -1,0 +1,182 @@
+//! A wiped node waits for the only peer that knows its lost choice, although that peer has another schedule.
+
+use witness_commitment::Announcement;
+
+use crate::harness::*;
+
+/// A signer that neither schedule has.
+const FORMER_PRODUCER: u8 = 3;
+const FIRST_TURN_HEIGHT: u64 = 192;
+
+/// Node 0 loses its choice at height 101, which only the honest node 1 has received. Three ready peers hold
+/// a conflict. Node 1 has `OTHER_PRODUCER` at that height, and in `turn_count` higher turns of node 0.
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    turn_count: u64,
+    turn_height_count: u64,
+    /// Node 1 has `block_count` blocks of `signer` at each height of those turns.
+    signer: u8,
+    block_count: u16,
+    /// Blocks above those turns that only node 1 has.
+    history_count: u64,
+    /// The lost choice is in the highest of the turns instead.
+    is_choice_highest: bool,
+    header_height: Option<u64>,
+    is_previous_release: bool,
+}
+
+const DEFAULT_SCENARIO: Scenario = Scenario {
+    turn_count: 0,
+    turn_height_count: 1,
+    signer: OTHER_PRODUCER,
+    block_count: 1,
+    history_count: 0,
+    is_choice_highest: false,
+    header_height: None,
+    is_previous_release: false,
+};
+
+fn add_turn(network: &mut Network, node: usize, update: ScheduleUpdate) {
+    let schedule = &mut network.hosts[node].disk.schedule;
+    *schedule = schedule.merge_update(&update, 0).unwrap();
+}
+
+/// Returns blocks with valid signatures only for `OTHER_PRODUCER`. A node never sends the others.
+fn list_blocks(scenario: Scenario, height: u64) -> impl Iterator<Item = Announcement> {
+    let template = *sign_edited(scenario.signer, height, |_| {});
+    (0..scenario.block_count).map(move |index| {
+        let mut announcement = template;
+        announcement.commitment.block_hash.0[30..].copy_from_slice(&index.to_be_bytes());
+        match scenario.signer {
+            OTHER_PRODUCER => {
+                *sign_edited(OTHER_PRODUCER, height, |it| *it = announcement.commitment)
+            }
+            _ => announcement,
+        }
+    })
+}
+
+fn assert_lost_choice_is_recovered(scenario: Scenario) {
+    let Scenario { turn_count, turn_height_count, .. } = scenario;
+    let end_height = FIRST_TURN_HEIGHT + turn_count * turn_height_count;
+    let choice_height = if scenario.is_choice_highest { end_height - 1 } else { 101 };
+    let (choice, conflict) = (sign_block(choice_height), sign_conflict(choice_height));
+    let build_entry = |it: Announcement| ((&it.commitment).into(), it);
+    let links = [(0, 1), (0, 2), (0, 3), (0, 4), (2, 3), (3, 4), (2, 4)];
+    let mut network = Network::configure(5, &links);
+    (2..5).for_each(|node| network.hosts[node].disk.commitments.extend([build_entry(*conflict)]));
+    let mut network = network.start();
+    (0..2).for_each(|node| network.wipe_node(node));
+
+    add_turn(&mut network, 1, build_update(2, 101, end_height - 1, OTHER_PRODUCER));
+    let blocks = (FIRST_TURN_HEIGHT..end_height).flat_map(|height| list_blocks(scenario, height));
+    let history = (0..scenario.history_count).map(|index| *sign_block(100_000 + index));
+    network.hosts[1].disk.commitments.extend(blocks.chain(history).map(build_entry));
+    network.hosts[1].delay_ms = 150;
+    network.hosts[1].is_previous_release = scenario.is_previous_release;
+    (0..2).for_each(|node| network.start_node(node));
+    network.inject_announcement(0, 1, choice);
+    network.wipe_node(0);
+    // A first request names only the lowest of these turns.
+    for height in 1..=8 {
+        add_turn(&mut network, 0, build_update(2 + height, height, height, PRODUCER));
+    }
+    for first_height in (FIRST_TURN_HEIGHT..end_height).step_by(turn_height_count as usize) {
+        let last_height = first_height + turn_height_count - 1;
+        add_turn(&mut network, 0, build_update(first_height, first_height, last_height, PRODUCER));
+    }
+    network.start_node(0);
+    if let Some(height) = scenario.header_height {
+        network.add_header(0, &sign_block(height));
+    }
+
+    let elapsed_ms = network.wait_until(|it| it.get_store(0).is_caught_up(choice_height));
+    assert!(
+        !network.is_accepted(0, &conflict),
+        "node 0 has accepted a second witness after {elapsed_ms} ms: {scenario:?}"
+    );
+    assert_eq!(network.get_state(0, &choice), WitnessState::Equivocated);
+}
+
+#[test]
+fn peer_with_another_producer_in_300_turns_is_awaited() {
+    for header_height in [None, Some(5000), Some(200_000)] {
+        let turn_height_count = 30;
+        assert_lost_choice_is_recovered(Scenario {
+            turn_count: 300,
+            turn_height_count,
+            header_height,
+            ..DEFAULT_SCENARIO
+        });
+    }
+}
+
+/// The report of the choice arrives after 9 s, when polls are 1 s apart.
+#[test]
+fn choice_in_an_unnamed_turn_is_requested_at_once_after_a_long_history() {
+    assert_lost_choice_is_recovered(Scenario { history_count: 4000, ..DEFAULT_SCENARIO });
+}
+
+#[test]
+fn pages_of_new_commitments_do_not_consume_the_timeout_of_later_pages() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 200,
+        block_count: 20,
+        history_count: 5000,
+        ..DEFAULT_SCENARIO
+    });
+}
+
+/// One page reports all of these turns, and one request names 32 of them.
+#[test]
+fn peer_with_a_former_producer_in_300_turns_is_awaited_in_the_highest() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 300,
+        signer: FORMER_PRODUCER,
+        is_choice_highest: true,
+        ..DEFAULT_SCENARIO
+    });
+}
+
+/// Each bucket of the turn reaches `SYNC_PAGE_OMISSIONS_MAX`.
+#[test]
+fn peer_that_a_former_producer_has_filled_is_awaited() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 1,
+        turn_height_count: 6 * 64,
+        signer: FORMER_PRODUCER,
+        block_count: 256,
+        ..DEFAULT_SCENARIO
+    });
+}
+
+#[test]
+fn peer_of_the_previous_release_with_3000_blocks_of_another_producer_is_awaited() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 1,
+        turn_height_count: 3000,
+        is_previous_release: true,
+        ..DEFAULT_SCENARIO
+    });
+}
+
+#[test]
+#[should_panic(expected = "node 0 has accepted a second witness")]
+fn peer_of_the_previous_release_with_5000_blocks_of_another_producer_is_awaited() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 1,
+        turn_height_count: 5000,
+        is_previous_release: true,
+        ..DEFAULT_SCENARIO
+    });
+}
+
+#[test]
+#[should_panic(expected = "node 0 has accepted a second witness")]
+fn peer_with_another_producer_in_1200_turns_is_awaited() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 1200,
+        turn_height_count: 10,
+        ..DEFAULT_SCENARIO
+    });
+}
