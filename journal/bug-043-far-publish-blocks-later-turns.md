@@ -13,8 +13,8 @@ other peers, if all of their stores have caught up before. Two restored neighbor
 two of three nodes if one has an empty disk.
 
 **Still open.** A report about an unscheduled height has no proof, and a node has bounded memory for such announcements, so it must ask the
-reporter again when the turn arrives. A hostile reporter can then stay silent. A node with three ready peers waits 0.4 s for it. One with
-fewer waits 1 s, which can make the first block of a failover late. A shorter wait there would let one hostile reply outrun the only honest peer.
+reporter again when the turn arrives. A hostile reporter can then stay silent. A node waits 1 s for it, or up to 2 s after an open request,
+which can make the first block of a failover late. A shorter wait lets hostile replies outrun the only honest peer ([bug 247](bug-247-repeat-timeout-skips-holder.md)).
 A peer that pages slowly can also delay readiness after a start, by up to 10 s. An honest holder that is throttled sends
 the same pages, and live blocks are accepted and signed meanwhile.
 
@@ -22,12 +22,12 @@ the same pages, and live blocks are accepted and signed meanwhile.
 
 - Only pages with new commitments extend the wait. An honest peer that lacks other heights sends pages of known ones too. A node then became ready
   after 1.15 s without the commitment that only that peer held: `slow_pages_of_known_entries_are_awaited_for_the_commitment_below_them`.
-- The wait of 0.4 s applies from two ready peers. No test failed, but an honest reporter that alone has the announcement would lose 0.6 s of the
+- A wait of 0.4 s applies from two ready peers. No test failed, but an honest reporter that alone has the announcement would lose 0.6 s of the
   second that P1 gives it, and the node could sign a second witness.
 
 **Cost.** One new kind of record, in store format 2. Two of three nodes that were both rolled back to snapshots now start without the third.
 
 **Tests.** `publish_at_a_far_height_delays_no_other_turn`, `two_of_three_nodes_start_only_if_both_have_their_disks`,
-`false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout` and the expected failures
-`false_report_delays_a_failover_no_longer_with_two_honest_peers` and
+`false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout` and, as expected failures,
+the two `false_report_delays_a_failover_` tests and
 `peer_that_sends_one_height_per_page_delays_readiness_no_longer_than_a_silent_one` in `crates/commitment-store/tests/rules/catch_up_delays.rs`.

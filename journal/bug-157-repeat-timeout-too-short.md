@@ -11,6 +11,6 @@ takes two round trips, and its timeout was 400 ms.
 **Fix.** A peer that has replied to anything since the wait began gets 600 ms. A silent one still gets 400 ms, so a paused peer delays a
 failover no longer than before.
 
-**Cost.** A hostile peer can delay a failover by 0.6 s instead of 0.4 s.
+**Cost.** A hostile peer can delay a failover by 0.6 s instead of 0.4 s. [Bug 247](bug-247-repeat-timeout-skips-holder.md) has replaced both timeouts with 1 s.
 
 **Test.** `repeat_waits_for_a_distant_holder_that_has_an_open_request` in `crates/commitment-store/tests/rules/restored_disks.rs`.

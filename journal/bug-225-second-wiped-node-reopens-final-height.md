@@ -13,7 +13,7 @@ reset of the gateway ends the wait.
 **Failed attempt.** Acting on every mark deadlocked seed 191 of the recovery test: a forced peer that has heard a majority looks final too, and the
 node's own report kept that peer forced. Only the latest reply of a ready peer counts now.
 
-**Limit.** A node on its first start does not do this, because one false finality would then keep every node of a new network from signing. A new disk
+**Limit.** A node that began with an empty store does not do this ([bug 248](bug-248-false-finality-after-restart.md)), because one false finality would then keep every node of a new network from signing. A new disk
 without the start marker looks the same. No peer that the producer reaches knows the block, so that case is part of
 [bug 15](bug-015-signing-record-tied-to-path.md).
 

@@ -90,7 +90,9 @@ pub enum StoreRecord {
     UnscheduledHeights(Vec<RangeInclusive<u64>>),
     /// The node has completed a catch-up with this store.
     CaughtUp,
-    /// The store is a copy, or replaces one that was lost. It and `CaughtUp` replace each other.
+    /// Replaces `CaughtUp` for a store that began empty, without a sign of a loss.
+    CaughtUpFromEmpty,
+    /// The store is a copy, or replaces one that was lost. It and the two above replace each other.
     DataLost,
     /// The heights at which the node may have signed before its disk was emptied, and for which its
     /// peers have yet to supply all that they have seen.
@@ -116,6 +118,8 @@ pub struct Restored {
     pub expired_heights: BTreeMap<PublicKey, u64>,
     pub unscheduled_heights: Vec<RangeInclusive<u64>>,
     pub has_caught_up: bool,
+    /// Applies only with `has_caught_up`.
+    pub was_empty: bool,
     pub has_lost_data: bool,
     pub unrecovered_heights: Vec<RangeInclusive<u64>>,
 }
@@ -144,7 +148,10 @@ impl Restored {
             }
             StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
             StoreRecord::UnrecoveredHeights(heights) => self.unrecovered_heights = heights,
-            StoreRecord::CaughtUp => (self.has_caught_up, self.has_lost_data) = (true, false),
+            StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty => {
+                (self.has_caught_up, self.has_lost_data) = (true, false);
+                self.was_empty = record == StoreRecord::CaughtUpFromEmpty;
+            }
             StoreRecord::DataLost => (self.has_caught_up, self.has_lost_data) = (false, true),
             StoreRecord::Schedule(schedule) => self.schedule = schedule,
             StoreRecord::Finalized(height) => self.finalized_height = Some(height),

@@ -80,7 +80,8 @@ impl CommitmentStore {
         peer: PeerKey,
         reply: &SyncReply,
     ) -> Result<FrameClass, Box<Offense>> {
-        if let Some(key) = self.client.complete_lookup(now, peer, reply) {
+        self.catch_up.advance_clock(now);
+        if let Some(key) = self.client.complete_lookup(now, peer, reply, &mut self.catch_up) {
             self.handle_sync_lookup_reply(now, key, reply)?;
             self.send_request(now, peer);
             return Ok(FrameClass::Surplus);
@@ -104,7 +105,6 @@ impl CommitmentStore {
                 add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
             }
         }
-        self.catch_up.advance_clock(now);
         self.client.complete_request(
             now,
             peer,

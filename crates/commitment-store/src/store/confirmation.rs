@@ -30,9 +30,9 @@ impl CommitmentStore {
         })
     }
 
-    /// Returns the highest height at which only the finality of its peers keeps this node from signing.
+    /// Returns the highest scheduled height at which only the finality of its peers keeps this node from signing.
     pub fn find_peer_finalized_height(&self) -> Option<u64> {
-        Some(self.catch_up.compute_peer_final_heights().get_bounds()?.last)
+        self.catch_up.find_peer_finalized_height()
     }
 
     /// Sets the height from which the rosters list another node than this one. Call it before
@@ -87,7 +87,10 @@ impl CommitmentStore {
             }
         }
         if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
-            self.persist_record(StoreRecord::CaughtUp);
+            self.persist_record(match self.catch_up.is_first_start() {
+                true => StoreRecord::CaughtUpFromEmpty,
+                false => StoreRecord::CaughtUp,
+            });
             self.is_comparison_due |= !self.catch_up.get_skipped_heights().is_empty();
         }
         if self.catch_up.is_ready() && std::mem::take(&mut self.is_comparison_due) {

@@ -60,7 +60,7 @@ pub struct CommitmentStore {
     retention: retention::Retention,
     observers: PeerMap<PublicKey>,
     catch_up: CatchUp,
-    /// [`StoreRecord::CaughtUp`] was written.
+    /// [`StoreRecord::CaughtUp`] or [`StoreRecord::CaughtUpFromEmpty`] was written.
     has_caught_up: bool,
     /// This process has started with [`StoreRecord::DataLost`].
     has_lost_data: bool,
@@ -114,6 +114,7 @@ impl CommitmentStore {
             restored.has_caught_up || (table.count_entries() > 0 && unrecovered_heights.is_empty());
         let disk_state = match (restored.has_lost_data, has_history) {
             (true, _) => DiskState::Lost,
+            (false, true) if restored.was_empty => DiskState::IntactSinceEmpty,
             (false, true) => DiskState::Intact,
             (false, false) => DiskState::Empty,
         };
@@ -294,22 +295,30 @@ impl CommitmentStore {
     }
 
     fn send_request(&mut self, now: Timestamp, peer: PeerKey) {
-        if self.get_waiting_for() != Some(WaitingFor::Schedule) {
-            let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
-            self.client.send_request(now, peer, state, &mut self.outputs);
-        }
+        self.send_requests_to(now, &[peer]);
     }
 
     fn send_requests(&mut self, now: Timestamp) {
-        for peer in self.client.list_peers().collect::<Vec<_>>() {
-            self.send_request(now, peer);
+        self.send_requests_to(now, &Vec::from_iter(self.client.list_peers()));
+    }
+
+    fn send_requests_to(&mut self, now: Timestamp, peers: &[PeerKey]) {
+        if self.get_waiting_for() == Some(WaitingFor::Schedule) {
+            return;
+        }
+        let peer_final_heights = self.catch_up.compute_peer_final_heights();
+        for peer in peers {
+            let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
+            self.client.send_request(now, *peer, state, &peer_final_heights, &mut self.outputs);
         }
     }
 
     fn send_replies(&mut self, now: Timestamp) {
         let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
         let unscheduled = (&mut self.unscheduled, &self.chain_id);
-        self.server.send_replies(now, state, unscheduled, &self.observers, &mut self.outputs);
+        let invalid_keys =
+            self.server.send_replies(now, state, unscheduled, &self.observers, &mut self.outputs);
+        invalid_keys.into_iter().for_each(|key| self.verify_choice(now, key));
     }
 
     /// Asks every peer for `heights`, at which commitments that were refused may be admissible now.

@@ -22,7 +22,7 @@ use witness_commitment::{Hash, PublicKey};
 use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
 
 use super::HeightSet;
-use super::quorum::{Tally, Timer};
+use super::quorum::{TIMEOUT_US, Tally, Timer};
 use super::vote::{Page, Role, Vote};
 use crate::Schedule;
 use crate::chain::Chain;
@@ -43,6 +43,8 @@ const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
 pub(crate) enum DiskState {
     /// It has completed a catch-up. A snapshot of the block device also has this state.
     Intact,
+    /// The same, and the store was `Empty` before that catch-up.
+    IntactSinceEmpty,
     /// A first start, or a loss that has left no trace.
     Empty,
     /// It is a copy, or replaces a store that was removed or damaged.
@@ -65,9 +67,9 @@ pub(crate) struct CatchUp {
     own_removal_height: Option<u64>,
     quorum_at: Option<Timestamp>,
     is_ready: bool,
-    /// The node has started with [`DiskState::Intact`].
+    /// The node has started with [`DiskState::Intact`] or [`DiskState::IntactSinceEmpty`].
     has_history: bool,
-    /// It has started with [`DiskState::Empty`].
+    /// The store's first start was with [`DiskState::Empty`], and it knows of no loss since.
     is_first_start: bool,
     /// It has started with [`DiskState::Lost`], and has yet to confirm all of `list_recovery_heights`.
     is_recovering: bool,
@@ -93,7 +95,7 @@ impl CatchUp {
         finalized_height: Option<u64>,
     ) -> Self {
         let final_heights = HeightSet::from_iter(finalized_height.map(|it| 0..=it));
-        let has_history = disk_state == DiskState::Intact;
+        let has_history = matches!(disk_state, DiskState::Intact | DiskState::IntactSinceEmpty);
         let build_vote = |it: &PublicKey| (*it, Vote { role: Role::Private, ..Vote::default() });
         let mut catch_up = Self {
             unconfirmed_heights: Heights::ALL.into(),
@@ -106,10 +108,12 @@ impl CatchUp {
             quorum_at: None,
             is_ready: false,
             has_history,
-            is_first_start: disk_state == DiskState::Empty,
+            is_first_start: matches!(disk_state, DiskState::Empty | DiskState::IntactSinceEmpty),
             is_recovering: disk_state == DiskState::Lost,
             skipped_heights: match disk_state {
-                DiskState::Intact => unrecovered_heights.intersection(&final_heights),
+                DiskState::Intact | DiskState::IntactSinceEmpty => {
+                    unrecovered_heights.intersection(&final_heights)
+                }
                 DiskState::Empty => HeightSet::default(),
                 DiskState::Lost => final_heights,
             },
@@ -216,6 +220,10 @@ impl CatchUp {
         self.is_ready
     }
 
+    pub fn is_first_start(&self) -> bool {
+        self.is_first_start
+    }
+
     pub(super) fn is_recovering(&self) -> bool {
         self.is_recovering
     }
@@ -254,6 +262,16 @@ impl CatchUp {
         self.votes.values().fold(heights, |heights, vote| {
             heights.difference(&vote.get_completed_heights().difference(&vote.final_heights))
         })
+    }
+
+    /// Returns the highest scheduled one of `compute_peer_final_heights`.
+    pub fn find_peer_finalized_height(&self) -> Option<u64> {
+        Some(
+            self.compute_peer_final_heights()
+                .intersection(&self.scheduled_heights)
+                .get_bounds()?
+                .last,
+        )
     }
 
     /// Returns the heights that the next start must still treat as those of an empty disk.
@@ -377,6 +395,16 @@ impl CatchUp {
 
     /// Returns the heights for which `identity` is to be asked.
     pub(super) fn get_needed_heights(&self, identity: &PublicKey) -> HeightSet {
+        self.compute_needed_heights(identity, &self.compute_peer_final_heights())
+    }
+
+    /// Like `get_needed_heights`. `peer_final_heights` reads every vote, so a caller that asks for each
+    /// peer computes it once.
+    pub(super) fn compute_needed_heights(
+        &self,
+        identity: &PublicKey,
+        peer_final_heights: &HeightSet,
+    ) -> HeightSet {
         let Some(vote) = self.votes.get(identity) else { return HeightSet::default() };
         // Such a report keeps the node from signing until the peer withdraws it.
         let mut lost = vote
@@ -386,7 +414,6 @@ impl CatchUp {
         if !lost.is_empty() && self.count_lost_reports() < 2 {
             lost = HeightSet::default();
         }
-        let peer_final_heights = self.compute_peer_final_heights();
         if !peer_final_heights.is_empty() {
             let reported = vote.final_heights.difference(&vote.stale_final_heights);
             lost = lost.union(&peer_final_heights.difference(&reported));
@@ -473,9 +500,13 @@ impl CatchUp {
         }
     }
 
-    /// Call it for each reply, also outside of catch-up.
-    pub(super) fn record_reply(&mut self, identity: PublicKey) {
-        self.votes.entry(identity).or_default().replied_at = self.clock.0;
+    /// Call it for each reply, also outside of catch-up. Only one request is open at a time, so a timely
+    /// reply to one of an earlier `round_index` is the first moment at which the peer can be asked again.
+    pub(super) fn record_reply(&mut self, identity: PublicKey, round_index: u64, delay_us: u64) {
+        let vote = self.votes.entry(identity).or_default();
+        if round_index != vote.round_index && delay_us <= TIMEOUT_US {
+            vote.wait_started_at = self.clock.0;
+        }
     }
 
     pub(super) fn record_page(&mut self, identity: PublicKey, page: &Page) {

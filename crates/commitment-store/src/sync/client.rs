@@ -45,6 +45,8 @@ const LOOKUP_TIMEOUT_US: u64 = SECOND_US;
 #[derive(Clone, Copy, Debug)]
 struct OpenRequest {
     sent_at: Timestamp,
+    /// That of the peer's vote when it was sent.
+    round_index: u64,
     /// Set if the request belongs to a lookup, and to no pass.
     lookup_key: Option<CommitmentKey>,
     is_urgent: bool,
@@ -231,10 +233,12 @@ impl SyncClient {
         now: Timestamp,
         peer: PeerKey,
         reply: &SyncReply,
+        catch_up: &mut CatchUp,
     ) -> Option<CommitmentKey> {
         let session = self.sessions.get_mut(peer)?;
         let request = session.outstanding.take_if(|it| it.lookup_key.is_some())?;
         self.budgets.entry(session.identity).or_default().charge(now, compute_cost(reply, 0));
+        catch_up.record_reply(session.identity, request.round_index, now - request.sent_at);
         request.lookup_key
     }
 
@@ -289,6 +293,7 @@ impl SyncClient {
         now: Timestamp,
         peer: PeerKey,
         (chain, table, tombstones, catch_up): (&Chain, &mut Table, &Tombstones, &CatchUp),
+        peer_final_heights: &HeightSet,
         outputs: &mut VecDeque<Output>,
     ) {
         let Some(session) = self.sessions.get_mut(peer).filter(|it| it.outstanding.is_none())
@@ -306,7 +311,7 @@ impl SyncClient {
             session.queued = Some(heights.join(session.queued));
         }
         let live_heights = [chain.get_fresh_header_height(), self.announced_height];
-        let needed = catch_up.get_needed_heights(&session.identity);
+        let needed = catch_up.compute_needed_heights(&session.identity, peer_final_heights);
         let urgent = match may_repeat {
             true => needed.clone(),
             false => needed.difference(&catch_up.get_vote(&session.identity).heard_heights),
@@ -340,6 +345,7 @@ impl SyncClient {
         session.was_lookup = lookup_key.is_some();
         session.outstanding = Some(OpenRequest {
             sent_at: now,
+            round_index: catch_up.get_vote(&identity).round_index,
             lookup_key,
             is_urgent,
             entry_count: table.count_entries(),
@@ -368,7 +374,7 @@ impl SyncClient {
         let Some(request) = session.outstanding.take() else { return };
         let Some(mut pass) = session.get_pass_mut(request.is_urgent).take() else { return };
         let identity = session.identity;
-        catch_up.record_reply(identity);
+        catch_up.record_reply(identity, request.round_index, now - request.sent_at);
         // Items that were new when the request was sent are free, whichever peer was first.
         let signature_count = count_signatures(reply);
         let new_count =

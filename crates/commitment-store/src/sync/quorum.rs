@@ -31,12 +31,6 @@ use super::vote::{Role, Vote};
 const READY_PEER_COUNT: usize = 3;
 /// A peer that sends no page for this long counts as unreachable.
 pub(super) const TIMEOUT_US: u64 = SECOND_US;
-/// The same when a node with `READY_PEER_COUNT` ready peers asks a peer again for a dropped item:
-/// the longest round trip, with a margin.
-const REPEAT_TIMEOUT_US: u64 = 400 * MILLISECOND_US;
-/// The same if the peer has meanwhile replied to an earlier request. Only one request is open at a
-/// time, so the repeat then takes up to two round trips. A false report can delay a turn by this much.
-const QUEUED_REPEAT_TIMEOUT_US: u64 = 600 * MILLISECOND_US;
 /// The same for a private peer while no voter is ready. It may be the only node that kept its disk,
 /// and it cannot be dialed: it notices a silent connection after 2 s, and then dials again.
 const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
@@ -179,11 +173,6 @@ impl Tally<'_> {
         let has_ready_peers = self.count_ready_peers(self.list_chosen_peers()) >= READY_PEER_COUNT;
         let needs_readiness = !has_ready_peers && !self.has_majority(|vote| &vote.majority_heights);
         let is_awaited = |vote: &Vote| {
-            let timeout_us = match has_ready_peers && timer.has_expired() {
-                true if vote.replied_at > vote.wait_started_at => QUEUED_REPEAT_TIMEOUT_US,
-                true => REPEAT_TIMEOUT_US,
-                false => TIMEOUT_US,
-            };
             let is_missing = match vote.role {
                 Role::Unsolicited => vote.is_connected && !vote.heard_heights.contains(self.height),
                 Role::Private if !vote.is_connected && timer.clock >= PRIVATE_DIAL_US => false,
@@ -198,7 +187,7 @@ impl Tally<'_> {
                 || timer.has_recent_new_entries(vote);
             let is_paging = is_paging && !vote.failed_probe_heights.contains(self.height);
             is_missing
-                && (timer.is_running(vote.wait_started_at, timeout_us)
+                && (timer.is_running(vote.wait_started_at, TIMEOUT_US)
                     || (is_paging && !vote.heard_heights.contains(self.height)))
         };
         self.votes.values().any(is_awaited) || self.get_private_wait_hop_limit(timer) > 0

@@ -8,15 +8,17 @@ use crate::VersionedTurn;
 use crate::chain::Chain;
 use crate::unscheduled::Unscheduled;
 
-/// Sets the fields of `reply` that describe this node.
+/// Sets the fields of `reply` that describe this node. It reports no stage at `invalid_heights`, where it has
+/// just found that it has lost a choice.
 pub(super) fn add_report(
     reply: &mut SyncReply,
     (requester, request): (&PublicKey, &SyncRequest),
     (chain, catch_up, unscheduled): (&Chain, &CatchUp, &Unscheduled),
     descheduled_heights: &HeightSet,
+    invalid_heights: &HeightSet,
 ) {
     let requested = HeightSet::from_iter([request.first_height..=request.last_block.height]);
-    let removed = catch_up.get_own_removed_heights(requester);
+    let removed = catch_up.get_own_removed_heights(requester).union(invalid_heights);
     let ready = catch_up.get_ready_heights().difference(&removed);
     let majority = catch_up.get_majority_heights().difference(&removed);
     let ready_end = ready.find_range_end(request.first_height).filter(|_| catch_up.is_ready());

@@ -68,6 +68,7 @@ impl SyncServer {
         });
     }
 
+    /// Returns the restored choices whose signature has proved invalid. The caller must remove them.
     pub fn send_replies(
         &mut self,
         now: Timestamp,
@@ -75,7 +76,8 @@ impl SyncServer {
         (unscheduled, chain_id): (&mut Unscheduled, &ChainId),
         observers: &PeerMap<PublicKey>,
         outputs: &mut VecDeque<Output>,
-    ) {
+    ) -> Vec<CommitmentKey> {
+        let mut invalid_keys = Vec::new();
         self.requests.retain(|(peer, identity, request)| {
             let account = self.accounts.entry(*identity).or_default();
             let shared_budget = match observers.contains_key(*peer) {
@@ -89,7 +91,7 @@ impl SyncServer {
                 return true;
             }
             let (mut reply, work_cost, descheduled) =
-                build_reply((chain, chain_id), table, tombstones, request);
+                build_reply((chain, chain_id), table, tombstones, request, &mut invalid_keys);
             add_unscheduled(&mut reply, (*peer, identity, request), (chain, chain_id), unscheduled);
             let signature_count = count_signatures(&reply) as u64;
             let cost = FRAME_COST + signature_count * ANNOUNCEMENT_COST + work_cost;
@@ -102,10 +104,12 @@ impl SyncServer {
                 (identity, request),
                 (chain, catch_up, unscheduled),
                 &descheduled,
+                &invalid_keys.iter().map(|key| key.height..=key.height).collect(),
             );
             outputs.push_back(Output::Send(*peer, StoreMessage::SyncReply(Box::new(reply))));
             false
         });
+        invalid_keys
     }
 }
 
@@ -164,11 +168,13 @@ fn add_unscheduled(
 /// Returns one page, the cost of the buckets, entries and signatures that were examined for it, and
 /// the heights at which it passed an entry of a descheduled signer, or of one that the requester's
 /// schedule excludes. Most of the latter are omitted: the requester awaits pages of them only for a limited time.
+/// Adds the choices that it omits for an invalid signature to `invalid_keys`.
 fn build_reply(
     (chain, chain_id): (&Chain, &ChainId),
     table: &mut Table,
     tombstones: &Tombstones,
     request: &SyncRequest,
+    invalid_keys: &mut Vec<CommitmentKey>,
 ) -> (SyncReply, u64, HeightSet) {
     let (mut reply, mut step_count, mut verification_count) = (SyncReply::default(), 0, 0);
     let tombstones = request.catch_up.is_some().then_some(tombstones);
@@ -231,7 +237,9 @@ fn build_reply(
             if is_listed {
                 let choice = table.get_choice_mut(&key).and_then(|choice| {
                     verification_count += usize::from(!choice.announcement.is_verified());
-                    Some(*choice.announcement.verify_once(chain_id)?)
+                    let verified = choice.announcement.verify_once(chain_id);
+                    invalid_keys.extend(verified.is_none().then_some(key));
+                    Some(*verified?)
                 });
                 let (entry, removed) = (table.get_entry(&key), removed.get(&key));
                 verification_count += removed.map_or(0, |it| it.count_unverified());

@@ -91,8 +91,8 @@ pub(super) struct Vote {
     pub disconnected_at: Option<Timestamp>,
     /// When the peer could first have replied for the heights that it has yet to cover.
     pub wait_started_at: Timestamp,
-    /// The last reply to any request.
-    pub replied_at: Timestamp,
+    /// How often `reset_heights` has required a new reply.
+    pub round_index: u64,
     /// The last page with at least `Progress::KnownEntries`.
     pub progress_at: Timestamp,
     /// The last page with `Progress::NewEntries`.
@@ -151,6 +151,7 @@ impl Vote {
             *set = set.difference(heights);
         }
         if !heights.is_empty() {
+            self.round_index += 1;
             let reachable_at = if self.is_connected { Some(clock) } else { self.disconnected_at };
             (self.wait_started_at, self.new_entries_wait_us) = (reachable_at.unwrap_or(0), 0);
         }

@@ -428,3 +428,42 @@ fn false_finality_of_one_peer_does_not_keep_a_new_network_from_signing() {
     let mut network = network.start();
     network.wait_until(|it| (0..3).all(|node| can_publish(it, node, HEIGHT)));
 }
+
+/// Starts three honest nodes twice, and adds a turn. Node 3 claims that every height is final, and then leaves.
+fn assert_new_turn_is_signed_after_false_finality(has_lost_data: bool) {
+    let mut network = Network::configure_full_mesh(4);
+    for host in &mut network.hosts[..3] {
+        host.disk =
+            Restored { schedule: build_schedule(100), has_lost_data, ..Restored::default() };
+    }
+    network.hosts[3].reply_filter = Some(Box::new(|reply| {
+        reply.last_scheduled_height = u64::MAX;
+        if let Some(report) = &mut reply.catch_up {
+            (report.ready_heights, report.forced_heights) =
+                (vec![0..=u64::MAX], vec![0..=u64::MAX]);
+        }
+    }));
+    let mut network = network.start();
+    (0..3).for_each(|node| network.crash_node(node));
+    (0..3).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    network.crash_node(3);
+    (0..3).for_each(|node| _ = network.update_schedule(node, &build_update(1, 101, 200, PRODUCER)));
+    network.advance_time(100);
+    for node in 0..3 {
+        assert!(can_publish(&network, node, 101), "node {node} cannot sign in the new turn");
+        assert_eq!(network.get_store(node).find_peer_finalized_height(), None);
+    }
+}
+
+#[test]
+fn false_finality_of_one_peer_does_not_keep_a_new_network_from_signing_after_a_restart() {
+    assert_new_turn_is_signed_after_false_finality(false);
+}
+
+/// To the honest nodes it equals `wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers`.
+#[test]
+#[should_panic(expected = "node 0 cannot sign in the new turn")]
+fn false_finality_of_one_peer_does_not_keep_a_restored_network_from_signing() {
+    assert_new_turn_is_signed_after_false_finality(true);
+}

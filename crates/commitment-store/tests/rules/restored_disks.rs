@@ -298,6 +298,33 @@ fn repeat_waits_for_a_distant_holder_that_has_an_open_request() {
     }
 }
 
+/// The holder replies to each request within 0.9 s. Node 0 has a new disk, or an unrecognized snapshot.
+#[test]
+fn repeat_waits_for_a_holder_that_replies_within_a_second() {
+    let (holder, block) = (4, sign_block(HEIGHT));
+    for (is_snapshot, has_open_request) in [(false, false), (true, false), (false, true)] {
+        let mut network = Network::configure(5, &[(0, 1), (0, 2), (0, 3), (0, holder)]).start();
+        let snapshot = network.hosts[0].disk.clone();
+        network.inject_announcement(0, holder, block);
+        network.wipe_node(0);
+        if is_snapshot {
+            network.hosts[0].disk = snapshot;
+        }
+        network.hosts[0].disk.schedule = build_schedule(HEIGHT - 10);
+        network.hosts[holder].delay_ms = 450;
+        network.restart_node(0);
+        network.advance_time(5000);
+        if has_open_request {
+            network.update_schedule(0, &build_update(1, 1, HEIGHT - 5, PRODUCER));
+        }
+        network.update_schedule(0, &build_update(1, 1, 100, PRODUCER));
+        let context =
+            format!("is_snapshot is {is_snapshot}, has_open_request is {has_open_request}");
+        assert_invariant(&mut network, 3000, &context);
+        assert!(network.is_accepted(0, &block));
+    }
+}
+
 #[test]
 fn wiped_node_recalls_no_final_commitment_before_its_peers_have_connected() {
     let (block, conflict) = (sign_block(HEIGHT), sign_conflict(HEIGHT));

@@ -11,7 +11,7 @@ use crate::harness::*;
 const COMMITMENT_COUNT: u32 = 2048;
 
 /// Returns the CPU time that this thread spends in `run`, which excludes waits for a busy core.
-fn measure_cpu_time(run: impl FnOnce()) -> Duration {
+pub fn measure_cpu_time(run: impl FnOnce()) -> Duration {
     let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let started_at = get_cpu_time();
     run();
@@ -108,4 +108,22 @@ fn damaged_stored_commitment_is_not_sent_after_it_was_pruned_unverified() {
         network.wait_until(|network| network.is_accepted(1, &sign_block(2)));
         assert_eq!(network.get_accepted(1, &sign_block(1)), None);
     }
+}
+
+/// Node 2 has the valid commitment. Its digest equals that of node 0, which therefore does not fetch it.
+#[test]
+fn node_with_a_damaged_signature_permits_no_second_signature_by_a_wiped_peer() {
+    let mut network = Network::configure(3, &[(0, 1), (0, 2)]);
+    network.fill_disks((1..=1).chain(1000..1000 + u64::from(COMMITMENT_COUNT)));
+    let mut network = network.start();
+    network.crash_node(1);
+    network.crash_node(0);
+    let key = CommitmentKey::from(&sign_block(1).commitment);
+    network.hosts[0].disk.commitments.get_mut(&key).unwrap().signature.0[0] ^= 1;
+    network.hosts[1].disk.commitments.remove(&key);
+    network.restart_node(0);
+    network.start_node(1);
+    network.wait_until(|network| network.get_store(1).check_publish(key.get_block()).is_ok());
+    let target = network.get_store(1).check_publish(key.get_block()).unwrap();
+    assert_eq!(target.existing, Some(sign_block(1)), "node 1 signs a second witness");
 }

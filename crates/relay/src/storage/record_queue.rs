@@ -98,7 +98,9 @@ impl RecordQueue {
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
                 StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
                 StoreRecord::UnrecoveredHeights(_) => vec!["unrecovered_heights".to_owned()],
-                StoreRecord::CaughtUp | StoreRecord::DataLost => vec![CATCH_UP_KEY.to_owned()],
+                StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty | StoreRecord::DataLost => {
+                    vec![CATCH_UP_KEY.to_owned()]
+                }
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },
         };
