@@ -22,7 +22,11 @@ only the first blocks of an empty cache, and those after stalled finality has di
 199 ms instead of 56 ms (medians of 7, tmpfs, a busy machine).
 A publish is still signed and not stored if another process takes the space between the probe and the write.
 
-**Open.** Without `fallocate`, no warning precedes the quota: that probe would have to write as much as all unfinalized witnesses.
+**Failed attempt.** Without `fallocate`, the probe for the early warning wrote its bytes. The warning then came in time, but with stalled finality
+publishes of 60 MiB took up to 5.4 s instead of 0.2 s (40 blocks, tmpfs, a busy machine), more with each block. The probe cannot run beside a
+publish either: at the quota it takes the space of a witness that is already signed. Without `quotactl`, only occupying bytes shows that they fit.
+
+**Open.** So without `fallocate`, no warning precedes the quota. The first refusal is unsigned, and raises an alert.
 `warns_of_a_quota_without_fallocate` is the expected failure.
 
 **Tests.** `reserves_no_space_after_pinned_bodies_have_filled_a_quota` in `crates/relay/src/storage/body_cache.rs`, and the tests in

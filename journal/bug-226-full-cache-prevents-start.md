@@ -12,11 +12,13 @@ The fix of bug 167 evicted for a commit only after EDQUOT.
 twice as many each time. It does so only on their own file system. `config check` passes if such witnesses are larger than the store.
 A commit evicts after ENOSPC too.
 
-**Cost.** Another process that keeps filling the disk empties the cache.
+If `state.redb` is damaged or lost, finality comes from the file `last-final`. It names the newest own witness that is final, and so covers those that were
+stored earlier at or below its height. It counts only while that witness exists, and `finality reset` removes it.
 
-**Tests.** `evicts_final_witnesses_for_a_start_or_a_reset_on_a_full_disk` and `evicts_final_witnesses_for_a_commit_on_a_full_disk` in
+**Rejected.** The finality in a signing record: a reset may have missed that record, and the eviction would then lose a published witness.
+
+**Cost.** Another process that keeps filling the disk empties the cache. A producer rewrites `last-final` at most every 5 s, and at a stop. After a crash
+that also loses the store, the witnesses that became final since then count as not final.
+
+**Tests.** The three `evicts_final_witnesses_` tests and `evicts_no_witness_above_a_reset_for_a_lost_store` in
 `crates/relay/tests/node/disk_faults.rs`. They mount a tmpfs, which needs root.
-
-**Open.** If `state.redb` is damaged or lost, finality is unknown, so a start evicts no own witness, and exits if that is all it could evict.
-The finality in a signing record is no safe substitute: a reset may have missed that record, and the eviction would then lose a published
-witness. `evicts_final_witnesses_for_a_damaged_store_on_a_full_disk` in `crates/relay/tests/node/disk_faults.rs` is the expected failure.

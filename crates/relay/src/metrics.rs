@@ -102,7 +102,7 @@ impl Default for Metrics {
             pauses: counter("pauses_total", "Times that the relay did not run for 250 ms or more."),
             storage_errors: counter(
                 "storage_errors_total",
-                "Failed or stalled writes to the disk.",
+                "Failed or stalled writes to the disk, and publishes that were refused for lack of space.",
             ),
             api_responses: labeled_counter(
                 "api_responses_total",

@@ -74,6 +74,15 @@ fn find_closed_height(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)
     (is_next && height <= closed_height).then_some((producer, closed_height))
 }
 
+/// Returns true if a publish at `height` gets 507 before its signature.
+fn is_storage_refusing(api: &Api, height: u64) -> bool {
+    let block = BlockId { height, block_hash: Hash([0; 32]) };
+    let result = api.relay.engine.query_node(|node| node.check_publish(block));
+    matches!(result, Err(PublishError::StoreFull { .. }))
+        || api.relay.records.get_error().is_some()
+        || api.relay.body_queue.lacks_space_for_publish(height)
+}
+
 /// The core is ready when it accepts the next block. That block's producer must also be able to sign it.
 fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
     let mut status = node.get_status();
@@ -94,7 +103,8 @@ fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
         // This needs no token, so the message has no address or path.
         Some((height, producer, true))
             if !api.is_readiness_forced.load(Ordering::Relaxed)
-                && (api.relay.signers.get_error(producer).is_some()
+                && (!api.relay.signers.can_sign(producer)
+                    || is_storage_refusing(api, height)
                     || find_closed_height(api, status).is_some()) =>
         {
             let message = format!(
@@ -169,7 +179,14 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     warnings.extend(api.relay.records.get_error().map(|error| format!("{error}: {DISK_ADVICE}")));
     warnings.extend(api.get_stall_warning());
     warnings.extend(api.relay.body_queue.get_error());
-    warnings.extend(api.relay.body_queue.get_space_warning());
+    warnings.extend(api.relay.body_queue.get_space_warning().or_else(|| {
+        let (height, ..) = api.relay.engine.query_node(|node| find_own_height(node, status))?;
+        api.relay.body_queue.lacks_space_for_publish(height).then(|| {
+            "the latest publish was refused, and its witness still exceeds what the disk and \
+             storage.unfinalized_limit_mib allow: send PUT /v1/finalized, or add space"
+                .to_owned()
+        })
+    }));
     warnings.extend(api.relay.signers.get_warning());
     warnings.extend(find_closed_height(api, status).map(|(producer, closed_height)| {
         format!(

@@ -193,6 +193,9 @@ fn describe_publish_error(error: PublishError) -> ApiError {
 
 fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), ApiError> {
     let target = api.relay.engine.query_node(|node| node.check_publish(block));
+    if matches!(target, Err(PublishError::StoreFull { .. })) {
+        api.relay.metrics.record_storage_error();
+    }
     let target = target.map_err(describe_publish_error)?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(

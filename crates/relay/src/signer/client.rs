@@ -45,7 +45,7 @@ pub(crate) struct SignerClient {
     idle_connections: Mutex<VecDeque<Connection>>,
     /// The blocks above finality for which the signer has, or may have, made a signature.
     signed_blocks: Mutex<BTreeSet<CommitmentKey>>,
-    /// For each key of the signer, the result of the latest successful probe.
+    /// The keys with which the signer could sign at the latest probe, each with its closed height.
     closed_heights: Mutex<BTreeMap<PublicKey, Option<u64>>>,
     last_error: Mutex<Option<String>>,
 }
@@ -68,9 +68,13 @@ impl SignerClient {
         })
     }
 
-    /// Returns why the latest probe failed, if it did.
+    /// Returns why the latest probe failed, or why it found a key of `config.producers` unusable.
     pub(super) fn get_error(&self) -> Option<String> {
         self.last_error.lock().clone()
+    }
+
+    pub(super) fn can_sign(&self, producer: PublicKey) -> bool {
+        self.closed_heights.lock().contains_key(&producer)
     }
 
     pub(super) fn get_closed_height(&self, producer: PublicKey) -> Option<u64> {
@@ -161,17 +165,23 @@ impl SignerClient {
             let mut connections = self.idle_connections.lock();
             (connections.len() >= IDLE_CONNECTION_COUNT).then(|| connections.pop_front()).flatten()
         };
-        let reply = self.call_signer(connection, Call::ListProducers, &mut false).await?;
-        let mut closed_heights = self.closed_heights.lock();
-        *closed_heights = match reply {
-            Reply::ClosedHeights(heights) => heights.into_iter().collect(),
-            Reply::Producers(producers) => producers.into_iter().map(|it| (it, None)).collect(),
-            reply => bail!("unexpected reply {reply:?}"),
+        let keys = match self.call_signer(connection, Call::ListProducers, &mut false).await {
+            Ok(Reply::ClosedHeights(keys)) => Ok(BTreeMap::from_iter(keys)),
+            Ok(Reply::Producers(keys)) => Ok(keys.into_iter().map(|it| (it, Ok(None))).collect()),
+            reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
         };
-        match self.config.producers.iter().find(|it| !closed_heights.contains_key(it)) {
-            Some(producer) => bail!("it has no key for producer {producer}"),
-            None => Ok(()),
+        *self.closed_heights.lock() = (keys.iter().flatten())
+            .filter_map(|(producer, result)| Some((*producer, *result.as_ref().ok()?)))
+            .collect();
+        let keys = keys?;
+        for producer in &self.config.producers {
+            match keys.get(producer) {
+                Some(Ok(_)) => {}
+                Some(Err(reason)) => return Err(describe_refusal(reason)),
+                None => bail!("it has no key for producer {producer}"),
+            }
         }
+        Ok(())
     }
 
     /// Makes `call` on `connection`, and if that fails or is `None`, on a new one. Sets
@@ -213,7 +223,7 @@ impl SignerClient {
             }
         };
         if let Reply::Refused(reason) = reply {
-            bail!("it refuses: {}", reason.replace(char::is_control, " "));
+            return Err(describe_refusal(&reason));
         }
         let mut connections = self.idle_connections.lock();
         connections.push_back(connection);
@@ -271,6 +281,10 @@ impl SignerClient {
     fn describe_error(&self, error: &anyhow::Error) -> String {
         format!("cannot use the signer at {}: {error:#}", self.config.address.address)
     }
+}
+
+fn describe_refusal(reason: &str) -> anyhow::Error {
+    anyhow!("it refuses: {}", reason.replace(char::is_control, " "))
 }
 
 #[cfg(test)]

@@ -143,12 +143,12 @@ impl Signers {
         }
     }
 
-    /// Returns why `producer`, a key of this relay, cannot sign, if its record or signer has failed.
-    pub(crate) fn get_error(&self, producer: PublicKey) -> Option<String> {
-        match self.by_producer.get(&producer)? {
-            Signer::Local(record) => record.get_error(),
-            Signer::Remote(client) => client.get_error(),
-        }
+    /// Returns false if the record of `producer` has failed, or its signer is down or lacks that key.
+    pub(crate) fn can_sign(&self, producer: PublicKey) -> bool {
+        self.by_producer.get(&producer).is_none_or(|signer| match signer {
+            Signer::Local(record) => record.get_error().is_none(),
+            Signer::Remote(client) => client.can_sign(producer),
+        })
     }
 
     /// Returns the height up to which the record of `producer` refuses new blocks. For a signer

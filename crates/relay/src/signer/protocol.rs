@@ -56,8 +56,9 @@ pub(super) enum Call {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Reply {
     Producers(Vec<PublicKey>),
-    /// Each producer, with the height up to which its record refuses new blocks.
-    ClosedHeights(Vec<(PublicKey, Option<u64>)>),
+    /// Each producer, with the height up to which its record refuses new blocks, or why that record
+    /// cannot be written.
+    ClosedHeights(Vec<(PublicKey, Result<Option<u64>, String>)>),
     Signed(Signature),
     /// The block is signed with this `witness_root`.
     Conflict(Hash),

@@ -134,12 +134,17 @@ impl Server {
                     self.config.chain_id.as_str(),
                     chain_id.as_str()
                 )),
-                // Relays probe with this call, and show a refusal as a warning.
+                // Relays probe with this call, and show an error as a warning.
+                Call::ListProducers if accepts_closed_heights => Reply::ClosedHeights(
+                    Vec::from_iter(self.records.iter().map(|(key, record)| {
+                        (
+                            *key,
+                            record.get_error().map_or_else(|| Ok(record.get_closed_height()), Err),
+                        )
+                    })),
+                ),
                 Call::ListProducers => match self.records.values().find_map(|it| it.get_error()) {
                     Some(error) => Reply::Refused(error),
-                    None if accepts_closed_heights => Reply::ClosedHeights(Vec::from_iter(
-                        self.records.iter().map(|(key, record)| (*key, record.get_closed_height())),
-                    )),
                     None => Reply::Producers(self.records.keys().copied().collect()),
                 },
                 Call::QuerySigned { producer, height, block_hash } => {

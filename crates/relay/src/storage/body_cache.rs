@@ -297,6 +297,11 @@ impl BodyCache {
         UnfinalizedSpace { used_bytes: index.get_pinned_bytes(), limit_bytes }
     }
 
+    /// Does no I/O. Returns true if another own body of `witness_len` bytes can be pinned.
+    pub(super) fn has_room(&self, witness_len: u64) -> bool {
+        self.get_unfinalized_space(&self.index.lock()).has_room(witness_len)
+    }
+
     /// Returns the space of the pinned bodies if they fill half of it, or the whole disk cache.
     pub(super) fn check_unfinalized_space(&self) -> Option<UnfinalizedSpace> {
         let space = self.get_unfinalized_space(&self.index.lock());

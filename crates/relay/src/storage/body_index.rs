@@ -185,6 +185,12 @@ impl Index {
         self.evictable.insert((entry.sequence, id));
     }
 
+    /// Returns the own entry at or below the finalized height that was stored last.
+    pub fn find_newest_final_entry(&self) -> Option<Entry> {
+        let mut entries = self.evictable.iter().rev().map(|(_, id)| self.entries[id]);
+        entries.find(|entry| entry.is_own && Some(entry.id.height) <= self.finalized_height)
+    }
+
     pub fn can_evict(&self) -> bool {
         !self.evictable.is_empty()
     }

@@ -60,6 +60,8 @@ pub(crate) struct BodyQueue {
     writer_has_work: Condvar,
     reader_has_work: Condvar,
     last_error: Mutex<Option<String>>,
+    /// The latest publish, if it was refused before its signature.
+    refused_publish: Mutex<Option<Commitment>>,
     has_logged_space_warning: AtomicBool,
 }
 
@@ -77,6 +79,7 @@ impl BodyQueue {
             writer_has_work: Condvar::new(),
             reader_has_work: Condvar::new(),
             last_error: Mutex::new(None),
+            refused_publish: Mutex::new(None),
             has_logged_space_warning: AtomicBool::new(false),
         }
     }
@@ -211,8 +214,25 @@ impl BodyQueue {
                 probe_result = self.cache.probe_write(commitment, source, report_loss);
             }
         }
+        if source == BodySource::Publish {
+            *self.refused_publish.lock() =
+                (probe_result.is_err() || reservation.is_err()).then_some(*commitment);
+        }
         probe_result.map_err(record_error)?;
-        reservation.map_err(|space| format!("no space for the witness: {space}"))
+        reservation.map_err(|space| {
+            if source == BodySource::Publish {
+                self.metrics.record_storage_error();
+            }
+            format!("no space for the witness: {space}")
+        })
+    }
+
+    /// Returns true if the latest publish was refused, and its witness still does not fit. It must be
+    /// for `next_height` or the chain's tip, because only another publish notices a raised quota.
+    pub(crate) fn lacks_space_for_publish(&self, next_height: u64) -> bool {
+        let Some(refused) = *self.refused_publish.lock() else { return false };
+        self.update_finality();
+        refused.height.saturating_add(1) >= next_height && !self.cache.has_room(refused.witness_len)
     }
 
     fn restore_directory(&self) -> io::Result<()> {
@@ -301,6 +321,13 @@ impl BodyQueue {
             && is_own == announcement.is_some()
     }
 
+    fn update_final_marker(&self) {
+        self.update_finality();
+        if let Err(error) = self.cache.update_final_marker() {
+            debug!(%error, "cannot record the newest final witness");
+        }
+    }
+
     pub(crate) fn run_writer(&self) {
         let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
         loop {
@@ -318,7 +345,8 @@ impl BodyQueue {
                     self.jobs.lock().repairs.schedule_retry(id, Duration::ZERO);
                 }
             } else if jobs.is_closed {
-                return;
+                drop(jobs);
+                return self.update_final_marker();
             } else if let Some((id, delay)) = jobs.repairs.pop_due(now) {
                 drop(jobs);
                 if !self.repair_body(id) {
@@ -327,6 +355,7 @@ impl BodyQueue {
             } else if check_at <= now {
                 drop(jobs);
                 self.check_pinned_files();
+                self.update_final_marker();
                 check_at = Instant::now() + FILE_CHECK_INTERVAL;
             } else {
                 let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());

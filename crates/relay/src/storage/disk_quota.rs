@@ -113,10 +113,14 @@ impl BodyCache {
         new_entry: Option<&Entry>,
         mut handle_eviction: impl FnMut(CommitmentId),
     ) -> bool {
+        // A shortage that `statvfs` reports is no quota, and ends when `statvfs` says so.
+        let is_quota = self.has_free_space(new_entry.map_or(0, Entry::get_disk_len) + RECORD_BYTES);
         let mut index = self.index.lock();
         let limit_bytes = index.get_total_bytes() - compute_reserved_bytes(index.get_total_bytes());
-        self.quota.limit_bytes.store(limit_bytes, Ordering::Relaxed);
-        self.quota.checked_pinned_bytes.store(0, Ordering::Relaxed);
+        if is_quota {
+            self.quota.limit_bytes.store(limit_bytes, Ordering::Relaxed);
+            self.quota.checked_pinned_bytes.store(0, Ordering::Relaxed);
+        }
         let mut evicted = Vec::new();
         while index.get_total_bytes() + new_entry.map_or(0, Entry::get_disk_len) > limit_bytes
             && let Some(entry) = index.evict_oldest(new_entry.map(|entry| entry.id))
@@ -386,6 +390,21 @@ mod tests {
         disk.quota_bytes.store(1 << 30, Ordering::Relaxed);
         assert!(disk.publish_body(4));
         assert!(disk.cache.check_unfinalized_space().is_none());
+    }
+
+    #[test]
+    fn ends_the_warning_when_a_full_file_system_has_space_again() {
+        let mut disk = QuotaCache::new(100);
+        (1..=10).for_each(|height| assert!(disk.publish_body(height)));
+        for (available_bytes, has_warning) in [(0, true), (1 << 40, false)] {
+            let space = DiskSpace { available_bytes, reserved_bytes: 0, excess_file_count: 0 };
+            disk.cache.space_probe = Box::new(move |_| Some(space));
+            if available_bytes == 0 {
+                disk.cache.lower_observed_limit(None, drop);
+            }
+            disk.cache.measure_available_bytes();
+            assert_eq!(disk.cache.check_unfinalized_space().is_some(), has_warning);
+        }
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod commit_priority;
 mod database;
 mod disk_quota;
 mod disk_space;
+mod final_marker;
 mod finality_reset;
 mod overwrite_guard;
 mod record_queue;

@@ -15,6 +15,7 @@ use witness_commitment::CommitmentId;
 use witness_protocol::StoredState;
 
 use super::body_index::{parse_id, read_entries};
+use super::final_marker::remove_final_marker;
 use super::replace_file::replace_file;
 use crate::Config;
 
@@ -85,6 +86,7 @@ impl Config {
         height: u64,
     ) -> anyhow::Result<Option<PathBuf>> {
         let body_directory = self.get_body_directory();
+        remove_final_marker(&body_directory)?;
         let mut reopened_ids = read_reopened_ids(&body_directory);
         if store.finalized_height > Some(height) {
             reopened_ids = (store.commitments.values())

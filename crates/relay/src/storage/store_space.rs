@@ -12,6 +12,7 @@ use tracing::warn;
 use super::body_index::{Entry, read_entries};
 use super::database::DatabaseError;
 use super::disk_space::compute_reserved_bytes;
+use super::final_marker::find_marked_entry;
 use super::record_store::RecordStore;
 use crate::Config;
 use crate::files::is_out_of_space;
@@ -79,7 +80,14 @@ impl Config {
         let stored = RecordStore::check(&self.data_directory);
         let finalized_height = stored.ok().and_then(|stored| stored.store.finalized_height);
         let mut entries = read_entries(&directory).unwrap_or_default();
-        entries.retain(|entry| !entry.is_own || Some(entry.id.height) <= finalized_height);
+        let marked = find_marked_entry(&directory, &entries).filter(|_| finalized_height.is_none());
+        let is_final = |entry: &Entry| match marked {
+            Some(marked) => {
+                entry.sequence <= marked.sequence && entry.id.height <= marked.id.height
+            }
+            None => Some(entry.id.height) <= finalized_height,
+        };
+        entries.retain(|entry| !entry.is_own || is_final(entry));
         entries.sort_by_key(|entry| entry.sequence);
         entries
     }

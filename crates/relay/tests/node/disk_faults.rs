@@ -261,20 +261,29 @@ async fn evicts_final_witnesses_for_a_commit_on_a_full_disk() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no final witness was evicted")]
-async fn evicts_final_witnesses_for_a_damaged_store_on_a_full_disk() {
-    // A skip must end like the expected failure.
-    let (volume, mut network, _) =
-        start_on_small_volume().await.expect("skipped, so no final witness was evicted");
+async fn evicts_final_witnesses_for_a_damaged_or_lost_store_on_a_full_disk() {
+    for is_lost in [false, true] {
+        let Some((volume, mut network, block)) = start_on_small_volume().await else { return };
+        let node = &mut network[0];
+        node.stop().await;
+        let path = node.get_data_directory().join("state.redb");
+        if is_lost { fs::remove_file(path) } else { fs::write(path, "damaged") }.unwrap();
+        volume.fill_space();
+        node.start_ready().await;
+        node.assert_delivers(&block).await;
+    }
+}
+
+#[tokio::test]
+async fn evicts_no_witness_above_a_reset_for_a_lost_store() {
+    let Some((volume, mut network, _)) = start_on_small_volume().await else { return };
     let node = &mut network[0];
     node.stop().await;
-    fs::write(node.get_data_directory().join("state.redb"), "damaged").unwrap();
+    run_command(node, "finality reset --height 0").unwrap();
+    fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
     volume.fill_space();
     node.spawn_process();
-    let is_running = async || node.client.check_health().await.is_ok();
-    wait_until("the start succeeds or finds no space", async || {
-        is_running().await || node.read_log().contains("No space left on device")
-    })
-    .await;
-    assert!(is_running().await, "no final witness was evicted");
+    assert!(!node.wait_for_exit().await.success());
+    assert!(node.read_log().contains("No space left on device"));
+    assert_eq!(list_files(&node.get_data_directory().join("bodies")).len(), 17);
 }

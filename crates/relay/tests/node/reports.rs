@@ -1,11 +1,12 @@
 //! What the API reports about evidence, readiness, peers and signatures after faults.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use tokio::time::timeout;
-use witness_client::types::{RelayEvent, Verdict, WitnessState};
+use witness_client::types::{RelayEvent, ScheduleUpdate, Turn, Verdict, WitnessState};
 use witness_commitment::SecretKey;
 
 use crate::durability::run_command;
@@ -169,6 +170,82 @@ async fn producer_is_not_ready_while_its_signer_is_down() {
     signer.restart().await;
     wait_until("/readyz succeeds again", is_ready).await;
     node.publish_witness(&Block::generate(1, 100)).await.unwrap();
+}
+
+#[tokio::test]
+async fn readiness_depends_only_on_the_next_key_of_a_signer() {
+    for has_failed_record in [false, true] {
+        let mut network = Network::create(1);
+        let mut signer = TestSigner::create(&mut network, 1);
+        let other_key = SecretKey::from_bytes([0xbb; 32]);
+        let producer = other_key.get_public_key();
+        network[0].config.signer.as_mut().unwrap().producers.push(producer);
+        if has_failed_record {
+            signer.add_key("other.key", &other_key);
+        }
+        signer.restart().await;
+        network.start_all().await;
+        let node = &network[0];
+        let turns = vec![Turn { first_height: 2, last_height: 100, producer }];
+        node.client.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
+        if has_failed_record {
+            let is_record = |path: &PathBuf| {
+                path.to_string_lossy().contains("other.key.signed-")
+                    && path.extension() == Some("redb".as_ref())
+            };
+            let path = list_files(&signer.directory).into_iter().find(is_record).unwrap();
+            fs::write(path, "partial copy").unwrap();
+            let block = Block::generate(2, 100);
+            wait_until("the record fails", async || {
+                try_publish(node, &block).await.1 == "signer_unavailable"
+            })
+            .await;
+        }
+        let expected = if has_failed_record { "signing record" } else { "has no key" };
+        wait_until("the status warns", async || {
+            node.client.get_status().await.unwrap().warnings.iter().any(|it| it.contains(expected))
+        })
+        .await;
+        node.wait_until_ready().await;
+        node.client.check_readiness().await.unwrap();
+        let block = Block::generate(1, 100);
+        node.publish_witness(&block).await.unwrap();
+        node.post_header(&block).await;
+        assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+    }
+}
+
+#[tokio::test]
+async fn producer_is_not_ready_while_it_refuses_its_block_for_lack_of_space() {
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    node.config.storage.unfinalized_limit_mib = 1;
+    node.start_ready().await;
+    let (first, second) = (Block::generate(1, 400 << 10), Block::generate(2, 800 << 10));
+    node.publish_witness(&first).await.unwrap();
+    node.post_header(&first).await;
+    assert_eq!(try_publish(node, &second).await.0, 507);
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+    let warnings = node.client.get_status().await.unwrap().warnings;
+    assert!(warnings.iter().any(|it| it.contains("publish was refused")), "{warnings:?}");
+    let metrics = node.client.get_metrics().await.unwrap();
+    assert!(metrics.contains("\nwitness_relay_storage_errors_total 1\n"), "{metrics}");
+    node.client.put_finalized(1).await.unwrap();
+    node.client.check_readiness().await.unwrap();
+
+    node.set_disk_full(true);
+    assert_eq!(
+        node.client
+            .put_schedule(&ScheduleUpdate { version: 2, ..build_schedule() })
+            .await
+            .unwrap_err()
+            .status(),
+        Some(507)
+    );
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+    node.set_disk_full(false);
+    wait_until("/readyz succeeds", async || node.client.check_readiness().await.is_ok()).await;
+    node.publish_witness(&second).await.unwrap();
 }
 
 #[tokio::test]

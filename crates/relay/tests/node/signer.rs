@@ -51,6 +51,12 @@ impl TestSigner {
         Self { config, directory, process: None }
     }
 
+    /// Gives the next process one more producer key.
+    pub fn add_key(&mut self, file_name: &str, key: &SecretKey) {
+        write_key_file(&self.directory.join(file_name), key).unwrap();
+        self.config.producer_key_files.push(file_name.into());
+    }
+
     /// Kills the process if it runs, starts a new one, and waits until it listens.
     pub async fn restart(&mut self) {
         self.kill_process();
