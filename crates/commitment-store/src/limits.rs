@@ -54,12 +54,17 @@ pub const SYNC_PAGE_STEPS_MAX: usize = 1024;
 pub const SYNC_PAGE_OMISSIONS_MAX: usize = 16 * SYNC_PAGE_STEPS_MAX;
 /// A page lists one such entry for each height, at up to this many heights.
 pub const SYNC_PAGE_EXCLUDED_SIGNATURES_MAX: usize = SYNC_PAGE_SIGNATURES_MAX / 2;
+/// One peer's announcements at heights with dropped siblings that catch-up awaits like new commitments: a full
+/// store, and one repeat of it. Further ones are replies without news.
+pub const SYNC_OVERFLOW_ANNOUNCEMENTS_MAX: usize = 2 * COMMITMENTS_MAX;
 /// Digests in one `SyncRequest`. Lower heights are left to the next request.
 pub const SYNC_DIGESTS_MAX: usize = 256;
 /// One identity's requests, and separately its replies without news. At zero, this node delays its
 /// own next reply or request. Reads never pause.
 pub const SYNC_READ_BURST_BYTES: u64 = MIB;
 pub const SYNC_READ_BYTES_PER_S: u64 = 4 * KIB;
+/// The debt of the budget for replies within which catch-up still asks a peer that it awaits.
+pub const SYNC_READ_OVERDRAFT_BYTES: u64 = 256 * KIB;
 /// Replies that each identity gets whatever others request. At zero, it uses the shared budget.
 pub const SYNC_PEER_BURST_BYTES: u64 = 256 * KIB;
 pub const SYNC_PEER_BYTES_PER_S: u64 = 16 * KIB;

@@ -105,12 +105,10 @@ impl CommitmentStore {
                 add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
             }
         }
-        self.client.complete_request(
-            now,
-            peer,
-            reply,
-            (&self.chain, &self.table, &mut self.catch_up),
-        );
+        let state = (&self.chain, &self.table, &mut self.catch_up);
+        if self.client.complete_request(now, peer, reply, state) {
+            class = FrameClass::Useful;
+        }
         self.confirm_heights(now);
         self.send_request(now, peer);
         Ok(class)

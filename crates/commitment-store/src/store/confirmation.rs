@@ -153,8 +153,10 @@ impl CommitmentStore {
             && !self.has_valid_len(&choice.announcement.commitment)
     }
 
-    /// Reports the choices that only the `previous` limits made oversize. Catch-up has to confirm them.
-    pub(super) fn release_oversize_choices(&mut self, previous: &WitnessLimits) {
+    /// Reports the choices that only the `previous` limits made oversize. Returns their heights, which catch-up
+    /// has to confirm again.
+    pub(super) fn release_oversize_choices(&mut self, previous: &WitnessLimits) -> HeightSet {
+        let mut released_heights = HeightSet::default();
         let entries = self.table.list_entries(self.chain.get_open_heights().to_blocks());
         for choice @ Choice { id, announcement, .. } in entries.filter_map(|(_, it)| it.choice) {
             let was_oversize = choice.acceptance == Acceptance::Tentative
@@ -164,6 +166,7 @@ impl CommitmentStore {
                 && let Some(announcement) = announcement.get_verified(&self.chain_id)
             {
                 self.catch_up.mark_dropped(None, Heights::from_height(id.height));
+                released_heights.insert(Heights::from_height(id.height));
                 let (source, should_forward) = (None, false);
                 self.outputs.push_back(Output::Reserved {
                     id,
@@ -173,5 +176,6 @@ impl CommitmentStore {
                 });
             }
         }
+        released_heights
     }
 }

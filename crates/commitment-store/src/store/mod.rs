@@ -190,8 +190,14 @@ impl CommitmentStore {
         let is_raised = limits.exceeds_at_any_height(&self.witness_limits);
         let previous = std::mem::replace(&mut self.witness_limits, limits);
         if is_raised {
-            self.release_oversize_choices(&previous);
-            self.reconcile_heights(now, Heights::ALL);
+            // Catch-up drops nothing else for its length, and peers can raise a limit at any rate.
+            for heights in self.release_oversize_choices(&previous).list_ranges() {
+                self.catch_up.repeat_dropped(heights);
+                self.client.invalidate_heights(heights);
+            }
+            self.client.queue_throttled_pass(now, self.chain.get_open_heights());
+            self.confirm_heights(now);
+            self.send_requests(now);
         }
     }
 

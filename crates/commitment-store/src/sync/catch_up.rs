@@ -16,6 +16,7 @@
 //!    roster is pending or active. A height that thereby loses its last public vote is unconfirmed again.
 //!    The removed node applies this to its own replies too, for a peer that lacks that roster.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{Hash, PublicKey};
@@ -27,6 +28,7 @@ use super::vote::{Page, Role, Vote};
 use crate::Schedule;
 use crate::chain::Chain;
 use crate::heights::Heights;
+use crate::limits::SYNC_OVERFLOW_ANNOUNCEMENTS_MAX;
 
 /// A longer gap between two calls means that this process was paused, and could read no reply.
 const CLOCK_STEP_US_MAX: u64 = 200 * MILLISECOND_US;
@@ -81,6 +83,9 @@ pub(crate) struct CatchUp {
     dropped_heights: HeightSet,
     /// The heights at which it dropped a block for `BLOCKS_PER_HEIGHT_MAX`.
     overflow_heights: BTreeSet<u64>,
+    /// Caches `get_majority_heights`, which every reply needs. A change of the replies or roles in `votes`,
+    /// of `unconfirmed_heights` or of an input of `build_tally` must clear it.
+    majority_heights: OnceCell<HeightSet>,
     /// The time for which this process has been running, and the last `now`.
     clock: (Timestamp, Timestamp),
 }
@@ -124,6 +129,7 @@ impl CatchUp {
             },
             dropped_heights: HeightSet::default(),
             overflow_heights: BTreeSet::new(),
+            majority_heights: OnceCell::new(),
             clock: (0, now),
         };
         catch_up.set_schedule(schedule);
@@ -131,6 +137,7 @@ impl CatchUp {
     }
 
     pub fn set_schedule(&mut self, schedule: &Schedule) {
+        self.majority_heights.take();
         self.scheduled_heights =
             schedule.get_turns().iter().map(|turn| turn.first_height..=turn.last_height).collect();
         self.scheduled_heights.merge_ranges(TRACKED_RANGES_MAX);
@@ -138,6 +145,7 @@ impl CatchUp {
 
     /// A lower height than before restarts catch-up for the heights in between.
     pub fn set_first_shared_height(&mut self, height: u64) {
+        self.majority_heights.take();
         let previous = std::mem::replace(&mut self.first_shared_height, height);
         if height < previous {
             self.start_round(Heights::new(height, previous - 1));
@@ -147,6 +155,7 @@ impl CatchUp {
     /// A node without known peers has confirmed every height without the public network, so its
     /// first ones restart catch-up.
     pub fn set_known_peers(&mut self, identities: &BTreeSet<PublicKey>) {
+        self.majority_heights.take();
         identities.iter().for_each(|identity| _ = self.votes.entry(*identity).or_default());
         let mut voter_role = Role::Private;
         for (identity, vote) in self.votes.iter_mut().filter(|(_, it)| it.role != Role::Private) {
@@ -345,7 +354,11 @@ impl CatchUp {
     }
 
     /// Returns the heights at which this node's stage is `HeardMajority`.
-    pub(super) fn get_majority_heights(&self) -> HeightSet {
+    pub(super) fn get_majority_heights(&self) -> &HeightSet {
+        self.majority_heights.get_or_init(|| self.compute_majority_heights())
+    }
+
+    fn compute_majority_heights(&self) -> HeightSet {
         (self.split_unconfirmed_heights().into_iter())
             .filter(|heights| self.build_tally(heights.first).has_heard_majority())
             .map(|heights| heights.first..=heights.last)
@@ -443,6 +456,7 @@ impl CatchUp {
     }
 
     fn reopen_heights(&mut self, heights: &HeightSet) {
+        self.majority_heights.take();
         self.unconfirmed_heights = self.unconfirmed_heights.union(heights);
         self.forced_heights = self.forced_heights.difference(heights);
     }
@@ -515,11 +529,18 @@ impl CatchUp {
         let vote = self.votes.entry(identity).or_default();
         vote.has_same_peers = has_same_peers;
         vote.record_page(page, self.clock.0);
+        self.majority_heights.take();
     }
 
     /// Extends the wait for `identity` like a page with `Progress::KnownEntries`.
     pub(super) fn record_progress(&mut self, identity: PublicKey) {
         self.votes.entry(identity).or_default().progress_at = self.clock.0;
+    }
+
+    /// Returns true if `identity` has yet to cover a scheduled, unconfirmed height.
+    pub(super) fn has_unheard_heights(&self, identity: &PublicKey) -> bool {
+        let unheard = self.unconfirmed_heights.difference(&self.get_vote(identity).heard_heights);
+        !unheard.intersection(&self.scheduled_heights).is_empty()
     }
 
     /// Returns true if `identity` has reported an unconfirmed height, and has yet to cover it.
@@ -530,6 +551,18 @@ impl CatchUp {
             .intersection(&self.unconfirmed_heights)
             .intersection(&self.scheduled_heights)
             .is_empty()
+    }
+
+    /// Returns how many of `count` announcements at heights with dropped siblings count as new commitments.
+    pub(super) fn charge_overflow_announcements(
+        &mut self,
+        identity: PublicKey,
+        count: usize,
+    ) -> usize {
+        let total = &mut self.votes.entry(identity).or_default().overflow_announcement_count;
+        let count = count.min(SYNC_OVERFLOW_ANNOUNCEMENTS_MAX - *total);
+        *total += count;
+        count
     }
 
     pub(super) fn record_delaying_page(&mut self, identity: PublicKey) {
@@ -608,6 +641,7 @@ impl CatchUp {
                 && !self.build_tally(heights.first).is_any_peer_awaited(self.get_timer())
             {
                 if self.build_tally(heights.first).has_quorum() {
+                    self.majority_heights.take();
                     self.unconfirmed_heights.remove(heights);
                     self.forced_heights.remove(heights);
                 } else {
@@ -625,7 +659,8 @@ impl CatchUp {
             if self.unconfirmed_heights.contains(first_open_height) {
                 // A peer with a lower finality would take confirmed heights for a quorum.
                 self.forced_heights = self.forced_heights.union(&unconfirmed);
-            } else {
+            } else if !unconfirmed.is_empty() {
+                self.majority_heights.take();
                 self.unconfirmed_heights.remove(finalized);
                 self.forced_heights.remove(finalized);
             }

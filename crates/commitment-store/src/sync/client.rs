@@ -7,7 +7,7 @@ use witness_commitment::PublicKey;
 use witness_primitives::{MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp};
 use witness_wire::{SyncReply, SyncRequest};
 
-use super::pass::{Pass, has_excluded_signer};
+use super::pass::{Pass, has_excluded_signer, skip_dropped_siblings};
 use super::probe::{LiveHeights, has_many_blocks, is_delayed};
 use super::vote::Progress;
 use super::{
@@ -15,7 +15,9 @@ use super::{
 };
 use crate::chain::Chain;
 use crate::heights::Heights;
-use crate::limits::{NEAR_HEIGHT_COUNT, SYNC_PAGE_SIGNATURES_MAX};
+use crate::limits::{
+    NEAR_HEIGHT_COUNT, SYNC_PAGE_SIGNATURES_MAX, SYNC_READ_BYTES_PER_S, SYNC_READ_OVERDRAFT_BYTES,
+};
 use crate::table::Table;
 use crate::tombstones::Tombstones;
 use crate::{BlockId, CommitmentKey, Output, StoreMessage};
@@ -34,6 +36,7 @@ pub(super) const URGENT_PAGES_MAX: usize = 3;
 const URGENT_POLL_US: u64 = 100 * MILLISECOND_US;
 /// Retries and such polls stop at this use of the budget, which leaves the rest to queries.
 const REPEAT_BUDGET_PERCENT: u64 = 50;
+const OVERDRAFT_US: u64 = SYNC_READ_OVERDRAFT_BYTES * SECOND_US / SYNC_READ_BYTES_PER_S;
 /// A page with this many new commitments shows that its pass is needed.
 const NEW_ENTRIES_MIN: usize = SYNC_PAGE_SIGNATURES_MAX / 4;
 /// The time between two lookups at a peer that lacks their extension. Their replies then use half of
@@ -154,6 +157,8 @@ pub(crate) struct SyncClient {
     budgets: BTreeMap<PublicKey, ReadBudget>,
     announced_height: Option<u64>,
     live_heights: LiveHeights,
+    /// See [`Self::queue_throttled_pass`].
+    unthrottled_at: Timestamp,
 }
 
 impl SyncClient {
@@ -269,6 +274,14 @@ impl SyncClient {
         }
     }
 
+    /// Queues a pass over `heights` with every peer. Calls that are less than `RETRY_US` apart share later passes.
+    pub fn queue_throttled_pass(&mut self, now: Timestamp, heights: Heights) {
+        match now >= std::mem::replace(&mut self.unthrottled_at, now + RETRY_US) {
+            true => self.queue_pass(heights),
+            false => self.sessions.values_mut().for_each(|it| it.queue_retry(now, heights)),
+        }
+    }
+
     pub fn queue_retry(&mut self, now: Timestamp, peer: PeerKey, height: u64) {
         if let Some(session) = self.sessions.get_mut(peer) {
             session.queue_retry(now, Heights::from_height(height));
@@ -301,7 +314,11 @@ impl SyncClient {
             return;
         };
         let budget = self.budgets.get(&session.identity).copied().unwrap_or_default();
-        if budget.get_debt_end() > now {
+        // The peer's timeout runs while this node does not ask it.
+        let is_in_debt = budget.get_debt_end() > now;
+        if budget.get_debt_end() > now + OVERDRAFT_US
+            || (is_in_debt && !catch_up.has_unheard_heights(&session.identity))
+        {
             return;
         }
         let may_repeat = budget.get_used_percent(now) < REPEAT_BUDGET_PERCENT;
@@ -326,10 +343,15 @@ impl SyncClient {
             session.pass = session.queued_final.take().map(Pass::build_comparison);
         }
 
-        let is_urgent =
-            session.urgent_pass.is_some() && (session.pass.is_none() || !session.was_urgent);
+        let [has_pass, has_urgent_pass] = [&session.pass, &session.urgent_pass]
+            .map(|pass| pass.as_ref().is_some_and(|it| it.is_catch_up || !is_in_debt));
+        if is_in_debt && !has_pass && !has_urgent_pass {
+            return;
+        }
+        let is_urgent = has_urgent_pass && (!has_pass || !session.was_urgent);
         let identity = session.identity;
-        let is_lookup_due = now >= session.lookup_at
+        let is_lookup_due = !is_in_debt
+            && now >= session.lookup_at
             && (!session.was_lookup || session.get_pass_mut(is_urgent).is_none());
         let lookup_key = session.queued_lookups.pop_front_if(|_| is_lookup_due);
         let request = if let Some(key) = lookup_key {
@@ -362,28 +384,43 @@ impl SyncClient {
         pass.as_ref().map(|pass| pass.is_catch_up)
     }
 
-    /// Closes the open request, after the items of `reply` were applied.
+    /// Closes the open request, after the items of `reply` were applied. Returns true if it counts some of them
+    /// as new commitments although this node may have dropped them.
     pub fn complete_request(
         &mut self,
         now: Timestamp,
         peer: PeerKey,
         reply: &SyncReply,
         (chain, table, catch_up): (&Chain, &Table, &mut CatchUp),
-    ) {
-        let Some(session) = self.sessions.get_mut(peer) else { return };
-        let Some(request) = session.outstanding.take() else { return };
-        let Some(mut pass) = session.get_pass_mut(request.is_urgent).take() else { return };
+    ) -> bool {
+        let Some(session) = self.sessions.get_mut(peer) else { return false };
+        let Some(request) = session.outstanding.take() else { return false };
+        let Some(mut pass) = session.get_pass_mut(request.is_urgent).take() else { return false };
         let identity = session.identity;
         catch_up.record_reply(identity, request.round_index, now - request.sent_at);
         // Items that were new when the request was sent are free, whichever peer was first.
         let signature_count = count_signatures(reply);
-        let new_count =
-            table.count_entries().saturating_sub(request.entry_count).min(signature_count);
+        let offered_block = pass.find_next_block(reply);
+        let mut overflow_count = 0;
+        if pass.is_catch_up {
+            let heard_heights = &catch_up.get_vote(&identity).heard_heights;
+            let state = (chain, table, &*catch_up);
+            let count =
+                pass.count_overflow_announcements(reply, offered_block, state, heard_heights);
+            overflow_count = catch_up.charge_overflow_announcements(identity, count);
+        }
+        let added_count = table.count_entries().saturating_sub(request.entry_count);
+        let new_count = (added_count + overflow_count).min(signature_count);
         self.budgets.entry(identity).or_default().charge(now, compute_cost(reply, new_count));
 
         pass.page_count += 1;
-        let offered_block = pass.find_next_block(reply);
-        let mut next_block = offered_block.and_then(|block| skip_unscheduled(chain, block));
+        pass.was_page_full = reply.next_block.is_some();
+        let mut next_block = offered_block;
+        if pass.is_catch_up {
+            next_block =
+                next_block.and_then(|it| skip_dropped_siblings((chain, table, catch_up), it));
+        }
+        next_block = next_block.and_then(|block| skip_unscheduled(chain, block));
         if let Some(height) = request.refused_height
             && let Some(turn) = chain.get_schedule().list_turns_from(height).next()
             && next_block.is_some_and(|block| {
@@ -400,12 +437,16 @@ impl SyncClient {
         let next_block = next_block.filter(|block| block.height >= pass.get_heights().first);
         if pass.is_catch_up {
             if let Some(skipped) = offered_block.filter(|block| Some(*block) != next_block) {
-                let first_height = next_block.map_or(pass.get_heights().first, |it| it.height + 1);
+                let first_height = next_block
+                    .map_or(pass.get_heights().first, |it| it.height.saturating_add(1))
+                    .min(skipped.height);
                 catch_up.mark_dropped(Some(identity), Heights::new(first_height, skipped.height));
             }
             let urgent_pass =
                 if request.is_urgent { Some(&pass) } else { session.urgent_pass.as_ref() };
-            let progress = match next_block.is_some_and(|next| pass.has_entry_above(table, next)) {
+            let has_entry = next_block
+                .is_some_and(|next| overflow_count > 0 || pass.has_entry_above(table, next));
+            let progress = match has_entry {
                 true if new_count >= NEW_ENTRIES_MIN => Progress::NewEntries,
                 _ if urgent_pass.is_some_and(|it| it.page_count > URGENT_PAGES_MAX) => {
                     Progress::None
@@ -417,7 +458,7 @@ impl SyncClient {
             let previous_hop_limit = catch_up.get_vote(&identity).private_wait_hop_limit;
             let previous_heard_heights = catch_up.get_vote(&identity).heard_heights.clone();
             let mut page = pass.build_page(chain, reply, next_block, progress);
-            page.probe.take_if(|(height, _)| has_many_blocks(table, *height));
+            page.probe.take_if(|(height, _)| has_many_blocks(chain, table, *height));
             catch_up.record_page(identity, &page);
             if progress == Progress::NewEntries
                 && self.live_heights.is_any_delayed(&identity, (chain, table, catch_up))
@@ -461,6 +502,7 @@ impl SyncClient {
             pass.last_block = last_block;
             *session.get_pass_mut(request.is_urgent) = Some(pass);
         }
+        overflow_count > 0
     }
 }
 

@@ -4,6 +4,7 @@ use witness_commitment::PublicKey;
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
+use super::probe::has_many_blocks;
 use super::vote::{Page, Progress};
 use super::{CatchUp, HeightSet, REQUEST_TURNS_MAX};
 use crate::chain::Chain;
@@ -11,10 +12,14 @@ use crate::heights::Heights;
 use crate::limits::SYNC_DIGESTS_MAX;
 use crate::table::Table;
 use crate::tombstones::Tombstones;
-use crate::{BlockId, VersionedTurn};
+use crate::{BlockId, CommitmentKey, VersionedTurn};
 
 /// The lowest turns that a request names before the peer has reported where it needs them.
 const DEFAULT_TURN_COUNT: usize = 4;
+/// After this many pages of a pass, a request that follows a full page has at most `LONG_PASS_DIGESTS_MAX`
+/// digests. The peer would otherwise delay its replies, for the budget of the requests.
+const LONG_PASS_PAGE_COUNT: usize = 32;
+const LONG_PASS_DIGESTS_MAX: usize = 8;
 
 const _: () = assert!(BUCKET_HEIGHT_COUNT.is_power_of_two());
 
@@ -40,6 +45,8 @@ pub(super) struct Pass {
     pub names_highest_turns: bool,
     /// A page has added to the peer's `heard_heights`.
     pub has_new_heights: bool,
+    /// The last reply ended above the `first_height` of its request.
+    pub was_page_full: bool,
 }
 
 impl Pass {
@@ -56,6 +63,7 @@ impl Pass {
             unnamed_heights: HeightSet::default(),
             names_highest_turns: false,
             has_new_heights: false,
+            was_page_full: false,
         }
     }
 
@@ -91,11 +99,13 @@ impl Pass {
         let mut request = SyncRequest::new(self.first_height, self.last_block);
         let tombstones = self.is_catch_up.then_some(tombstones);
         let mut rest = Some(BlockId::build_first(self.first_height)..=self.last_block);
+        let is_long = self.was_page_full && self.page_count >= LONG_PASS_PAGE_COUNT;
+        let digest_count_max = if is_long { LONG_PASS_DIGESTS_MAX } else { SYNC_DIGESTS_MAX };
         while let Some(blocks) = rest
             && let Some((digest, covered)) =
                 table.compute_last_digest(chain, tombstones, blocks.clone())
         {
-            if request.digests.len() == SYNC_DIGESTS_MAX {
+            if request.digests.len() == digest_count_max {
                 request.first_height = (digest.index + 1) * BUCKET_HEIGHT_COUNT;
                 break;
             }
@@ -156,6 +166,23 @@ impl Pass {
         next_block.filter(|block| block.height >= self.first_height)
     }
 
+    /// Counts the announcements on the page that ends above `next_block` at heights where this node drops
+    /// siblings. No digest can match there, so an honest peer sends all that it has.
+    pub fn count_overflow_announcements(
+        &self,
+        reply: &SyncReply,
+        next_block: Option<BlockId>,
+        (chain, table, catch_up): (&Chain, &Table, &CatchUp),
+        heard_heights: &HeightSet,
+    ) -> usize {
+        let keys = reply.announcements.iter().map(|it| CommitmentKey::from(&it.commitment));
+        keys.filter(|key| Some(key.get_block()) > next_block && key.get_block() <= self.last_block)
+            .filter(|key| key.height >= self.requested_height && chain.is_scheduled(key))
+            .filter(|key| !heard_heights.contains(key.height))
+            .filter(|key| drops_siblings((chain, table, catch_up), key.height))
+            .count()
+    }
+
     /// Returns true if this node has an entry on the page that ends above `next_block`.
     pub fn has_entry_above(&self, table: &Table, next_block: BlockId) -> bool {
         (table.list_entries(next_block..=self.last_block)).any(|it| it.0.get_block() > next_block)
@@ -198,6 +225,29 @@ impl Pass {
         let probe = self.is_probe.then_some((self.first_height, next_block.is_none()));
         Page { reply, heights, unnamed_heights, progress, probe }
     }
+}
+
+/// Returns true if `height` admits only blocks with an entry or a header. A new header repeats catch-up there.
+fn drops_siblings((chain, table, catch_up): (&Chain, &Table, &CatchUp), height: u64) -> bool {
+    catch_up.has_overflow(height) && has_many_blocks(chain, table, height)
+}
+
+/// Returns the highest block up to `block` that is no sibling which this node would drop. That bounds the
+/// pages for one height.
+pub(super) fn skip_dropped_siblings(
+    (chain, table, catch_up): (&Chain, &Table, &CatchUp),
+    block: BlockId,
+) -> Option<BlockId> {
+    let height = block.height;
+    if !drops_siblings((chain, table, catch_up), height) {
+        return Some(block);
+    }
+    let entries = table.list_entries(BlockId::build_first(height)..=block).map(|(key, _)| key);
+    (entries.chain(chain.list_headers(Heights::from_height(height))))
+        .map(|key| key.get_block())
+        .filter(|it| *it <= block)
+        .max()
+        .or(height.checked_sub(1).map(BlockId::build_last))
 }
 
 pub(super) fn has_excluded_signer(chain: &Chain, reply: &SyncReply) -> bool {

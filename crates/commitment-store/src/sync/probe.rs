@@ -76,9 +76,9 @@ impl LiveHeights {
 }
 
 /// Such a height is not probed, because an honest peer may need many pages for it.
-pub(super) fn has_many_blocks(table: &Table, height: u64) -> bool {
-    let mut entries = table.list_entries(Heights::from_height(height).to_blocks());
-    entries.nth(BLOCKS_PER_HEIGHT_MAX - 1).is_some()
+pub(super) fn has_many_blocks(chain: &Chain, table: &Table, height: u64) -> bool {
+    let entries = table.list_entries(Heights::from_height(height).to_blocks());
+    entries.filter(|(key, _)| chain.is_scheduled(key)).nth(BLOCKS_PER_HEIGHT_MAX - 1).is_some()
 }
 
 /// Returns true if `height` waits for `identity`, and one page suffices for it.
@@ -93,5 +93,5 @@ pub(super) fn is_delayed(
         && !vote.failed_probe_heights.contains(height)
         && !chain.is_finalized(height)
         && chain.get_schedule().get_producer(height).is_some()
-        && !has_many_blocks(table, height)
+        && !has_many_blocks(chain, table, height)
 }

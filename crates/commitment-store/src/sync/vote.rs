@@ -102,6 +102,8 @@ pub(super) struct Vote {
     /// The pages with `Progress::NewEntries` after which a live height still waited for the peer.
     pub delaying_page_count: usize,
     pub incomplete_probe_page_count: usize,
+    /// Its announcements at heights with dropped siblings that have counted as new commitments.
+    pub overflow_announcement_count: usize,
     /// Where a probe has exceeded `INCOMPLETE_PROBE_PAGES_MAX`, so that no page extends the wait.
     pub failed_probe_heights: HeightSet,
 }

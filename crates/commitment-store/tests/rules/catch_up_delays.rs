@@ -360,3 +360,54 @@ fn idle_tick_takes_linear_time_in_the_number_of_peers() {
         "15 peers take {short_duration:?}, and 240 peers take {long_duration:?}"
     );
 }
+
+/// Node 2 has reported every height to node 0, and is silent. The limit rises every 0.4 s.
+#[test]
+fn changing_witness_limit_delays_no_block_and_causes_few_requests() {
+    let mut network = Network::configure_full_mesh(3).start();
+    network.hosts[2].reply_filter = Some(Box::new(|reply| {
+        reply.catch_up.iter_mut().for_each(|report| report.unlisted_heights = vec![0..=u64::MAX]);
+    }));
+    network.restart_node(0);
+    network.hosts[2].is_paused = true;
+    let previous_count = network.hosts[0].request_count;
+    for height in 1..=50 {
+        let limits = WitnessLimits::new(WITNESS_LEN_MAX + height % 2);
+        network.call_store(0, |store, now| store.set_witness_limits(now, limits));
+        network.advance_time(200);
+        assert!(can_publish(&network, 0, height), "height {height} waits");
+    }
+    let request_count = network.hosts[0].request_count - previous_count;
+    assert!((3..=5).contains(&request_count), "request_count is {request_count}");
+}
+
+/// Returns the CPU time of 1,000 requests to a node at which the requester has kept the heights above
+/// the schedule unconfirmed, with a vote of up to `range_count` ranges in each list.
+fn measure_requests(range_count: u64) -> Duration {
+    let mut network = Network::configure_full_mesh(8);
+    network.hosts.iter_mut().for_each(|host| host.disk.schedule = build_schedule(100));
+    let mut network = network.start();
+    let first_height = Cell::new(1000);
+    network.hosts[1].reply_filter = Some(Box::new(move |reply| {
+        let Some(report) = &mut reply.catch_up else { return };
+        (reply.is_lagging, report.unlisted_heights) = (true, vec![101..=u64::MAX]);
+        let heights = (0..range_count).map(|_| first_height.replace(first_height.get() + 10));
+        report.ready_heights = heights.map(|height| height..=height + 1).collect();
+    }));
+    network.restart_node(0);
+    network.advance_time(2000);
+    let request = SyncRequest::new(0, BlockId::build_last(u64::MAX));
+    let frame = Frame::Store(StoreMessage::SyncRequest(request));
+    let mut send_requests =
+        || (0..1000).for_each(|_| _ = network.inject_frame(1, 0, frame.clone()).unwrap());
+    (0..5).map(|_| measure_cpu_time(&mut send_requests)).min().unwrap()
+}
+
+#[test]
+fn fragmented_vote_does_not_make_each_reply_expensive() {
+    let [plain_duration, fragmented_duration] = [0, 16].map(measure_requests);
+    assert!(
+        fragmented_duration < 4 * plain_duration,
+        "plain_duration is {plain_duration:?}, fragmented_duration is {fragmented_duration:?}"
+    );
+}
