@@ -35,7 +35,7 @@ long pass: the next pass was due after 1 s, and so was the timeout. Now:
 - Such pages and passes extend the wait for up to 10 s, but not while the latest block or its successor waits for that peer.
 - The time that pages of new commitments take does not count toward those 10 s.
 
-**Still open: a wrong answer after 10 s.** A peer whose pages bring only known or excluded commitments for longer is cut off. With a round trip of 300 ms, 1,000 turns with another producer
+**Still open: a wrong answer after 10 s.** A peer whose pages bring only excluded commitments for longer is cut off. With a round trip of 300 ms, 1,000 turns with another producer
 are covered, and 1,200 are not. A peer of an earlier release omits nothing: 4,000 blocks of an excluded signer are covered, and 5,000 are not. With short round trips, the budget of
 1 MiB for replies without news ends the wait at about the same point. Any peer can send the same frames with a key of its own, and an honest store can fill 2,048 such pages. Awaiting
 all of them would let every peer send 47 MB beyond the flood cap or, within the cap, keep a starting neighbor waiting for three hours. Between nodes of this release, a

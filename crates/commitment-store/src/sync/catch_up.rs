@@ -553,16 +553,29 @@ impl CatchUp {
             .is_empty()
     }
 
-    /// Returns how many of `count` announcements at heights with dropped siblings count as new commitments.
-    pub(super) fn charge_overflow_announcements(
+    /// Returns how many of a page's announcements at heights with dropped siblings, and of its known ones,
+    /// count as new commitments. The latter are limited to two passes over a table of `entry_count` entries.
+    pub(super) fn charge_announcements(
         &mut self,
         identity: PublicKey,
-        count: usize,
-    ) -> usize {
-        let total = &mut self.votes.entry(identity).or_default().overflow_announcement_count;
-        let count = count.min(SYNC_OVERFLOW_ANNOUNCEMENTS_MAX - *total);
-        *total += count;
-        count
+        (overflow_count, known_count): (usize, usize),
+        entry_count: usize,
+    ) -> (usize, usize) {
+        let charge_total = |total: &mut usize, count: usize, total_max: usize| {
+            let count = count.min(total_max.saturating_sub(*total));
+            *total += count;
+            count
+        };
+        let Vote { overflow_announcement_count, known_announcement_count, .. } =
+            self.votes.entry(identity).or_default();
+        (
+            charge_total(
+                overflow_announcement_count,
+                overflow_count,
+                SYNC_OVERFLOW_ANNOUNCEMENTS_MAX,
+            ),
+            charge_total(known_announcement_count, known_count, 2 * entry_count),
+        )
     }
 
     pub(super) fn record_delaying_page(&mut self, identity: PublicKey) {

@@ -39,6 +39,8 @@ const REPEAT_BUDGET_PERCENT: u64 = 50;
 const OVERDRAFT_US: u64 = SYNC_READ_OVERDRAFT_BYTES * SECOND_US / SYNC_READ_BYTES_PER_S;
 /// A page with this many new commitments shows that its pass is needed.
 const NEW_ENTRIES_MIN: usize = SYNC_PAGE_SIGNATURES_MAX / 4;
+/// The same with known ones, which a nearer peer may have sent first.
+const KNOWN_ENTRIES_MIN: usize = SYNC_PAGE_SIGNATURES_MAX / 2;
 /// The time between two lookups at a peer that lacks their extension. Their replies then use half of
 /// the rate of the budget.
 const LOOKUP_INTERVAL_US: u64 = 125 * MILLISECOND_US;
@@ -385,7 +387,7 @@ impl SyncClient {
     }
 
     /// Closes the open request, after the items of `reply` were applied. Returns true if it counts some of them
-    /// as new commitments although this node may have dropped them.
+    /// as new commitments although this node had them or has dropped them.
     pub fn complete_request(
         &mut self,
         now: Timestamp,
@@ -401,17 +403,17 @@ impl SyncClient {
         // Items that were new when the request was sent are free, whichever peer was first.
         let signature_count = count_signatures(reply);
         let offered_block = pass.find_next_block(reply);
-        let mut overflow_count = 0;
-        if pass.is_catch_up {
-            let heard_heights = &catch_up.get_vote(&identity).heard_heights;
-            let state = (chain, table, &*catch_up);
-            let count =
-                pass.count_overflow_announcements(reply, offered_block, state, heard_heights);
-            overflow_count = catch_up.charge_overflow_announcements(identity, count);
-        }
         let added_count = table.count_entries().saturating_sub(request.entry_count);
+        let (mut overflow_count, mut known_count) = (0, 0);
+        if pass.is_catch_up && catch_up.has_unheard_heights(&identity) {
+            let counts = pass.count_page_keys(reply, offered_block, (chain, table, catch_up));
+            let counts = (counts.0, counts.1.saturating_sub(added_count));
+            (overflow_count, known_count) =
+                catch_up.charge_announcements(identity, counts, table.count_entries());
+        }
         let new_count = (added_count + overflow_count).min(signature_count);
-        self.budgets.entry(identity).or_default().charge(now, compute_cost(reply, new_count));
+        let free_count = (new_count + known_count).min(signature_count);
+        self.budgets.entry(identity).or_default().charge(now, compute_cost(reply, free_count));
 
         pass.page_count += 1;
         pass.was_page_full = reply.next_block.is_some();
@@ -447,7 +449,9 @@ impl SyncClient {
             let has_entry = next_block
                 .is_some_and(|next| overflow_count > 0 || pass.has_entry_above(table, next));
             let progress = match has_entry {
-                true if new_count >= NEW_ENTRIES_MIN => Progress::NewEntries,
+                true if new_count >= NEW_ENTRIES_MIN || free_count >= KNOWN_ENTRIES_MIN => {
+                    Progress::NewEntries
+                }
                 _ if urgent_pass.is_some_and(|it| it.page_count > URGENT_PAGES_MAX) => {
                     Progress::None
                 }
@@ -502,7 +506,7 @@ impl SyncClient {
             pass.last_block = last_block;
             *session.get_pass_mut(request.is_urgent) = Some(pass);
         }
-        overflow_count > 0
+        overflow_count + known_count > 0
     }
 }
 

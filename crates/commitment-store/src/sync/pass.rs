@@ -1,5 +1,7 @@
 //! One pass over a range of heights: its requests, and the heights that each reply covers.
 
+use std::collections::BTreeSet;
+
 use witness_commitment::PublicKey;
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest};
 
@@ -166,21 +168,21 @@ impl Pass {
         next_block.filter(|block| block.height >= self.first_height)
     }
 
-    /// Counts the announcements on the page that ends above `next_block` at heights where this node drops
-    /// siblings. No digest can match there, so an honest peer sends all that it has.
-    pub fn count_overflow_announcements(
+    /// Counts the scheduled keys on the page that ends above `next_block`: those at heights where this node
+    /// drops siblings, and the others that have an entry. An honest peer sends both wherever a digest differs.
+    pub fn count_page_keys(
         &self,
         reply: &SyncReply,
         next_block: Option<BlockId>,
         (chain, table, catch_up): (&Chain, &Table, &CatchUp),
-        heard_heights: &HeightSet,
-    ) -> usize {
-        let keys = reply.announcements.iter().map(|it| CommitmentKey::from(&it.commitment));
-        keys.filter(|key| Some(key.get_block()) > next_block && key.get_block() <= self.last_block)
+    ) -> (usize, usize) {
+        let (overflow_keys, other_keys): (BTreeSet<_>, BTreeSet<_>) = (reply.announcements.iter())
+            .map(|it| CommitmentKey::from(&it.commitment))
+            .filter(|key| Some(key.get_block()) > next_block && key.get_block() <= self.last_block)
             .filter(|key| key.height >= self.requested_height && chain.is_scheduled(key))
-            .filter(|key| !heard_heights.contains(key.height))
-            .filter(|key| drops_siblings((chain, table, catch_up), key.height))
-            .count()
+            .partition(|key| drops_siblings((chain, table, catch_up), key.height));
+        let known_keys = other_keys.iter().filter(|key| table.get_entry(key).is_some());
+        (overflow_keys.len(), known_keys.count())
     }
 
     /// Returns true if this node has an entry on the page that ends above `next_block`.

@@ -36,7 +36,7 @@ pub(super) enum Progress {
     None,
     /// It passed a commitment that this node has.
     KnownEntries,
-    /// It consists of commitments that this node lacked.
+    /// It consists of commitments that this node lacked, or that `CatchUp::charge_announcements` counts as such.
     NewEntries,
 }
 
@@ -104,6 +104,8 @@ pub(super) struct Vote {
     pub incomplete_probe_page_count: usize,
     /// Its announcements at heights with dropped siblings that have counted as new commitments.
     pub overflow_announcement_count: usize,
+    /// The same for those that this node already had.
+    pub known_announcement_count: usize,
     /// Where a probe has exceeded `INCOMPLETE_PROBE_PAGES_MAX`, so that no page extends the wait.
     pub failed_probe_heights: HeightSet,
 }

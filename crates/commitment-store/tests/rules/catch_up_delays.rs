@@ -411,3 +411,60 @@ fn fragmented_vote_does_not_make_each_reply_expensive() {
         "plain_duration is {plain_duration:?}, fragmented_duration is {fragmented_duration:?}"
     );
 }
+
+/// Node 4 alone has height 2, and lacks one height in 60. Node 0 is wiped, and gets the others from nearer peers.
+#[test]
+fn holder_whose_long_history_differs_in_each_bucket_is_awaited() {
+    let links = [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (2, 3), (4, 5)];
+    let (mut network, block) = (Network::configure(6, &links), sign_block(2));
+    network.fill_disks(3..=12_000);
+    for host in &mut network.hosts[4..] {
+        host.disk.commitments.retain(|key, _| key.height % 60 != 0);
+        host.disk.commitments.insert((&block.commitment).into(), *block);
+    }
+    network.hosts[0].disk.commitments.clear();
+    // Node 4 must not fill its gaps before it is asked for them.
+    network.hosts[0].reply_filter =
+        Some(Box::new(|reply| (reply.next_block, reply.announcements) = (None, Vec::new())));
+    network.hosts[4].delay_ms = 100;
+    (1..6).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    let elapsed_ms = network.restart_node(0);
+    assert!(
+        network.is_accepted(0, &block),
+        "node 0 is ready after {elapsed_ms} ms without height 2"
+    );
+}
+
+/// Node 2 answers each request after 0.9 s with the same 64 known commitments, and never ends its pass.
+#[test]
+fn replayed_commitments_extend_the_wait_only_within_their_page() {
+    let mut network = start_filled_line(3, 2000);
+    let (next_height, replayed) =
+        (Cell::new(1999), Vec::from_iter((1..=64).map(|height| *sign_block(height))));
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+        reply.announcements = replayed.clone();
+    }));
+    network.hosts[2].delay_ms = 450;
+    let elapsed_ms = network.restart_node(1);
+    // The harness delivers frames in order, so the first quorum waits 450 ms for the request of node 2.
+    assert!(elapsed_ms <= 450 + 10_100, "elapsed_ms is {elapsed_ms}");
+}
+
+/// An honest peer that has missed a block in each bucket sends the same pages.
+#[test]
+#[should_panic(expected = "readiness takes 28 s")]
+fn peer_that_replays_the_open_history_delays_readiness_by_at_most_the_paging_timeout() {
+    let mut network = start_filled_line(3, 2000);
+    let last_height = Cell::new(2000_u64);
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        let Some(next_height) = last_height.get().checked_sub(64) else { return };
+        let heights = next_height + 1..=last_height.replace(next_height);
+        reply.announcements = heights.map(|height| *sign_block(height)).collect();
+        reply.next_block = Some(BlockId::build_last(next_height));
+    }));
+    network.hosts[2].delay_ms = 450;
+    let elapsed_ms = network.restart_node(1);
+    assert!(elapsed_ms <= 450 + 10_100, "readiness takes {} s", elapsed_ms / 1000);
+}
