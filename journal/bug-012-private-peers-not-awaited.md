@@ -42,10 +42,10 @@ and frame of every public node is the same in both runs. A rule that lets A proc
 node stop a network that has lost nothing. A copy that is written into the very file that it was taken from equals a snapshot, and store format 1
 has no hash. A hostile public peer that claims to be ready likewise sends what an honest one sends that has missed the block.
 
-**Cost.** A whole network starts one round trip later, and 3 s later if a private peer is down. If all of its running public nodes have lost or
+**Cost.** A whole network starts one round trip later, and [3 s later](bug-263-start-waits-for-absent-private-peer.md) if a private peer is down. If all of its running public nodes have lost or
 copied their stores, it signs nothing until each missing node is started or removed from the configuration.
 
 **Tests.** In `crates/commitment-store/tests/rules/restored_disks.rs`: the tests `restored_public_nodes_wait_for_` and
 `restored_nodes_wait_for_a_holder_that_is_down_also_after_a_restart_and_when_forced`; for availability, the three tests `_while_a_private_node_is_down`;
-and for run B, the three expected failures `nodes_with_`. On real processes, `crates/relay/tests/node/restored_stores.rs`.
+and for run B, the four expected failures `nodes_with_`. On real processes, `crates/relay/tests/node/restored_stores.rs`.
 `wiped_node_may_not_switch_if_a_running_node_is_behind_its_wiped_neighbor` in `crates/checker/tests/promises/integrity.rs`.

@@ -15,6 +15,7 @@ invalid signature is removed, and catch-up is repeated for its height. A header 
 
 **Cost.** With a full store, 6% of a core for 200 s after a start. A start still reads and rewrites the whole store. With 131,000
 commitments on a RAM disk, a release build opened its API after 2.2 to 2.6 s instead of 10.9 to 11.8 s (three alternating starts each, on an overloaded machine).
+That remainder is no open bug: until its API opens, the node is down, and no promise limits the duration of a start.
 
 **Tests.** `crates/commitment-store/tests/rules/start_duration.rs`. Its first test compared wall-clock times, and failed in 6 of 20 runs on two
 overloaded cores after the fix. It now counts the calls of `Announcement::verify`, and compares the thread's CPU time with that of

@@ -29,4 +29,5 @@ heights of expired rosters while they are connected, and a faulty majority can d
 peers still apply an older roster to that height. A fix needs the signed roster as proof, and nodes keep no expired roster.
 
 **Tests.** In `crates/roster-exchange/tests/exchange/previous_roster.rs`, from `node_takes_the_limit_of_an_expired_roster_that_it_never_had_from_its_peers`
-to the expected failure `node_takes_the_limit_of_an_expired_roster_that_only_one_peer_had`.
+to the expected failures `node_takes_the_limit_of_an_expired_roster_that_only_one_peer_had` and
+`node_takes_the_limit_of_an_expired_roster_from_a_minority_while_most_peers_catch_up`.

@@ -9,6 +9,8 @@ that was catching up, which recorded `invalid_signature` against the node and st
 
 **Fix.** The tombstone of an unverified choice is verified when it is first sent, like one that was read from disk.
 
-**Limit.** If the damage is in the root or the length, the tombstone excludes every commitment for that final block, because the choice is unknown.
+**Still open.** If the damage is in the root or the length, the tombstone excludes every commitment for that final block, because the choice is unknown. Admitting one could replace that choice, so the node
+does not pass the block on to a peer that is behind.
 
-**Test.** `damaged_stored_commitment_is_not_sent_after_it_was_pruned_unverified` in `crates/commitment-store/tests/rules/start_duration.rs`.
+**Tests.** `damaged_stored_commitment_is_not_sent_after_it_was_pruned_unverified` in `crates/commitment-store/tests/rules/start_duration.rs`, and there the
+expected failure `block_is_recalled_after_its_damaged_root_was_pruned_unverified`.

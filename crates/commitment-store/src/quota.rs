@@ -49,11 +49,8 @@ pub(crate) struct Quota {
 }
 
 impl Quota {
-    /// Returns true if the signer may add the new, scheduled `key` now.
+    /// Returns true if the signer may add the new, scheduled `key` now, which is not exempt from the quota.
     pub fn has_budget(&mut self, now: Timestamp, chain: &Chain, key: &CommitmentKey) -> bool {
-        if chain.is_near_header(key) {
-            return true;
-        }
         let signer = self.signers.entry(key.producer).or_default();
         let is_full = chain.get_fresh_header_height().is_some_and(|latest| {
             let passed = ..=BlockId::build_last(latest);
@@ -90,11 +87,8 @@ impl Quota {
         self.signers.entry(key.producer).or_default().next_sibling_at = self.next_sibling_at;
     }
 
-    /// Counts a new `key` whose signature is valid.
+    /// Counts a new `key` whose signature is valid, and which is not exempt.
     pub fn charge_key(&mut self, now: Timestamp, chain: &Chain, key: &CommitmentKey) {
-        if chain.is_near_header(key) {
-            return;
-        }
         let signer = self.signers.entry(key.producer).or_default();
         signer.budgets[signer.get_budget_index(key.height)].charge(now, 1);
         if chain.get_fresh_header_height().is_some_and(|latest| key.height > latest) {
@@ -119,15 +113,9 @@ impl Quota {
             || self.try_charge_forward_budget(now, key.producer)
     }
 
-    /// Returns true if the sum over all signers permits forwarding `signature_count` commitments for `key`.
-    pub fn try_charge_shared_forward(
-        &mut self,
-        now: Timestamp,
-        chain: &Chain,
-        key: &CommitmentKey,
-        signature_count: u64,
-    ) -> bool {
-        chain.is_near_header(key) || self.shared_forward_budget.try_charge(now, signature_count)
+    /// Returns true if the sum over all signers permits forwarding `signature_count` commitments that are not exempt.
+    pub fn try_charge_shared_forward(&mut self, now: Timestamp, signature_count: u64) -> bool {
+        self.shared_forward_budget.try_charge(now, signature_count)
     }
 
     /// Like `try_charge_forward`, without the exemption of heights near the latest header.

@@ -134,6 +134,15 @@ impl CommitmentStore {
         self.may_be_dropped_sibling(key) || self.has_unconfirmed_siblings(key, count_max)
     }
 
+    /// Returns true if neither the signer's quota nor the shared budget for forwarding applies to `key`.
+    /// Near a stale header, a sentry admits `SENTRY_BLOCKS_PER_HEIGHT_MAX` siblings, and exempts only the first.
+    pub(super) fn is_quota_exempt(&self, key: &CommitmentKey) -> bool {
+        let is_excess_sibling = self.is_sentry
+            && self.chain.get_fresh_header_height().is_none()
+            && self.has_unconfirmed_siblings(key, BLOCKS_PER_HEIGHT_MAX);
+        self.chain.is_near_header(key) && !is_excess_sibling
+    }
+
     /// Returns true if the limit on siblings does not apply to the announcement of `key` by `peer`.
     fn is_paced_sibling(&mut self, now: Timestamp, peer: PeerKey, key: &CommitmentKey) -> bool {
         !self.may_be_dropped_sibling(key)
@@ -175,7 +184,10 @@ impl CommitmentStore {
                 self.catch_up.mark_overflow(key.height);
             }
             false
-        } else if is_catch_up || self.quota.has_budget(now, &self.chain, key) {
+        } else if is_catch_up
+            || self.is_quota_exempt(key)
+            || self.quota.has_budget(now, &self.chain, key)
+        {
             true
         } else {
             if let (Some(peer), Channel::Reconciliation) = (peer, channel) {
@@ -198,7 +210,9 @@ impl CommitmentStore {
 
     fn charge_quota(&mut self, now: Timestamp, key: &CommitmentKey, channel: Channel) {
         if channel != Channel::CatchUp && self.table.get_entry(key).is_none() {
-            self.quota.charge_key(now, &self.chain, key);
+            if !self.is_quota_exempt(key) {
+                self.quota.charge_key(now, &self.chain, key);
+            }
             if self.table.list_siblings(key).next().is_some() {
                 self.quota.charge_sibling(now, key);
             }
@@ -259,7 +273,7 @@ impl CommitmentStore {
                 }
                 let should_forward = (channel == Channel::Flood
                     || self.quota.try_charge_forward(now, &self.chain, &key))
-                    && self.quota.try_charge_shared_forward(now, &self.chain, &key, 1);
+                    && (self.is_quota_exempt(&key) || self.quota.try_charge_shared_forward(now, 1));
                 // A tombstone shows that this was the choice, so a conflict must not discard it.
                 let is_final =
                     self.catch_up.is_confirmed(key.height) || self.tombstones.contains_key(&key);
@@ -342,7 +356,9 @@ impl CommitmentStore {
             true => self.quota.try_charge_forward(now, &self.chain, &key),
             false => self.quota.try_charge_forward_budget(now, key.producer),
         };
-        if should_forward && self.quota.try_charge_shared_forward(now, &self.chain, &key, 2) {
+        if should_forward
+            && (self.is_quota_exempt(&key) || self.quota.try_charge_shared_forward(now, 2))
+        {
             let peers = self.client.list_peers().chain(self.observers.keys());
             let peers = peers.filter(|peer| Some(*peer) != source);
             let message = StoreMessage::Equivocation(Box::new(proof));

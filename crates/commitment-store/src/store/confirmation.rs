@@ -116,7 +116,8 @@ impl CommitmentStore {
                     None if !self.chain.is_finalized(key.height) => {
                         let should_forward = self.chain.is_scheduled(&key)
                             && self.quota.try_charge_forward(now, &self.chain, &key)
-                            && self.quota.try_charge_shared_forward(now, &self.chain, &key, 1);
+                            && (self.is_quota_exempt(&key)
+                                || self.quota.try_charge_shared_forward(now, 1));
                         self.add_choice(candidate, None, should_forward, false);
                     }
                     Some(Some(Choice {

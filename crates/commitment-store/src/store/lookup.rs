@@ -16,6 +16,8 @@ use crate::*;
 
 /// A choice, and both sides of a proof.
 const REMOVED_ANNOUNCEMENTS_MAX: usize = 3;
+/// The announcements in an awaited reply that no budget pays for: a choice and its tombstone.
+const FREE_ANNOUNCEMENTS_MAX: usize = 2;
 /// How long other peers get to supply an accepted side, before the validator is asked for a pin.
 const PIN_DELAY_US: u64 = SECOND_US;
 
@@ -128,8 +130,24 @@ impl CommitmentStore {
                 self.receive_announcement(now, Some(peer), announcement, Channel::Reconciliation)?;
             }
         }
+        let class =
+            if is_awaited { self.classify_awaited_reply(reply) } else { FrameClass::Control };
         self.advance_lookup(now, key);
-        Ok(if is_awaited { FrameClass::Useful } else { FrameClass::Control })
+        Ok(class)
+    }
+
+    /// A peer can cause the lookups that it answers, so only a short reply of verified commitments is free.
+    fn classify_awaited_reply(&mut self, reply: &LookupReply) -> FrameClass {
+        let key = CommitmentKey::from(reply.header);
+        let lookup = self.lookups.get_lookup_mut(&key);
+        let sides = lookup.iter().flat_map(|it| it.sides.iter().chain(&it.disputing_sides));
+        let choice = self.table.get_choice(&key).map(|choice| *choice.announcement);
+        let verified = Vec::from_iter(sides.map(|side| **side).chain(choice));
+        let mut announcements = reply.announcement.iter().chain(&reply.removed_announcements);
+        let is_free = reply.equivocation.is_none()
+            && announcements.clone().count() <= FREE_ANNOUNCEMENTS_MAX
+            && announcements.all(|it| verified.contains(it));
+        if is_free { FrameClass::Useful } else { FrameClass::Surplus }
     }
 
     /// Handles the `reply` of a peer without the extension to the lookup of `key`.
@@ -262,8 +280,10 @@ impl CommitmentStore {
         let peers =
             self.client.list_peers().filter(|it| is_new_choice && !self.lookups.has_peer(*it));
         for peer in Vec::from_iter(peers) {
-            if self.lookups.get_lookup_mut(&key).is_some_and(|it| it.sync_peers.insert(peer)) {
-                self.client.queue_lookup(peer, key);
+            if let Some(lookup) = self.lookups.get_lookup_mut(&key)
+                && lookup.sync_peers.insert(peer)
+            {
+                self.client.queue_lookup(peer, key, lookup.requesters.first().copied());
                 self.send_request(now, peer);
             }
         }

@@ -76,7 +76,8 @@ struct Session {
     /// Final heights, which are compared when no other pass is due.
     queued_final: Option<Heights>,
     /// The lookups for which the peer is to be asked by `SyncRequest`. They alternate with passes.
-    queued_lookups: VecDeque<CommitmentKey>,
+    /// Each has its requester, or `None` for this node.
+    queued_lookups: VecDeque<(CommitmentKey, Option<PeerKey>)>,
     was_lookup: bool,
     lookup_at: Timestamp,
     retry: Option<(Heights, Timestamp)>,
@@ -92,6 +93,13 @@ impl Session {
     fn queue_retry(&mut self, now: Timestamp, heights: Heights) {
         let (queued, due_at) = self.retry.unwrap_or((heights, now + RETRY_US));
         self.retry = Some((heights.join(Some(queued)), due_at));
+    }
+
+    /// Takes the next lookup, and moves the others of its requester to the end of the queue.
+    fn pop_lookup(&mut self) -> Option<CommitmentKey> {
+        let (key, requester) = self.queued_lookups.pop_front()?;
+        self.queued_lookups.make_contiguous().sort_by_key(|(_, other)| *other == requester);
+        Some(key)
     }
 
     fn get_probe_height(&self) -> Option<u64> {
@@ -214,12 +222,12 @@ impl SyncClient {
     }
 
     /// Queues a request for the block of `key`, to a peer that lacks the extension for lookups.
-    pub fn queue_lookup(&mut self, peer: PeerKey, key: CommitmentKey) {
-        self.sessions[peer].queued_lookups.push_back(key);
+    pub fn queue_lookup(&mut self, peer: PeerKey, key: CommitmentKey, requester: Option<PeerKey>) {
+        self.sessions[peer].queued_lookups.push_back((key, requester));
     }
 
     pub fn retain_lookups(&mut self, is_open: impl Fn(&CommitmentKey) -> bool) {
-        self.sessions.values_mut().for_each(|it| it.queued_lookups.retain(&is_open));
+        self.sessions.values_mut().for_each(|it| it.queued_lookups.retain(|(key, _)| is_open(key)));
     }
 
     /// Returns true if a peer has yet to answer [`Self::queue_lookup`] for `key`, and is not the cause
@@ -228,7 +236,7 @@ impl SyncClient {
         self.sessions.values().any(|session| {
             let Session { outstanding, queued_lookups, identity, .. } = session;
             let is_requested = outstanding.is_some_and(|it| it.lookup_key == Some(*key));
-            (is_requested || queued_lookups.contains(key))
+            (is_requested || queued_lookups.iter().any(|(queued, _)| queued == key))
                 && outstanding.is_none_or(|it| now < it.sent_at + LOOKUP_TIMEOUT_US)
                 && self.budgets.get(identity).is_none_or(|it| it.get_debt_end() <= now)
         })
@@ -355,7 +363,7 @@ impl SyncClient {
         let is_lookup_due = !is_in_debt
             && now >= session.lookup_at
             && (!session.was_lookup || session.get_pass_mut(is_urgent).is_none());
-        let lookup_key = session.queued_lookups.pop_front_if(|_| is_lookup_due);
+        let lookup_key = if is_lookup_due { session.pop_lookup() } else { None };
         let request = if let Some(key) = lookup_key {
             session.lookup_at = now + LOOKUP_INTERVAL_US;
             SyncRequest::new(key.height, key.get_block())

@@ -283,3 +283,23 @@ fn recall_of_a_pruned_equivocation_adds_no_second_evidence() {
         assert_eq!(network.get_store(1).count_evidence(), 1);
     }
 }
+
+#[test]
+fn sentry_with_a_stale_header_applies_the_quota_to_further_siblings() {
+    let mut network = Network::configure_line(3);
+    network.hosts[1].config.private_peers = [get_identity(2)].into();
+    let mut network = network.start();
+    network.add_header(1, &sign_block(100));
+    network.advance_time(11_000);
+    for (height, index) in (101..=116).flat_map(|height| (0..150).map(move |it| (height, it))) {
+        network.inject_announcement(0, 1, sign_sibling(height, index));
+    }
+    let forwarded_count =
+        network.count_outputs(1, |it| matches!(it, Output::Reserved { should_forward: true, .. }));
+    assert!(
+        (1024..=1024 + 16 * 5).contains(&forwarded_count),
+        "forwarded_count is {forwarded_count}"
+    );
+    // The first siblings of a height stay exempt.
+    assert_eq!(network.inject_announcement(0, 1, sign_sibling(100, 0)), FrameClass::Useful);
+}

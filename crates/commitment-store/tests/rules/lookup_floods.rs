@@ -1,6 +1,6 @@
 //! One peer's lookups do not keep a node from forwarding those of another.
 
-use witness_wire::LookupRequest;
+use witness_wire::{LookupReply, LookupRequest};
 
 use crate::harness::*;
 
@@ -43,4 +43,55 @@ fn lookups_of_invented_blocks_do_not_displace_others() {
 #[test]
 fn lookups_of_real_blocks_do_not_displace_others() {
     assert_recalls_during_flood(sign_block);
+}
+
+/// Node 3 has no commitments, and must ask the slow node 1, which lacks the extension, before each recall.
+#[test]
+fn lookups_that_wait_for_a_slow_peer_do_not_delay_those_of_another_requester() {
+    let mut network = Network::configure(6, &[(0, 3), (1, 3), (3, FLOODER), (3, READER)]);
+    let block = sign_block(500);
+    network.hosts[0].disk.commitments.insert((&block.commitment).into(), *block);
+    network.hosts[3].disk.finalized_height = Some(1000);
+    let mut network = network.start();
+    [0, FLOODER, READER].into_iter().for_each(|peer| network.enable_link_lookups(3, peer));
+    network.hosts[1].delay_ms = 200;
+    for index in 0..200 {
+        send_lookup(&mut network, FLOODER, sign_sibling(index % 50 + 1, 0));
+        if index >= 125 && index % 25 == 0 {
+            send_lookup(&mut network, READER, block);
+        }
+        network.advance_time(40);
+    }
+    let is_recalled = network.get_store(3).contains_id(&block.commitment.compute_id());
+    assert!(is_recalled, "the reader's lookup waits after 3 s");
+}
+
+#[test]
+fn awaited_reply_is_free_only_with_few_valid_announcements() {
+    let block = sign_block(1);
+    let mut forged = *block;
+    forged.signature.0[0] ^= 1;
+    forged.commitment.witness_len += 1;
+    for (announcement, removed_announcements, expected) in [
+        (None, vec![], FrameClass::Useful),
+        (Some(*block), vec![], FrameClass::Useful),
+        (Some(*block), vec![*block], FrameClass::Useful),
+        (Some(*block), vec![*block; 370], FrameClass::Surplus),
+        (None, vec![forged], FrameClass::Surplus),
+        (None, vec![*sign_block(2)], FrameClass::Surplus),
+    ] {
+        let mut network = Network::configure(5, &[(3, FLOODER)]).start();
+        network.enable_lookups();
+        send_lookup(&mut network, FLOODER, block);
+        let reply = LookupReply {
+            header: CommitmentKey::from(&block.commitment).into(),
+            is_final: false,
+            needs_pin: false,
+            equivocation: None,
+            announcement,
+            removed_announcements,
+        };
+        let frame = Frame::Store(StoreMessage::LookupReply(Box::new(reply)));
+        assert_eq!(network.inject_frame(FLOODER, 3, frame).unwrap(), expected);
+    }
 }

@@ -137,6 +137,12 @@ fn nodes_with_snapshots_accept_nothing_while_a_private_peer_is_cut_off() {
 }
 
 #[test]
+#[should_panic(expected = "signs a second witness: the private peer is not connected")]
+fn nodes_with_snapshots_sign_nothing_while_a_private_peer_is_cut_off() {
+    restore_public_nodes(Topology::FullMesh, DiskState::Snapshot, false, 10_000);
+}
+
+#[test]
 fn restored_nodes_wait_for_a_holder_that_is_down_also_after_a_restart_and_when_forced() {
     let mut line = Network::configure_line(9);
     line.hosts[7].config.private_peers = [get_identity(8)].into();
@@ -183,6 +189,28 @@ fn restored_nodes_sign_once_the_sentry_no_longer_lists_a_private_node_that_is_do
     network.hosts[3].config.private_peers.clear();
     network.restart_node(3);
     network.wait_until(|it| (0..4).all(|node| can_publish(it, node, HEIGHT + 1)));
+}
+
+/// Starts all public nodes and `private_nodes` at once. The first block must not miss its deadline.
+fn assert_timely_start(private_nodes: &[usize]) {
+    let mut network = configure_with_private_nodes(Topology::Ring);
+    (0..PUBLIC_COUNT)
+        .chain(private_nodes.iter().copied())
+        .for_each(|node| network.start_node(node));
+    let elapsed_ms =
+        network.wait_until(|it| (0..PUBLIC_COUNT).all(|node| can_publish(it, node, 1)));
+    assert!(elapsed_ms <= 500, "the start takes {} s", elapsed_ms / 1000);
+}
+
+#[test]
+fn network_starts_at_once_with_all_private_nodes() {
+    assert_timely_start(&[PRIVATE_HOLDER, EQUIVOCATOR]);
+}
+
+#[test]
+#[should_panic(expected = "the start takes 3 s")]
+fn network_starts_at_once_without_a_private_node() {
+    assert_timely_start(&[EQUIVOCATOR]);
 }
 
 #[test]

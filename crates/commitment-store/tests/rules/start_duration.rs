@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use witness_commitment::Announcement;
+use witness_wire::LookupRequest;
 
 use crate::harness::*;
 
@@ -126,4 +127,23 @@ fn node_with_a_damaged_signature_permits_no_second_signature_by_a_wiped_peer() {
     network.wait_until(|network| network.get_store(1).check_publish(key.get_block()).is_ok());
     let target = network.get_store(1).check_publish(key.get_block()).unwrap();
     assert_eq!(target.existing, Some(sign_block(1)), "node 1 signs a second witness");
+}
+
+/// Node 1 has the block. Node 0 cannot tell which root it had chosen, so its tombstone excludes every one.
+#[test]
+#[should_panic(expected = "node 0 does not recall the block")]
+fn block_is_recalled_after_its_damaged_root_was_pruned_unverified() {
+    let (mut network, block) = (start_with_damaged_record(DAMAGES[1]), sign_block(1));
+    network.call_store(0, |store, now| store.set_finalized_height(now, 10_000));
+    network.start_node(1);
+    network.wait_until_ready(0);
+    network.enable_lookups();
+    let header = CommitmentKey::from(&block.commitment).into();
+    let request = LookupRequest { header, hop_limit: 1, pinned_root: None, pinned_len: None };
+    network
+        .inject_frame(1, 0, Frame::Store(StoreMessage::LookupRequest(Box::new(request))))
+        .unwrap();
+    network.advance_time(2000);
+    let is_recalled = network.get_store(0).contains_id(&block.commitment.compute_id());
+    assert!(is_recalled, "node 0 does not recall the block");
 }

@@ -275,6 +275,17 @@ fn wiped_producer_that_has_only_an_old_roster_signs_no_second_witness() {
 }
 
 #[test]
+#[should_panic(expected = "a second commitment is accepted")]
+fn wiped_node_that_has_only_an_old_roster_accepts_no_second_witness() {
+    let (mut network, block, _) = restore_producer_with_an_old_roster();
+    let conflict = block.build_conflict();
+    network.inject_message(2, PRODUCER, &conflict.build_announce());
+    network.advance_time(DEADLINE_MS);
+    let accepted = network.get_accepted(PRODUCER, &block);
+    assert_ne!(accepted, Some(conflict.get_commitment()), "a second commitment is accepted");
+}
+
+#[test]
 fn node_that_knows_of_its_removal_permits_no_signature_by_a_peer_with_the_old_roster() {
     for is_active in [false, true] {
         let (mut network, block, current) = restore_producer_with_an_old_roster();

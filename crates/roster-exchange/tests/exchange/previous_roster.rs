@@ -159,10 +159,14 @@ fn limit_that_was_inferred_from_lagging_peers_ends_when_they_catch_up() {
 
 /// Starts five nodes, of which `absent_hosts` are stopped while version 2 allows 160 MiB at height 4.
 fn start_with_expired_roster(absent_hosts: Range<usize>) -> Network {
-    let mut network = Network::start_line(5);
+    start_line_with_expired_roster(5, absent_hosts)
+}
+
+fn start_line_with_expired_roster(host_count: usize, absent_hosts: Range<usize>) -> Network {
+    let mut network = Network::start_line(host_count);
     absent_hosts.for_each(|host| network.stop_host(host));
     for (version, effective_height, limit_mib) in [(2, 3, 160), (3, 6, 16), (4, 9, 16)] {
-        let unsigned = build_roster(version, 5, &[]);
+        let unsigned = build_roster(version, host_count, &[]);
         let mut roster = Roster { effective_height, max_witness_mib: Some(limit_mib), ..unsigned };
         AUTHORITIES.iter().for_each(|it| sign_roster(&mut roster, &get_chain_id(), &get_key(*it)));
         network.apply_roster(0, roster);
@@ -174,10 +178,15 @@ fn start_with_expired_roster(absent_hosts: Range<usize>) -> Network {
 
 /// Starts `hosts` together with empty disks. Each chooses all other nodes as peers.
 fn replace_disks(network: &mut Network, hosts: Range<usize>, height: u64) {
-    hosts.clone().for_each(|host| network.start_host(host, 5, None));
+    replace_line_disks(network, 5, hosts, height);
+}
+
+fn replace_line_disks(network: &mut Network, host_count: usize, hosts: Range<usize>, height: u64) {
+    hosts.clone().for_each(|host| network.start_host(host, host_count, None));
     for host in hosts.clone() {
         let now = network.now;
-        (0..5).for_each(|it| network.get_host(host).peers.add_target(now, get_identity(it)));
+        (0..host_count)
+            .for_each(|it| network.get_host(host).peers.add_target(now, get_identity(it)));
     }
     network.run_for(5 * SECOND_US);
     hosts.for_each(|host| network.get_host(host).peers.set_height(0, height));
@@ -239,4 +248,14 @@ fn node_takes_the_limit_of_an_expired_roster_that_only_one_peer_had() {
         160,
         "the limit of the expired roster is unknown"
     );
+}
+
+/// Two of five peers had version 2. The others still apply version 1 to height 4.
+#[test]
+#[should_panic(expected = "the limit of the expired roster is unknown")]
+fn node_takes_the_limit_of_an_expired_roster_from_a_minority_while_most_peers_catch_up() {
+    let mut network = start_line_with_expired_roster(6, 2..6);
+    replace_line_disks(&mut network, 6, 2..6, 3);
+    let limit_mib = get_limit_mib(&mut network, 5, 4);
+    assert_eq!(limit_mib, 160, "the limit of the expired roster is unknown");
 }
