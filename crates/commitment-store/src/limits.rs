@@ -68,7 +68,10 @@ pub const SYNC_READ_OVERDRAFT_BYTES: u64 = 256 * KIB;
 /// Replies that each identity gets whatever others request. At zero, it uses the shared budget.
 pub const SYNC_PEER_BURST_BYTES: u64 = 256 * KIB;
 pub const SYNC_PEER_BYTES_PER_S: u64 = 16 * KIB;
-/// Further replies, to all peers in turn. At zero, they wait. Observers have a separate one.
+/// Replies to one identity, however small. At zero, the next one waits, so a request that does not is useless.
+pub const SYNC_PEER_BURST_REPLIES: u64 = 128;
+pub const SYNC_PEER_REPLIES_PER_S: u64 = 200;
+/// Replies beyond an identity's bytes, to all peers in turn. At zero, they wait. Observers have a separate one.
 pub const SYNC_SHARED_BURST_BYTES: u64 = 8 * MIB;
 pub const SYNC_SHARED_BYTES_PER_S: u64 = 4 * MIB;
 

@@ -38,6 +38,9 @@ const REPORT_FORWARDING_US: u64 = 600 * SECOND_US;
 /// Ranges of unconfirmed heights, beyond which none is split. Also those of scheduled heights,
 /// beyond which the smallest gaps count as scheduled.
 const TRACKED_RANGES_MAX: usize = 256;
+/// The lowest ranges above the schedule that get a tally each. Peers can split those heights into thousands of
+/// ranges and keep them unconfirmed. A higher range waits until the lower ones are confirmed, or its turn arrives.
+const UNSCHEDULED_TALLIES_MAX: usize = 16;
 const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
 
 /// What a node knows about its store when it starts.
@@ -359,7 +362,7 @@ impl CatchUp {
     }
 
     fn compute_majority_heights(&self) -> HeightSet {
-        (self.split_unconfirmed_heights().into_iter())
+        (self.list_tallied_heights().into_iter())
             .filter(|heights| self.build_tally(heights.first).has_heard_majority())
             .map(|heights| heights.first..=heights.last)
             .collect()
@@ -634,9 +637,21 @@ impl CatchUp {
         parts
     }
 
+    /// Returns `split_unconfirmed_heights`, without the ranges beyond `UNSCHEDULED_TALLIES_MAX`.
+    fn list_tallied_heights(&self) -> Vec<Heights> {
+        let mut parts = self.split_unconfirmed_heights();
+        let last_scheduled_height = self.scheduled_heights.get_bounds().map(|it| it.last);
+        let index = parts.partition_point(|heights| Some(heights.first) <= last_scheduled_height);
+        // A recovery ends only once the heights at which a peer is removed are confirmed too.
+        if !self.is_recovering {
+            parts.truncate(index + UNSCHEDULED_TALLIES_MAX);
+        }
+        parts
+    }
+
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
-        let mut candidates = self.split_unconfirmed_heights();
+        let mut candidates = self.list_tallied_heights();
         candidates.retain(|heights| {
             let tally = self.build_tally(heights.first);
             let is_forced = self.forced_heights.find_range_end(heights.first) >= Some(heights.last);
@@ -681,6 +696,7 @@ impl CatchUp {
         if self.is_recovering {
             self.skipped_heights =
                 HeightSet::from_iter(chain.get_finalized_height().map(|it| 0..=it));
+            self.majority_heights.take();
             self.is_recovering = !self.is_ready
                 || !self.forced_heights.is_empty()
                 || self.list_recovery_heights(chain).next().is_some();

@@ -1,6 +1,7 @@
 //! One pass over a range of heights: its requests, and the heights that each reply covers.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use witness_commitment::PublicKey;
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest};
@@ -147,7 +148,7 @@ impl Pass {
         if self.names_highest_turns {
             add_highest_turns(&mut turns, chain, requested);
         }
-        let named: HeightSet = turns.iter().map(|it| it.first_height..=it.last_height).collect();
+        let named: HeightSet = turns.iter().map(|turn| add_adjacent_gaps(chain, turn)).collect();
         // A height that is split between pages is named only if all of their requests name it.
         let height = self.last_block.height;
         let is_partly_unnamed =
@@ -270,11 +271,23 @@ fn add_highest_turns(turns: &mut Vec<VersionedTurn>, chain: &Chain, heights: Hei
     turns.sort_by_key(|turn| turn.first_height);
 }
 
-/// Returns the lowest `count_max` turns that have one of `heights`.
+/// Returns the heights between the turns that precede and follow `turn`. Catch-up may count a gap as
+/// scheduled, and it has no producer to name.
+fn add_adjacent_gaps(chain: &Chain, turn: &VersionedTurn) -> RangeInclusive<u64> {
+    let turns = chain.get_schedule().get_turns();
+    let index = turns.partition_point(|it| it.first_height < turn.first_height);
+    let first_height = turns[..index].last().map_or(turn.first_height, |it| it.last_height + 1);
+    first_height..=turns.get(index + 1).map_or(turn.last_height, |it| it.first_height - 1)
+}
+
+/// Returns the lowest `count_max` turns that have one of `heights`, or follow a range of them that is in a gap.
 fn list_turns(chain: &Chain, heights: &HeightSet, count_max: usize) -> Vec<VersionedTurn> {
     let list_overlaps = |heights: Heights| {
         let turns = chain.get_schedule().list_turns_from(heights.first);
-        turns.take_while(move |turn| turn.first_height <= heights.last).take(count_max)
+        let turns = turns.enumerate();
+        (turns.take_while(move |(index, turn)| *index == 0 || turn.first_height <= heights.last))
+            .map(|(_, turn)| turn)
+            .take(count_max)
     };
     let mut turns: Vec<_> = heights.list_ranges().flat_map(list_overlaps).copied().collect();
     turns.dedup();

@@ -24,6 +24,7 @@ use crate::{BlockId, CommitmentKey, Output, StoreMessage};
 struct Account {
     requests: ReadBudget,
     replies: TokenBucket<SYNC_PEER_BURST_BYTES, SYNC_PEER_BYTES_PER_S>,
+    reply_frames: TokenBucket<SYNC_PEER_BURST_REPLIES, SYNC_PEER_REPLIES_PER_S>,
 }
 
 #[derive(Debug, Default)]
@@ -87,6 +88,7 @@ impl SyncServer {
             let has_budget = account.replies.get_debt_end() <= now;
             if account.requests.get_debt_end() > now
                 || !(has_budget || shared_budget.get_debt_end() <= now)
+                || !account.reply_frames.try_charge(now, 1)
             {
                 return true;
             }

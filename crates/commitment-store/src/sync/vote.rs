@@ -10,8 +10,8 @@ use super::{HEIGHT_RANGES_MAX, HeightSet};
 use crate::heights::Heights;
 use crate::limits::{SENTRY_BLOCKS_PER_HEIGHT_MAX, SYNC_PAGE_SIGNATURES_MAX};
 
-/// Ranges in each set of heights that a peer has covered. A page that would exceed it does not
-/// count, and is requested again.
+/// Ranges in each set of heights that a peer has covered. Of a page that would exceed it, at most
+/// the lowest range counts, and the rest is requested again.
 const COVERED_RANGES_MAX: usize = 4 * HEIGHT_RANGES_MAX;
 /// The same for the page of a probe, so that a peer's other pages cannot make it void.
 const PROBED_RANGES_MAX: usize = 4 * COVERED_RANGES_MAX;
@@ -165,8 +165,10 @@ impl Vote {
         let Page { reply, heights, unnamed_heights, progress, probe } = page;
         let range_count_max = if probe.is_some() { PROBED_RANGES_MAX } else { COVERED_RANGES_MAX };
         let add_covered_heights = |set: &mut HeightSet, heights: &HeightSet| {
-            let union = set.union(heights);
-            if union.count_ranges() <= range_count_max.max(set.count_ranges()) {
+            let lowest = heights.list_ranges().next().map(HeightSet::from).unwrap_or_default();
+            let count_max = range_count_max.max(set.count_ranges());
+            let mut unions = [heights, &lowest].into_iter().map(|it| set.union(it));
+            if let Some(union) = unions.find(|it| it.count_ranges() <= count_max) {
                 *set = union;
             }
         };

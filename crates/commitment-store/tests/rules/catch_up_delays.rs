@@ -381,33 +381,70 @@ fn changing_witness_limit_delays_no_block_and_causes_few_requests() {
     assert!((3..=5).contains(&request_count), "request_count is {request_count}");
 }
 
-/// Returns the CPU time of 1,000 requests to a node at which the requester has kept the heights above
-/// the schedule unconfirmed, with a vote of up to `range_count` ranges in each list.
-fn measure_requests(range_count: u64) -> Duration {
-    let mut network = Network::configure_full_mesh(8);
+/// Restarts node 0. The next `faulty_count` of 29 peers keep the heights above the schedule unconfirmed, and
+/// add `range_count` ranges to their votes with each reply.
+fn restart_beside_fragmented_votes(faulty_count: u64, range_count: u64) -> Network {
+    let mut network = Network::configure_full_mesh(30);
     network.hosts.iter_mut().for_each(|host| host.disk.schedule = build_schedule(100));
     let mut network = network.start();
-    let first_height = Cell::new(1000);
-    network.hosts[1].reply_filter = Some(Box::new(move |reply| {
-        let Some(report) = &mut reply.catch_up else { return };
-        (reply.is_lagging, report.unlisted_heights) = (true, vec![101..=u64::MAX]);
-        let heights = (0..range_count).map(|_| first_height.replace(first_height.get() + 10));
-        report.ready_heights = heights.map(|height| height..=height + 1).collect();
-    }));
+    for peer in 1..=faulty_count {
+        let first_height = Cell::new(peer * 1_000_000);
+        network.hosts[peer as usize].reply_filter = Some(Box::new(move |reply| {
+            let Some(report) = &mut reply.catch_up else { return };
+            (reply.is_lagging, report.unlisted_heights) = (true, vec![101..=u64::MAX]);
+            let heights = (0..range_count).map(|_| first_height.replace(first_height.get() + 10));
+            report.ready_heights = heights.map(|height| height..=height + 1).collect();
+        }));
+    }
     network.restart_node(0);
     network.advance_time(2000);
-    let request = SyncRequest::new(0, BlockId::build_last(u64::MAX));
-    let frame = Frame::Store(StoreMessage::SyncRequest(request));
-    let mut send_requests =
-        || (0..1000).for_each(|_| _ = network.inject_frame(1, 0, frame.clone()).unwrap());
-    (0..5).map(|_| measure_cpu_time(&mut send_requests)).min().unwrap()
+    network
+}
+
+fn build_small_request() -> Frame {
+    Frame::Store(StoreMessage::SyncRequest(SyncRequest::new(0, BlockId::build_last(u64::MAX))))
+}
+
+/// Returns the CPU time of 100 requests of the faulty peer that follow a first one.
+fn measure_requests(range_count: u64) -> Duration {
+    let mut network = restart_beside_fragmented_votes(1, range_count);
+    let measure_burst = |_| {
+        network.advance_time(1000);
+        network.inject_frame(1, 0, build_small_request()).unwrap();
+        measure_cpu_time(|| {
+            (0..100).for_each(|_| _ = network.inject_frame(1, 0, build_small_request()).unwrap())
+        })
+    };
+    (0..10).map(measure_burst).min().unwrap()
+}
+
+#[test]
+fn fragmented_votes_do_not_make_each_tick_expensive() {
+    let [plain_duration, fragmented_duration] = [0, 16].map(|range_count| {
+        let mut network = restart_beside_fragmented_votes(6, range_count);
+        let mut run_tick = || network.call_store(0, CommitmentStore::handle_timeout);
+        (0..50).map(|_| measure_cpu_time(&mut run_tick)).min().unwrap()
+    });
+    assert!(
+        fragmented_duration < 40 * plain_duration,
+        "plain_duration is {plain_duration:?}, fragmented_duration is {fragmented_duration:?}"
+    );
+}
+
+#[test]
+fn requests_that_do_not_wait_for_their_replies_are_useless_after_a_burst() {
+    let mut network = Network::configure_line(2).start();
+    network.advance_time(2000);
+    let classes = (0..1000).map(|_| network.inject_frame(1, 0, build_small_request()).unwrap());
+    let useless_count = classes.filter(|class| *class == FrameClass::Useless).count();
+    assert!((860..=872).contains(&useless_count), "useless_count is {useless_count}");
 }
 
 #[test]
 fn fragmented_vote_does_not_make_each_reply_expensive() {
     let [plain_duration, fragmented_duration] = [0, 16].map(measure_requests);
     assert!(
-        fragmented_duration < 4 * plain_duration,
+        fragmented_duration < 3 * plain_duration,
         "plain_duration is {plain_duration:?}, fragmented_duration is {fragmented_duration:?}"
     );
 }

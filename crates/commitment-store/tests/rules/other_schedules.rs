@@ -181,21 +181,27 @@ fn peer_with_another_producer_in_1200_turns_is_awaited() {
     });
 }
 
-/// Node 1 reports all 2,000 turns, which take 63 requests of 20 ms.
+/// Node 1 reports every height. 2,000 turns take 63 requests of 20 ms. Turns of 9 heights leave gaps.
 #[test]
 fn forged_announcements_in_many_turns_do_not_delay_a_restart() {
-    let mut network = Network::configure_line(2);
     let producers =
         [PRODUCER, OTHER_PRODUCER].map(|it| sign_edited(it, 1, |_| {}).commitment.producer);
-    let build_turn = |index: u64| Turn {
-        first_height: 10 * index,
-        last_height: 10 * index + 9,
-        producer: producers[index as usize % 2],
-    };
-    let update = ScheduleUpdate { version: 1, turns: (0..2000).map(build_turn).collect() };
-    let schedule = Schedule::default().merge_update(&update, 0).unwrap();
-    network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
-    network.hosts[1].disk.unscheduled_heights = vec![0..=20_000];
-    let elapsed_ms = network.start().restart_node(0);
-    assert!(elapsed_ms <= 1500, "elapsed_ms is {elapsed_ms}");
+    for (turn_count, turn_height_count) in [(2000, 10), (2000, 9), (200, 9)] {
+        let mut network = Network::configure_line(2);
+        let build_turn = |index: u64| Turn {
+            first_height: 10 * index,
+            last_height: 10 * index + turn_height_count - 1,
+            producer: producers[index as usize % 2],
+        };
+        let update =
+            ScheduleUpdate { version: 1, turns: (0..turn_count).map(build_turn).collect() };
+        let schedule = Schedule::default().merge_update(&update, 0).unwrap();
+        network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
+        let mut network = network.start();
+        network.hosts[1].reply_filter = Some(Box::new(|reply| {
+            reply.catch_up.iter_mut().for_each(|report| report.unlisted_heights = vec![0..=20_000]);
+        }));
+        let elapsed_ms = network.restart_node(0);
+        assert!(elapsed_ms <= 1500, "{turn_count} turns take {elapsed_ms} ms");
+    }
 }
