@@ -31,6 +31,22 @@ const SPECULATIVE_BURST_COUNT: u64 = 64;
 /// One peer's queries for unknown commitments. Beyond it, the highest is forgotten.
 const DEFERRED_QUERIES_MAX: usize = 64;
 
+/// Why a transfer was closed, if that permits another search for its witness.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum SearchOutcome {
+    Completed,
+    EvictedWithSource,
+    /// It was evicted while no peer supplied its missing chunks.
+    EvictedWithoutSource,
+}
+
+#[derive(Debug)]
+struct Search {
+    started_at: Timestamp,
+    /// Its download was evicted, and may reopen until the search would have become idle.
+    is_evicted: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
     pub missed: MissedWitnesses,
@@ -42,8 +58,8 @@ pub(crate) struct Admission {
     signer_clocks: BTreeMap<PublicKey, Timestamp>,
     /// The same for all witnesses that are fetched for peers.
     proxy_clock: FairClock,
-    /// When each of those was started. The pause before the next keeps searches from sustaining each other.
-    searches: BTreeMap<CommitmentId, Timestamp>,
+    /// The latest search for each of those. The pause before the next keeps searches from sustaining each other.
+    searches: BTreeMap<CommitmentId, Search>,
     private_search_clock: FairClock,
     /// When each peer asked this node to fetch a witness whose commitment it did not have.
     deferred_queries: BTreeMap<PeerKey, BTreeMap<CommitmentId, Timestamp>>,
@@ -218,17 +234,29 @@ impl Admission {
         timing: &Timing,
     ) -> bool {
         let cost_us = get_share_us(commitment, bytes_per_us, timing).max(timing.deadline_us / 16);
-        let is_admitted = !self.searches.contains_key(&id)
+        let can_resume = |it: &Search| it.is_evicted && now < it.started_at + timing.get_idle_us();
+        let is_admitted = self.searches.get(&id).is_none_or(can_resume)
             && self.proxy_clock.try_charge(now, identity, cost_us, timing.get_idle_us());
         if is_admitted {
-            self.searches.insert(id, now);
+            let started_at = self.searches.get(&id).map_or(now, |it| it.started_at);
+            self.searches.insert(id, Search { started_at, is_evicted: false });
         }
         is_admitted
     }
 
-    /// Lets a witness that was found be fetched for a peer again.
-    pub fn finish_search(&mut self, id: &CommitmentId) {
-        self.searches.remove(id);
+    /// Lets a witness be fetched for a peer again. Without a source the search keeps its start time,
+    /// because nodes that hold the same part of a witness would restart each other without end.
+    pub fn finish_search(&mut self, id: CommitmentId, outcome: SearchOutcome) {
+        match outcome {
+            SearchOutcome::Completed => {
+                self.searches.remove(&id);
+                self.record_completion(&id);
+            }
+            SearchOutcome::EvictedWithSource => drop(self.searches.remove(&id)),
+            SearchOutcome::EvictedWithoutSource => {
+                self.searches.entry(id).and_modify(|it| it.is_evicted = true);
+            }
+        }
     }
 
     pub fn expire_entries(&mut self, now: Timestamp, timing: &Timing) {
@@ -242,6 +270,6 @@ impl Admission {
         self.speculative_charges
             .retain(|_, (_, charged_at)| now < *charged_at + timing.get_idle_us());
         self.signer_clocks.retain(|_, clock| now < *clock);
-        self.searches.retain(|_, started_at| now < *started_at + 2 * timing.get_idle_us());
+        self.searches.retain(|_, it| now < it.started_at + 2 * timing.get_idle_us());
     }
 }

@@ -49,6 +49,10 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
             has_memory || (needs_memory && table.reserve_memory(now, &id, store, outbox));
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
         if has_memory {
+            // A peer sends no chunk twice, unless a query starts the exchange over.
+            for peer in std::mem::take(&mut transfer.discarded_senders) {
+                transfer.send_offer(now, peer, true, outbox);
+            }
             let download = Download {
                 id,
                 availability: &transfer.availability,

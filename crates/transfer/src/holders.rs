@@ -17,6 +17,8 @@ pub(crate) struct Holder<'a> {
     /// Background downloads can wait for a connection's slow start, except for their last chunks.
     pub is_urgent: bool,
     pub is_proven: bool,
+    /// The part of the downlink that the peer's queue must be able to fill.
+    pub downlink_share: f64,
     pub service_us: f64,
     pub open_count: u32,
     /// The further requests that the peer's credit covers.
@@ -39,7 +41,7 @@ impl Holder<'_> {
     /// Returns this peer's limit for the usual `queue_us`. It is longer if the peer must fill most
     /// of the downlink, and on a long path, which needs more open requests for the same rate.
     fn scale_queue_us(&self, queue_us: f64) -> f64 {
-        queue_us * (self.link.get_policy().downlink_share * QUEUE_FACTOR_MAX).max(1.0)
+        queue_us * (self.downlink_share * QUEUE_FACTOR_MAX).max(1.0)
             + QUEUE_RTT_SHARE * self.link.get_rtt_us() as f64
     }
 

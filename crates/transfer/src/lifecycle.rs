@@ -32,9 +32,10 @@ pub(crate) type Priority = (Class, Timestamp);
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
     class: Class,
-    /// Orders the transfers of one class.
     admitted_at: Timestamp,
-    /// Replaces `admitted_at` where no header says which signer is the current one.
+    /// Orders the transfers of one class: `admitted_at`, or that of an evicted download before it.
+    order: Timestamp,
+    /// Replaces `order` where no header says which signer is the current one.
     signer_order: Timestamp,
     /// The estimated time of publishing, while the witness is spreading through the network.
     published_at: Option<Timestamp>,
@@ -71,10 +72,11 @@ pub(crate) struct Standing {
 }
 
 impl Lifecycle {
-    pub fn new(now: Timestamp, client: Option<PeerKey>) -> Self {
+    pub fn new(now: Timestamp, order: Timestamp, client: Option<PeerKey>) -> Self {
         Self {
             class: Class::Background,
             admitted_at: now,
+            order,
             signer_order: now,
             published_at: None,
             has_been_live: false,
@@ -90,10 +92,11 @@ impl Lifecycle {
     }
 
     pub fn get_priority(&self) -> Priority {
-        (
-            self.class,
-            if self.class == Class::Unconfirmed { self.signer_order } else { self.admitted_at },
-        )
+        (self.class, if self.class == Class::Unconfirmed { self.signer_order } else { self.order })
+    }
+
+    pub fn get_order(&self) -> Timestamp {
+        self.order
     }
 
     pub fn is_live(&self) -> bool {
@@ -138,6 +141,7 @@ impl Lifecycle {
     ) {
         (self.published_at, self.client) = (Some(published_at), None);
         (self.admitted_at, self.signer_order, self.has_been_live) = (now, signer_order, true);
+        self.order = now;
         self.record_progress(now);
     }
 
@@ -247,7 +251,7 @@ mod tests {
 
     /// Returns the classes of a witness that is published at 1 s and makes steady progress.
     fn list_classes<const N: usize>(standings: [(Timestamp, Standing); N]) -> [Class; N] {
-        let mut lifecycle = Lifecycle::new(1_000_000, None);
+        let mut lifecycle = Lifecycle::new(1_000_000, 1_000_000, None);
         lifecycle.mark_spreading(1_100_000, 1_000_000, 0);
         standings.map(|(now, standing)| {
             lifecycle.update_class(now, standing, &Timing::new(1_500_000, 1000));

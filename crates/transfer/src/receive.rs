@@ -154,6 +154,10 @@ fn insert_chunk<S: ChunkScheme>(
     }
     transfer.lifecycle.record_progress(now);
     if !table.reserve_memory(now, &id, store, outbox) {
+        let transfer = table.find_transfer_mut(&id).expect("the transfer is open");
+        if outbox.links.find_link(peer).is_some() {
+            transfer.discarded_senders.insert(peer);
+        }
         return false;
     }
     if table.bodies.insert_chunk(now, &id, index, chunk) {

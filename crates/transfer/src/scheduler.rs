@@ -16,7 +16,7 @@ use crate::availability::Availability;
 use crate::deferred::NewChunk;
 use crate::forecast::Source;
 use crate::holders::{Holder, PendingChunks, select_holder};
-use crate::link::{INBOUND, Link, Links, REQUEST_RESERVE_COUNT};
+use crate::link::{INBOUND, Link, Links, REQUEST_RESERVE_COUNT, ServiceClass};
 use crate::timing::Timing;
 
 /// The weight of a new sample in a peer's estimate.
@@ -557,7 +557,11 @@ impl Scheduler {
             if candidates.is_empty() {
                 continue;
             }
-            if is_live && exchange.is_complete() && !link.supports_push() {
+            // A private node can be the only source for all of its sentries.
+            let is_private = link.get_policy().service_class == ServiceClass::Preferred;
+            let is_shared_source = (is_live && !link.supports_push())
+                || (is_private && (!is_live || exchange.was_origin()));
+            if exchange.is_complete() && is_shared_source {
                 // In index order, peers that reach the same index would repeat each other from there on.
                 candidates.shuffle(&mut self.random);
                 candidates.sort_by_key(|it| std::cmp::Reverse(availability.get_holder_count(*it)));
@@ -577,6 +581,11 @@ impl Scheduler {
                 link,
                 is_urgent: is_live || 4 * availability.get_missing_count() < chunk_count,
                 is_proven: server.is_proven,
+                // Another sentry can request the same chunk for as long as a request is queued.
+                downlink_share: match is_private && !is_live {
+                    true => 0.0,
+                    false => link.get_policy().downlink_share,
+                },
                 service_us,
                 open_count,
                 credit_count: link.get_allowance_count().saturating_sub(used_count),

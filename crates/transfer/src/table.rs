@@ -8,7 +8,8 @@ use witness_commitment_store::CommitmentStore;
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkScheme;
 
-use crate::availability::Availability;
+use crate::admission::SearchOutcome;
+use crate::availability::{Availability, Exchange};
 use crate::bodies::{Bodies, Body};
 use crate::forecast::Forecasts;
 use crate::lifecycle::{Class, Lifecycle, Priority};
@@ -54,6 +55,17 @@ fn is_spare(transfer: &Transfer) -> bool {
     }
 }
 
+/// Returns true if the peer for which the transfer exists was sent the witness, and no other takes it.
+fn is_served(transfer: &Transfer) -> bool {
+    let Some(client) = transfer.lifecycle.get_client() else { return false };
+    let is_other_receiver = |(peer, exchange): (PeerKey, &Exchange)| {
+        peer != client && !exchange.is_complete() && exchange.get_offered_count() > 0
+    };
+    !transfer.is_unserved(client)
+        && !transfer.queue.has_open_requests()
+        && !transfer.availability.list_exchanges().any(is_other_receiver)
+}
+
 fn count_keys<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
     let mut counts = BTreeMap::new();
     keys.for_each(|key| *counts.entry(key).or_default() += 1);
@@ -64,6 +76,10 @@ pub(crate) struct Table<S: ChunkScheme> {
     transfers: Vec<Transfer>,
     /// The downloads that had stalled when they were closed.
     abandoned_ids: BTreeSet<CommitmentId>,
+    /// The transfers that were closed since `take_search_outcomes`, and may be searched for again.
+    search_outcomes: Vec<(CommitmentId, SearchOutcome)>,
+    /// For this node's own evicted downloads, the time of the eviction and the order before it.
+    evicted_orders: BTreeMap<CommitmentId, (Timestamp, Timestamp)>,
     pub bodies: Bodies<S>,
     /// Whether a body that leaves memory before the validator has read it goes to disk.
     stores_unread_bodies: bool,
@@ -71,7 +87,14 @@ pub(crate) struct Table<S: ChunkScheme> {
 
 impl<S: ChunkScheme> Table<S> {
     pub fn new(bodies: Bodies<S>, stores_unread_bodies: bool) -> Self {
-        Self { transfers: Vec::new(), abandoned_ids: BTreeSet::new(), bodies, stores_unread_bodies }
+        Self {
+            transfers: Vec::new(),
+            abandoned_ids: BTreeSet::new(),
+            search_outcomes: Vec::new(),
+            evicted_orders: BTreeMap::new(),
+            bodies,
+            stores_unread_bodies,
+        }
     }
 
     pub fn store_unread_bodies(&mut self) {
@@ -98,8 +121,11 @@ impl<S: ChunkScheme> Table<S> {
         self.abandoned_ids.contains(id)
     }
 
+    /// Among equal transfers that are not live, the lowest height goes first, also if it was reopened.
     pub fn sort_transfers(&mut self) {
-        self.transfers.sort_by_key(|transfer| transfer.lifecycle.get_priority());
+        self.transfers.sort_by_key(|it| {
+            (it.lifecycle.get_priority(), (!it.lifecycle.is_live()).then_some(it.id.height))
+        });
     }
 
     /// Returns true if one more transfer would replace no download that this node needs.
@@ -192,11 +218,13 @@ impl<S: ChunkScheme> Table<S> {
             self.make_room(now, client, outbox)?;
             self.abandoned_ids.remove(&id);
             let chunk_count = announcement.commitment.get_chunk_count();
+            let evicted = self.evicted_orders.remove(&id).filter(|_| client.is_none());
+            let order = evicted.map_or(now, |(_, order)| order);
             self.transfers.push(Transfer {
                 id,
                 announcement,
                 servable: store.get_servable(&id),
-                lifecycle: Lifecycle::new(now, client),
+                lifecycle: Lifecycle::new(now, order, client),
                 availability: Availability::new(
                     chunk_count,
                     self.bodies.list_held_indexes(&id, chunk_count),
@@ -206,6 +234,7 @@ impl<S: ChunkScheme> Table<S> {
                 scatter: None,
                 has_invited_peers: false,
                 queried_peers: None,
+                discarded_senders: BTreeSet::new(),
             });
             outbox.push_output(Output::BodyChanged(id));
         }
@@ -219,25 +248,26 @@ impl<S: ChunkScheme> Table<S> {
             if self.abandoned_ids.len() > ABANDONED_DOWNLOADS_MAX {
                 self.abandoned_ids.pop_first();
             }
+            let outcome = transfer.is_complete().then_some((*id, SearchOutcome::Completed));
+            self.search_outcomes.extend(outcome);
             transfer.close(now, self.bodies.is_held(id), outbox);
         }
         outbox.push_output(Output::BodyChanged(*id));
     }
 
-    /// Returns the closed transfers that were complete.
-    pub fn close_idle_transfers(
-        &mut self,
-        now: Timestamp,
-        outbox: &mut Outbox<S>,
-    ) -> Vec<CommitmentId> {
+    pub fn take_search_outcomes(&mut self) -> Vec<(CommitmentId, SearchOutcome)> {
+        std::mem::take(&mut self.search_outcomes)
+    }
+
+    pub fn close_idle_transfers(&mut self, now: Timestamp, outbox: &mut Outbox<S>) {
         let is_idle = |it: &&Transfer| {
             it.scatter.is_none() && it.lifecycle.is_idle(now, it.is_complete(), &outbox.timing)
         };
-        let mut ids: Vec<_> =
+        let ids: Vec<_> =
             self.transfers.iter().filter(is_idle).map(|transfer| transfer.id).collect();
         ids.iter().for_each(|id| self.close_transfer(now, id, outbox));
-        ids.retain(|id| self.bodies.is_held(id));
-        ids
+        let idle_us = outbox.timing.get_idle_us();
+        self.evicted_orders.retain(|_, (evicted_at, _)| now < *evicted_at + idle_us);
     }
 
     pub fn set_stored(
@@ -309,13 +339,16 @@ impl<S: ChunkScheme> Table<S> {
         let signer = &commitment.producer;
         let precedence =
             Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
-        // The first transfer keeps its memory, so that an overloaded node completes it. One body of
-        // another signer always fits beside it.
+        // The first transfer keeps its memory, so that an overloaded node completes it. One live body
+        // of its signer, or one of another signer, always fits beside it.
         let first = (self.transfers.iter())
             .filter(|it| it.is_in_progress() && it.lifecycle.get_priority() <= priority)
             .find_map(|it| Some((it, self.bodies.find_body(&it.id)?.get_cost_bytes())));
         let retained_bytes = first
-            .filter(|(it, _)| !it.has_signer(signer) && precedence.is_needed_first())
+            .filter(|(it, _)| match it.has_signer(signer) {
+                true => priority.0.is_live(),
+                false => precedence.is_needed_first(),
+            })
             .map_or(0, |(_, cost_bytes)| cost_bytes);
         let mut candidates: Vec<_> = (self.bodies.list_bodies())
             .filter(|(id, _)| first.is_none_or(|(it, _)| it.id != **id))
@@ -362,9 +395,27 @@ impl<S: ChunkScheme> Table<S> {
                 self.store_body(&id, store, outbox);
             }
             outbox.push_output(Output::BodyEvicted);
+            self.record_evicted_download(now, id);
             self.remove_body(now, &id, outbox);
         }
         true
+    }
+
+    /// Lets an incomplete download reopen, and this node's own with its order.
+    fn record_evicted_download(&mut self, now: Timestamp, id: CommitmentId) {
+        let download = self.transfers.iter().find(|it| it.id == id && !it.is_complete());
+        let Some(transfer) = download else { return };
+        if transfer.lifecycle.get_client().is_none() {
+            self.evicted_orders.insert(id, (now, transfer.lifecycle.get_order()));
+        }
+        let has_source = transfer.is_downloading()
+            || transfer.availability.list_exchanges().any(|(_, it)| it.is_complete());
+        let outcome = if has_source {
+            SearchOutcome::EvictedWithSource
+        } else {
+            SearchOutcome::EvictedWithoutSource
+        };
+        self.search_outcomes.push((id, outcome));
     }
 
     /// Returns `None` if `body` must not be evicted for a transfer with `priority`.
@@ -388,7 +439,7 @@ impl<S: ChunkScheme> Table<S> {
                 true => EvictionRank::BackgroundDownload,
                 false => EvictionRank::InProgress(Reverse(other)),
             })
-        } else if !body.is_complete() {
+        } else if !body.is_complete() || (body.is_for_peer() && transfer.is_some_and(is_served)) {
             Some(EvictionRank::Unneeded)
         } else if is_recent || transfer.is_some_and(|it| it.lifecycle.is_live()) {
             let other_class =
@@ -401,8 +452,10 @@ impl<S: ChunkScheme> Table<S> {
                 }
                 // So does a fetch for a peer, but not at the expense of this node's validator.
                 Class::Background => {
+                    let has_no_reader = !self.stores_unread_bodies
+                        && transfer.is_none_or(|it| !it.queue.has_open_requests());
                     !is_recent
-                        && (body.is_consumed() || self.bodies.is_stored(id))
+                        && (body.is_consumed() || self.bodies.is_stored(id) || has_no_reader)
                         && self.has_only_live_bodies()
                 }
             };

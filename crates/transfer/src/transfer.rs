@@ -39,6 +39,8 @@ pub(crate) struct Transfer {
     /// Present at an origin of a repeated publish. A peer that has had the witness ignores its
     /// chunks, so an exchange starts only with the peer's answer to a query.
     pub queried_peers: Option<BTreeSet<PeerKey>>,
+    /// The peers that have sent a chunk for which there was no memory.
+    pub discarded_senders: BTreeSet<PeerKey>,
 }
 
 pub(crate) fn build_announce<R>(
@@ -143,6 +145,7 @@ impl Transfer {
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.availability.remove_peer(peer);
         self.queue.remove_peer(peer);
+        self.discarded_senders.remove(&peer);
         self.forecasts.remove_peer(peer);
         self.queried_peers.as_mut().map(|peers| peers.remove(&peer));
     }

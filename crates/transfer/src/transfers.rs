@@ -555,6 +555,9 @@ impl<S: ChunkScheme> Transfers<S> {
         for transfer in self.table.list_transfers().iter().filter(|it| it.is_complete()) {
             self.admission.record_completion(&transfer.id);
         }
+        for (id, outcome) in self.table.take_search_outcomes() {
+            self.admission.finish_search(id, outcome);
+        }
         self.table.bodies.expire_disk_reads(now);
         let is_found = |it: &Transfer| {
             !it.lifecycle.is_live() && it.lifecycle.get_completion_time() >= Some(now - elapsed_us)
@@ -565,9 +568,7 @@ impl<S: ChunkScheme> Transfers<S> {
         self.build_selection(store).open_all_demanded(now);
         self.build_selection(store).query_missed(now);
         self.update_priorities(now, store);
-        for id in self.table.close_idle_transfers(now, &mut self.outbox) {
-            self.admission.finish_search(&id);
-        }
+        self.table.close_idle_transfers(now, &mut self.outbox);
         if self.next_tick_at.is_none() {
             self.run_round(now, store);
         }

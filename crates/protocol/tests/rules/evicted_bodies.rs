@@ -247,13 +247,141 @@ fn is_old_witness_read_beside_live_ones(read_offset_ms: u64) -> bool {
     false
 }
 
-/// An expected failure: the next live witness evicts the download for node 2, and node 1 then
-/// refuses to fetch that witness again for 15 s.
+/// The next live witness evicts the download for node 2, or the complete body before it is sent.
 #[test]
-#[should_panic(expected = "the old read times out with read_offset_ms 250")]
 fn old_read_succeeds_after_a_live_witness_evicts_its_download_at_a_relay() {
-    for read_offset_ms in [0, 250] {
+    for read_offset_ms in (0..400).step_by(50) {
         let is_read = is_old_witness_read_beside_live_ones(read_offset_ms);
         assert!(is_read, "the old read times out with read_offset_ms {read_offset_ms}");
     }
+}
+
+/// Returns a line of three in which node 1 has memory for two witnesses, and no disk cache.
+fn configure_line_with_tiny_cache() -> Network {
+    let mut network = Network::configure_line(3);
+    let host = &mut network.hosts[1];
+    (host.config.memory_cache_bytes, host.has_disk_cache) = (MIB as u64, false);
+    network
+}
+
+#[test]
+fn download_that_is_evicted_without_a_source_resumes() {
+    let mut network = configure_line_with_tiny_cache().start();
+    network.crash_node(2);
+    let blocks = Vec::from_iter((1..=10).map(|height| Block::new(PRODUCER, height, MIB)));
+    blocks[..8].iter().for_each(|block| network.assert_on_time(block));
+    network.start_node(2);
+    network.advance_time(10_000);
+    // The producer offers and sends only half of the old witness, as a relay on its way would.
+    let old_id = blocks[0].get_commitment_id();
+    network.set_filter(PRODUCER, move |_, message| {
+        if let Message::Offer(Offer { progress, .. }) | Message::Chunk { progress, .. } = message
+            && progress.id == old_id
+        {
+            progress.chunks = (0..8).collect::<wire::ChunkSet>().summarize();
+        }
+        true
+    });
+    network.submit_header(2, &blocks[0]);
+    demand_for_seconds(&mut network, 2, &blocks[0], 1);
+    blocks[8..].iter().for_each(|block| network.publish_block(block));
+    network.advance_time(100);
+    network.set_filter(PRODUCER, |_, _| true);
+    demand_for_seconds(&mut network, 2, &blocks[0], 5);
+    assert!(network.is_delivered(2, &blocks[0]));
+}
+
+/// Live witnesses keep evicting the part from the nodes of the ring, which could fetch it from
+/// each other.
+#[test]
+fn search_for_a_partly_held_body_ends_despite_evictions() {
+    let links = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 1), (4, 5)];
+    for interval_ms in [200, 700, 2000] {
+        let mut network = Network::configure_mesh(6, &links);
+        for (host, mib) in network.hosts[1..].iter_mut().zip([1, 2, 64, 3, 1]) {
+            (host.config.memory_cache_bytes, host.has_disk_cache) = (mib << 20, false);
+        }
+        let mut network = network.start();
+        let old_block = Block::new(PRODUCER, 1, MIB);
+        let old_id = old_block.get_commitment_id();
+        network.hosts[PRODUCER].is_faulty = true;
+        network.set_filter(PRODUCER, move |_, message| {
+            !matches!(message, Message::Chunk { progress, chunk, .. }
+                if progress.id == old_id && chunk.index == 0)
+        });
+        network.publish_block(&old_block);
+        for index in 1..80_000 / interval_ms {
+            if index * interval_ms < 20_000 {
+                network.demand_witness(5, &old_block);
+            } else if index == 60_000 / interval_ms {
+                (1..6).for_each(|node| network.record_messages(node));
+            }
+            network.advance_time(interval_ms);
+            network.publish_block(&old_block.sign_edited(PRODUCER, |it| it.height = index + 1));
+        }
+        let is_search =
+            |sent: &RawMessage| matches!(sent, Message::Request(it) if it.progress.id == old_id);
+        let counts = Vec::from_iter(network.hosts[1..].iter().map(|it| it.count_sent(is_search)));
+        assert_eq!(counts, [0; 5], "interval_ms is {interval_ms}");
+    }
+}
+
+#[test]
+fn small_witness_gets_memory_beside_the_download_of_a_large_one() {
+    let mut network = configure_line_with_tiny_cache().start();
+    let blocks = [Block::new(PRODUCER, 1, 6 * MIB), Block::new(PRODUCER, 2, KIB)];
+    let large_id = blocks[0].get_commitment_id();
+    network.set_filter(PRODUCER, move |_, message| {
+        !matches!(message, Message::Chunk { progress, chunk, .. }
+            if progress.id == large_id && chunk.index == 0)
+    });
+    blocks.iter().for_each(|block| network.publish_block(block));
+    network.advance_time(300);
+    assert!(!network.is_held(1, &blocks[0]) && network.is_held(1, &blocks[1]));
+}
+
+/// Two incomplete witnesses of node 2 have the memory of node 1 when the chunks of the third arrive.
+#[test]
+fn chunks_that_found_no_memory_are_requested_again_without_a_stall() {
+    let mut network = configure_line_with_tiny_cache().start();
+    network.schedule_producer(0..3, 2, 1..=2, 2);
+    let (sender, delayed_chunks) = std::sync::mpsc::channel();
+    network.set_filter(2, move |_, message| match message {
+        Message::Chunk { chunk, .. } if chunk.index == 0 => sender.send(message.clone()).is_err(),
+        _ => true,
+    });
+    (1..=2).for_each(|height| network.publish_block(&Block::new(2, height, MIB)));
+    network.advance_time(50);
+    let block = Block::new(PRODUCER, 3, MIB);
+    network.publish_block(&block);
+    network.advance_time(50);
+    assert!(!network.is_held(1, &block));
+    delayed_chunks.try_iter().for_each(|message| network.inject_message(2, 1, &message));
+    network.advance_time(200);
+    assert!(network.is_held(1, &block));
+}
+
+#[test]
+fn witness_that_is_evicted_directly_after_its_completion_is_not_fetched_as_missed() {
+    let mut network = configure_line_with_tiny_cache().start();
+    (1..=3).for_each(|height| network.publish_witness(&Block::new(PRODUCER, height, 4 * MIB)));
+    network.advance_time(5000);
+    assert_eq!(list_completed_counts(&network)[1], 3);
+}
+
+#[test]
+fn burst_of_witnesses_passes_a_sentry_with_a_small_memory_cache_within_the_deadline() {
+    let mut network = configure_line_with_tiny_cache();
+    network.hosts[1].config.peers.pop();
+    network.hosts[1].config.private_peers.push(get_identity(2));
+    let mut network = network.start();
+    let blocks = Vec::from_iter((1..=6).map(|height| Block::new(PRODUCER, height, MIB)));
+    blocks.iter().for_each(|block| network.broadcast_header(block));
+    network.pause_node(2, 300);
+    for block in &blocks {
+        network.publish_witness(block);
+        network.advance_time(30);
+    }
+    network.advance_time(DEADLINE_MS - 6 * 30);
+    blocks.iter().for_each(|block| assert!(network.is_delivered(2, block)));
 }

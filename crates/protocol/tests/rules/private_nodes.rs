@@ -172,20 +172,18 @@ fn measure_backlog_delays_ms(memory_cache_mib: u64) -> [u64; 5] {
     delays_ms.map(|delay_ms| delay_ms.expect("a witness is missing 21 s after the return"))
 }
 
-/// An expected failure: one copy of the backlog and of two new witnesses takes 3.7 s, but both
-/// sentries download the backlog from the producer.
+/// One copy of the backlog and of two new witnesses takes 3.7 s.
 #[test]
-#[should_panic(expected = "the backlog takes over 5 s")]
 fn backlog_of_a_private_producer_drains_at_the_rate_of_its_uplink() {
     let delays_ms = measure_backlog_delays_ms(256);
     assert!(delays_ms.iter().all(|it| *it <= 5000), "the backlog takes over 5 s: {delays_ms:?}");
 }
 
-/// An expected failure: a live witness evicts the oldest download, which then reopens as the last.
+/// A live witness evicts the oldest download. The fifth witness is still live at the return.
 #[test]
-#[should_panic(expected = "the oldest witness arrives last")]
 fn oldest_witness_of_a_backlog_keeps_its_priority_in_a_small_memory_cache() {
     let delays_ms = measure_backlog_delays_ms(24);
     let is_oldest_last = delays_ms[1..].iter().all(|it| *it < delays_ms[0]);
     assert!(!is_oldest_last, "the oldest witness arrives last: {delays_ms:?}");
+    assert!(delays_ms[..4].is_sorted(), "the backlog arrives out of order: {delays_ms:?}");
 }
