@@ -28,6 +28,11 @@ const PRIVATE_SEARCH_BURST_COUNT: u64 = 512;
 /// those of all signers take at most half of each neighbor's budget. A further one is not live.
 const SPECULATIVE_INTERVAL_US: u64 = 250 * MILLISECOND_US;
 const SPECULATIVE_BURST_COUNT: u64 = 64;
+/// Without headers, a signer with an incomplete witness is speculative once all signers have this many.
+/// It is twice the number of live transfers, so an honest chain stays below it.
+const INCOMPLETE_WITNESSES_MAX: usize = 128;
+/// An incomplete witness counts for this long. Meanwhile the shared rate bounds their number.
+const INCOMPLETE_WITNESS_US: u64 = 60 * SECOND_US;
 /// One peer's queries for unknown commitments. Beyond it, the highest is forgotten.
 const DEFERRED_QUERIES_MAX: usize = 64;
 
@@ -71,6 +76,9 @@ pub(crate) struct Admission {
     speculative_clock: FairClock,
     /// Each signer's charges to that clock that no header has refunded, and the time of the latest.
     speculative_charges: BTreeMap<PublicKey, (u64, Timestamp)>,
+    /// The signer and the admission time of each witness that became live while this node had no
+    /// header, and has not been completed.
+    incomplete_witnesses: BTreeMap<CommitmentId, (PublicKey, Timestamp)>,
 }
 
 /// The limit keeps a moment of a slow link from being charged long after its end.
@@ -116,6 +124,17 @@ impl Admission {
     pub fn record_completion(&mut self, id: &CommitmentId) {
         self.recent.remove(id);
         self.missed.remove_witness(id);
+        self.incomplete_witnesses.remove(id);
+    }
+
+    pub fn add_incomplete_witness(&mut self, now: Timestamp, id: CommitmentId, signer: PublicKey) {
+        self.incomplete_witnesses.insert(id, (signer, now));
+    }
+
+    /// Returns true if too many live witnesses were never completed, and one of them is of `signer`.
+    pub fn is_withholding(&self, signer: &PublicKey) -> bool {
+        self.incomplete_witnesses.len() >= INCOMPLETE_WITNESSES_MAX
+            && self.incomplete_witnesses.values().any(|(other, _)| other == signer)
     }
 
     pub fn is_recent(&self, id: &CommitmentId) -> bool {
@@ -269,6 +288,8 @@ impl Admission {
         self.demands.retain(|_, (until, _)| now < *until);
         self.speculative_charges
             .retain(|_, (_, charged_at)| now < *charged_at + timing.get_idle_us());
+        self.incomplete_witnesses
+            .retain(|_, (_, admitted_at)| now < *admitted_at + INCOMPLETE_WITNESS_US);
         self.signer_clocks.retain(|_, clock| now < *clock);
         self.searches.retain(|_, it| now < it.started_at + 2 * timing.get_idle_us());
     }

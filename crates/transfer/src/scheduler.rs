@@ -187,6 +187,13 @@ impl Scheduler {
         }
     }
 
+    /// Returns true if `peer` is not overdue, and one more parked request could be abandoned.
+    pub fn can_park_request(&self, peer: PeerKey) -> bool {
+        let server = &self.servers[peer];
+        let parked_count = server.requests.iter().filter(|it| it.is_parked).count();
+        !self.is_overdue(peer) && server.abandoned.len() + parked_count < ABANDONED_REQUESTS_MAX
+    }
+
     /// Opens a live request for the first chunk, which `peer` does not offer yet.
     pub fn add_parked_request(&mut self, now: Timestamp, peer: PeerKey, id: CommitmentId) {
         let requests = &mut self.servers[peer].requests;
@@ -431,9 +438,9 @@ impl Scheduler {
             }
             self.loads = [0, 1].map(|index| self.loads[index] + peer_loads[index]);
             let server = &mut self.servers[peer];
-            while server.abandoned.len() < ABANDONED_REQUESTS_MAX
-                && let Some(request) =
-                    server.requests.pop_front_if(|it| it.is_parked && it.is_expired)
+            // The peer may lack the chunk through no fault of its own. `can_park_request` bounds these.
+            while let Some(request) =
+                server.requests.pop_front_if(|it| it.is_parked && it.is_expired)
             {
                 server.abandoned.push(request);
             }

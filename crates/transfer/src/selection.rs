@@ -76,10 +76,14 @@ impl<S: ChunkScheme> Selection<'_, S> {
                 return false;
             }
         } else {
+            let header_height = store.get_header_height();
             let is_speculative = relevance >= Relevance::Superseded
-                || store.get_header_height().is_some_and(|height| {
-                    commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT)
-                });
+                || match header_height {
+                    Some(height) => {
+                        commitment.height > height.saturating_add(SPECULATIVE_HEIGHT_COUNT)
+                    }
+                    None => admission.is_withholding(&commitment.producer),
+                };
             let bytes_per_us = outbox.links.get_uplink_bytes_per_us();
             order = admission.admit_live(now, commitment, is_speculative, bytes_per_us, &timing);
             if order.is_none()
@@ -89,6 +93,9 @@ impl<S: ChunkScheme> Selection<'_, S> {
             }
             admission.missed.require_witness(now, id);
             admission.missed.mark_admitted(id);
+            if header_height.is_none() {
+                admission.add_incomplete_witness(now, id, commitment.producer);
+            }
         }
         let is_current = relevance == Relevance::Current || store.has_header(commitment.into());
         if !table.make_room_for_live(now, (id, commitment), is_current && !is_repeat, outbox) {

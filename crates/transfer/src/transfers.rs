@@ -353,7 +353,7 @@ impl<S: ChunkScheme> Transfers<S> {
             && link.get_policy().accepts_forecasts
             && link.has_allowance()
             && !link.is_allowance_strict()
-            && !self.scheduler.is_overdue(peer)
+            && self.scheduler.can_park_request(peer)
             && !self.scheduler.has_open_request(peer, id)
         {
             self.scheduler.add_parked_request(now, peer, id);

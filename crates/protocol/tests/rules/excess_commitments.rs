@@ -270,3 +270,69 @@ fn blocks_of_a_fast_chain_with_lagging_headers_stay_live() {
         }
     }
 }
+
+/// Makes `SIGNER` announce `announcement` to `target` as just published.
+fn announce_as_live(network: &mut Network, target: usize, announcement: Announcement) {
+    let announce = wire::Announce { announcement, sent_at_us: 0, age_us: 0 };
+    network.inject_message(SIGNER, target, &Message::Announce(Box::new(announce)));
+}
+
+#[test]
+fn live_witnesses_of_many_signers_exhaust_no_budget_between_nodes_without_headers() {
+    let mut network = Network::start_managed(6);
+    network.hosts[SIGNER].is_faulty = true;
+    let mut lists = Vec::new();
+    for signer in 10..40 {
+        let heights = 1000 * signer as u64..=1000 * signer as u64 + 359;
+        network.schedule_producer(0..6, 3, heights.clone(), signer);
+        lists.push(sign_announcements(signer, heights));
+    }
+    for index in 0..360 {
+        lists.iter().for_each(|list| announce_as_live(&mut network, index % 3, list[index]));
+        network.advance_time(33);
+    }
+    assert_useless_bytes_within(&network, 0);
+    for height in 1..=3 {
+        let block = Block::new(PRODUCER, height, 4 * MIB);
+        network.publish_witness(&block);
+        network.advance_time(DEADLINE_MS);
+        assert!(network.list_honest_nodes().iter().all(|node| network.is_held(*node, &block)));
+    }
+}
+
+#[test]
+fn blocks_of_a_fast_chain_stay_live_at_nodes_without_headers() {
+    let mut network = Network::start_line(3);
+    for height in 1..=300 {
+        let block = Block::new(PRODUCER, height, KIB);
+        network.publish_witness(&block);
+        network.advance_time(50);
+        assert!(network.is_held(2, &block), "node 2 lacks height {height}");
+    }
+}
+
+/// Node 2 parks a request for each withheld witness at its only sentry, node 1.
+#[test]
+fn withheld_single_chunk_witnesses_do_not_make_a_sentry_overdue() {
+    let mut network = Network::configure_mesh(4, &[]);
+    let mut roster = Roster::clone(&Network::build_roster(1, [PRODUCER, 1, SIGNER].into_iter()));
+    roster.nodes[1].private_peer_count = 1;
+    for node in [PRODUCER, 1, SIGNER] {
+        network.hosts[node].config.roster = Some(std::sync::Arc::new(roster.clone()));
+    }
+    network.hosts[2].add_peer(1);
+    network.hosts[1].config.private_peers.push(get_identity(2));
+    let mut network = network.start();
+    network.schedule_producer(0..4, 2, 5..=94, SIGNER);
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    network.hosts[SIGNER].is_faulty = true;
+    let batches = [Vec::from_iter((0..52).map(|index| 5 + index % 13)), Vec::from_iter(30..60)];
+    for (heights, duration_ms) in batches.into_iter().zip([1800, 700]) {
+        for announcement in sign_announcements(SIGNER, heights.into_iter()) {
+            announce_as_live(&mut network, 1, announcement);
+        }
+        network.advance_time(duration_ms);
+    }
+    assert!(!network.get_peer(2, 1).demoted);
+    network.assert_on_time(&Block::new(PRODUCER, 2, 5 * MIB));
+}

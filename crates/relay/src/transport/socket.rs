@@ -204,6 +204,7 @@ impl ReceiveBuffer {
 /// A restart takes its minimum round trip from the socket, which keeps that for 300 s
 /// (`tcp_min_rtt_wlen`). While the path is much longer, BBR's window would shrink to a few packets.
 /// Each restart then ends in CUBIC, which begins in slow start because `bbr_init` resets `ssthresh`.
+/// That also holds if BBR is configured, which would otherwise need 10 s to measure the new path.
 #[derive(Debug)]
 pub(super) struct BbrRestarter {
     /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
@@ -211,8 +212,6 @@ pub(super) struct BbrRestarter {
     interval: Duration,
     /// The connection began with CUBIC only because its path was short.
     has_short_path_default: bool,
-    /// BBR is configured, and must not be replaced.
-    is_configured: bool,
     sample_at: Instant,
     /// Since when every sample has been too long for the kernel's minimum round trip.
     long_rtt_since: Option<Instant>,
@@ -229,7 +228,6 @@ impl BbrRestarter {
             interval,
             has_short_path_default: options.congestion_control.is_none()
                 && rtt < options.bbr_rtt_min,
-            is_configured: options.congestion_control.is_some(),
             sample_at: Instant::now(),
             long_rtt_since: None,
             is_min_rtt_stale: false,
@@ -283,11 +281,9 @@ impl BbrRestarter {
 
     /// Lists the algorithms that a restart selects in turn. Selecting the current one does nothing.
     fn list_restart_algorithms(&self) -> &'static [&'static str] {
-        match (self.is_min_rtt_stale, self.is_configured) {
-            (false, _) => &["reno", "bbr"],
-            (true, false) => &["reno", "bbr", "cubic"],
-            // Without restarts, BBR measures the minimum anew after 10 s.
-            (true, true) => &[],
+        match self.is_min_rtt_stale {
+            false => &["reno", "bbr"],
+            true => &["reno", "bbr", "cubic"],
         }
     }
 }
@@ -354,7 +350,8 @@ mod tests {
 
     #[test]
     fn restart_avoids_bbr_while_the_minimum_round_trip_is_stale() {
-        for (configured, stale) in [(None, &["reno", "bbr", "cubic"][..]), (Some("bbr"), &[])] {
+        let stale = &["reno", "bbr", "cubic"][..];
+        for configured in [None, Some("bbr")] {
             let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
             let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
             let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
@@ -376,10 +373,7 @@ mod tests {
         }
     }
 
-    /// An expected failure: configured BBR keeps its minimum of 2 ms until its own filter expires
-    /// after 10 s. The samples are given, so the resulting rate is not measured.
     #[test]
-    #[should_panic(expected = "the stale minimum stays in use with congestion_control bbr")]
     fn connection_stops_using_a_stale_minimum_round_trip_within_one_block_interval() {
         for configured in [None, Some("bbr")] {
             let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
