@@ -126,6 +126,19 @@ fn short_paths_that_lengthen_do_not_delay_the_next_block() {
     }
 }
 
+/// An expected failure: with some seeds, the windows that suited 2 ms open too slowly for 92 ms.
+#[test]
+#[should_panic(expected = "the block at a step of 45 ms is late")]
+fn short_paths_that_lengthen_by_45_ms_do_not_delay_the_block_in_flight() {
+    for seed in 1..=8 {
+        let latencies_ms = measure_step_on_short_paths(seed, 45);
+        assert!(
+            latencies_ms[1] <= 1500.0,
+            "the block at a step of 45 ms is late: seed {seed}, {latencies_ms:?}"
+        );
+    }
+}
+
 /// An expected failure: TCP needs several round trips of 162 ms to open windows that suited 2 ms.
 #[test]
 #[should_panic(expected = "the block at the step is late")]
@@ -157,6 +170,72 @@ fn much_longer_paths_do_not_delay_the_next_block() {
         assert!(
             latency_ms <= 1500.0,
             "block 2 is late after the step: seed {seed}, {latency_ms} ms"
+        );
+    }
+}
+
+/// The start and the length of each delay spike on the producer's paths, in ms. They were drawn at
+/// random for 46% of the time, which is the steal time of one producer among 1,000 hosts.
+const DELAY_SPIKES_MS: [(i32, u32); 24] = [
+    (-1000, 168),
+    (-767, 11),
+    (-730, 110),
+    (-585, 6),
+    (-446, 11),
+    (-374, 53),
+    (-284, 168),
+    (-104, 51),
+    (-45, 173),
+    (138, 40),
+    (283, 112),
+    (402, 109),
+    (620, 23),
+    (726, 17),
+    (753, 13),
+    (788, 92),
+    (917, 230),
+    (1279, 16),
+    (1329, 8),
+    (1389, 51),
+    (1492, 9),
+    (1557, 10),
+    (1675, 35),
+    (1717, 197),
+];
+
+/// An expected failure: all peers report each spike as a queue, so the producer lowers its rate.
+#[test]
+#[should_panic(expected = "most nodes are late after the producer's delay spikes")]
+fn delay_spikes_do_not_throttle_the_producer() {
+    let receivers = Vec::from_iter(1..33);
+    let faults = DELAY_SPIKES_MS.map(|(at_ms, length_ms)| {
+        format!(
+            "{{ kind = 'delay_paths', at_ms = {at_ms}, delay_ms = {length_ms}, \
+             duration_ms = {length_ms}, nodes.indexes = {receivers:?} }}"
+        )
+    });
+    for seed in 1..=8 {
+        let scenario = format!(
+            "
+            seed = {seed}
+            chain = {{ block_count = 1, witness_kib = [61440], producer_indexes = [0] }}
+            groups = [
+                {{ region = 'eu', node_count = 21, uplink_mbit = 1000, downlink_mbit = 1000 }},
+                {{ region = 'us', node_count = 12, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            ]
+            links = [
+                {{ between = ['eu', 'eu'], rtt_ms = 2, jitter_ms = 20 }},
+                {{ between = ['eu', 'us'], rtt_ms = 93, jitter_ms = 20 }},
+                {{ between = ['us', 'us'], rtt_ms = 2, jitter_ms = 20 }},
+            ]
+            "
+        );
+        assert_on_time(&simulate_scenario(&scenario));
+        let report = simulate_scenario(&format!("{scenario}faults = [{}]", faults.join(",")));
+        let latency_ms = report.blocks[0].two_thirds_ms.unwrap();
+        assert!(
+            latency_ms <= 1500.0,
+            "most nodes are late after the producer's delay spikes: seed {seed}, {latency_ms} ms"
         );
     }
 }

@@ -2,7 +2,7 @@
 
 use witness_checker::{Report, Rule, check_history};
 use witness_scenario::Plan;
-use witness_simulator::run_scenario;
+use witness_simulator::{generate_scenario, run_scenario};
 
 use crate::check_scenario;
 
@@ -133,9 +133,13 @@ fn single_chunk_is_on_time_after_a_link_falls_to_half_a_megabit() {
 
 /// Simulates `scenario`, and returns the details of its late blocks. Any other violation panics.
 fn list_late_blocks(scenario: &str) -> Vec<String> {
-    let history = run_scenario(&Plan::parse(scenario).unwrap()).unwrap();
-    let violations = check_history(&history).unwrap().violations;
-    assert!(violations.iter().all(|it| it.rule == Rule::MissedDeadline), "{violations:?}");
+    list_violations(&Plan::parse(scenario).unwrap(), Rule::MissedDeadline)
+}
+
+/// Simulates `plan`, and returns the details of its violations of `rule`. Any other one panics.
+fn list_violations(plan: &Plan, rule: Rule) -> Vec<String> {
+    let violations = check_history(&run_scenario(plan).unwrap()).unwrap().violations;
+    assert!(violations.iter().all(|it| it.rule == rule), "{violations:?}");
     violations.into_iter().map(|violation| violation.detail).collect()
 }
 
@@ -196,4 +200,102 @@ fn ring_of_long_paths_meets_the_deadline_while_one_node_is_paused() {
     let fault = "kind = 'pause'\nat_ms = 1610\nduration_ms = 10906\nnodes.indexes = [11]";
     let late_blocks = list_late_blocks(&format!("{scenario}[[faults]]\n{fault}"));
     assert!(late_blocks.is_empty(), "blocks are late while node 11 is paused: {late_blocks:?}");
+}
+
+/// An expected failure: the whole scenario of the test above, in which CUBIC is configured.
+#[test]
+#[should_panic(expected = "blocks are late with sweep seed 3002520")]
+fn ring_of_long_lossy_paths_with_cubic_meets_the_deadline() {
+    let plan = Plan::resolve(generate_scenario(3_002_520)).unwrap();
+    let late_blocks = list_violations(&plan, Rule::MissedDeadline);
+    assert!(late_blocks.is_empty(), "blocks are late with sweep seed 3002520: {late_blocks:?}");
+}
+
+/// An expected failure: the only path to three nodes leads through the producer of a bogus
+/// commitment, which then gets one request in each round trip of 227 ms.
+#[test]
+#[should_panic(expected = "blocks are late with sweep seed 9100425")]
+fn nodes_behind_a_former_offender_meet_the_deadline() {
+    let plan = Plan::resolve(generate_scenario(9_100_425)).unwrap();
+    let late_blocks = list_violations(&plan, Rule::MissedDeadline);
+    assert!(late_blocks.is_empty(), "blocks are late with sweep seed 9100425: {late_blocks:?}");
+}
+
+/// An expected failure, reduced from sweep seed 9100148: 16 MiB hold 128 witnesses, and the header
+/// is 160 blocks late. So the witness is fetched again, in two round trips.
+#[test]
+#[should_panic(expected = "reads are late after their headers with memory_cache_mib 16")]
+fn witness_is_read_directly_after_a_very_late_header() {
+    for memory_cache_mib in [256, 16] {
+        let scenario = format!(
+            r#"
+            seed = 1
+            topology.kind = "line"
+            relay = {{ memory_cache_mib = {memory_cache_mib}, disk_cache_mib = 0 }}
+            groups = [{{ region = "eu", node_count = 1 }}, {{ region = "ap", node_count = 1 }}]
+            links = [{{ between = ["eu", "ap"], rtt_ms = 227 }}]
+            [chain]
+            block_count = 200
+            block_interval_ms = 50
+            rotation_block_count = 200
+            finality_lag_block_count = 200
+            witness_kib = [4]
+            producer_indexes = [0]
+            header_delay_ms = {{ min = 8000, max = 8000 }}
+            "#
+        );
+        let late_reads = list_violations(&Plan::parse(&scenario).unwrap(), Rule::LateHeader);
+        assert!(
+            late_reads.is_empty(),
+            "reads are late after their headers with memory_cache_mib {memory_cache_mib}: {late_reads:?}"
+        );
+    }
+}
+
+/// An expected failure: a sentry that remains must send 60 MiB to each of several private nodes.
+#[test]
+#[should_panic(expected = "blocks are late after the busiest nodes crash")]
+fn private_nodes_meet_the_deadline_after_the_busiest_sentries_crash() {
+    for seed in 1..=6 {
+        let scenario = format!(
+            r#"
+            seed = {seed}
+            chain = {{ block_count = 2, witness_kib = [61440], producer_indexes = [0] }}
+            groups = [{{ region = "eu", node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+            links = [{{ between = ["eu", "eu"], rtt_ms = 2 }}]
+            topology.sentry_fraction = 0.5
+            "#
+        );
+        check_scenario(&scenario);
+        let fault = "kind = 'crash'\nat_ms = 1900\nnodes = { fraction = 0.2, select = 'busiest' }";
+        let late_blocks = list_late_blocks(&format!("{scenario}[[faults]]\n{fault}"));
+        assert!(
+            late_blocks.is_empty(),
+            "blocks are late after the busiest nodes crash: seed {seed}, {late_blocks:?}"
+        );
+    }
+}
+
+/// An expected failure: one core cannot serve a tunnel and the private nodes in time.
+#[test]
+#[should_panic(expected = "blocks are late with core_count 1")]
+fn sentries_meet_the_deadline_with_each_core_count() {
+    for core_count in [2, 1] {
+        let hosts = format!(
+            "node_count = 12, uplink_mbit = 1000, downlink_mbit = 1000, tunnel = true, core_count = {core_count}"
+        );
+        let late_blocks = list_late_blocks(&format!(
+            r#"
+            seed = 1
+            chain = {{ block_count = 2, witness_kib = [61440], producer_indexes = [0] }}
+            groups = [{{ region = "eu", {hosts} }}, {{ region = "ap", {hosts} }}]
+            links = [{{ between = ["eu", "ap"], rtt_ms = 227 }}]
+            topology.sentry_fraction = 0.34
+            "#
+        ));
+        assert!(
+            late_blocks.is_empty(),
+            "blocks are late with core_count {core_count}: {late_blocks:?}"
+        );
+    }
 }
