@@ -67,4 +67,4 @@ A trace of the step from 2 to 162 ms (3,903; 2,499) shows two parts. For 2.1 s t
 a link that has become very slow gives the same samples. Slow start then needs 1.4 s to fill the link. So the block at the step would be late even with instant detection. No further change was tried.
 
 **Tests.** `short_paths_that_lengthen_do_not_delay_the_next_block` in `estimates.rs`, two tests of steps in `link/tests.rs`, and
-`lengthened_path_gets_the_congestion_control_of_a_long_one` in `crates/relay/src/transport/socket.rs`. Three expected failures in `estimates.rs` show the rest.
+`lengthened_path_gets_the_congestion_control_of_a_long_one` in `crates/relay/src/transport/socket.rs`. Four expected failures in `estimates.rs` show the rest.

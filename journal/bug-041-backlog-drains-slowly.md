@@ -17,7 +17,7 @@ open requests. A download waits for its turn only if it has a source, or is live
 overdue nor counts in its estimate.
 
 **Cost.** The table holds 192 transfers instead of 64, of which 64 can be live. A peer that withholds single chunks gets up to 64 parked
-requests before it counts as overdue; each is repeated elsewhere after its timeout.
+requests ([bug 260](bug-260-parked-requests-make-sentry-overdue.md)); each is repeated elsewhere after its timeout.
 
 **Tests.** `backlog_of_small_witnesses_drains_within_3_s` and `parked_requests_for_live_witnesses_do_not_stop_the_reads_of_old_ones` in
 `crates/protocol/tests/rules/missed_witnesses.rs`; `backlog_of_small_witnesses_drains_over_long_paths_while_publishing_goes_on` in

@@ -35,13 +35,17 @@ and `attacks/flood-replays` had been removed, and are restored with their seeds,
 |---|---|---|
 | 9100031, 9100277, 9100573, 9100626, 9101437 | 27,015, and never at two nodes | [Bug 242](bug-242-cubic-on-long-lossy-path.md): CUBIC is configured on a long path with 0.1% loss, in a line or a ring. With `auto`, or without the loss, each block whose header is on time takes at most 1,522 |
 | 9100077, 9100234, 9100838, 9101615, 9101655, 9101899, and probably 9100170 | 11,332 | A link is throttled: [bug 222](bug-222-link-falls-to-half-a-megabit.md) |
-| 9100148 | 8,521 | 16 MiB hold 128 bodies, there is no disk cache, and the headers are up to 160 blocks late. It passes with 256 MiB |
+| 9100148 | 8,521, of which the header takes up to 8,000 | 16 MiB hold 128 bodies, there is no disk cache, and the headers are up to 160 blocks late. The witness is fetched again after its header. It passes with 256 MiB |
 | 9100425 | 6,790 | The only path leads through the producer of a bogus commitment. After its invalid chunks, it gets one request at a time |
 
 Seed 3002520 of [bug 41](bug-041-backlog-drains-slowly.md) delivers every block, but 726 of 2,142 are late, and the first 100 of those take up to 4.5 s. An earlier count of 101 was the length of the report's truncated list. It is a ring with 227 ms hops, loss, CUBIC and a block every 50 ms.
 With `auto`, 8 are late and take up to 2.2 s, so most are due to CUBIC, as in bug 242. Those 8 are in flight while one node is paused, which turns the ring into a line.
-Of the first 60 blocks with `auto`, four are late, three without loss, and none without the pause. The four are published within 310 ms before the pause. Their requests were not traced.
+Of the first 60 blocks with `auto`, four are late, three without loss, and none without the pause. The four are published within 310 ms before the pause.
+Each node's request is parked toward the paused node, so the chunk goes the other way by offer, request and reply: 340 ms for each long hop instead of 114.
+An attempt pushed a single chunk that arrived over 520 ms after its publish. The four late blocks became one, the eight four, and the whole seed's 851 became 539. It passes none of them, and duplicate pushes are charged to honest peers, so it was undone.
+The whole seed is the expected failure `ring_of_long_lossy_paths_with_cubic_meets_the_deadline`. Its count varies with unrelated changes.
 The expected failure `ring_of_long_paths_meets_the_deadline_while_one_node_is_paused` in `crates/simulator/tests/promises/links.rs` runs those 60 blocks.
+That file also has expected failures for seeds 9100425 and 9100148, for private nodes whose busiest sentries crash (1,669), and for sentries with one core and a tunnel (1,690).
 
 ## Fixed: cases that passed by chance
 

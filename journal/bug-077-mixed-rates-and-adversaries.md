@@ -38,5 +38,9 @@ With a third of the nodes, seeds 1 to 3 took 1,543 to 1,599 before and 1,433 to 
 | Two kinds take 97% of a distant region, and two take the producer's peers in mid-block | 1,174 |
 | The first row's adversaries among 60 nodes, from 0 to 500 ms into the first block: eight seeds from 9300001 | 1,010 |
 | `sim-mixed-adversaries` and `sim-adversaries-at-rotation` of `d7c1c22`, with 1,000 nodes | 1,107; 1,138 |
+| Two to four random kinds take a fifth of 100 nodes, at random times, mostly the producer's peers or the busiest: 60 seeds | 1,109 |
+| The same among 300 nodes, with the producer in Tokyo: 11 seeds | 1,103 |
+
+With a third of 100 nodes behind sentries, 3 of 11 such scenarios were late. In the one that was examined (5,635), one remaining sentry sent five copies. Crashes have that effect too, so it is counted under [bug 76](bug-076-late-blocks.md).
 
 So this half has no known cause and no expected failure. [Bug 119](bug-119-chunks-pushed-to-flooders.md) is a regression of the same period that slowed blocks beside flooders, but it is not shown to be the cause.

@@ -24,9 +24,8 @@ The slowest block of 60 MiB in seconds, with four processes and links of 1 Gbit/
 
 **Cost.** A busy path of 2 ms also exceeds the threshold, and then uses CUBIC too. With 0.1% or 1% loss, and on links throttled to 10 and 200 Mbit/s, the slowest block moved by at most 0.1 s.
 
-**Still open.** `congestion_control = "bbr"` is never replaced. Its restarts pause instead, so it recovers after BBR's own 10 s: five blocks took 1.7 to 6.9 s.
-A new connection would have a new minimum, but that was not built. No test in CI measures those blocks. The simulator's BBR takes a new minimum at each restart, and the test kernel has no `netem`,
-so such a test would need root, a link emulator and wall-clock limits.
+**Configured BBR** was at first exempt, and recovered only after its own 10 s: five blocks took 1.7 to 6.9 s. It now gets the same restarts, and the slowest block of the first row takes 1.2 s with it (one run).
+So `congestion_control = "bbr"` uses CUBIC while the minimum is stale.
 
-**Tests.** `restart_avoids_bbr_while_the_minimum_round_trip_is_stale`, in the same file, checks the rule with given samples.
-The expected failure `connection_stops_using_a_stale_minimum_round_trip_within_one_block_interval` shows with given samples that configured BBR is left with the stale minimum.
+**Tests.** `restart_avoids_bbr_while_the_minimum_round_trip_is_stale` and `connection_stops_using_a_stale_minimum_round_trip_within_one_block_interval`, in the same file, check the rule with given samples.
+No test in CI measures the blocks: the simulator's BBR takes a new minimum at each restart, and real ones need root, a link emulator and wall-clock limits.

@@ -1,7 +1,5 @@
 # Bug 241: An evicted download of an old witness reopens with the lowest priority
 
-**Open.**
-
 **Found by** a language model testing small memory caches on real processes.
 
 **How it shows.** With caches of 24 MiB, the backlog of [bug 240](bug-240-private-backlog-sent-twice.md) took 9 to 21 s in three runs. In one trace, the oldest witness, which a validator needs first, arrived last.
@@ -10,6 +8,7 @@
 The reader's demand opens a new one, and transfers of one class are ordered by when they opened (`Lifecycle::get_priority`). The others then arrive one in each block interval.
 The runs of up to 21 s were not reproduced. Repeated evictions would explain them.
 
-**Not fixed.** No change was built. A demanded transfer could keep the time of its demand, or be ordered by height. Either changes the order of downloads in other simulated runs, which could not be checked again.
+**Fix.** A download for this node that reopens within 7 s of its eviction keeps its order, and equal transfers that are not live go by height (`crates/transfer/src/table.rs`).
+The oldest witness takes 2.2 s and the others follow in order. With memory for two, one still arrives in each block interval, so the last takes 7.4 s. This was not repeated on real processes.
 
-**Test.** The expected failure `oldest_witness_of_a_backlog_keeps_its_priority_in_a_small_memory_cache` in `crates/protocol/tests/rules/private_nodes.rs`.
+**Test.** `oldest_witness_of_a_backlog_keeps_its_priority_in_a_small_memory_cache` in `crates/protocol/tests/rules/private_nodes.rs`.

@@ -18,7 +18,7 @@ A read of a body that no neighbor holds makes every node that joins the search d
 
 ## Safety
 
-A second sweep of 10,000, from seed 6000000 at `44787d6`, found four failures. None is fixed. In seeds 6009304 and 6009505 one node delivers too long after
+A second sweep of 10,000, from seed 6000000 at `44787d6`, found four failures. All four seeds pass now, with `sweep --deadline`. In seeds 6009304 and 6009505 one node delivers too long after
 a late header; they were not traced. The other two were traced in outline:
 
 - **P1, seed 6001773.** A private producer equivocates, all five public nodes are rolled back at once, and half of the nodes pause. One restored node then accepts the other side.

@@ -183,13 +183,14 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
         id: ID,
         announcement: commitment.sign(&"test".parse().unwrap(), &key),
         servable: None,
-        lifecycle: Lifecycle::new(0, None),
+        lifecycle: Lifecycle::new(0, 0, None),
         availability: Availability::new(CHUNK_COUNT, std::iter::empty()),
         queue: Default::default(),
         forecasts: Forecasts::default(),
         scatter: None,
         has_invited_peers: true,
         queried_peers: None,
+        discarded_senders: Default::default(),
     };
     transfer.availability.add_peer(peer);
     transfer.forecasts.get_peer(peer, CHUNK_COUNT);
