@@ -320,11 +320,21 @@ impl<S: ChunkScheme> Transfers<S> {
 
     /// Notes a commitment that the store has just reserved. Only such a one can become live.
     pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
+        self.finish_searches();
         self.admission.add_commitment(now, id);
+    }
+
+    /// Records the transfers that have closed. Call it before a witness is needed anew, because its
+    /// earlier completion would cancel that.
+    fn finish_searches(&mut self) {
+        for (id, outcome) in self.table.take_search_outcomes() {
+            self.admission.finish_search(id, outcome);
+        }
     }
 
     /// Fetches a witness whose announcement this node could not use when it arrived.
     pub fn require_witness(&mut self, now: Timestamp, id: CommitmentId) {
+        self.finish_searches();
         self.admission.missed.require_witness(now, id);
     }
 
@@ -555,9 +565,7 @@ impl<S: ChunkScheme> Transfers<S> {
         for transfer in self.table.list_transfers().iter().filter(|it| it.is_complete()) {
             self.admission.record_completion(&transfer.id);
         }
-        for (id, outcome) in self.table.take_search_outcomes() {
-            self.admission.finish_search(id, outcome);
-        }
+        self.finish_searches();
         self.table.bodies.expire_disk_reads(now);
         let is_found = |it: &Transfer| {
             !it.lifecycle.is_live() && it.lifecycle.get_completion_time() >= Some(now - elapsed_us)

@@ -1,5 +1,8 @@
 //! Bodies that were evicted are fetched again.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use crate::harness::*;
 
 /// Delivers eight blocks in a network where only the producer can cache more than four.
@@ -345,10 +348,12 @@ fn small_witness_gets_memory_beside_the_download_of_a_large_one() {
 fn chunks_that_found_no_memory_are_requested_again_without_a_stall() {
     let mut network = configure_line_with_tiny_cache().start();
     network.schedule_producer(0..3, 2, 1..=2, 2);
-    let (sender, delayed_chunks) = std::sync::mpsc::channel();
-    network.set_filter(2, move |_, message| match message {
-        Message::Chunk { chunk, .. } if chunk.index == 0 => sender.send(message.clone()).is_err(),
-        _ => true,
+    let delayed_chunks = Rc::new(RefCell::new(Vec::new()));
+    let queue = delayed_chunks.clone();
+    network.set_filter(2, move |_, message| {
+        let is_delayed = matches!(message, Message::Chunk { chunk, .. } if chunk.index == 0);
+        queue.borrow_mut().extend(is_delayed.then(|| message.clone()));
+        !is_delayed
     });
     (1..=2).for_each(|height| network.publish_block(&Block::new(2, height, MIB)));
     network.advance_time(50);
@@ -356,7 +361,7 @@ fn chunks_that_found_no_memory_are_requested_again_without_a_stall() {
     network.publish_block(&block);
     network.advance_time(50);
     assert!(!network.is_held(1, &block));
-    delayed_chunks.try_iter().for_each(|message| network.inject_message(2, 1, &message));
+    delayed_chunks.take().iter().for_each(|message| network.inject_message(2, 1, message));
     network.advance_time(200);
     assert!(network.is_held(1, &block));
 }
