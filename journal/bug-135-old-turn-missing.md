@@ -17,7 +17,8 @@ its turn either, because a failover may have replaced it.
 **Cost.** Two more requests after each restart of the relay, and after a disk loss one for each schedule version.
 
 **Still open.** If the validator has restarted too and does not send the old turns, nobody whom the relay may believe knows them.
-Sending the old turn to the relay cures it.
+Sending the old turn to the relay cures it. No rule in the relay can: an old commitment of the scheduled key and one of a key that a failover replaced, or that
+was never scheduled, then give it the same inputs. Asking untrusted peers would let a majority of its neighbors name any producer.
 
 **Tests.** `resends_a_final_turn_to_a_producer_that_has_lost_its_store` in `crates/relay/tests/node/session_faults.rs`, and the expected failure
 `old_witness_passes_a_node_that_was_never_given_its_turn` in `crates/protocol/tests/rules/old_blocks.rs`.

@@ -25,6 +25,9 @@ counter's increase, and the previous release remembers none. A running peer of t
 needs a restored signing record, which the manual forbids, and no reachable peer that can supply the block. If no peer had seen it at all, the producer
 could not differ from one that never signed.
 
+The kernel's boot ID does not help: a device can be restored without a reboot, and an ordinary reboot would count as a loss. Limiting the guard to the
+chain's tip does not either, because that is the block that an intact producer must sign after a restart, and one forged announcement could stop it.
+
 **Cost.** Two new kinds of record, in store format 2. Two of three nodes with restored copies do not start without the third.
 
 **Tests.** `lagging_peers_without_a_report_outvote_an_uninformed_peer`, `lagging_peers_keep_a_node_with_a_backup_from_signing_again`,

@@ -28,8 +28,10 @@ lowered the signing record (409).
 **Still open.** A sentry that is reset first takes the abandoned schedule from a trusted peer that still runs. If that peer is then retired,
 or is wiped and the sentry sees no fall of its finality, nothing revokes those turns. The sentry got the same frames as from a peer with a failover
 of the new branch, which must prevail over an older schedule ([bug 110](bug-110-overridden-trusted-schedule.md)). It warns, and a higher version or another reset ends it.
-Giving version 0 to a turn that the sentry's own reset had revoked was considered and not built. It helps only if that peer's finality is above the
-reset and the sentry had seen the failover, and it would let a standby undo a [repeated failover](bug-229-stale-reset-turns.md) while finality stalls.
 
-**Tests.** `crates/relay/tests/node/rollbacks.rs`, and the expected failure `sentry_drops_the_abandoned_failover_of_a_peer_that_is_never_reset` in
+**Failed attempt.** The sentry ignored a turn that its own reset had revoked, from a peer without reset turns whose finality it did not yet follow. Both
+expected failures passed. But a sentry that is reset last gets the same frames from a wiped peer on the new branch, and it then lost that branch's failover to a
+peer that had missed it. `sentry_that_is_reset_last_keeps_the_new_failover_of_a_wiped_peer` shows that. The attempt was undone: it harmed an operator who had followed the manual.
+
+**Tests.** `crates/relay/tests/node/rollbacks.rs`, and the two expected failures `sentry_drops_the_abandoned_failover_of_a_peer_` in
 `crates/protocol/tests/rules/rollbacks.rs`.

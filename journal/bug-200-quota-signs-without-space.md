@@ -20,7 +20,8 @@ before the signature is now skipped only where `statvfs` already shows the short
 Without `fallocate`, the probe of a publish writes and syncs its length, unless the evictable witnesses are at least as large. So it delays
 only the first blocks of an empty cache, and those after stalled finality has displaced the cache. Such a publish of 60 MiB takes
 199 ms instead of 56 ms (medians of 7, tmpfs, a busy machine).
-A publish is still signed and not stored if another process takes the space between the probe and the write.
+A publish is still signed and not stored if another process takes the space between the probe and the write. One unrepeated
+507 with `signed: true` on a full XFS volume may have been that; the flag permits it. In 180 further publishes there, all 112 refusals had `signed: false`, and other bytes then succeeded.
 
 **Failed attempt.** Without `fallocate`, the probe for the early warning wrote its bytes. The warning then came in time, but with stalled finality
 publishes of 60 MiB took up to 5.4 s instead of 0.2 s (40 blocks, tmpfs, a busy machine), more with each block. The probe cannot run beside a

@@ -15,9 +15,11 @@ revoke the latter; that peer's next reset or the sentry's own does. A reset turn
 
 **Still open.** A failover of the first abandoned branch that only the sentry had returns in a second rollback, if the sentry is reset after all of its
 trusted peers. It ends when a validator sends its schedule, as the manual requires. This was reproduced in the protocol harness, not on real processes.
-The sentry's own reset turn has the highest former version, and nothing says which rollback it belongs to. Dropping it once a peer's turn has replaced it
-was rejected: a sentry that is reset first gets the same frames from a standby that has missed a failover, which must
-[survive](bug-202-reset-undoes-failover.md). A fix needs an identifier of the rollback that all nodes share.
+The sentry's own reset turn has the highest former version, and nothing says which rollback it belongs to. A fix needs an identifier of the rollback that all nodes share.
+
+**Failed attempts.** The sentry dropped its own reset turn when a peer revoked the turn that had replaced it: first always, then only if that peer had been reset
+before. The expected failure passed both times. But a sentry that is reset first in the second rollback gets the same frames, and the second version, the narrower one,
+made it lose that branch's failover, which must [survive](bug-202-reset-undoes-failover.md). `sentry_that_is_reset_first_keeps_a_failover_that_no_trusted_peer_had` shows that.
 
 **Tests.** `reconnect_of_a_standby_keeps_a_failover_that_the_new_branch_has_repeated` and `second_rollback_does_not_restore_the_producer_of_the_first`
 in `crates/protocol/tests/rules/rollbacks.rs`. `second_rollback_revokes_a_repeated_failover` guards against the opposite mistake.

@@ -16,11 +16,12 @@ from the session, the session also remembers it as *withheld*. Where that relay 
 `schedule_withheld` until the validator sends a schedule for those heights. So does a read whose header names the withheld producer, until that turn
 itself is sent. The same now holds for an update that was still undelivered at the reset of the session's own relay.
 
-What the validator says after a reset is delivered as it is. A validator that goes on with the abandoned branch undoes the reset of its own relay too,
+What the validator says after a reset is delivered as it is, unless it only repeats a call to the former relay unchanged, as a loop does during a halt.
+A validator that goes on with the abandoned branch undoes the reset of its own relay too,
 with any client, so it must have left that branch before the first reset.
 
 **Cost.** A standby that is reset after a failover of the new branch, and lacks it, needs another `put_schedule`. So does a schedule that failed retryably before
 the reset, if it changes a producer. The order of a call and a reset comes from the clocks of the validator and the relay.
 
 **Tests.** `crates/relay/tests/node/session_resets.rs` takes each history of the primary to both branches: no reset, a reset to the same or another height,
-an emptied directory, a restart or new state after the standby's reset, and no `started_at`, as in release `9b6254a`.
+an emptied directory, a restart, new state or repeated calls after the standby's reset, and no `started_at`, as in release `9b6254a`.

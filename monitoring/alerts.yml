@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has not caught up. Run `witness-relay status`."
+          summary: "{{ $labels.instance }} has not caught up, or cannot sign its next block. Run `witness-relay status`."
 
       # One late block adds at least 1. The margin absorbs differences in extrapolation.
       # A late announcement is followed by a fast download, so only the read shows it.

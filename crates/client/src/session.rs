@@ -59,6 +59,14 @@ impl Session {
 
     pub async fn post_headers(&self, headers: &[Header]) -> Result<()> {
         self.delivery.lock_state().add_headers(headers);
+        self.deliver_state(Stage::Inputs).await?;
+        // This delivery may have found a reset, which withdraws only the calls that have ended.
+        let is_suspended =
+            |it: &Header| self.delivery.lock_state().is_header_suspended(it.height, it.block_hash);
+        if !headers.iter().any(is_suspended) {
+            return Ok(());
+        }
+        self.delivery.lock_state().add_headers(headers);
         self.deliver_state(Stage::Inputs).await
     }
 

@@ -27,7 +27,7 @@ const BLAME_TIMEOUT: Duration = Duration::from_secs(30);
 const BLAME_ATTEMPT_COUNT_MIN: u32 = 8;
 
 /// A change that the relay stores durably.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) enum Update {
     Roster(Roster),
     Schedule(ScheduleUpdate),
@@ -51,6 +51,7 @@ pub(crate) const RESET_SCHEDULE_ID: UpdateId = (UpdateKind::Schedule, 0);
 
 struct Entry {
     update: Update,
+    /// The time of the call. An unchanged repeat says nothing about the branch, and keeps it.
     called_at: Timestamp,
     /// The current instance has applied it.
     is_sent: bool,
@@ -77,7 +78,7 @@ pub(crate) struct ValidatorState {
     last_sequence: u64,
     entries: BTreeMap<UpdateId, Entry>,
     /// By sequence number, because the relay takes the header that arrives last as the tip. Each has
-    /// the time of its call.
+    /// the time of its first call.
     headers: BTreeMap<u64, (Header, Timestamp)>,
     /// The current instance has the headers up to this sequence number.
     sent_header_sequence: u64,
@@ -183,6 +184,8 @@ impl Entry {
 impl ValidatorState {
     /// Remembers `update`. The receiver gets the relay's first answer to it.
     pub fn add_update(&mut self, update: Update) -> oneshot::Receiver<Result<()>> {
+        let original = self.entries.values().find(|entry| entry.update == update);
+        let called_at = original.map_or_else(get_unix_time, |entry| entry.called_at);
         // A call that still waits needs the relay's answer to its own update.
         self.entries.retain(|_, entry| entry.is_awaited() || !entry.remove_replaced_part(&update));
         let kind = update.get_kind();
@@ -193,18 +196,22 @@ impl ValidatorState {
         }
         let (sender, receiver) = oneshot::channel();
         self.last_sequence += 1;
-        self.entries.insert((kind, self.last_sequence), Entry::new(update, Some(sender)));
+        let entry = Entry { called_at, ..Entry::new(update, Some(sender)) };
+        self.entries.insert((kind, self.last_sequence), entry);
         receiver
     }
 
     pub fn add_headers(&mut self, headers: &[Header]) {
         let get_block = |header: &Header| (header.height, header.block_hash);
         let blocks: BTreeSet<_> = headers.iter().map(get_block).collect();
-        self.headers.retain(|_, (header, _)| !blocks.contains(&get_block(header)));
+        let replaced = self.headers.extract_if(.., |_, (it, _)| blocks.contains(&get_block(it)));
+        let replaced = BTreeMap::from_iter(replaced.map(|(_, it)| (get_block(&it.0), it)));
         for header in headers {
             self.suspended_headers.remove(&get_block(header));
             self.last_sequence += 1;
-            self.headers.insert(self.last_sequence, (*header, get_unix_time()));
+            let original = replaced.get(&get_block(header)).filter(|(it, _)| it == header);
+            let called_at = original.map_or_else(get_unix_time, |(_, called_at)| *called_at);
+            self.headers.insert(self.last_sequence, (*header, called_at));
         }
         while self.headers.len() > BLOCK_COUNT_MAX.max(headers.len()) {
             self.headers.pop_first();

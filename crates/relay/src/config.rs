@@ -161,7 +161,10 @@ impl ConfigFiles {
         if let Some(error) = &self.roster_signature_error
             && !stored.is_outdated(&roster)
         {
-            return Err(error.clone()).context("network.roster_file");
+            return Err(error.clone()).context(
+                "network.roster_file (after a change of authorities, replace it with a roster that \
+                 the new ones have signed)",
+            );
         }
         let result = stored.check_roster(&roster);
         result.context("network.roster_file: restore the file, or give it a higher version")

@@ -53,6 +53,11 @@ impl CommitmentStore {
         self.table.find_key(id).is_some()
     }
 
+    /// Returns true if a commitment or a tombstone shows a signature for `key`, scheduled or not.
+    pub fn has_signature(&self, key: &CommitmentKey) -> bool {
+        self.table.get_entry(key).is_some() || self.tombstones.contains_key(key)
+    }
+
     /// Returns the choice, accepted or not, of the producer that is scheduled for `block`.
     pub fn find_choice(&self, block: BlockId) -> Option<(CommitmentId, VerifiedAnnouncement)> {
         let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;

@@ -171,6 +171,11 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_accepted(block).map(|servable| *servable.get_announcement())
     }
 
+    /// Returns true if a commitment or a tombstone shows a signature for `key`, scheduled or not.
+    pub fn has_signature(&self, key: &CommitmentKey) -> bool {
+        self.store.has_signature(key)
+    }
+
     /// Returns the choice with this `id`, accepted or not, if its signer is scheduled.
     pub fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
         self.store.find_announcement(id)

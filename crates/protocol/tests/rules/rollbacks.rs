@@ -142,6 +142,39 @@ fn sentry_drops_the_abandoned_failover_of_a_peer_that_is_never_reset() {
     assert!(has_signer(&network, PRODUCER), "the sentry keeps the abandoned failover");
 }
 
+/// Replaces the node's disk, and gives its core the finality `finalized_height` of the new branch.
+fn wipe_node(network: &mut Network, node: usize, finalized_height: u64) {
+    network.crash_node(node);
+    network.hosts[node].stored = Default::default();
+    network.restart_node(node);
+    network.call_node(node, |core, now| core.set_finalized_height(now, finalized_height));
+}
+
+/// The sentry sees no fall of that peer's finality.
+#[test]
+#[should_panic(expected = "the sentry keeps the abandoned failover")]
+fn sentry_drops_the_abandoned_failover_of_a_peer_that_is_wiped() {
+    let mut network = start_network(20);
+    schedule_signer(&mut network, &[STANDBY], 2, 7);
+    [PRIMARY, SENTRY].into_iter().for_each(|node| reset_node(&mut network, node));
+    wipe_node(&mut network, STANDBY, 20);
+    schedule_signer(&mut network, &[PRIMARY, STANDBY], 1, PRODUCER);
+    assert!(has_signer(&network, PRODUCER), "the sentry keeps the abandoned failover");
+}
+
+/// After its reset, the sentry gets the same frames as from a peer that is never reset.
+#[test]
+fn sentry_that_is_reset_last_keeps_the_new_failover_of_a_wiped_peer() {
+    let mut network = start_network(20);
+    wipe_node(&mut network, STANDBY, 20);
+    reset_node(&mut network, PRIMARY);
+    schedule_signer(&mut network, &[STANDBY], 2, 7);
+    reset_node(&mut network, SENTRY);
+    network.crash_node(STANDBY);
+    schedule_signer(&mut network, &[PRIMARY], 1, PRODUCER);
+    assert!(has_signer(&network, 7));
+}
+
 /// Resets every node after a failover to `signer` with `version`, and continues with version 1.
 fn start_after_rollback(version: u64, signer: usize) -> Network {
     let mut network = start_network(20);
@@ -207,6 +240,17 @@ fn list_orders_that_restore_failover(is_resent: bool) -> Vec<[usize; 3]> {
 fn second_rollback_does_not_restore_a_failover_that_no_trusted_peer_had() {
     let orders = list_orders_that_restore_failover(false);
     assert!(orders.is_empty(), "the sentry restores the abandoned failover: {orders:?}");
+}
+
+/// As in the previous test, a peer's turn replaces the sentry's reset turn, and that peer is reset again.
+#[test]
+fn sentry_that_is_reset_first_keeps_a_failover_that_no_trusted_peer_had() {
+    let mut network = start_network(RESET_HEIGHT);
+    [PRIMARY, STANDBY, SENTRY].into_iter().for_each(|node| reset_node(&mut network, node));
+    schedule_signer(&mut network, &[PRIMARY, STANDBY], 1, 8);
+    schedule_signer(&mut network, &[SENTRY], 2, 7);
+    [SENTRY, PRIMARY, STANDBY].into_iter().for_each(|node| reset_node(&mut network, node));
+    assert!(has_signer(&network, 7));
 }
 
 #[test]

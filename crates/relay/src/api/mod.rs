@@ -33,7 +33,7 @@ use axum::routing::{get, post, put};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use witness_client::types::{CommitmentBody, FinalityReset, INSTANCE_HEADER, Timestamp};
-use witness_commitment::Announcement;
+use witness_commitment::{Announcement, PublicKey};
 use witness_protocol::{BlockId, Roster};
 
 use self::error::ApiError;
@@ -70,6 +70,8 @@ struct Api {
     pauses: Pauses,
     disk_available_bytes: Mutex<Option<u64>>,
     stalled_write_count: AtomicUsize,
+    /// The key and the height of the latest publish that an incomplete signing record has refused.
+    unrecorded_publish: Mutex<Option<(PublicKey, u64)>>,
     is_readiness_forced: AtomicBool,
     resets: Vec<FinalityReset>,
     started_at: Timestamp,
@@ -109,6 +111,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         pauses: Pauses::default(),
         disk_available_bytes: Mutex::default(),
         stalled_write_count: AtomicUsize::default(),
+        unrecorded_publish: Mutex::default(),
         is_readiness_forced: AtomicBool::default(),
         resets: config.read_reset_marker(),
     });

@@ -74,6 +74,16 @@ fn find_closed_height(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)
     (is_next && height <= closed_height).then_some((producer, closed_height))
 }
 
+/// Returns the key of the next block and the height of its latest publish that an incomplete signing
+/// record has refused, unless the chain has passed that height. Only another publish notices a remedy.
+fn find_unrecorded_publish(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)> {
+    let (producer, height) = (*api.unrecorded_publish.lock())?;
+    let (own_height, own_producer, is_next) =
+        api.relay.engine.query_node(|node| find_own_height(node, status))?;
+    (is_next && own_producer == producer && height.saturating_add(1) >= own_height)
+        .then_some((producer, height))
+}
+
 /// Returns true if a publish at `height` gets 507 before its signature.
 fn is_storage_refusing(api: &Api, height: u64) -> bool {
     let block = BlockId { height, block_hash: Hash([0; 32]) };
@@ -104,6 +114,7 @@ fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
         Some((height, producer, true))
             if !api.is_readiness_forced.load(Ordering::Relaxed)
                 && (!api.relay.signers.can_sign(producer)
+                    || find_unrecorded_publish(api, status).is_some()
                     || is_storage_refusing(api, height)
                     || find_closed_height(api, status).is_some()) =>
         {
@@ -192,7 +203,15 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
         format!(
             "the signing record of the key {producer} refuses new blocks up to height \
              {closed_height}, which includes the next one: send the current headers, or after a \
-             rollback of the chain, see `witness-relay finality reset`"
+             rollback of the chain, run `witness-relay finality reset`; if it warns of this key, \
+             schedule another"
+        )
+    }));
+    warnings.extend(find_unrecorded_publish(api, status).map(|(producer, height)| {
+        format!(
+            "the key {producer} was refused at height {height}, because its signing record lacks a \
+             block that it has signed: move the former record here and publish again, or schedule \
+             another key"
         )
     }));
     warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));

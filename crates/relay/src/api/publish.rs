@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use witness_client::types::CommitmentBody;
 use witness_commitment::{Commitment, Hash, PublicKey, VerifiedAnnouncement};
-use witness_protocol::{BlockId, Event, PublishError, PublishTarget, WaitingFor};
+use witness_protocol::{BlockId, CommitmentKey, Event, PublishError, PublishTarget, WaitingFor};
 
 use super::extract::{Path, Query, WaitQuery};
 use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
@@ -86,7 +86,11 @@ async fn publish_upload(
         producer: target.producer,
     };
     check_target(&target, &commitment)?;
-    check_record_coverage(&api, target.producer, block).await?;
+    if let Some(error) = check_record_coverage(&api, target.producer, block).await? {
+        *api.unrecorded_publish.lock() = Some((target.producer, block.height));
+        return Err(error);
+    }
+    api.unrecorded_publish.lock().take_if(|(_, height)| *height <= block.height);
 
     let relay = api.relay.clone();
     let reservation =
@@ -139,22 +143,25 @@ async fn publish_upload(
     Ok(announcement)
 }
 
-/// Fails if `producer` may have signed `block` with another signing record than its present one.
+/// Returns a refusal if `producer` may have signed `block` with another signing record than its present
+/// one. Fails if its signer is unavailable.
 async fn check_record_coverage(
     api: &Api,
     producer: PublicKey,
     block: BlockId,
-) -> Result<(), ApiError> {
+) -> Result<Option<ApiError>, ApiError> {
     let signed_blocks = api.relay.engine.query_node(|node| node.list_adjacent_signed_blocks(block));
     let unrecorded = api.relay.signers.find_unrecorded_block(producer, block, signed_blocks).await;
-    let Some(unrecorded) = unrecorded.map_err(describe_unavailable_signer)? else { return Ok(()) };
+    let Some(unrecorded) = unrecorded.map_err(describe_unavailable_signer)? else {
+        return Ok(None);
+    };
     let message = format!(
         "the key {producer} has signed height {} without its present signing record, and may have \
          signed height {} too: move the former record here, start a peer that has the commitment, \
          or schedule another key; if the block is the chain's tip, post its header",
         unrecorded.height, block.height
     );
-    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message))
+    Ok(Some(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)))
 }
 
 fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), ApiError> {
@@ -226,12 +233,15 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
         return true;
     }
     if let Some(scheduled) = scheduled.filter(|producer| producers.contains(producer)) {
-        if check_record_coverage(api, scheduled, block).await.is_err() {
+        if !matches!(check_record_coverage(api, scheduled, block).await, Ok(None)) {
             return true;
         }
         producers = vec![scheduled];
     }
-    api.relay.signers.may_have_signed(&producers, block).await.unwrap_or(true)
+    let has_signature = api.relay.engine.query_node(|node| {
+        producers.iter().any(|producer| node.has_signature(&CommitmentKey::new(block, *producer)))
+    });
+    has_signature || api.relay.signers.may_have_signed(&producers, block).await.unwrap_or(true)
 }
 
 fn describe_unavailable_signer(error: SignError) -> ApiError {

@@ -42,12 +42,9 @@ pub fn run_finality_command(command: FinalityCommand) -> Result<()> {
     };
     report.warnings.iter().try_for_each(|warning| print_line(format!("Warning: {warning}")))?;
     if report.changed_paths.is_empty() {
-        return print_line(format!("Nothing changed: no finalized height is above {height}."));
+        return print_line(format!("No finalized height was above {height}."));
     }
     report.changed_paths.iter().try_for_each(|path| {
-        print_line(format!(
-            "Lowered the finalized height to at most {height} in {}",
-            path.display()
-        ))
+        print_line(format!("Recorded the reset to height {height} in {}", path.display()))
     })
 }

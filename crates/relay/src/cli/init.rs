@@ -45,7 +45,7 @@ pub struct InitArguments {
     /// On a sentry, a node behind it. Repeat it for each node
     #[arg(long = "private-peer", value_name = "IDENTITY")]
     private_peers: Vec<PublicKey>,
-    /// Take the schedule, headers and finality from the private peers
+    /// Take the schedule, headers, finality and pins from the private peers
     #[arg(long, requires = "private_peers")]
     trust_private_peers: bool,
 }

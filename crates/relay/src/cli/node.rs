@@ -1,6 +1,6 @@
 //! `run`, `config check` and `config show`, which share the overrides of the configuration.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use witness_relay::Config;
@@ -100,7 +100,11 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     let files = config.read_files()?;
     let stored_roster = config.check_storage(&files)?;
     config.check_listen_addresses()?;
-    check_token_file(&config.api.token_file).context("api.token_file")?;
+    // A start creates `data_directory` before the token file.
+    let is_created = |path: &Path| !path.exists() && config.data_directory.starts_with(path);
+    if !config.api.token_file.parent().is_some_and(|it| it != "" && is_created(it)) {
+        check_token_file(&config.api.token_file).context("api.token_file")?;
+    }
     let identity = files.identity_key.get_public_key();
     let network = &config.network;
     let mut rows =

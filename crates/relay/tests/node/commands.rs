@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
+use crate::durability::check_config;
 use crate::support::*;
 
 fn build_command(node: &TestNode, arguments: &str) -> Command {
@@ -110,6 +111,16 @@ async fn config_check_uses_a_stored_roster_with_a_higher_version() {
         let report = String::from_utf8(output.stdout).unwrap();
         assert_eq!(report.contains("no peer admits it"), expects_warning, "{report}");
     }
+}
+
+#[tokio::test]
+async fn config_check_accepts_a_token_file_in_a_data_directory_that_the_start_creates() {
+    let mut node = Network::create(1).nodes.remove(0);
+    node.config.api.token_file = "missing/api.token".into();
+    assert!(check_config(&node).unwrap_err().contains("api.token_file"));
+    node.config.api.token_file = node.config.data_directory.join("api.token");
+    check_config(&node).unwrap();
+    node.start().await;
 }
 
 #[tokio::test]

@@ -126,6 +126,25 @@ async fn outdated_roster_file_of_former_authorities_is_ignored() {
 }
 
 #[tokio::test]
+async fn lost_store_needs_a_roster_file_of_the_current_authorities() {
+    let mut network = create_network();
+    let [first, second] = [1, 2].map(|version| build_roster(&network, version, &[0, 1]));
+    let node = &mut network[0];
+    let path = node.directory.join("roster.toml");
+    let [first, second] = [sign_roster(node, &first, 2), sign_roster(node, &second, 3)];
+    fs::write(&path, first).unwrap();
+    node.start().await;
+    node.stop().await;
+    node.config.network.roster_authorities.drain(..2);
+    fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
+    node.spawn_process();
+    assert!(!node.wait_for_exit().await.success());
+    assert!(node.read_log().contains("after a change of authorities, replace it"));
+    fs::write(&path, second).unwrap();
+    node.start().await;
+}
+
+#[tokio::test]
 async fn node_that_its_roster_omits_waits_for_peers() {
     let mut network = create_network();
     network[3].start().await;

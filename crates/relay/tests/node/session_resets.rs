@@ -20,6 +20,7 @@ enum PrimaryHistory {
     EmptiedDirectory,
     RestartAfterStandbyReset,
     NewStateAfterStandbyReset,
+    RepeatedCallsAfterStandbyReset,
     /// Like release `9b6254a`.
     NoStartTime,
 }
@@ -34,6 +35,13 @@ fn build_failover() -> ScheduleUpdate {
 
 fn build_successor_header(block: &Block) -> Header {
     Header { producer: get_successor_key().get_public_key(), ..block.get_header() }
+}
+
+/// Sends a failover, a header and finality above height 10.
+async fn send_state(session: &Session) {
+    session.put_schedule(&build_failover()).await.unwrap();
+    session.post_headers(&[build_successor_header(&Block::generate(12, 1))]).await.unwrap();
+    session.put_finalized(11).await.unwrap();
 }
 
 /// Starts a primary, and a standby that has the keys of the producer and of its successor.
@@ -111,11 +119,11 @@ async fn take_over_after_reset(history: PrimaryHistory) -> (Network, Session) {
         PrimaryHistory::NoStartTime => connect_without_start_time(primary).await,
         _ => primary.client.clone(),
     });
-    session.put_schedule(&build_failover()).await.unwrap();
-    session.post_headers(&[build_successor_header(&Block::generate(12, 1))]).await.unwrap();
-    session.put_finalized(11).await.unwrap();
+    send_state(&session).await;
     reset_node(&mut network[1], 10).await;
-    if history == PrimaryHistory::RestartAfterStandbyReset {
+    if history == PrimaryHistory::RepeatedCallsAfterStandbyReset {
+        send_state(&session).await;
+    } else if history == PrimaryHistory::RestartAfterStandbyReset {
         network[0].kill().await;
         network[0].start().await;
         wait_until("the state is sent", async || session.synchronize_state().await.is_ok()).await;
@@ -215,6 +223,25 @@ async fn withholds_a_failover_of_a_primary_that_got_new_state_after_the_reset() 
 }
 
 #[tokio::test]
+async fn withholds_a_failover_of_a_primary_that_got_repeated_calls_after_the_reset() {
+    check_both_branches(PrimaryHistory::RepeatedCallsAfterStandbyReset).await;
+}
+
+#[tokio::test]
+async fn delivers_a_repeated_call_that_finds_the_reset() {
+    for is_header in [false, true] {
+        let (_network, session) = take_over_after_reset(PrimaryHistory::NoReset).await;
+        if is_header {
+            session.post_headers(&[build_successor_header(&Block::generate(12, 1))]).await.unwrap();
+            assert_eq!(session.client().get_status().await.unwrap().header_height, Some(12));
+        } else {
+            session.put_schedule(&build_failover()).await.unwrap();
+            assert_eq!(get_delivered_state(&session).await, (Some(2), None));
+        }
+    }
+}
+
+#[tokio::test]
 async fn withholds_a_failover_of_a_primary_that_reports_no_start_time() {
     check_both_branches(PrimaryHistory::NoStartTime).await;
 }
@@ -241,9 +268,7 @@ async fn delivers_what_the_validator_sent_after_the_reset_of_a_standby() {
     let session = Session::new(network[0].client.clone());
     session.put_schedule(&build_schedule()).await.unwrap();
     reset_node(&mut network[1], 10).await;
-    session.put_schedule(&build_failover()).await.unwrap();
-    session.post_headers(&[build_successor_header(&Block::generate(12, 1))]).await.unwrap();
-    session.put_finalized(11).await.unwrap();
+    send_state(&session).await;
     switch_to_standby(&mut network).await;
     assert_eq!(get_delivered_state(&session).await, (Some(2), Some(12)));
 }

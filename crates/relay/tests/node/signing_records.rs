@@ -456,6 +456,41 @@ async fn an_earlier_copy_of_a_record_refuses_the_heights_up_to_a_block_that_it_l
 }
 
 #[tokio::test]
+async fn producer_is_not_ready_while_its_incomplete_record_refuses_the_next_block() {
+    let (mut node, block) = sign_block(None).await;
+    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    node.start_ready().await;
+    let sibling = Block { hash: Hash([9; 32]), ..block };
+    for has_header in [false, true] {
+        if has_header {
+            node.post_header(&sibling).await;
+        }
+        assert_refuses_as_unrecorded(&node, &sibling).await;
+        assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+        let warnings = node.client.get_status().await.unwrap().warnings;
+        assert!(warnings.iter().any(|it| it.contains("signing record lacks")), "{warnings:?}");
+    }
+    node.publish_witness(&Block::generate(2, 10)).await.unwrap();
+    node.client.check_readiness().await.unwrap();
+}
+
+#[tokio::test]
+async fn signed_is_true_for_a_descheduled_commitment_that_the_record_lacks() {
+    let (mut node, block) = sign_block(None).await;
+    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    node.start_ready().await;
+    schedule_key(&node, &SecretKey::from_bytes([1; 32])).await;
+    node.wait_until_ready().await;
+    for (block, is_signed) in [(block.with_other_witness(), true), (Block::generate(2, 10), false)]
+    {
+        assert_eq!(
+            try_publish(&node, &block).await,
+            (403, "not_scheduled".into(), Some(is_signed))
+        );
+    }
+}
+
+#[tokio::test]
 async fn before_any_header_an_incomplete_record_refuses_a_block_below_the_next_turn() {
     let (mut node, _) = sign_block(None).await;
     let next_key = SecretKey::from_bytes([1; 32]);
