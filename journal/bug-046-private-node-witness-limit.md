@@ -13,7 +13,7 @@ the first reply of catch-up, so nothing needs to be stored.
 
 Having the private node download the signed roster was rejected unbuilt. It needs `roster_authorities` there, and does nothing for unsigned rosters.
 
-**Cost.** Tag 4 of the `Roster` frame, which the previous release skips. A faulty sentry can raise its private node's limit. A lower limit
+**Cost.** Tag 4 of the `Roster` frame, which the previous release skips. A faulty sentry can raise its private node's limit, up to the memory cache (bug 269). A lower limit
 applies only when all connected sentries report it.
 
 **Tests.** `private_node_takes_a_lower_limit_from_its_sentries` and `private_node_takes_a_higher_limit_although_one_sentry_reports_a_lower_one` in

@@ -33,6 +33,10 @@ pub(crate) struct Lookup {
     pub is_for_verdict: bool,
     /// The latest round was requested by a roster node.
     pub is_for_roster_peer: bool,
+    /// Only roster nodes need the witness. They dial its holders themselves, and can invent blocks.
+    pub skips_search: bool,
+    /// Until then, another node needs the witness, whoever has requested the latest round.
+    search_until: Timestamp,
     /// Up to two different commitments from the peers' tombstones, and from peers without the extension.
     /// Neither offers the body, so these can only dispute `sides`.
     pub disputing_sides: Vec<VerifiedAnnouncement>,
@@ -53,6 +57,12 @@ pub(crate) struct Lookup {
     /// Until then, this node itself needs the witness.
     repeat_until: Timestamp,
     expires_at: Timestamp,
+}
+
+impl Lookup {
+    fn require_search(&mut self, now: Timestamp) {
+        (self.skips_search, self.search_until) = (false, now + LIFETIME_US);
+    }
 }
 
 #[derive(Debug)]
@@ -148,6 +158,7 @@ impl Lookups {
             lookup.repeat_until = now + LIFETIME_US;
             lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
             lookup.is_for_roster_peer = false;
+            lookup.require_search(now);
             lookup.next_round.get_or_insert((now + FIRST_DELAY_US, LOOKUP_HOP_LIMIT));
         }
     }
@@ -165,14 +176,20 @@ impl Lookups {
         key: CommitmentKey,
         peer: PeerKey,
         hop_limit: u8,
+        skips_search: bool,
         is_missing: bool,
     ) {
+        let skips_search = skips_search || self.is_roster_peer(peer);
+        if let Some(lookup) = self.open.get_mut(&key).filter(|_| !skips_search) {
+            lookup.require_search(now);
+        }
         let hop_limit = hop_limit.min(LOOKUP_HOP_LIMIT).checked_sub(1);
         if let Some(hop_limit) = hop_limit.filter(|_| self.is_forward_due(now, &key)) {
             let request = QueuedRequest {
                 key,
                 peer,
                 hop_limit,
+                skips_search,
                 needs_second_reply: is_missing,
                 received_at: now,
             };
@@ -213,6 +230,10 @@ impl Lookups {
         let lookup = self.open.entry(request.key).or_default();
         (lookup.next_round, lookup.is_for_roster_peer) =
             (Some((now, request.hop_limit)), is_roster_peer);
+        match request.skips_search {
+            true => lookup.skips_search = now >= lookup.search_until,
+            false => lookup.require_search(now),
+        }
         lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
     }
 

@@ -279,6 +279,10 @@ impl Peers {
             && !(self.is_omitted_from_rosters() && self.has_configured_peers())
     }
 
+    pub fn count_configured_peers(&self) -> usize {
+        self.admission.iter_configured().count()
+    }
+
     pub fn has_configured_peers(&self) -> bool {
         self.admission.iter_configured().next().is_some()
     }

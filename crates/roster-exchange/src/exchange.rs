@@ -1,6 +1,6 @@
 //! The state of the exchange with each peer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{ChainId, PublicKey, SecretKey};
-use witness_peers::{PeerRole, Peers, ROSTER_SIGNATURES_MAX, Roster, RosterError};
+use witness_peers::{PeerRole, Peers, ROSTER_SIGNATURES_MAX, Roster, RosterError, WitnessLimitMap};
 use witness_primitives::{FrameClass, PeerKey, PeerMap, SECOND_US, Timestamp};
 use witness_wire::{AddressAnnouncement, RosterMessage, RosterOffer, RosterPage, RosterStatus};
 
@@ -19,7 +19,9 @@ use crate::download::Download;
 use crate::limits::{OFFERS_MAX, get_status_len};
 use crate::neighbor::Neighbor;
 use crate::upload::Uploads;
-use crate::witness_limits::{decode_limits, encode_limits, find_quorum_limit, merge_limits};
+use crate::witness_limits::{
+    cap_limits, decode_limits, encode_limits, find_quorum_limit, merge_limits,
+};
 
 /// A peer that failed to supply a roster is asked again after this time.
 const RETRY_DELAY_US: u64 = 30 * SECOND_US;
@@ -73,6 +75,10 @@ pub struct RosterExchange {
     uploads: Uploads,
     /// The authentic rosters that were downloaded. One that did not apply is not fetched again.
     downloaded_versions: BTreeSet<u64>,
+    /// The last witness limits of each configured peer of a private node, connected or not.
+    last_reports: BTreeMap<PublicKey, WitnessLimitMap>,
+    /// The highest limit above its own that a private node takes from one of several peers.
+    unconfirmed_len_max: u64,
     /// The node that this node dials to learn a roster that lists it, and since when.
     bootstrap_target: Option<(PublicKey, Timestamp)>,
     messages: VecDeque<(PeerKey, RosterMessage)>,
@@ -83,6 +89,7 @@ impl RosterExchange {
     pub fn new(
         chain_id: ChainId,
         config: ExchangeConfig,
+        memory_cache_bytes: u64,
         seed: [u8; 32],
         peers: &mut Peers,
     ) -> Self {
@@ -94,6 +101,8 @@ impl RosterExchange {
             download: None,
             uploads: Uploads::default(),
             downloaded_versions: BTreeSet::new(),
+            last_reports: BTreeMap::new(),
+            unconfirmed_len_max: memory_cache_bytes,
             bootstrap_target: None,
             messages: VecDeque::new(),
             random: ChaCha8Rng::from_seed(seed),
@@ -156,7 +165,9 @@ impl RosterExchange {
 
     /// Gives a private node the limits of its configured peers. One that reports none, or has no
     /// newer roster, counts with this node's own. Without any peer, the last result stays.
-    fn apply_reported_limits(&self, peers: &mut Peers) {
+    /// A body is reserved whole, so a limit above the memory cache needs a second peer, if the
+    /// configuration has one.
+    fn apply_reported_limits(&mut self, peers: &mut Peers) {
         if !self.config.is_private {
             return;
         }
@@ -165,12 +176,19 @@ impl RosterExchange {
             (rosters.list_own_limits(), rosters.get_latest().map(|it| it.version));
         let reports: Vec<_> = (self.neighbors.iter())
             .filter(|(peer, it)| it.has_status() && peers.get_role(*peer) == PeerRole::Configured)
-            .map(|(_, it)| {
+            .map(|(peer, it)| {
                 let is_newer = it.offers.last().map(|offer| offer.digest.version) > own_version;
-                it.limits.as_ref().filter(|_| is_newer).unwrap_or(&own_limits)
+                let report = it.limits.as_ref().filter(|_| is_newer).unwrap_or(&own_limits);
+                self.last_reports.insert(peers.get_identity(peer), report.clone());
+                report
             })
             .collect();
-        let limits = merge_limits(&reports);
+        let limits = cap_limits(
+            &merge_limits(&reports),
+            &merge_limits(&[&own_limits, &[(0, self.unconfirmed_len_max)].into()]),
+            &Vec::from_iter(self.last_reports.values()),
+            peers.count_configured_peers().clamp(1, LIMIT_QUORUM_MIN),
+        );
         if !limits.is_empty() && limits != rosters.list_witness_limits() {
             peers.set_reported_limits(limits);
         }

@@ -1,5 +1,6 @@
 //! The witness limits that a node takes from its peers, for lack of a roster.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use witness_peers::{PENDING_ROSTERS_MAX, WITNESS_MIB_MAX, WitnessLimitMap};
@@ -30,6 +31,29 @@ pub(crate) fn merge_limits(reports: &[&WitnessLimitMap]) -> WitnessLimitMap {
         Some((*height, limits.map(|(_, limit)| *limit).max()?))
     };
     reports.iter().flat_map(|report| report.keys()).filter_map(find_highest).collect()
+}
+
+/// Lowers `limits` wherever they exceed both `cap` and what `quorum_size` of `reports` reach.
+pub(crate) fn cap_limits(
+    limits: &WitnessLimitMap,
+    cap: &WitnessLimitMap,
+    reports: &[&WitnessLimitMap],
+    quorum_size: usize,
+) -> WitnessLimitMap {
+    let mut capped = WitnessLimitMap::new();
+    let maps = reports.iter().copied().chain([limits, cap]);
+    for height in maps.flat_map(|map| map.keys().copied()).collect::<BTreeSet<_>>() {
+        let get_limit = |map: &WitnessLimitMap| map.range(..=height).next_back().map(|it| *it.1);
+        let mut reported: Vec<_> = reports.iter().map(|report| get_limit(report)).collect();
+        reported.sort_unstable();
+        let confirmed = reported.into_iter().rev().nth(quorum_size - 1).flatten();
+        if let Some(limit) = get_limit(limits).min(get_limit(cap).max(confirmed))
+            && (limits.contains_key(&height) || get_limit(&capped) != Some(limit))
+        {
+            capped.insert(height, limit);
+        }
+    }
+    capped
 }
 
 /// Returns the highest limit that `quorum_size` of `reports` reach somewhere in `heights`, or 0.

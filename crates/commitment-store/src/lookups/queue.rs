@@ -22,6 +22,8 @@ pub(super) struct QueuedRequest {
     pub peer: PeerKey,
     /// The hop limit with which it is forwarded.
     pub hop_limit: u8,
+    /// It is from a roster node, or was forwarded for one.
+    pub skips_search: bool,
     /// This node's first reply has lacked the commitment.
     pub needs_second_reply: bool,
     pub received_at: Timestamp,

@@ -85,7 +85,8 @@ impl CommitmentStore {
                 LookupService::Forward | LookupService::Follow => is_missing || lacks_body,
             };
             if should_forward {
-                self.lookups.add_request(now, key, peer, request.hop_limit, is_missing);
+                let LookupRequest { hop_limit, skips_search, .. } = *request;
+                self.lookups.add_request(now, key, peer, hop_limit, skips_search, is_missing);
             }
         }
         self.send_lookup_reply(peer, key, self.list_removed_announcements(key));
@@ -231,7 +232,7 @@ impl CommitmentStore {
         if lookup.is_for_verdict && self.chain.is_scheduled(&key) {
             (lookup.is_for_verdict, lookup.sides) = (false, Vec::new());
         }
-        let is_final_at_peer = lookup.is_final_at_peer;
+        let (is_final_at_peer, skips_search) = (lookup.is_final_at_peer, lookup.skips_search);
         if !lookup.is_for_verdict && !self.client.is_lookup_pending(now, &key) {
             let mut sides = std::mem::take(&mut lookup.sides);
             if let [side] = sides[..] {
@@ -244,7 +245,7 @@ impl CommitmentStore {
             }
         }
         self.notify_requesters(key);
-        if has_ended && is_final_at_peer && self.is_missing(&key) {
+        if has_ended && is_final_at_peer && !skips_search && self.is_missing(&key) {
             self.outputs.push_back(Output::CommitmentPruned(key));
         }
         if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
@@ -256,6 +257,7 @@ impl CommitmentStore {
             let request = LookupRequest {
                 header: key.into(),
                 hop_limit,
+                skips_search,
                 pinned_root: pin.map(|pin| pin.witness_root),
                 pinned_len: pin.and_then(|pin| pin.witness_len),
             };

@@ -10,7 +10,13 @@ const BLOCK_COUNT: u64 = 600;
 
 fn send_lookup(network: &mut Network, sender: usize, announcement: VerifiedAnnouncement) {
     let header = CommitmentKey::from(&announcement.commitment).into();
-    let request = LookupRequest { header, hop_limit: 32, pinned_root: None, pinned_len: None };
+    let request = LookupRequest {
+        header,
+        hop_limit: 32,
+        skips_search: false,
+        pinned_root: None,
+        pinned_len: None,
+    };
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     network.inject_frame(sender, 3, frame).unwrap();
 }

@@ -361,8 +361,13 @@ fn wiped_node_recalls_no_final_commitment_before_its_peers_have_connected() {
     network.hosts[0].disk.commitments.insert(key, *conflict);
     network.hosts[1].disk.finalized_height = Some(HEIGHT);
     network.hosts[2].disk.commitments.insert(key, *block);
-    let request =
-        LookupRequest { header: key.into(), hop_limit: 2, pinned_root: None, pinned_len: None };
+    let request = LookupRequest {
+        header: key.into(),
+        hop_limit: 2,
+        skips_search: false,
+        pinned_root: None,
+        pinned_len: None,
+    };
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     let request_recall = |network: &mut Network| {
         network.enable_lookups();

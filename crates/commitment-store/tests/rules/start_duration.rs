@@ -139,7 +139,13 @@ fn block_is_recalled_after_its_damaged_root_was_pruned_unverified() {
     network.wait_until_ready(0);
     network.enable_lookups();
     let header = CommitmentKey::from(&block.commitment).into();
-    let request = LookupRequest { header, hop_limit: 1, pinned_root: None, pinned_len: None };
+    let request = LookupRequest {
+        header,
+        hop_limit: 1,
+        skips_search: false,
+        pinned_root: None,
+        pinned_len: None,
+    };
     network
         .inject_frame(1, 0, Frame::Store(StoreMessage::LookupRequest(Box::new(request))))
         .unwrap();

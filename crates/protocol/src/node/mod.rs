@@ -92,6 +92,7 @@ impl<S: ChunkScheme> Node<S> {
             roster_exchange: RosterExchange::new(
                 chain_id,
                 exchange_config,
+                config.memory_cache_bytes,
                 config.seed,
                 &mut peers,
             ),

@@ -242,6 +242,50 @@ fn lookup_of_an_unknown_block_ends_in_a_ring() {
     assert_eq!(count_requests(&network), request_count);
 }
 
+/// A roster peer sends the first of two sentries lookups of a final block that does not exist, as
+/// often as that forwards them. Returns whether each sentry has then dialed another node.
+fn list_dialing_sentries(is_read_by_private_node: bool) -> [bool; 2] {
+    let (private, sentries) = (40, [1, 2]);
+    let mut network = Network::configure_mesh(private + 1, &[]);
+    let roster = Network::build_roster(1, 0..private);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    sentries.into_iter().for_each(|sentry| attach_private_node(&mut network, sentry, private));
+    let mut network = network.start();
+    finalize_height(&mut network, 0..private, 10);
+    network.advance_time(5000);
+    let list_peers = |network: &Network, sentry| {
+        Vec::from_iter((0..private).filter(|it| !network.list_connections(sentry, *it).is_empty()))
+    };
+    let initial_peers = sentries.map(|sentry| list_peers(&network, sentry));
+    let (faulty, block) = (*initial_peers[0].last().unwrap(), Block::new(PRODUCER, 5, KIB));
+    let request = Message::LookupRequest(Box::new(wire::LookupRequest {
+        header: block.get_header(),
+        hop_limit: 32,
+        skips_search: false,
+        pinned_root: None,
+        pinned_len: None,
+    }));
+    for _ in 0..200 {
+        network.inject_message(faulty, sentries[0], &request);
+        if is_read_by_private_node {
+            network.submit_header(private, &block);
+            network.demand_witness(private, &block);
+        }
+        network.advance_time(50);
+    }
+    [0, 1].map(|index| list_peers(&network, sentries[index]) != initial_peers[index])
+}
+
+#[test]
+fn invented_lookups_of_a_roster_peer_make_no_sentry_dial() {
+    assert_eq!(list_dialing_sentries(false), [false; 2]);
+}
+
+#[test]
+fn lookups_of_a_roster_peer_suppress_no_search_for_a_private_node() {
+    assert_eq!(list_dialing_sentries(true), [true; 2]);
+}
+
 /// Node 1 is the sentry of the nodes 2 and 3.
 fn start_shared_sentry() -> Network {
     let mut network = Network::configure_mesh(4, &[(0, 1)]);

@@ -80,6 +80,76 @@ fn private_node_takes_a_higher_limit_although_one_sentry_reports_a_lower_one() {
     network.assert_on_time(&Block::new(PRODUCER, 3, 3 * MIB));
 }
 
+/// The memory cache of `PRIVATE` holds 4 MiB. `SENTRIES[0]` reports `reported_mib` at all heights.
+fn start_with_false_limit(limit_mib: u64, reported_mib: u64) -> Network {
+    start_with_limit(limit_mib, |network| {
+        network.hosts[PRIVATE].config.memory_cache_bytes = 4 * MIB as u64;
+        network.set_filter(SENTRIES[0], move |_, message| {
+            if let Message::Roster(message) = message
+                && let wire::RosterMessage::Limits(limits) = &mut **message
+            {
+                limits.iter_mut().for_each(|it| it.witness_len_max = reported_mib * MIB as u64);
+            }
+            true
+        });
+    })
+}
+
+#[test]
+fn one_sentry_of_two_raises_no_limit_above_the_memory_cache() {
+    let mut network = start_with_false_limit(2, 4096);
+    for height in [3, 4] {
+        let block = Block::new(PRODUCER, height, 5 * MIB);
+        network.submit_header(PRIVATE, &block);
+        network.inject_message(SENTRIES[0], PRIVATE, &block.build_announce());
+        network.advance_time(1000);
+        assert_eq!(network.get_accepted(PRIVATE, &block), None, "height is {height}");
+        assert_eq!(network.get_node(PRIVATE).get_max_witness_len(height), 4 * MIB as u64);
+        // The faulty sentry is now the only one that has reported.
+        network.crash_node(SENTRIES[1]);
+        network.restart_node(PRIVATE);
+        network.advance_time(5000);
+    }
+}
+
+#[test]
+fn limit_above_the_memory_cache_outlasts_one_of_the_sentries_that_reported_it() {
+    let mut network = start_with_false_limit(6, 4096);
+    network.crash_node(SENTRIES[1]);
+    network.advance_time(5000);
+    let limits = [2, 3].map(|height| network.get_node(PRIVATE).get_max_witness_len(height));
+    assert_eq!(limits, [4 * MIB as u64, 6 * MIB as u64]);
+    network.assert_on_time(&Block::new(PRODUCER, 3, 5 * MIB));
+}
+
+#[test]
+fn only_configured_sentry_raises_the_limit_above_the_memory_cache() {
+    let mut network = start_with_limit(6, |network| {
+        let config = &mut network.hosts[PRIVATE].config;
+        config.memory_cache_bytes = 4 * MIB as u64;
+        config.peers.truncate(1);
+        network.hosts[SENTRIES[1]].config.private_peers.clear();
+    });
+    network.assert_on_time(&Block::new(PRODUCER, 3, 5 * MIB));
+}
+
+#[test]
+fn own_limit_above_the_memory_cache_needs_no_second_sentry() {
+    let mut network = start_with_false_limit(6, 1);
+    network.hosts[PRIVATE].config.max_witness_bytes = 6 * MIB as u64;
+    network.restart_node(PRIVATE);
+    network.advance_time(5000);
+    network.assert_on_time(&Block::new(PRODUCER, 3, 5 * MIB));
+}
+
+#[test]
+#[should_panic(expected = "the limit of the roster does not apply")]
+fn private_node_takes_a_limit_above_its_memory_cache_from_its_only_honest_sentry() {
+    let network = start_with_false_limit(6, 1);
+    let limit = network.get_node(PRIVATE).get_max_witness_len(3);
+    assert_eq!(limit, 6 * MIB as u64, "the limit of the roster does not apply");
+}
+
 /// While `node` is down, a block of 2 MiB is followed by a roster that has a limit of 1 MiB and no
 /// `effective_height`.
 fn read_block_from_before_an_immediate_roster(node: usize, is_wiped: bool) -> Network {

@@ -73,8 +73,21 @@ pub(crate) enum DatabaseError {
     Unreadable(io::Error),
     #[error("it is damaged: {0}")]
     Damaged(String),
+    /// The two causes leave the same files.
+    #[error(
+        "it is damaged, or a copy has replaced the file that its .lock file belongs to: its last \
+         commit is {sequence}, but {confirmed_sequence} was confirmed"
+    )]
+    MissingCommits { sequence: u64, confirmed_sequence: u64 },
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl DatabaseError {
+    /// Returns true if the file lacks confirmed content.
+    pub(super) fn is_content_lost(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::MissingCommits { .. } | Self::Unreadable(_))
+    }
 }
 
 impl From<redb::Error> for DatabaseError {
@@ -408,7 +421,8 @@ pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
         let Some(file) = open_if_exists(path)? else { return Ok(Rows::new()) };
         match read_file(&file, sequence) {
             // Another process committed while the file was read.
-            Err(DatabaseError::Damaged(_)) if read_sequence()? != sequence => {}
+            Err(DatabaseError::Damaged(_) | DatabaseError::MissingCommits { .. })
+                if read_sequence()? != sequence => {}
             result => return result.map(|content| content.rows),
         }
     }
@@ -617,9 +631,7 @@ fn read_file(file: &File, confirmation: Confirmation) -> Result<FileContent, Dat
     let confirmed_sequence = confirmation.sequence;
     // A file that has lost its first commit has no `database_id`.
     if sequence < confirmed_sequence && [0, confirmation.database_id].contains(&database_id) {
-        let detail =
-            format!("its last commit is {sequence}, but {confirmed_sequence} was confirmed");
-        return Err(DatabaseError::Damaged(detail));
+        return Err(DatabaseError::MissingCommits { sequence, confirmed_sequence });
     }
     let rows = if sequence == 0 { Rows::new() } else { read_rows(&handle)? };
     if format_version != FIRST_FORMAT_VERSION {
@@ -743,7 +755,9 @@ mod tests {
             fs::write(&copy, flipped).unwrap();
             fs::copy(original.with_extension("lock"), copy.with_extension("lock")).unwrap();
             match load_rows(&copy) {
-                Err(DatabaseError::Damaged(_)) => damaged_count += 1,
+                Err(DatabaseError::Damaged(_) | DatabaseError::MissingCommits { .. }) => {
+                    damaged_count += 1
+                }
                 result => assert_eq!(result.unwrap(), expected, "round {round}"),
             }
         }
@@ -768,7 +782,9 @@ mod tests {
         // `finality reset` uses an unguarded database.
         load_rows(&path).unwrap();
         fs::rename(earlier, &path).unwrap();
-        assert!(matches!(inspect_rows(&path), Err(DatabaseError::Damaged(_))));
+        let error = inspect_rows(&path).unwrap_err();
+        assert!(error.is_content_lost());
+        assert!(error.to_string().contains("a copy has replaced the file"), "{error}");
         fs::rename(other, &path).unwrap();
         assert_eq!(inspect_rows(&path).unwrap(), build_rows(0..1));
         assert_eq!(load_rows(&path).unwrap(), build_rows(0..1));

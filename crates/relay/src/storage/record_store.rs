@@ -43,7 +43,9 @@ impl RecordStore {
             .with_context(describe_directory)?;
         let mut damaged_path = None;
         let mut stored = load_state(&mut database);
-        if let Err(cause @ (DatabaseError::Damaged(_) | DatabaseError::Unreadable(_))) = &stored {
+        if let Err(cause) = &stored
+            && cause.is_content_lost()
+        {
             let new_path = database.quarantine_file().with_context(describe_directory)?;
             error!(%cause, path = %new_path.display(), "the commitment store was set aside");
             damaged_path = Some(new_path);
@@ -62,9 +64,7 @@ impl RecordStore {
         let path = data_directory.join(FILE_NAME);
         check_lock_file(&path)?;
         match inspect_rows(&path).and_then(|rows| decode_rows(&rows)) {
-            Err(DatabaseError::Damaged(_) | DatabaseError::Unreadable(_)) => {
-                Ok(StoredState::default())
-            }
+            Err(error) if error.is_content_lost() => Ok(StoredState::default()),
             result => result.with_context(|| format!("cannot open {}", path.display())),
         }
     }

@@ -113,7 +113,8 @@ impl Network {
             is_private: false,
         };
         let address = config.advertised_address.clone().unwrap_or_else(|| get_address(index));
-        let exchange = RosterExchange::new(get_chain_id(), config, [index as u8; 32], &mut peers);
+        let exchange =
+            RosterExchange::new(get_chain_id(), config, 0, [index as u8; 32], &mut peers);
         self.hosts.insert(index, Host { peers, exchange, address, filter: Some });
     }
 

@@ -32,6 +32,30 @@ fn signature_that_is_added_later_spreads() {
     assert_eq!(network.list_versions(), [2; 4]);
 }
 
+/// Node 1 adds `foreign_count` signatures of its own keys before `NEW_AUTHORITY` signs.
+fn add_signature_after_foreign_ones(foreign_count: usize) {
+    let mut network = start_with_new_authority(4);
+    let signers = Vec::from_iter(AUTHORITIES.into_iter().chain(0..foreign_count));
+    network.apply_roster(1, build_roster(2, 4, &signers));
+    network.run_for(3 * SECOND_US);
+    assert_eq!(network.list_versions(), [2, 2, 2, 1]);
+    // Node 2 is honest, and the only peer of node 3. Node 1 passes the new signature on.
+    network.apply_roster(1, build_roster(2, 4, &[AUTHORITIES[0], AUTHORITIES[1], NEW_AUTHORITY]));
+    network.run_for(60 * SECOND_US);
+    assert_eq!(network.list_versions(), [2; 4], "the new signature does not spread");
+}
+
+#[test]
+fn signature_of_a_new_authority_takes_the_last_slot() {
+    add_signature_after_foreign_ones(ROSTER_SIGNATURES_MAX - AUTHORITIES.len() - 1);
+}
+
+#[test]
+#[should_panic(expected = "the new signature does not spread")]
+fn signature_of_a_new_authority_spreads_although_foreign_ones_fill_all_slots() {
+    add_signature_after_foreign_ones(ROSTER_SIGNATURES_MAX - AUTHORITIES.len());
+}
+
 #[test]
 fn signed_roster_passes_nodes_that_have_an_unsigned_copy() {
     let mut network = Network::start_line(4);
