@@ -132,3 +132,28 @@ fn simulate_restarted_nodes() -> Report {
 fn restarted_nodes_use_all_peers_once_their_connections_are_warm() {
     assert_block_within(&simulate_restarted_nodes(), 3, 1250.0);
 }
+
+/// Without the later probes, block 1 takes 1,135 to 1,424 ms. Its producer has earned their credit
+/// by downloading block 0.
+#[test]
+fn producer_detects_neighbors_that_begin_to_corrupt_after_its_first_probe() {
+    for seed in 1..=3 {
+        let report = crate::check_scenario(&format!(
+            r#"
+            seed = {seed}
+            chain = {{ block_count = 2, rotation_block_count = 1, witness_kib = [61440], producer_indexes = [1, 0] }}
+            groups = [
+                {{ region = "eu", node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000 }},
+                {{ region = "ap", node_count = 12, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            ]
+            links = [{{ between = ["eu", "eu"], rtt_ms = 10 }}, {{ between = ["eu", "ap"], rtt_ms = 160 }}]
+            topology = {{ kind = "random", degree = 8 }}
+            [[adversaries]]
+            kind = "corrupt_chunks"
+            at_ms = 2200
+            nodes = {{ fraction = 0.1, select = "producer_neighbors" }}
+            "#
+        ));
+        assert_block_within(&report, 1, 1100.0);
+    }
+}

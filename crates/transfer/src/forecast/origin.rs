@@ -1,5 +1,5 @@
 //! An origin in a fixed mesh chooses each chunk's recipient ahead of time, and forecasts the chunk
-//! to that peer. It requests one chunk back from each peer, which shows whether the peer uploads.
+//! to that peer. It requests a few chunks back from each peer, which shows whether the peer uploads.
 //!
 //! Constants that end in `QUEUES` are multiples of `queue_us`.
 
@@ -18,10 +18,16 @@ use crate::transfer::Transfer;
 
 /// The last of a peer's first this many chunks is the probe.
 const PROBE_CHUNK_COUNT: u32 = 4;
+/// The last of this many chunks is requested back too, without a timer. It shows a peer that has
+/// begun to alter chunks, whose first copies reach nobody.
+const LATER_PROBE_CHUNK_COUNTS: [u32; 2] = [16, 64];
 /// A smaller witness has been sent before a probe returns.
 const PROBED_WITNESS_CHUNKS_MIN: usize = 64;
 /// The reply counts as wasted, so a probe must leave the peer this many chunks of its allowance.
 const RESERVED_ALLOWANCE_COUNT: usize = 96;
+/// A later probe must leave this many, which is the whole allowance without earned credit. So it
+/// never takes that of the first probes.
+const LATER_RESERVED_ALLOWANCE_COUNT: usize = 128;
 /// A probe is overdue this long after the peer has offered the chunk.
 const PROBE_QUEUES: f64 = 2.1;
 /// An origin plans this much further ahead than other nodes.
@@ -148,16 +154,20 @@ impl Transfer {
         let peers = self.list_responsive(now as f64, scheduler, links, timing);
         self.forecasts.origin.has_recipient = !peers.is_empty();
         self.revoke_assignments(now, &peers, scheduler, links, timing);
-        for (peer, index) in self.assign_chunks(now, &peers, scheduler, links, timing) {
+        for (peer, index, is_timed) in self.assign_chunks(now, &peers, scheduler, links, timing) {
             let (source, link) = (scheduler.get_source(peer), &outbox.links[peer]);
+            let reserved_count =
+                if is_timed { RESERVED_ALLOWANCE_COUNT } else { LATER_RESERVED_ALLOWANCE_COUNT };
             // In slow start, the reply would hold up the peer's requests for several round trips.
             if link.exchanges_forecasts()
                 && chunk_count >= PROBED_WITNESS_CHUNKS_MIN
                 && link.get_slow_start_us(INBOUND, 1) == 0.0
-                && link.get_allowance_count() > RESERVED_ALLOWANCE_COUNT + source.requests.len()
+                && link.get_allowance_count() > reserved_count + source.requests.len()
             {
                 source.add_probe(self.id, index);
-                self.forecasts.origin.recipients[peer].probe_index = Some(index);
+                if is_timed {
+                    self.forecasts.origin.recipients[peer].probe_index = Some(index);
+                }
                 self.send_request(now, peer, vec![index], outbox);
             }
         }
@@ -244,7 +254,7 @@ impl Transfer {
     }
 
     /// Updates the send times, and gives each free chunk within the lead time to the cheapest of
-    /// `peers`. Returns the chunks that are to be requested back.
+    /// `peers`. Returns the chunks that are to be requested back, and whether each reply is timed.
     fn assign_chunks(
         &mut self,
         now: Timestamp,
@@ -252,7 +262,7 @@ impl Transfer {
         scheduler: &mut Scheduler,
         links: &Links,
         timing: &Timing,
-    ) -> Vec<(PeerKey, u32)> {
+    ) -> Vec<(PeerKey, u32, bool)> {
         let Self { scatter: Some(scatter), forecasts, availability, queue, .. } = self else {
             return Vec::new();
         };
@@ -299,8 +309,9 @@ impl Transfer {
                 Some(Assignment { peer, planned_at: send_at, send_at, is_sent: false, needs_push });
             plan.generations[index as usize] = plan.generations[index as usize].saturating_add(1);
             plan.recipients[peer].assigned_count += 1;
-            if plan.recipients[peer].assigned_count == PROBE_CHUNK_COUNT {
-                probes.push((peer, index));
+            let count = plan.recipients[peer].assigned_count;
+            if count == PROBE_CHUNK_COUNT || LATER_PROBE_CHUNK_COUNTS.contains(&count) {
+                probes.push((peer, index, count == PROBE_CHUNK_COUNT));
             }
         }
         let copies_us =
