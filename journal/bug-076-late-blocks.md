@@ -13,7 +13,7 @@
 | `load/uneven-links` | about 1,550 | The announcement and the bytes alone take 1,482 at a distant node of 400 Mbit/s |
 | The first block after a link falls to 10 Mbit/s | 1,725, with 1 of 16 seeds | Not traced |
 | `failures/producer-restart` | 1,662, at every node | The producer is back 350 ms before its block, and P1 makes it wait 1 s for paused peers. With 60 nodes and none paused, the block still takes 1,545: it is signed 650 ms late, after the handshakes and replies of distant peers. A shorter wait would weaken P1 |
-| `mesh/slow-servers` | 1,432 to 1,854, as unrelated changes alter the run | A fifth is faulty, and the median node needs about 1,330. The traced node received at 80% of its link up to 1,200, and waited 350 ms for its last 30 chunks. The preceding equivocation had ended by 200. No faulty rule was found |
+| `mesh/slow-servers` | 1,432 to 1,979 as unrelated changes altered the run, and 1,301 since [bug 274](bug-274-neighbors-corrupt-after-probe.md) | A fifth is faulty, and the median node needs about 1,330. The traced node received at 80% of its link up to 1,200, and waited 350 ms for its last 30 chunks. The preceding equivocation had ended by 200. No faulty rule was found |
 | `processes/restarts-after-equivocation`, with real processes on two cores | a read ends up to about 50 after its limit, or a block takes 1,589, in 6 of 24 runs of four networks at once | Probably the 60 relays' load on those cores: all 16 runs of two networks at once pass. No other promise was broken |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 

@@ -40,6 +40,8 @@ enum EvictionRank {
     BackgroundDownload,
     /// The only local copy of a body that the validator has not read.
     Unread,
+    /// The first `BackgroundDownload`. It would evict an `Unread` body to start over.
+    FirstBackgroundDownload,
     /// Being read, or still requested by peers as a live witness.
     InUse,
     /// Being downloaded or scattered, at a lower precedence.
@@ -436,6 +438,9 @@ impl<S: ChunkScheme> Table<S> {
                 (&transfer.get_commitment().producer, transfer.lifecycle.get_priority());
             let other = Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
             precedence.can_displace(other).then_some(match is_spare(transfer) {
+                true if self.is_first_background_download(id) => {
+                    EvictionRank::FirstBackgroundDownload
+                }
                 true => EvictionRank::BackgroundDownload,
                 false => EvictionRank::InProgress(Reverse(other)),
             })
@@ -470,6 +475,13 @@ impl<S: ChunkScheme> Table<S> {
                     .any(|it| it.is_downloading() && self.bodies.find_body(&it.id).is_some());
             (!can_wait).then_some(EvictionRank::Unread)
         }
+    }
+
+    fn is_first_background_download(&self, id: &CommitmentId) -> bool {
+        let is_active = |it: &&Transfer| {
+            it.is_downloading() && is_spare(it) && self.bodies.find_body(&it.id).is_some()
+        };
+        self.transfers.iter().find(is_active).is_some_and(|it| it.id == *id)
     }
 
     fn has_only_live_bodies(&self) -> bool {

@@ -390,3 +390,37 @@ fn burst_of_witnesses_passes_a_sentry_with_a_small_memory_cache_within_the_deadl
     network.advance_time(DEADLINE_MS - 6 * 30);
     blocks.iter().for_each(|block| assert!(network.is_delivered(2, block)));
 }
+
+/// A live witness takes two thirds of each block interval, and nobody reads at nodes 1 and 2.
+/// Returns true if node 3 gets the first witness through them within 12 s.
+fn is_old_witness_read_over_a_busy_link(memory_cache_mib: u64) -> bool {
+    let mut network = Network::configure_line(4);
+    network.hosts.iter_mut().for_each(|host| host.config.uplink_mbit = Some(20));
+    for (host, mib) in network.hosts[1..].iter_mut().zip([memory_cache_mib, memory_cache_mib, 16]) {
+        (host.config.memory_cache_bytes, host.has_disk_cache) = (mib << 20, false);
+    }
+    let mut network = network.start();
+    let old_block = Block::new(PRODUCER, 1, 3 * MIB);
+    (1..=15).any(|height| {
+        network.publish_block(&old_block.sign_edited(PRODUCER, |it| it.height = height));
+        if height > 9 {
+            demand_for_seconds(&mut network, 3, &old_block, 2);
+        } else {
+            network.advance_time(2000);
+        }
+        height > 9 && network.is_delivered(3, &old_block)
+    })
+}
+
+#[test]
+fn live_witnesses_evict_unread_bodies_before_a_slow_fetch_for_a_peer() {
+    assert!(is_old_witness_read_over_a_busy_link(16));
+}
+
+/// An expected failure: the two latest live witnesses take all the memory.
+#[test]
+#[should_panic(expected = "the old read times out with memory for two witnesses")]
+fn slow_fetch_for_a_peer_completes_with_memory_for_two_witnesses() {
+    let is_read = is_old_witness_read_over_a_busy_link(6);
+    assert!(is_read, "the old read times out with memory for two witnesses");
+}

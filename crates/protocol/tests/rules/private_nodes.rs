@@ -204,7 +204,7 @@ fn roster_without_an_effective_height_limits_the_blocks_after_the_next_live_one(
 
 /// The private producer publishes 12 MiB every 2 s at 200 Mbit/s, and is cut off for the first 9 s.
 /// Returns the ms from its return until every public node has each of those five witnesses.
-fn measure_backlog_delays_ms(memory_cache_mib: u64) -> [u64; 5] {
+fn measure_backlog_delays_ms(memory_cache_mib: u64, has_sentry_readers: bool) -> [u64; 5] {
     let mut network = Network::configure_mesh(5, &[]);
     let mut roster = Roster::clone(&Network::build_roster(1, 0..PRIVATE));
     roster.nodes.iter_mut().for_each(|node| node.uplink_mbit = 200);
@@ -229,7 +229,9 @@ fn measure_backlog_delays_ms(memory_cache_mib: u64) -> [u64; 5] {
         }
         for (block, delay_ms) in blocks.iter().zip(&mut delays_ms) {
             let readers = Vec::from_iter((0..PRIVATE).filter(|it| !network.is_held(*it, block)));
-            readers.iter().for_each(|node| network.demand_witness(*node, block));
+            for node in readers.iter().filter(|it| has_sentry_readers || !SENTRIES.contains(it)) {
+                network.demand_witness(*node, block);
+            }
             if readers.is_empty() {
                 delay_ms.get_or_insert(time_ms - 9000);
             }
@@ -245,15 +247,25 @@ fn measure_backlog_delays_ms(memory_cache_mib: u64) -> [u64; 5] {
 /// One copy of the backlog and of two new witnesses takes 3.7 s.
 #[test]
 fn backlog_of_a_private_producer_drains_at_the_rate_of_its_uplink() {
-    let delays_ms = measure_backlog_delays_ms(256);
+    let delays_ms = measure_backlog_delays_ms(256, true);
     assert!(delays_ms.iter().all(|it| *it <= 5000), "the backlog takes over 5 s: {delays_ms:?}");
 }
 
 /// A live witness evicts the oldest download. The fifth witness is still live at the return.
 #[test]
 fn oldest_witness_of_a_backlog_keeps_its_priority_in_a_small_memory_cache() {
-    let delays_ms = measure_backlog_delays_ms(24);
+    let delays_ms = measure_backlog_delays_ms(24, true);
     let is_oldest_last = delays_ms[1..].iter().all(|it| *it < delays_ms[0]);
     assert!(!is_oldest_last, "the oldest witness arrives last: {delays_ms:?}");
     assert!(delays_ms[..4].is_sorted(), "the backlog arrives out of order: {delays_ms:?}");
+}
+
+/// An expected failure: a sentry opens the latest four witnesses itself, and the oldest only when a
+/// peer's search has stalled.
+#[test]
+#[should_panic(expected = "the oldest witness is not the first")]
+fn oldest_witness_of_a_backlog_passes_sentries_without_readers_first() {
+    let delays_ms = measure_backlog_delays_ms(24, false);
+    let is_oldest_first = delays_ms[1..4].iter().all(|it| *it >= delays_ms[0]);
+    assert!(is_oldest_first, "the oldest witness is not the first: {delays_ms:?}");
 }
