@@ -15,6 +15,8 @@ two of three nodes if one has an empty disk.
 **Still open.** A report about an unscheduled height has no proof, and a node has bounded memory for such announcements, so it must ask the
 reporter again when the turn arrives. A hostile reporter can then stay silent. A node waits 1 s for it, or up to 2 s after an open request,
 which can make the first block of a failover late. A shorter wait lets hostile replies outrun the only honest peer ([bug 247](bug-247-repeat-timeout-skips-holder.md)).
+An honest peer causes the same wait if it has reported the height, for a block of a replaced producer, and is then paused: a language model testing on real
+processes measured 1.02 s for a publish after a failback.
 A peer that pages slowly can also delay readiness after a start, by up to 10 s. An honest holder that is throttled sends
 the same pages, and live blocks are accepted and signed meanwhile.
 
@@ -29,5 +31,5 @@ the same pages, and live blocks are accepted and signed meanwhile.
 
 **Tests.** `publish_at_a_far_height_delays_no_other_turn`, `two_of_three_nodes_start_only_if_both_have_their_disks`,
 `false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout` and, as expected failures,
-the two `false_report_delays_a_failover_` tests and
+the two `false_report_delays_a_failover_` tests, `paused_honest_peer_delays_a_failback_by_the_longest_round_trip` and
 `peer_that_sends_one_height_per_page_delays_readiness_no_longer_than_a_silent_one` in `crates/commitment-store/tests/rules/catch_up_delays.rs`.

@@ -11,7 +11,7 @@ equivocation after 0.39 s.
 
 **Rejected.** Keeping 0.4 s for intact disks: a snapshot looks intact.
 
-**Cost.** A peer that has reported a height and is then silent delays a failover there by 1 s instead of 0.4 s, or by up to 2 s if it also delays an open request
+**Cost.** A peer that has reported a height and is then silent, also an honest one that is paused, delays a failover there by 1 s instead of 0.4 s, or by up to 2 s if it also delays an open request
 ([bug 43](bug-043-far-publish-blocks-later-turns.md)). A slow honest holder sends the same frames, so `false_report_delays_a_failover_by_the_longest_round_trip`
 keeps its limit and is now expected to fail.
 

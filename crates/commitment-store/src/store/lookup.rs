@@ -232,6 +232,9 @@ impl CommitmentStore {
         if lookup.is_for_verdict && self.chain.is_scheduled(&key) {
             (lookup.is_for_verdict, lookup.sides) = (false, Vec::new());
         }
+        if !lookup.sides.is_empty() {
+            self.client.record_lookup_side(&key);
+        }
         let (is_final_at_peer, skips_search) = (lookup.is_final_at_peer, lookup.skips_search);
         if !lookup.is_for_verdict && !self.client.is_lookup_pending(now, &key) {
             let mut sides = std::mem::take(&mut lookup.sides);

@@ -296,6 +296,9 @@ impl CatchUp {
         if self.count_lost_reports() > 1 {
             self.votes.values().for_each(|vote| heights.insert_bounded(&vote.lost_heights));
         }
+        // A peer with many gaps in its schedule reports a loss there only once a request names the turn.
+        let reported = self.votes.values().flat_map(|vote| vote.dropped_heights.to_ranges());
+        heights = heights.union(&self.compute_schedule_gaps().intersection(&reported.collect()));
         heights = heights.intersection(&self.unrecovered_heights);
         heights.merge_ranges(TRACKED_RANGES_MAX);
         heights
@@ -319,6 +322,12 @@ impl CatchUp {
 
     pub(super) fn get_scheduled_heights(&self) -> &HeightSet {
         &self.scheduled_heights
+    }
+
+    /// Returns the unscheduled heights between the first turn and the last.
+    pub(super) fn compute_schedule_gaps(&self) -> HeightSet {
+        let bounds = self.scheduled_heights.get_bounds().map(HeightSet::from).unwrap_or_default();
+        bounds.difference(&self.scheduled_heights)
     }
 
     /// Returns the lowest height above finality that is scheduled or, if none is, that is not final.
@@ -542,8 +551,12 @@ impl CatchUp {
 
     /// Returns true if `identity` has yet to cover a scheduled, unconfirmed height.
     pub(super) fn has_unheard_heights(&self, identity: &PublicKey) -> bool {
+        !self.compute_unheard_heights(identity).is_empty()
+    }
+
+    pub(super) fn compute_unheard_heights(&self, identity: &PublicKey) -> HeightSet {
         let unheard = self.unconfirmed_heights.difference(&self.get_vote(identity).heard_heights);
-        !unheard.intersection(&self.scheduled_heights).is_empty()
+        unheard.intersection(&self.scheduled_heights)
     }
 
     /// Returns true if `identity` has reported an unconfirmed height, and has yet to cover it.
@@ -556,7 +569,7 @@ impl CatchUp {
             .is_empty()
     }
 
-    /// Returns how many of a page's announcements at heights with dropped siblings, and of its known ones,
+    /// Returns how many of a page's keys at heights with dropped siblings, and of its known ones,
     /// count as new commitments. The latter are limited to two passes over a table of `entry_count` entries.
     pub(super) fn charge_announcements(
         &mut self,

@@ -61,6 +61,15 @@ struct OpenRequest {
     refused_height: Option<u64>,
 }
 
+/// The groups of queued lookups are served round-robin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct LookupGroup {
+    /// `None` for this node.
+    requester: Option<PeerKey>,
+    /// A peer has supplied a commitment, so the block is not invented. A requester also forwards floods of others.
+    has_side: bool,
+}
+
 #[derive(Debug)]
 struct Session {
     identity: PublicKey,
@@ -76,8 +85,7 @@ struct Session {
     /// Final heights, which are compared when no other pass is due.
     queued_final: Option<Heights>,
     /// The lookups for which the peer is to be asked by `SyncRequest`. They alternate with passes.
-    /// Each has its requester, or `None` for this node.
-    queued_lookups: VecDeque<(CommitmentKey, Option<PeerKey>)>,
+    queued_lookups: VecDeque<(CommitmentKey, LookupGroup)>,
     was_lookup: bool,
     lookup_at: Timestamp,
     retry: Option<(Heights, Timestamp)>,
@@ -95,10 +103,10 @@ impl Session {
         self.retry = Some((heights.join(Some(queued)), due_at));
     }
 
-    /// Takes the next lookup, and moves the others of its requester to the end of the queue.
+    /// Takes the next lookup, and moves the others of its group to the end of the queue.
     fn pop_lookup(&mut self) -> Option<CommitmentKey> {
-        let (key, requester) = self.queued_lookups.pop_front()?;
-        self.queued_lookups.make_contiguous().sort_by_key(|(_, other)| *other == requester);
+        let (key, group) = self.queued_lookups.pop_front()?;
+        self.queued_lookups.make_contiguous().sort_by_key(|(_, other)| *other == group);
         Some(key)
     }
 
@@ -223,7 +231,15 @@ impl SyncClient {
 
     /// Queues a request for the block of `key`, to a peer that lacks the extension for lookups.
     pub fn queue_lookup(&mut self, peer: PeerKey, key: CommitmentKey, requester: Option<PeerKey>) {
-        self.sessions[peer].queued_lookups.push_back((key, requester));
+        self.sessions[peer]
+            .queued_lookups
+            .push_back((key, LookupGroup { requester, has_side: false }));
+    }
+
+    /// Sets [`LookupGroup::has_side`] for the queued lookups of `key`.
+    pub fn record_lookup_side(&mut self, key: &CommitmentKey) {
+        let lookups = self.sessions.values_mut().flat_map(|it| &mut it.queued_lookups);
+        lookups.filter(|(queued, _)| queued == key).for_each(|(_, group)| group.has_side = true);
     }
 
     pub fn retain_lookups(&mut self, is_open: impl Fn(&CommitmentKey) -> bool) {
@@ -368,7 +384,10 @@ impl SyncClient {
             session.lookup_at = now + LOOKUP_INTERVAL_US;
             SyncRequest::new(key.height, key.get_block())
         } else if let Some(pass) = session.get_pass_mut(is_urgent) {
-            let request = pass.build_request(&identity, (chain, table, tombstones, catch_up));
+            let latest =
+                list_latest_heights(chain, self.announced_height).map(|it| it..=it).collect();
+            let request =
+                pass.build_request(&identity, &latest, (chain, table, tombstones, catch_up));
             session.was_urgent = is_urgent;
             request
         } else {
@@ -414,10 +433,13 @@ impl SyncClient {
         let added_count = table.count_entries().saturating_sub(request.entry_count);
         let (mut overflow_count, mut known_count) = (0, 0);
         if pass.is_catch_up && catch_up.has_unheard_heights(&identity) {
-            let counts = pass.count_page_keys(reply, offered_block, (chain, table, catch_up));
-            let counts = (counts.0, counts.1.saturating_sub(added_count));
+            let [overflow, mut known] =
+                pass.count_page_keys(reply, offered_block, (chain, table, catch_up));
+            known.key_count = known.key_count.saturating_sub(added_count);
+            let counts = (overflow.key_count, known.key_count);
+            let counts = catch_up.charge_announcements(identity, counts, table.count_entries());
             (overflow_count, known_count) =
-                catch_up.charge_announcements(identity, counts, table.count_entries());
+                (overflow.count_signatures(counts.0), known.count_signatures(counts.1));
         }
         let new_count = (added_count + overflow_count).min(signature_count);
         let free_count = (new_count + known_count).min(signature_count);
@@ -469,6 +491,7 @@ impl SyncClient {
             };
             let previous_hop_limit = catch_up.get_vote(&identity).private_wait_hop_limit;
             let previous_heard_heights = catch_up.get_vote(&identity).heard_heights.clone();
+            let previous_dropped_heights = catch_up.get_vote(&identity).dropped_heights.clone();
             let mut page = pass.build_page(chain, reply, next_block, progress);
             page.probe.take_if(|(height, _)| has_many_blocks(chain, table, *height));
             catch_up.record_page(identity, &page);
@@ -485,7 +508,15 @@ impl SyncClient {
             }
             let needed = catch_up.get_needed_heights(&identity);
             let vote = catch_up.get_vote(&identity);
-            pass.has_new_heights |= vote.heard_heights != previous_heard_heights;
+            // The page reports these heights, and could not cover them. The next request names their turns.
+            let withheld = page.heights.intersection(&page.unnamed_heights);
+            let withheld = withheld.intersection(&vote.dropped_heights);
+            let unheard = catch_up.compute_unheard_heights(&identity);
+            pass.has_new_heights |= vote.heard_heights != previous_heard_heights
+                || !withheld
+                    .intersection(&unheard)
+                    .difference(&previous_dropped_heights)
+                    .is_empty();
             pass.names_highest_turns =
                 progress != Progress::NewEntries || has_excluded_signer(chain, reply);
             // Another schedule costs an honest peer further pages, and further passes for unnamed turns.
@@ -493,12 +524,12 @@ impl SyncClient {
                 Some(block) => pass.is_cut_by_other_signers(chain, reply, block),
                 None => pass.has_new_heights && catch_up.has_withheld_heights(&identity),
             };
-            let live_heights = [chain.get_header_height(), self.announced_height];
-            if needs_further_request
-                && !(live_heights.into_iter().flatten())
-                    .flat_map(|height| [height, height.saturating_add(1)])
-                    .any(|height| is_delayed(&identity, height, (chain, table, catch_up)))
-            {
+            let delays_live_height = list_latest_heights(chain, self.announced_height)
+                .filter(|height| !withheld.contains(*height))
+                .any(|height| is_delayed(&identity, height, (chain, table, catch_up)));
+            // A pass does not cover the heights that were invalidated after its start.
+            let needs_further_pass = next_block.is_none() && pass.has_stale_heights(&unheard);
+            if (needs_further_request && !delays_live_height) || needs_further_pass {
                 catch_up.record_progress(identity);
             }
             if next_block.is_none()
@@ -516,6 +547,12 @@ impl SyncClient {
         }
         overflow_count + known_count > 0
     }
+}
+
+/// Lists the heights of the latest header and the latest announcement, each with its successor.
+fn list_latest_heights(chain: &Chain, announced_height: Option<u64>) -> impl Iterator<Item = u64> {
+    (chain.get_header_height().into_iter().chain(announced_height))
+        .flat_map(|height| [height, height.saturating_add(1)])
 }
 
 /// `free_count` of the signatures in `reply` are not charged.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use witness_commitment::PublicKey;
+use witness_commitment::{Announcement, PublicKey};
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest};
 
 use super::client::get_blocks_below;
@@ -26,6 +26,21 @@ const LONG_PASS_DIGESTS_MAX: usize = 8;
 
 const _: () = assert!(BUCKET_HEIGHT_COUNT.is_power_of_two());
 
+/// Distinct keys on a page.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct KeyCount {
+    pub key_count: usize,
+    /// Their signatures beyond one for each key, which belong to proofs.
+    extra_signature_count: usize,
+}
+
+impl KeyCount {
+    /// Returns the signatures of `charged_count` keys. Proofs count only if no key has exceeded its limit.
+    pub fn count_signatures(self, charged_count: usize) -> usize {
+        charged_count + if charged_count == self.key_count { self.extra_signature_count } else { 0 }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Pass {
     first_height: u64,
@@ -46,7 +61,7 @@ pub(super) struct Pass {
     unnamed_heights: HeightSet,
     /// The next request also names the turns with which its page starts, so that the peer omits other signers there.
     pub names_highest_turns: bool,
-    /// A page has added to the peer's `heard_heights`.
+    /// A page has added to the peer's `heard_heights`, or was the first to report a height of an unnamed turn.
     pub has_new_heights: bool,
     /// The last reply ended above the `first_height` of its request.
     pub was_page_full: bool,
@@ -81,7 +96,11 @@ impl Pass {
 
     /// Returns true if another pass for `needed` would only repeat this one.
     pub fn has_requested(&self, needed: &HeightSet) -> bool {
-        !needed.is_empty() && needed.intersection(&self.stale_heights).is_empty()
+        !needed.is_empty() && !self.has_stale_heights(needed)
+    }
+
+    pub fn has_stale_heights(&self, heights: &HeightSet) -> bool {
+        !heights.intersection(&self.stale_heights).is_empty()
     }
 
     pub fn build_comparison(heights: Heights) -> Self {
@@ -95,6 +114,7 @@ impl Pass {
     pub fn build_request(
         &mut self,
         identity: &PublicKey,
+        latest_heights: &HeightSet,
         (chain, table, tombstones, catch_up): (&Chain, &mut Table, &Tombstones, &CatchUp),
     ) -> SyncRequest {
         let height_min = if self.covers_final_heights { 0 } else { chain.get_open_heights().first };
@@ -117,16 +137,18 @@ impl Pass {
         }
         self.requested_height = request.first_height;
         if self.is_catch_up {
-            request.catch_up = Some(Box::new(self.select_turns(identity, chain, catch_up)));
+            request.catch_up =
+                Some(Box::new(self.select_turns(identity, latest_heights, chain, catch_up)));
         }
         request
     }
 
-    /// Names the lowest turns in which the peer may hold what its own schedule excludes. See also
-    /// `names_highest_turns`.
+    /// Names the lowest turns in which the peer may hold what its own schedule excludes, but those of
+    /// `latest_heights` first. See also `names_highest_turns`.
     fn select_turns(
         &mut self,
         identity: &PublicKey,
+        latest_heights: &HeightSet,
         chain: &Chain,
         catch_up: &CatchUp,
     ) -> CatchUpRequest {
@@ -143,7 +165,12 @@ impl Pass {
             // A peer that is not ready stays needed in the turns that it has covered.
             let unheard = reported.difference(&vote.heard_heights);
             let heights = if unheard.is_empty() { &reported } else { &unheard };
-            turns = list_turns(chain, heights, REQUEST_TURNS_MAX);
+            turns = list_turns(chain, &heights.intersection(latest_heights), REQUEST_TURNS_MAX);
+            let mut lowest = list_turns(chain, heights, REQUEST_TURNS_MAX);
+            lowest.retain(|turn| !turns.contains(turn));
+            turns.extend(lowest);
+            turns.truncate(REQUEST_TURNS_MAX);
+            turns.sort_by_key(|turn| turn.first_height);
         }
         if self.names_highest_turns {
             add_highest_turns(&mut turns, chain, requested);
@@ -176,14 +203,32 @@ impl Pass {
         reply: &SyncReply,
         next_block: Option<BlockId>,
         (chain, table, catch_up): (&Chain, &Table, &CatchUp),
-    ) -> (usize, usize) {
-        let (overflow_keys, other_keys): (BTreeSet<_>, BTreeSet<_>) = (reply.announcements.iter())
-            .map(|it| CommitmentKey::from(&it.commitment))
-            .filter(|key| Some(key.get_block()) > next_block && key.get_block() <= self.last_block)
-            .filter(|key| key.height >= self.requested_height && chain.is_scheduled(key))
-            .partition(|key| drops_siblings((chain, table, catch_up), key.height));
-        let known_keys = other_keys.iter().filter(|key| table.get_entry(key).is_some());
-        (overflow_keys.len(), known_keys.count())
+    ) -> [KeyCount; 2] {
+        let build_keys = |announcements: &mut dyn Iterator<Item = &Announcement>| {
+            (announcements.map(|it| CommitmentKey::from(&it.commitment)))
+                .filter(|key| {
+                    Some(key.get_block()) > next_block && key.get_block() <= self.last_block
+                })
+                .filter(|key| key.height >= self.requested_height && chain.is_scheduled(key))
+                .collect::<BTreeSet<_>>()
+        };
+        let choices = build_keys(&mut reply.announcements.iter());
+        let proofs = build_keys(&mut reply.equivocations.iter().map(|proof| &proof.first));
+        let [mut overflow, mut known] = [KeyCount::default(); 2];
+        for key in choices.union(&proofs) {
+            let (count, has_proof) = match table.get_entry(key) {
+                _ if drops_siblings((chain, table, catch_up), key.height) => {
+                    (&mut overflow, proofs.contains(key))
+                }
+                Some(entry) => (&mut known, proofs.contains(key) && entry.conflict.is_some()),
+                None => continue,
+            };
+            count.key_count += 1;
+            if has_proof {
+                count.extra_signature_count += 1 + usize::from(choices.contains(key));
+            }
+        }
+        [overflow, known]
     }
 
     /// Returns true if this node has an entry on the page that ends above `next_block`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use witness_wire::CatchUpReport;
+use witness_wire::{CatchUpReport, Equivocation};
 
 use crate::catch_up::{build_schedule, can_publish};
 use crate::harness::*;
@@ -265,6 +265,22 @@ fn measure_delay_of_false_report(node_count: usize) -> u64 {
     network.wait_until(|network| can_publish(network, 0, 5))
 }
 
+/// The peers hold the descheduled block 10, so they report that height. One of them is then paused.
+#[test]
+#[should_panic(expected = "the delay is 1000 ms")]
+fn paused_honest_peer_delays_a_failback_by_the_longest_round_trip() {
+    let mut network = Network::configure_full_mesh(5).start();
+    network.publish_block(sign_sibling(10, 0));
+    let failover = build_update(2, 10, 100, OTHER_PRODUCER);
+    (0..5).for_each(|node| _ = network.update_schedule(node, &failover));
+    network.restart_node(0);
+    network.advance_time(2000);
+    network.hosts[4].is_paused = true;
+    (0..4).for_each(|node| _ = network.update_schedule(node, &build_update(3, 10, 100, PRODUCER)));
+    let delay_ms = network.wait_until(|network| can_publish(network, 0, 10));
+    assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
+}
+
 /// P1 gives the reporter 1 s: see `repeat_waits_for_a_holder_that_replies_within_a_second`.
 #[test]
 #[should_panic(expected = "the delay is 1000 ms")]
@@ -466,6 +482,30 @@ fn holder_whose_long_history_differs_in_each_bucket_is_awaited() {
     network.hosts[4].delay_ms = 100;
     (1..6).for_each(|node| network.start_node(node));
     network.advance_time(2000);
+    let elapsed_ms = network.restart_node(0);
+    assert!(
+        network.is_accepted(0, &block),
+        "node 0 is ready after {elapsed_ms} ms without height 2"
+    );
+}
+
+/// Node 4 alone has height 2, and the proofs of the blocks above it. Node 0 is wiped, and gets those blocks from nearer peers.
+#[test]
+fn holder_with_a_long_history_of_proofs_is_awaited() {
+    let links = [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (2, 3), (4, 5)];
+    let (mut network, block) = (Network::configure(6, &links), sign_block(2));
+    network.fill_disks(3..=4000);
+    network.hosts[0].disk.commitments.clear();
+    for height in 3..=4000 {
+        let proof = Equivocation { first: *sign_block(height), second: *sign_conflict(height) };
+        for host in &mut network.hosts[4..] {
+            host.disk.equivocations.insert((&proof).into(), proof);
+        }
+    }
+    network.hosts[4].disk.commitments.insert((&block.commitment).into(), *block);
+    (1..6).for_each(|node| network.start_node(node));
+    network.advance_time(2000);
+    network.hosts[4].delay_ms = 150;
     let elapsed_ms = network.restart_node(0);
     assert!(
         network.is_accepted(0, &block),

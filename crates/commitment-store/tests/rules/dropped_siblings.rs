@@ -1,5 +1,7 @@
 //! A wiped node waits for a sentry that has more blocks at a height than the node records.
 
+use witness_wire::Equivocation;
+
 use crate::catch_up::can_publish;
 use crate::harness::*;
 
@@ -106,5 +108,22 @@ fn debt_of_reconciliation_does_not_keep_a_node_from_asking_for_a_new_turn() {
 fn digests_of_a_common_history_do_not_delay_the_pages_above_it() {
     let mut network = start_beside_filled_sentry(20_000, 1, 10);
     network.fill_disks((1..=256).map(|index| 64 * index));
+    assert_choice_is_recovered(network, sign_block(10));
+}
+
+/// Node 0 drops the proofs of the siblings too, and each of them takes two more signatures of a page.
+#[test]
+fn sentry_with_proofs_of_many_siblings_above_the_lost_choice_is_awaited() {
+    let mut network = start_beside_filled_sentry(200, 40, 150);
+    for (key, first) in network.hosts[SENTRY].disk.commitments.clone() {
+        let second = *sign_edited(PRODUCER, key.height, |commitment| {
+            *commitment = Commitment { witness_root: Hash([3; 32]), ..first.commitment }
+        });
+        for node in [SENTRY, 5] {
+            let disk = &mut network.hosts[node].disk;
+            disk.commitments.remove(&key);
+            disk.equivocations.insert(key, Equivocation { first, second });
+        }
+    }
     assert_choice_is_recovered(network, sign_block(10));
 }

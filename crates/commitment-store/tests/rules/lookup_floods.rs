@@ -52,17 +52,16 @@ fn lookups_of_real_blocks_do_not_displace_others() {
 }
 
 /// Node 3 has no commitments, and must ask the slow node 1, which lacks the extension, before each recall.
-#[test]
-fn lookups_that_wait_for_a_slow_peer_do_not_delay_those_of_another_requester() {
+fn assert_recall_beside_slow_peer(flood_sender: usize, holder: usize) {
     let mut network = Network::configure(6, &[(0, 3), (1, 3), (3, FLOODER), (3, READER)]);
     let block = sign_block(500);
-    network.hosts[0].disk.commitments.insert((&block.commitment).into(), *block);
+    network.hosts[holder].disk.commitments.insert((&block.commitment).into(), *block);
     network.hosts[3].disk.finalized_height = Some(1000);
     let mut network = network.start();
     [0, FLOODER, READER].into_iter().for_each(|peer| network.enable_link_lookups(3, peer));
     network.hosts[1].delay_ms = 200;
     for index in 0..200 {
-        send_lookup(&mut network, FLOODER, sign_sibling(index % 50 + 1, 0));
+        send_lookup(&mut network, flood_sender, sign_sibling(index % 50 + 1, 0));
         if index >= 125 && index % 25 == 0 {
             send_lookup(&mut network, READER, block);
         }
@@ -70,6 +69,22 @@ fn lookups_that_wait_for_a_slow_peer_do_not_delay_those_of_another_requester() {
     }
     let is_recalled = network.get_store(3).contains_id(&block.commitment.compute_id());
     assert!(is_recalled, "the reader's lookup waits after 3 s");
+}
+
+#[test]
+fn lookups_that_wait_for_a_slow_peer_do_not_delay_those_of_another_requester() {
+    assert_recall_beside_slow_peer(FLOODER, 0);
+}
+
+#[test]
+fn invented_blocks_that_a_requester_forwards_do_not_delay_its_own_lookup() {
+    assert_recall_beside_slow_peer(READER, 0);
+}
+
+#[test]
+#[should_panic(expected = "the reader's lookup waits after 3 s")]
+fn forwarded_flood_does_not_delay_a_block_that_only_the_slow_peer_has() {
+    assert_recall_beside_slow_peer(READER, 1);
 }
 
 #[test]

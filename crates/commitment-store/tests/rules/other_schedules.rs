@@ -2,6 +2,7 @@
 
 use witness_commitment::Announcement;
 
+use crate::catch_up::can_publish;
 use crate::harness::*;
 
 /// A signer that neither schedule has.
@@ -181,7 +182,7 @@ fn peer_with_another_producer_in_1200_turns_is_awaited() {
     });
 }
 
-/// Node 1 reports every height. 2,000 turns take 63 requests of 20 ms. Turns of 9 heights leave gaps.
+/// Node 1 has seen announcements at every height before its start. 2,000 turns take 63 requests of 20 ms. Turns of 9 heights leave gaps.
 #[test]
 fn forged_announcements_in_many_turns_do_not_delay_a_restart() {
     let producers =
@@ -197,11 +198,60 @@ fn forged_announcements_in_many_turns_do_not_delay_a_restart() {
             ScheduleUpdate { version: 1, turns: (0..turn_count).map(build_turn).collect() };
         let schedule = Schedule::default().merge_update(&update, 0).unwrap();
         network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
-        let mut network = network.start();
-        network.hosts[1].reply_filter = Some(Box::new(|reply| {
-            reply.catch_up.iter_mut().for_each(|report| report.unlisted_heights = vec![0..=20_000]);
-        }));
-        let elapsed_ms = network.restart_node(0);
+        network.hosts[1].disk.unscheduled_heights = vec![0..=20_000];
+        let elapsed_ms = network.start().restart_node(0);
         assert!(elapsed_ms <= 1500, "{turn_count} turns take {elapsed_ms} ms");
+    }
+}
+
+/// Node 0 is wiped. Only node 4 has its choice, in the last of `turn_count` turns, and replies after 0.6 s.
+/// It has another producer there. Returns the network and the turns of node 0, which has no schedule yet.
+fn start_beside_slow_holder(turn_count: u64) -> (Network, Vec<Turn>) {
+    let links = [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (2, 3), (4, 5)];
+    let (mut network, height) = (Network::configure(6, &links), 10 * turn_count);
+    let choice = sign_block(height);
+    network.hosts[4].disk.commitments.insert((&choice.commitment).into(), *choice);
+    (4..6)
+        .for_each(|node| add_turn(&mut network, node, build_update(2, 1, height, OTHER_PRODUCER)));
+    network.hosts[4].disk.unscheduled_heights = vec![1..=height];
+    (1..6).for_each(|node| network.start_node(node));
+    network.advance_time(3000);
+    network.hosts[4].delay_ms = 300;
+    network.hosts[0].disk.schedule = Schedule::default();
+    network.start_node(0);
+    // The holder's own requests would delay the other frames to node 0, which arrive in order.
+    network.advance_time(2000);
+    let build_turn = |index: u64| {
+        let signer = if (turn_count - index) % 2 == 1 { PRODUCER } else { FORMER_PRODUCER };
+        build_update(1, 10 * index + 1, 10 * index + 10, signer).turns[0]
+    };
+    (network, (0..turn_count).map(build_turn).collect())
+}
+
+fn assert_choice_precedes_signing(network: &mut Network, height: u64) {
+    let elapsed_ms = network.wait_until(|it| can_publish(it, 0, height));
+    assert!(
+        network.is_accepted(0, &sign_block(height)),
+        "height {height} is confirmed after {elapsed_ms} ms"
+    );
+}
+
+#[test]
+fn slow_holder_is_awaited_if_a_turn_arrives_before_its_first_reply() {
+    let (mut network, turns) = start_beside_slow_holder(2);
+    network.update_schedule(0, &ScheduleUpdate { version: 1, turns: turns[..1].to_vec() });
+    network.advance_time(100);
+    network.update_schedule(0, &ScheduleUpdate { version: 1, turns });
+    assert_choice_precedes_signing(&mut network, 20);
+}
+
+#[test]
+fn slow_holder_is_awaited_if_the_first_request_does_not_name_the_turn_of_a_header() {
+    for turn_count in [6, 100] {
+        let (mut network, turns) = start_beside_slow_holder(turn_count);
+        network.update_schedule(0, &ScheduleUpdate { version: 1, turns });
+        network.advance_time(200);
+        network.add_header(0, &sign_block(10 * turn_count));
+        assert_choice_precedes_signing(&mut network, 10 * turn_count);
     }
 }
