@@ -8,10 +8,8 @@
 
 **Cause.** A live witness evicted the download for the peer before any unread body, and at such a relay all bodies stay unread. The download then started over.
 
-**Fix.** The first background download is evicted after the unread bodies (`EvictionRank` in `crates/transfer/src/table.rs`).
+**Fix.** At a node that has had no read ([bug 279](bug-279-slow-fetch-evicts-unread-bodies.md)), the first background download is evicted after the unread bodies (`EvictionRank` in `crates/transfer/src/table.rs`).
 
-**Cost.** A validator that is behind, and has no disk cache, can lose one more unread witness from memory, and fetches it again.
+**Still open.** With memory for two witnesses, the two latest live ones take it, as do the unread witnesses of a validator that is behind. The read does not complete, and its attempts fill the idle link while the reader waits. No change was built: a live witness must not wait for an old one.
 
-**Still open.** With memory for two witnesses, the two latest live ones take it. The read does not complete, and its attempts fill the idle link while the reader waits. No change was built: a live witness must not wait for an old one.
-
-**Tests**, in `crates/protocol/tests/rules/evicted_bodies.rs`: `live_witnesses_evict_unread_bodies_before_a_slow_fetch_for_a_peer`, and the expected failure `slow_fetch_for_a_peer_completes_with_memory_for_two_witnesses`.
+**Tests**, in `crates/protocol/tests/rules/evicted_bodies.rs`: `live_witnesses_evict_unread_bodies_before_a_slow_fetch_for_a_peer`, and the expected failures `slow_fetch_for_a_peer_completes_with_memory_for_two_witnesses` and `slow_fetch_for_a_peer_completes_beside_a_lagging_validator`.

@@ -40,7 +40,7 @@ enum EvictionRank {
     BackgroundDownload,
     /// The only local copy of a body that the validator has not read.
     Unread,
-    /// The first `BackgroundDownload`. It would evict an `Unread` body to start over.
+    /// The first `BackgroundDownload`, unless `has_reader`. It would evict an `Unread` body to start over.
     FirstBackgroundDownload,
     /// Being read, or still requested by peers as a live witness.
     InUse,
@@ -85,6 +85,8 @@ pub(crate) struct Table<S: ChunkScheme> {
     pub bodies: Bodies<S>,
     /// Whether a body that leaves memory before the validator has read it goes to disk.
     stores_unread_bodies: bool,
+    /// A client has demanded a witness since the start.
+    has_reader: bool,
 }
 
 impl<S: ChunkScheme> Table<S> {
@@ -96,11 +98,12 @@ impl<S: ChunkScheme> Table<S> {
             evicted_orders: BTreeMap::new(),
             bodies,
             stores_unread_bodies,
+            has_reader: false,
         }
     }
 
     pub fn store_unread_bodies(&mut self) {
-        self.stores_unread_bodies = true;
+        (self.stores_unread_bodies, self.has_reader) = (true, true);
     }
 
     pub fn list_transfers(&self) -> &[Transfer] {
@@ -438,7 +441,7 @@ impl<S: ChunkScheme> Table<S> {
                 (&transfer.get_commitment().producer, transfer.lifecycle.get_priority());
             let other = Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
             precedence.can_displace(other).then_some(match is_spare(transfer) {
-                true if self.is_first_background_download(id) => {
+                true if !self.has_reader && self.is_first_background_download(id) => {
                     EvictionRank::FirstBackgroundDownload
                 }
                 true => EvictionRank::BackgroundDownload,

@@ -391,15 +391,19 @@ fn burst_of_witnesses_passes_a_sentry_with_a_small_memory_cache_within_the_deadl
     blocks.iter().for_each(|block| assert!(network.is_delivered(2, block)));
 }
 
-/// A live witness takes two thirds of each block interval, and nobody reads at nodes 1 and 2.
-/// Returns true if node 3 gets the first witness through them within 12 s.
-fn is_old_witness_read_over_a_busy_link(memory_cache_mib: u64) -> bool {
+/// A line of four without disk caches, in which 3 MiB take two thirds of a block interval.
+fn start_slow_line(memory_cache_mib: u64) -> Network {
     let mut network = Network::configure_line(4);
     network.hosts.iter_mut().for_each(|host| host.config.uplink_mbit = Some(20));
     for (host, mib) in network.hosts[1..].iter_mut().zip([memory_cache_mib, memory_cache_mib, 16]) {
         (host.config.memory_cache_bytes, host.has_disk_cache) = (mib << 20, false);
     }
-    let mut network = network.start();
+    network.start()
+}
+
+/// Nobody reads at nodes 1 and 2. Returns true if node 3 gets the first witness through them within 12 s.
+fn is_old_witness_read_over_a_busy_link(memory_cache_mib: u64) -> bool {
+    let mut network = start_slow_line(memory_cache_mib);
     let old_block = Block::new(PRODUCER, 1, 3 * MIB);
     (1..=15).any(|height| {
         network.publish_block(&old_block.sign_edited(PRODUCER, |it| it.height = height));
@@ -423,4 +427,42 @@ fn live_witnesses_evict_unread_bodies_before_a_slow_fetch_for_a_peer() {
 fn slow_fetch_for_a_peer_completes_with_memory_for_two_witnesses() {
     let is_read = is_old_witness_read_over_a_busy_link(6);
     assert!(is_read, "the old read times out with memory for two witnesses");
+}
+
+/// The validator of node 1 reads three blocks behind, with memory for four, while node 3 demands the
+/// first witness. Returns the heights that have left node 1 unread, and whether node 3 got that witness.
+fn read_old_witness_past_lagging_validator() -> (Vec<u64>, bool) {
+    let mut network = start_slow_line(13);
+    let old_block = Block::new(PRODUCER, 1, 3 * MIB);
+    let build_block = |height| old_block.sign_edited(PRODUCER, |it| it.height = height);
+    let mut evicted_heights = Vec::new();
+    for height in 1..=18 {
+        network.publish_block(&build_block(height));
+        network.advance_time(200);
+        if height > 3 {
+            let block = build_block(height - 3);
+            evicted_heights.extend((!network.is_delivered(1, &block)).then_some(height - 3));
+            network.demand_witness(1, &block);
+        }
+        for _ in 0..2 {
+            if height > 9 {
+                network.demand_witness(3, &old_block);
+            }
+            network.advance_time(900);
+        }
+    }
+    (evicted_heights, network.is_delivered(3, &old_block))
+}
+
+#[test]
+fn slow_fetch_for_a_peer_evicts_no_unread_body_of_a_validator() {
+    assert_eq!(read_old_witness_past_lagging_validator().0, [0; 0]);
+}
+
+/// An expected failure: the validator's unread witnesses take all the memory.
+#[test]
+#[should_panic(expected = "the old read times out behind a lagging validator")]
+fn slow_fetch_for_a_peer_completes_beside_a_lagging_validator() {
+    let (_, is_read) = read_old_witness_past_lagging_validator();
+    assert!(is_read, "the old read times out behind a lagging validator");
 }
