@@ -13,10 +13,11 @@ reset heights, and then also from its last confirmation. Each guess was wrong in
 **Fix.** One rule, whatever the primary has reported. A reset withdraws what the validator said before it, above its height. That is safe on both
 branches for finality, which the next call restores, and for headers, which a read restores. A turn loses its version. If the reset relay never got that turn
 from the session, the session also remembers it as *withheld*. Where that relay has another producer, a publish and `synchronize_state` fail retryably with
-`schedule_withheld` until the validator sends a schedule for those heights. So does a read whose header names the withheld producer, until that turn
+`schedule_withheld` until the validator sends a schedule for those heights ([bug 281](bug-281-base-schedule-clears-withheld-failover.md) says which). So does a read whose header names the withheld producer, until that turn
 itself is sent. The same now holds for an update that was still undelivered at the reset of the session's own relay.
 
-What the validator says after a reset is delivered as it is, unless it only repeats a call to the former relay unchanged, as a loop does during a halt.
+What the validator says after a reset is delivered as it is, unless it only repeats a call to the former relay unchanged, as a loop does during a halt
+(see [bug 280](bug-280-repeated-failover-dropped.md)).
 A validator that goes on with the abandoned branch undoes the reset of its own relay too,
 with any client, so it must have left that branch before the first reset.
 

@@ -7,7 +7,7 @@
 **Cause.** Readiness covered only the signer and its record, and a refusal before any write was not counted.
 
 **Fix.** The next height's producer is not ready while the commitment store is full or cannot be written, or while the witness of its latest refused
-publish still does not fit. That publish must be for the next height or the tip: only another publish would notice a raised quota. `storage_errors_total`
+publish still does not fit. That publish must be for the next height or the tip (see also [bug 284](bug-284-readiness-ignores-disk-fault.md)). `storage_errors_total`
 counts these refusals.
 
 **Cost.** The next witness's size is unknown, so a producer near the limit is ready until its first refusal.

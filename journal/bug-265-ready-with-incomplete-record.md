@@ -6,7 +6,7 @@
 
 **Cause.** The refusal of [bug 208](bug-208-record-signs-below-known-block.md) had no counterpart in readiness.
 
-**Fix.** After such a refusal at the next height or the tip, that key's relay warns and is not ready, until a publish at that height or above passes the check.
+**Fix.** After such a refusal at the next height, or at the tip if it [applies above it](bug-283-unready-after-refusal-at-tip.md), that key's relay warns and is not ready, until a publish at that height or above passes the check.
 
 **Cost.** The relay is ready until the first refusal. The check needs the block's hash, and with a signer a round trip, which `/readyz` without a token must not cause.
 

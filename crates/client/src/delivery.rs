@@ -14,6 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use crate::turns::list_uncovered_turns;
 use crate::validator_state::{RESET_SCHEDULE_ID, Update, UpdateId, UpdateKind, ValidatorState};
 use crate::{Client, Error, Result};
 
@@ -125,7 +126,7 @@ impl Delivery {
         }
         // One request can save many, each of which waits for the relay's disk.
         let unsent_ids = self.lock_state().list_unsent_ids(&[UpdateKind::Schedule]);
-        if unsent_ids.len() > 1 || unsent_ids == [RESET_SCHEDULE_ID] {
+        if unsent_ids.len() > 1 {
             let stored = self.client.get_schedule().await?;
             self.lock_instance_state(&instance)?.mark_schedules_stored(&stored.turns);
         }
@@ -165,6 +166,16 @@ impl Delivery {
         let Some((update, is_confirmed)) = entry else { return Ok(()) };
         let answer = match update {
             Update::Roster(roster) => self.client.put_roster(&roster).await,
+            // One conflict would make the relay refuse all turns, and none may replace a stored one.
+            Update::Schedule(mut schedule) if id == RESET_SCHEDULE_ID => {
+                let stored = self.client.get_schedule().await?;
+                drop(self.lock_instance_state(instance)?);
+                schedule.turns = list_uncovered_turns(&schedule, &stored.turns);
+                match schedule.turns.is_empty() {
+                    true => Ok(()),
+                    false => self.client.put_schedule(&schedule).await,
+                }
+            }
             Update::Schedule(schedule) => self.client.put_schedule(&schedule).await,
             Update::Verdict { height, block_hash, body } => {
                 self.client.submit_verdict(height, block_hash, body).await

@@ -22,6 +22,7 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
 /// The longest wait in one request: less than the 60 s after which common proxies give up.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
+const SCHEDULE_WITHHELD_CODE: &str = "schedule_withheld";
 
 /// Remembers what the validator has said, and sends it again when `Relay-Instance` changes.
 ///
@@ -34,6 +35,7 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 /// for its block. A turn that the reset relay never got from this session may be of the new branch, as
 /// when a standby is reset late. If that relay has another producer there, the calls that depend on the
 /// turn fail retryably with the code `schedule_withheld`, until [`Session::put_schedule`] sends it again.
+/// A lower version replaces the turn only if it is sent after a call has returned that error.
 #[derive(Clone)]
 pub struct Session {
     delivery: Arc<Delivery>,
@@ -175,7 +177,16 @@ impl Session {
             state.take_blame_error().or_else(|| state.find_refusal())
         };
         error.map_or(Ok(()), Err)?;
-        apply_timeout(RESPONSE_TIMEOUT, self.check_withheld_turns(0, u64::MAX)).await?
+        let result =
+            apply_timeout(RESPONSE_TIMEOUT, self.check_withheld_turns(0, u64::MAX)).await?;
+        result.inspect_err(|error| self.record_returned_error(error))
+    }
+
+    /// Call it with an error that the validator gets, and not with one that is retried.
+    fn record_returned_error(&self, error: &Error) {
+        if matches!(error, Error::Api { body, .. } if body.code == SCHEDULE_WITHHELD_CODE) {
+            self.delivery.lock_state().mark_withheld_turns_reported();
+        }
     }
 
     /// Fails if the relay contradicts a withheld turn in `first_height..=last_height`.
@@ -212,7 +223,8 @@ impl Session {
                 }
             }
         };
-        apply_timeout(timeout.saturating_add(TIMEOUT_MARGIN), attempts).await?
+        let result = apply_timeout(timeout.saturating_add(TIMEOUT_MARGIN), attempts).await?;
+        result.inspect_err(|error| self.record_returned_error(error))
     }
 
     /// Returns the relay's answer to `update`, or else the result of the delivery.
@@ -229,7 +241,7 @@ impl Session {
 
 fn describe_withheld_turn(height: u64) -> Error {
     let body = ErrorBody {
-        code: "schedule_withheld".to_owned(),
+        code: SCHEDULE_WITHHELD_CODE.to_owned(),
         message: format!(
             "the session's turn for height {height} preceded a `finality reset` of the relay, which \
              has another producer there: call `put_schedule` with the current branch's schedule and \

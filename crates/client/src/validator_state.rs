@@ -53,6 +53,8 @@ struct Entry {
     update: Update,
     /// The time of the call. An unchanged repeat says nothing about the branch, and keeps it.
     called_at: Timestamp,
+    /// The time of the latest call, which may be such a repeat.
+    last_called_at: Timestamp,
     /// The current instance has applied it.
     is_sent: bool,
     /// Some instance has confirmed that it is on disk.
@@ -119,6 +121,7 @@ impl Entry {
         Self {
             update,
             called_at: get_unix_time(),
+            last_called_at: get_unix_time(),
             is_sent: false,
             is_confirmed: false,
             refusal: None,
@@ -230,6 +233,11 @@ impl ValidatorState {
         })
     }
 
+    /// Records that the validator has got `schedule_withheld`.
+    pub fn mark_withheld_turns_reported(&mut self) {
+        self.withheld_turns.mark_reported(self.last_sequence);
+    }
+
     /// Queues the block's header again if a reset has suspended it, and then returns true.
     pub fn resume_header(&mut self, height: u64, block_hash: Hash) -> bool {
         let header = self.suspended_headers.remove(&(height, block_hash));
@@ -299,7 +307,12 @@ impl ValidatorState {
             let is_revoked = has_reset_previous && (entry.is_confirmed || entry.is_sent);
             // A call that still waits needs the relay's answer to its own update.
             let is_awaited = entry.is_awaited();
-            let is_earlier = entry.called_at < reset.id && !is_awaited;
+            // A schedule that is repeated after the reset of the session's own relay is meant for it.
+            let called_at = match entry.update {
+                Update::Schedule(_) if has_reset_previous => entry.last_called_at,
+                _ => entry.called_at,
+            };
+            let is_earlier = called_at < reset.id && !is_awaited;
             match &mut entry.update {
                 Update::Schedule(schedule) if *id == RESET_SCHEDULE_ID => {
                     revoked.push(split_schedule(schedule, 0));
@@ -315,7 +328,7 @@ impl ValidatorState {
                     !schedule.turns.is_empty()
                 }
                 Update::Finalized(finalized_height) if *finalized_height > height => {
-                    is_awaited || !(has_reset_previous || is_earlier)
+                    is_awaited || !(is_revoked || is_earlier)
                 }
                 _ => true,
             }
@@ -401,7 +414,7 @@ impl ValidatorState {
                     Update::Schedule(schedule) => {
                         let turns = sort_turns(schedule);
                         if is_new {
-                            self.withheld_turns.record_schedule(&turns);
+                            self.withheld_turns.record_schedule(&turns, id.1);
                         }
                         self.prune_schedules(&turns, id);
                     }

@@ -11,12 +11,15 @@ use crate::types::{Header, ScheduleUpdate, VersionedTurn};
 pub(crate) struct WithheldTurns {
     /// The turns that no schedule with at least their version has replaced.
     schedules: Vec<ScheduleUpdate>,
-    /// The part of `schedules` for which the validator has sent no schedule at all since.
+    /// The part of `schedules` for which the validator has sent no schedule since `reported_sequence`.
     unanswered_schedules: Vec<ScheduleUpdate>,
+    /// The sequence number of the last call before the validator first got `schedule_withheld`.
+    reported_sequence: Option<u64>,
 }
 
 impl WithheldTurns {
     pub fn add_schedule(&mut self, schedule: &ScheduleUpdate) {
+        self.reported_sequence.take_if(|_| !schedule.turns.is_empty());
         for schedules in [&mut self.schedules, &mut self.unanswered_schedules] {
             remove_covered_turns(schedules, &sort_turns(schedule));
             let turns = schedules.iter().fold(schedule.turns.clone(), |turns, higher| {
@@ -26,9 +29,18 @@ impl WithheldTurns {
         }
     }
 
-    /// Records the first confirmation of a schedule that the validator has sent after the reset.
-    pub fn record_schedule(&mut self, sorted_turns: &[VersionedTurn]) {
+    /// Records that a call has returned `schedule_withheld` after the call `last_sequence`.
+    pub fn mark_reported(&mut self, last_sequence: u64) {
+        self.reported_sequence.get_or_insert(last_sequence);
+    }
+
+    /// Records the first confirmation of a schedule that the validator has sent after the reset. A
+    /// lower version replaces a turn only if its call, `sequence`, has followed the error.
+    pub fn record_schedule(&mut self, sorted_turns: &[VersionedTurn], sequence: u64) {
         remove_covered_turns(&mut self.schedules, sorted_turns);
+        if self.reported_sequence.is_none_or(|reported| sequence <= reported) {
+            return remove_covered_turns(&mut self.unanswered_schedules, sorted_turns);
+        }
         self.unanswered_schedules.retain_mut(|schedule| {
             schedule.turns = subtract_turns(&schedule.turns, sorted_turns, |_, _| true);
             !schedule.turns.is_empty()

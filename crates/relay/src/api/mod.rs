@@ -70,8 +70,9 @@ struct Api {
     pauses: Pauses,
     disk_available_bytes: Mutex<Option<u64>>,
     stalled_write_count: AtomicUsize,
-    /// The key and the height of the latest publish that an incomplete signing record has refused.
-    unrecorded_publish: Mutex<Option<(PublicKey, u64)>>,
+    /// The key and the height of the latest publish that an incomplete signing record has refused, and
+    /// the height of the block that the record lacks.
+    unrecorded_publish: Mutex<Option<(PublicKey, u64, u64)>>,
     is_readiness_forced: AtomicBool,
     resets: Vec<FinalityReset>,
     started_at: Timestamp,

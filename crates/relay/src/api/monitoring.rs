@@ -35,12 +35,18 @@ const CHECKED_TURN_COUNT: usize = 1024;
 const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Samples the free space outside the API's thread, because `statvfs` can hang with its file system.
+/// Also notices the end of a disk fault that has refused a publish.
 pub(super) async fn sample_disk_space(api: Arc<Api>) {
     loop {
         let relay = api.relay.clone();
         let available_bytes =
             run_blocking(move || relay.body_queue.cache.measure_available_bytes()).await;
         *api.disk_available_bytes.lock() = available_bytes;
+        let relay = api.relay.clone();
+        let own_height = relay.engine.query_node(|node| find_own_height(node, &node.get_status()));
+        if let Some((height, ..)) = own_height {
+            run_blocking(move || relay.body_queue.recheck_refused_publish(height)).await;
+        }
         tokio::time::sleep(DISK_SAMPLE_INTERVAL).await;
     }
 }
@@ -77,10 +83,12 @@ fn find_closed_height(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)
 /// Returns the key of the next block and the height of its latest publish that an incomplete signing
 /// record has refused, unless the chain has passed that height. Only another publish notices a remedy.
 fn find_unrecorded_publish(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)> {
-    let (producer, height) = (*api.unrecorded_publish.lock())?;
+    let (producer, height, unrecorded_height) = (*api.unrecorded_publish.lock())?;
     let (own_height, own_producer, is_next) =
         api.relay.engine.query_node(|node| find_own_height(node, status))?;
-    (is_next && own_producer == producer && height.saturating_add(1) >= own_height)
+    // A refusal at the tip applies to the next height only if the record lacks a block above the tip.
+    let last_refused_height = unrecorded_height.clamp(height, height.saturating_add(1));
+    (is_next && own_producer == producer && last_refused_height >= own_height)
         .then_some((producer, height))
 }
 
@@ -91,6 +99,7 @@ fn is_storage_refusing(api: &Api, height: u64) -> bool {
     matches!(result, Err(PublishError::StoreFull { .. }))
         || api.relay.records.get_error().is_some()
         || api.relay.body_queue.lacks_space_for_publish(height)
+        || api.relay.body_queue.has_publish_write_error()
 }
 
 /// The core is ready when it accepts the next block. That block's producer must also be able to sign it.

@@ -86,11 +86,13 @@ async fn publish_upload(
         producer: target.producer,
     };
     check_target(&target, &commitment)?;
-    if let Some(error) = check_record_coverage(&api, target.producer, block).await? {
-        *api.unrecorded_publish.lock() = Some((target.producer, block.height));
+    if let Some((unrecorded_height, error)) =
+        check_record_coverage(&api, target.producer, block).await?
+    {
+        *api.unrecorded_publish.lock() = Some((target.producer, block.height, unrecorded_height));
         return Err(error);
     }
-    api.unrecorded_publish.lock().take_if(|(_, height)| *height <= block.height);
+    api.unrecorded_publish.lock().take_if(|(_, height, _)| *height <= block.height);
 
     let relay = api.relay.clone();
     let reservation =
@@ -144,12 +146,12 @@ async fn publish_upload(
 }
 
 /// Returns a refusal if `producer` may have signed `block` with another signing record than its present
-/// one. Fails if its signer is unavailable.
+/// one, and the height of the block that shows it. Fails if its signer is unavailable.
 async fn check_record_coverage(
     api: &Api,
     producer: PublicKey,
     block: BlockId,
-) -> Result<Option<ApiError>, ApiError> {
+) -> Result<Option<(u64, ApiError)>, ApiError> {
     let signed_blocks = api.relay.engine.query_node(|node| node.list_adjacent_signed_blocks(block));
     let unrecorded = api.relay.signers.find_unrecorded_block(producer, block, signed_blocks).await;
     let Some(unrecorded) = unrecorded.map_err(describe_unavailable_signer)? else {
@@ -161,7 +163,8 @@ async fn check_record_coverage(
          or schedule another key; if the block is the chain's tip, post its header",
         unrecorded.height, block.height
     );
-    Ok(Some(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)))
+    let error = ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message);
+    Ok(Some((unrecorded.height, error)))
 }
 
 fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), ApiError> {

@@ -62,6 +62,8 @@ pub(crate) struct BodyQueue {
     last_error: Mutex<Option<String>>,
     /// The latest publish, if it was refused before its signature.
     refused_publish: Mutex<Option<Commitment>>,
+    /// The latest publish, if another error than a lack of space has refused it and has not ended.
+    unwritable_publish: Mutex<Option<Commitment>>,
     has_logged_space_warning: AtomicBool,
 }
 
@@ -80,6 +82,7 @@ impl BodyQueue {
             reader_has_work: Condvar::new(),
             last_error: Mutex::new(None),
             refused_publish: Mutex::new(None),
+            unwritable_publish: Mutex::new(None),
             has_logged_space_warning: AtomicBool::new(false),
         }
     }
@@ -185,11 +188,17 @@ impl BodyQueue {
         self.update_finality();
         let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
         let record_error = |error| self.record_write_error(commitment, &error);
-        self.restore_directory().map_err(record_error)?;
+        let record_fault = |error| {
+            if source == BodySource::Publish {
+                *self.unwritable_publish.lock() = Some(*commitment);
+            }
+            record_error(error)
+        };
+        self.restore_directory().map_err(record_fault)?;
         // Until the reservation exists, so that the next probe includes it.
         let _probe_guard = self.cache.quota.probe_lock.lock();
         let mut probe_result = match self.cache.probe_write(commitment, source, report_loss) {
-            Err(error) if !is_out_of_space(&error) => return Err(record_error(error)),
+            Err(error) if !is_out_of_space(&error) => return Err(record_fault(error)),
             result => result,
         };
         let mut reservation = self.cache.reserve_space(commitment).or_else(|_| {
@@ -215,6 +224,7 @@ impl BodyQueue {
             }
         }
         if source == BodySource::Publish {
+            *self.unwritable_publish.lock() = None;
             *self.refused_publish.lock() =
                 (probe_result.is_err() || reservation.is_err()).then_some(*commitment);
         }
@@ -228,11 +238,31 @@ impl BodyQueue {
     }
 
     /// Returns true if the latest publish was refused, and its witness still does not fit. It must be
-    /// for `next_height` or the chain's tip, because only another publish notices a raised quota.
+    /// for `next_height` or the chain's tip, because a later witness may be smaller.
     pub(crate) fn lacks_space_for_publish(&self, next_height: u64) -> bool {
         let Some(refused) = *self.refused_publish.lock() else { return false };
         self.update_finality();
         refused.height.saturating_add(1) >= next_height && !self.cache.has_room(refused.witness_len)
+    }
+
+    /// Returns true if the directory has rejected the latest publish, and every probe since.
+    pub(crate) fn has_publish_write_error(&self) -> bool {
+        self.unwritable_publish.lock().is_some()
+    }
+
+    /// Probes the disk for the latest refused publish, so that readiness returns without another one.
+    pub(crate) fn recheck_refused_publish(&self, next_height: u64) {
+        let unwritable = *self.unwritable_publish.lock();
+        if let Some(commitment) = unwritable
+            && self.restore_directory().is_ok()
+            && self.cache.is_writable()
+        {
+            self.unwritable_publish.lock().take_if(|latest| *latest == commitment);
+        }
+        let refused = *self.refused_publish.lock();
+        if let Some(commitment) = refused.filter(|_| self.lacks_space_for_publish(next_height)) {
+            self.cache.recheck_quota_for_publish(commitment.witness_len);
+        }
     }
 
     fn restore_directory(&self) -> io::Result<()> {

@@ -218,6 +218,27 @@ impl BodyCache {
         }
     }
 
+    /// Raises the observed limit if it would refuse an own body of `witness_len` bytes that fits.
+    pub(super) fn recheck_quota_for_publish(&self, witness_len: u64) {
+        let _probe_guard = self.quota.probe_lock.lock();
+        let index = self.index.lock();
+        let new_bytes = get_disk_len(witness_len);
+        let exceeds_limit = index.get_pinned_bytes() + new_bytes > self.quota.get_limit_bytes();
+        // A probe that fails could fail a concurrent write.
+        let is_writing = index.get_unwritten_bytes() > 0;
+        drop(index);
+        if exceeds_limit && !is_writing {
+            _ = self.raise_observed_limit(new_bytes, ProbeFallback::WriteAllBytes);
+        }
+    }
+
+    /// Returns false if a write of one byte fails with another error than a lack of space.
+    pub(super) fn is_writable(&self) -> bool {
+        let _probe_guard = self.quota.probe_lock.lock();
+        let result = (self.quota.probe)(&self.directory, 1, ProbeFallback::WriteOneByte);
+        result.err().is_none_or(|error| is_out_of_space(&error))
+    }
+
     /// Admits `new_bytes` more if they and a reserve fit. Removes the limit if no probe can tell: then
     /// `statvfs` reports a limit that is as low, or the next write that fails sets it again.
     fn raise_observed_limit(&self, new_bytes: u64, fallback: ProbeFallback) -> io::Result<()> {
@@ -381,6 +402,18 @@ mod tests {
         disk.cache.advance_finality(Some(20));
         assert!(disk.publish_body(21));
         assert!(disk.cache.check_unfinalized_space().is_none());
+    }
+
+    #[test]
+    fn notices_a_raised_quota_without_another_publish() {
+        let disk = QuotaCache::new(4);
+        assert_eq!([1, 2, 3, 4].map(|height| disk.publish_body(height)), [true, true, true, false]);
+        disk.cache.recheck_quota_for_publish(WITNESS_LEN);
+        assert!(!disk.cache.has_room(WITNESS_LEN));
+        disk.quota_bytes.store(1 << 30, Ordering::Relaxed);
+        assert!(!disk.cache.has_room(WITNESS_LEN));
+        disk.cache.recheck_quota_for_publish(WITNESS_LEN);
+        assert!(disk.cache.has_room(WITNESS_LEN));
     }
 
     #[test]

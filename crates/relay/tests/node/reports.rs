@@ -249,6 +249,20 @@ async fn producer_is_not_ready_while_it_refuses_its_block_for_lack_of_space() {
 }
 
 #[tokio::test]
+async fn producer_is_not_ready_while_its_body_directory_rejects_writes() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 100));
+    let path = node.get_data_directory().join("bodies");
+    fs::remove_dir_all(&path).unwrap();
+    fs::write(&path, "no directory").unwrap();
+    assert_eq!(try_publish(node, &block).await.0, 507);
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+    fs::remove_file(&path).unwrap();
+    wait_until("/readyz succeeds", async || node.client.check_readiness().await.is_ok()).await;
+    node.publish_witness(&block).await.unwrap();
+}
+
+#[tokio::test]
 async fn producer_is_not_ready_at_a_height_that_its_signing_record_has_closed() {
     for has_signer in [false, true] {
         let mut network = Network::create(1);

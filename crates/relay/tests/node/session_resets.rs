@@ -21,6 +21,8 @@ enum PrimaryHistory {
     RestartAfterStandbyReset,
     NewStateAfterStandbyReset,
     RepeatedCallsAfterStandbyReset,
+    NewScheduleAfterStandbyReset,
+    NewFinalityAfterStandbyReset,
     /// Like release `9b6254a`.
     NoStartTime,
 }
@@ -129,6 +131,10 @@ async fn take_over_after_reset(history: PrimaryHistory) -> (Network, Session) {
         wait_until("the state is sent", async || session.synchronize_state().await.is_ok()).await;
     } else if history == PrimaryHistory::NewStateAfterStandbyReset {
         session.post_headers(&[Block::generate(10, 1).get_header()]).await.unwrap();
+    } else if history == PrimaryHistory::NewScheduleAfterStandbyReset {
+        session.put_schedule(&build_schedule()).await.unwrap();
+    } else if history == PrimaryHistory::NewFinalityAfterStandbyReset {
+        session.put_finalized(12).await.unwrap();
     }
     switch_to_standby(&mut network).await;
     wait_until("the session reaches the standby", async || {
@@ -157,8 +163,14 @@ async fn assert_withheld(mut call: impl AsyncFnMut() -> Result<(), Error>) {
 
 /// The session sees the same whichever branch the failover is of, until the validator sends a schedule.
 async fn check_both_branches(history: PrimaryHistory) {
-    for is_abandoned in [true, false] {
+    for (is_abandoned, has_base_schedule) in
+        [(true, false), (false, false), (true, true), (false, true)]
+    {
         let (_network, session) = take_over_after_reset(history).await;
+        if has_base_schedule {
+            // The validator has had no error, so a lower version says nothing about the failover.
+            session.put_schedule(&build_schedule()).await.unwrap();
+        }
         let block = Block::generate(13, 1000);
         let publish = async |timeout| {
             session.publish_witness(13, block.hash, block.witness.clone(), timeout).await
@@ -166,7 +178,13 @@ async fn check_both_branches(history: PrimaryHistory) {
         assert_withheld(async || session.synchronize_state().await).await;
         assert_withheld(async || publish(REFUSAL_TIMEOUT).await.map(drop)).await;
         let status = session.client().get_status().await.unwrap();
-        assert!(status.header_height.max(status.finalized_height) <= Some(10), "{status:?}");
+        assert!(status.header_height <= Some(10), "{status:?}");
+        match history {
+            PrimaryHistory::NewFinalityAfterStandbyReset => {
+                assert_eq!(status.finalized_height, Some(12))
+            }
+            _ => assert!(status.finalized_height <= Some(10), "{status:?}"),
+        }
         assert_eq!(session.client().get_schedule().await.unwrap().version, 1);
 
         let (schedule, header) = match is_abandoned {
@@ -225,6 +243,56 @@ async fn withholds_a_failover_of_a_primary_that_got_new_state_after_the_reset() 
 #[tokio::test]
 async fn withholds_a_failover_of_a_primary_that_got_repeated_calls_after_the_reset() {
     check_both_branches(PrimaryHistory::RepeatedCallsAfterStandbyReset).await;
+}
+
+#[tokio::test]
+async fn withholds_a_failover_of_a_primary_that_got_a_new_schedule_after_the_reset() {
+    check_both_branches(PrimaryHistory::NewScheduleAfterStandbyReset).await;
+}
+
+#[tokio::test]
+async fn withholds_a_failover_of_a_primary_that_got_new_finality_after_the_reset() {
+    check_both_branches(PrimaryHistory::NewFinalityAfterStandbyReset).await;
+}
+
+#[tokio::test]
+async fn delivers_the_calls_between_the_reset_and_the_start_of_the_relay() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    let session = Session::new(node.client.clone());
+    session.put_schedule(&build_schedule()).await.unwrap();
+    session.put_schedule(&build_failover()).await.unwrap();
+    session.put_finalized(20).await.unwrap();
+    reset_node(node, 10).await;
+    session.put_schedule(&build_schedule()).await.unwrap_err();
+    session.put_schedule(&build_failover()).await.unwrap_err();
+    session.put_finalized(11).await.unwrap_err();
+    node.start().await;
+    assert_eq!(get_delivered_state(&session).await, (Some(2), None));
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(11));
+}
+
+#[tokio::test]
+async fn sends_a_reset_standby_only_the_turns_that_it_lacks() {
+    let mut network = start_with_standby().await;
+    let session = Session::new(network[0].client.clone());
+    let last_height = network[1].client.get_status().await.unwrap().schedule_last_height.unwrap();
+    let mut failover = build_failover();
+    failover.turns[0].last_height = last_height + 100;
+    session.put_schedule(&failover).await.unwrap();
+    reset_node(&mut network[1], 10).await;
+    switch_to_standby(&mut network).await;
+    wait_until("the session reaches the standby", async || {
+        session.client().get_status().await.is_ok()
+    })
+    .await;
+    assert_withheld(async || session.synchronize_state().await).await;
+    let turns = session.client().get_schedule().await.unwrap().turns;
+    let turn = turns.last().unwrap();
+    assert_eq!(
+        (turn.first_height, turn.last_height, turn.version),
+        (last_height + 1, last_height + 100, 0)
+    );
 }
 
 #[tokio::test]

@@ -461,17 +461,32 @@ async fn producer_is_not_ready_while_its_incomplete_record_refuses_the_next_bloc
     list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
     node.start_ready().await;
     let sibling = Block { hash: Hash([9; 32]), ..block };
-    for has_header in [false, true] {
-        if has_header {
-            node.post_header(&sibling).await;
-        }
+    // The record lacks block 1, so it refuses that height and accepts the next one.
+    for (tip, is_refusing) in [(&Block::generate(0, 10), true), (&sibling, false)] {
+        node.post_header(tip).await;
         assert_refuses_as_unrecorded(&node, &sibling).await;
-        assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+        let expected = if is_refusing { 503 } else { 200 };
+        assert_eq!(node.send_request("GET /readyz", b"").await.status, expected);
         let warnings = node.client.get_status().await.unwrap().warnings;
-        assert!(warnings.iter().any(|it| it.contains("signing record lacks")), "{warnings:?}");
+        let has_warning = warnings.iter().any(|it| it.contains("signing record lacks"));
+        assert_eq!(has_warning, is_refusing, "{warnings:?}");
     }
     node.publish_witness(&Block::generate(2, 10)).await.unwrap();
     node.client.check_readiness().await.unwrap();
+}
+
+#[tokio::test]
+async fn producer_is_not_ready_after_a_refusal_at_a_tip_below_an_unrecorded_block() {
+    let (mut node, block) = sign_block(None).await;
+    node.start_ready().await;
+    node.publish_witness(&Block::generate(3, 10)).await.unwrap();
+    node.kill().await;
+    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    node.start_ready().await;
+    let tip = Block::generate(block.height + 1, 10);
+    node.post_header(&tip).await;
+    assert_refuses_as_unrecorded(&node, &tip).await;
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
 }
 
 #[tokio::test]
