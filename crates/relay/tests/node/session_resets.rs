@@ -351,3 +351,39 @@ async fn refuses_nothing_if_a_reset_standby_has_the_same_producers() {
     switch_to_standby(&mut network).await;
     assert_eq!(get_delivered_state(&session).await, (Some(1), None));
 }
+
+/// After the error, the session cannot tell a base schedule that precedes a failover from a final one.
+#[tokio::test]
+#[should_panic(expected = "the replaced key signed")]
+async fn withholds_a_failover_between_the_base_schedule_and_its_repetition() {
+    let (_network, session) = take_over_after_reset(PrimaryHistory::NoReset).await;
+    assert_withheld(async || session.synchronize_state().await).await;
+    session.put_schedule(&build_schedule()).await.unwrap();
+    let block = Block::generate(13, 1000);
+    assert_withheld(async || {
+        let result =
+            session.publish_witness(13, block.hash, block.witness.clone(), REFUSAL_TIMEOUT).await;
+        let producer = result?.announcement.commitment.producer;
+        assert_ne!(producer, get_producer_key().get_public_key(), "the replaced key signed");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "schedule_withheld")]
+async fn one_schedule_after_a_reset_replaces_an_undelivered_failover() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    let session = Session::new(node.client.clone());
+    session.put_schedule(&build_schedule()).await.unwrap();
+    node.stop().await;
+    session.put_schedule(&build_failover()).await.unwrap_err();
+    run_command(node, "finality reset --height 10").unwrap();
+    node.start().await;
+    wait_until("the schedule is sent", async || {
+        session.put_schedule(&build_schedule()).await.is_ok()
+    })
+    .await;
+    session.synchronize_state().await.unwrap();
+}

@@ -462,8 +462,11 @@ async fn producer_is_not_ready_while_its_incomplete_record_refuses_the_next_bloc
     node.start_ready().await;
     let sibling = Block { hash: Hash([9; 32]), ..block };
     // The record lacks block 1, so it refuses that height and accepts the next one.
-    for (tip, is_refusing) in [(&Block::generate(0, 10), true), (&sibling, false)] {
-        node.post_header(tip).await;
+    let parent = Block::generate(0, 10);
+    for (tip, is_refusing) in [(None, true), (Some(&parent), true), (Some(&sibling), false)] {
+        if let Some(tip) = tip {
+            node.post_header(tip).await;
+        }
         assert_refuses_as_unrecorded(&node, &sibling).await;
         let expected = if is_refusing { 503 } else { 200 };
         assert_eq!(node.send_request("GET /readyz", b"").await.status, expected);
@@ -487,6 +490,26 @@ async fn producer_is_not_ready_after_a_refusal_at_a_tip_below_an_unrecorded_bloc
     node.post_header(&tip).await;
     assert_refuses_as_unrecorded(&node, &tip).await;
     assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+}
+
+#[tokio::test]
+#[should_panic(expected = "/readyz is 200 while height 2 is refused")]
+async fn producer_is_not_ready_after_refusals_at_the_next_height_and_at_an_unrecorded_tip() {
+    let (mut node, _) = sign_block(None).await;
+    node.start_ready().await;
+    node.publish_witness(&Block::generate(2, 10)).await.unwrap();
+    node.kill().await;
+    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    node.start_ready().await;
+    let [tip, next_block] =
+        [1, 2].map(|height| Block { hash: Hash([9; 32]), ..Block::generate(height, 10) });
+    node.post_header(&tip).await;
+    assert_refuses_as_unrecorded(&node, &next_block).await;
+    assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+    assert_refuses_as_unrecorded(&node, &tip).await;
+    let status = node.send_request("GET /readyz", b"").await.status;
+    assert_refuses_as_unrecorded(&node, &next_block).await;
+    assert_eq!(status, 503, "/readyz is {status} while height 2 is refused");
 }
 
 #[tokio::test]
