@@ -1,4 +1,4 @@
-# Bug 277: forged heights in the gaps of a schedule stopped restarted relays
+# Bug 277: forged heights in the gaps of a schedule stop restarted relays
 
 **Found by** a language model testing the fix of [bug 250](bug-250-forged-heights-delay-readiness.md) on real processes.
 
@@ -8,7 +8,12 @@ delivered nothing in some turns.
 **Cause.** A restarted node reports those heights as lost where it has no turn. That was one range for each gap, and merging them into 16 also marked the turns between them, so no
 restarted peer counted there. The test of bug 250 had been changed to a workload without lost heights, which hid this.
 
-**Fix.** A report with too many ranges lists a gap as lost only where the request names a turn. The gaps remain among the unlisted heights, so a node that gets a turn there asks again, and
-learns of the loss. A node that started with an empty disk keeps such reported gaps unrecovered.
+**Still open.** Honest relays show it too. Three lacked 20 or 40 turns of a producer, which signed one block in each. After a rolling restart, the producer was ready, but its publishes got
+503 in some turns that every relay had.
 
-**Test.** `forged_announcements_in_many_turns_do_not_delay_a_restart` in `crates/commitment-store/tests/rules/other_schedules.rs` has its stored heights again, also in the cases with gaps.
+**Failed attempt.** A report with too many ranges listed a gap as lost only where the request named a turn. A wiped producer could then sign a block again
+([bug 285](bug-285-omitted-gaps-permit-second-signature.md)), which is worse than a stall, so it was undone. It also missed the case of the honest relays: a request names up to 32 turns,
+so the named gaps were still merged.
+
+**Tests.** The expected failures `forged_announcements_in_200_gaps_do_not_delay_a_restart` and `forged_announcements_in_2000_gaps_do_not_delay_a_restart` in
+`crates/commitment-store/tests/rules/other_schedules.rs`.

@@ -296,9 +296,6 @@ impl CatchUp {
         if self.count_lost_reports() > 1 {
             self.votes.values().for_each(|vote| heights.insert_bounded(&vote.lost_heights));
         }
-        // A peer with many gaps in its schedule reports a loss there only once a request names the turn.
-        let reported = self.votes.values().flat_map(|vote| vote.dropped_heights.to_ranges());
-        heights = heights.union(&self.compute_schedule_gaps().intersection(&reported.collect()));
         heights = heights.intersection(&self.unrecovered_heights);
         heights.merge_ranges(TRACKED_RANGES_MAX);
         heights
@@ -322,12 +319,6 @@ impl CatchUp {
 
     pub(super) fn get_scheduled_heights(&self) -> &HeightSet {
         &self.scheduled_heights
-    }
-
-    /// Returns the unscheduled heights between the first turn and the last.
-    pub(super) fn compute_schedule_gaps(&self) -> HeightSet {
-        let bounds = self.scheduled_heights.get_bounds().map(HeightSet::from).unwrap_or_default();
-        bounds.difference(&self.scheduled_heights)
     }
 
     /// Returns the lowest height above finality that is scheduled or, if none is, that is not final.

@@ -40,13 +40,8 @@ pub(super) fn add_report(
     let Some(catch_up_request) = &request.catch_up else { return };
     let reported = catch_up.get_reported_heights(requester);
     let other_turns = find_other_turns(chain, &catch_up_request.turns);
-    let named_lost = lost.union(&reported).intersection(&other_turns);
-    let mut lost = lost.difference(catch_up.get_scheduled_heights()).union(&named_lost);
-    // Merging would also mark the turns between the gaps as lost. The gaps stay in `unlisted_heights`, so a
-    // requester that has or gets a turn there names it, and then finds it in `named_lost`.
-    if lost.count_ranges() > HEIGHT_RANGES_MAX {
-        lost = lost.difference(&catch_up.compute_schedule_gaps()).union(&named_lost);
-    }
+    let lost = (lost.difference(catch_up.get_scheduled_heights()))
+        .union(&lost.union(&reported).intersection(&other_turns));
     // At the limit, a stage applies to fewer heights, and a report of commitments to more.
     let encode_subset = |heights: HeightSet| {
         heights.intersection(&requested).to_ranges().into_iter().take(HEIGHT_RANGES_MAX).collect()

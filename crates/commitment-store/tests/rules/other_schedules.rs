@@ -183,24 +183,67 @@ fn peer_with_another_producer_in_1200_turns_is_awaited() {
 }
 
 /// Node 1 has seen announcements at every height before its start. 2,000 turns take 63 requests of 20 ms. Turns of 9 heights leave gaps.
-#[test]
-fn forged_announcements_in_many_turns_do_not_delay_a_restart() {
+fn assert_restart_after_forged_announcements(turn_count: u64, turn_height_count: u64) {
     let producers =
         [PRODUCER, OTHER_PRODUCER].map(|it| sign_edited(it, 1, |_| {}).commitment.producer);
-    for (turn_count, turn_height_count) in [(2000, 10), (2000, 9), (200, 9)] {
-        let mut network = Network::configure_line(2);
-        let build_turn = |index: u64| Turn {
-            first_height: 10 * index,
-            last_height: 10 * index + turn_height_count - 1,
-            producer: producers[index as usize % 2],
-        };
-        let update =
-            ScheduleUpdate { version: 1, turns: (0..turn_count).map(build_turn).collect() };
-        let schedule = Schedule::default().merge_update(&update, 0).unwrap();
-        network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
-        network.hosts[1].disk.unscheduled_heights = vec![0..=20_000];
-        let elapsed_ms = network.start().restart_node(0);
-        assert!(elapsed_ms <= 1500, "{turn_count} turns take {elapsed_ms} ms");
+    let mut network = Network::configure_line(2);
+    let build_turn = |index: u64| Turn {
+        first_height: 10 * index,
+        last_height: 10 * index + turn_height_count - 1,
+        producer: producers[index as usize % 2],
+    };
+    let update = ScheduleUpdate { version: 1, turns: (0..turn_count).map(build_turn).collect() };
+    let schedule = Schedule::default().merge_update(&update, 0).unwrap();
+    network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
+    network.hosts[1].disk.unscheduled_heights = vec![0..=20_000];
+    let elapsed_ms = network.start().restart_node(0);
+    assert!(elapsed_ms <= 1500, "{turn_count} turns take {elapsed_ms} ms");
+}
+
+#[test]
+fn forged_announcements_in_many_turns_do_not_delay_a_restart() {
+    assert_restart_after_forged_announcements(2000, 10);
+}
+
+#[test]
+#[should_panic(expected = "the condition is false after 60 s")]
+fn forged_announcements_in_2000_gaps_do_not_delay_a_restart() {
+    assert_restart_after_forged_announcements(2000, 9);
+}
+
+#[test]
+#[should_panic(expected = "the condition is false after 60 s")]
+fn forged_announcements_in_200_gaps_do_not_delay_a_restart() {
+    assert_restart_after_forged_announcements(200, 9);
+}
+
+/// Nodes 1 and 2 lack 20 turns of the wiped node 0, and have lost its announcements there. Node 3 has the
+/// turns and no announcement. Node 0 restarts with only the first or the last common turn, and then gets all.
+#[test]
+fn losses_in_many_gaps_prevent_signing_after_a_second_restart() {
+    let build_turn = |index: u64| {
+        let signer = if index % 2 == 1 { PRODUCER } else { OTHER_PRODUCER };
+        build_update(1, 10 * index + 1, 10 * index + 10, signer)
+    };
+    for known_turn_index in [0, 40] {
+        let mut network = Network::configure(5, &[(0, 1), (0, 2), (1, 2), (0, 3), (3, 4)]);
+        network.hosts.iter_mut().for_each(|host| host.disk.schedule = Schedule::default());
+        for node in 1..5 {
+            (0..=40)
+                .filter(|index| node > 2 || index % 2 == 0)
+                .for_each(|index| add_turn(&mut network, node, build_turn(index)));
+        }
+        (1..3).for_each(|node| network.hosts[node].disk.unscheduled_heights = vec![11..=400]);
+        (1..5).for_each(|node| network.start_node(node));
+        network.advance_time(3000);
+        network.start_node(0);
+        network.update_schedule(0, &build_turn(known_turn_index));
+        network.advance_time(3000);
+        network.restart_node(0);
+        let turns = (0..=40).flat_map(|index| build_turn(index).turns).collect();
+        network.update_schedule(0, &ScheduleUpdate { version: 1, turns });
+        network.advance_time(4000);
+        assert!(!can_publish(&network, 0, 71), "node 0 can sign height 71 again");
     }
 }
 
