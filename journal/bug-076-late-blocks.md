@@ -64,3 +64,8 @@ written after the rules, four blocks took 1,576 to 1,621 before and 1,295 to 1,4
 **Cost.** An honest node whose uplink is too slow to answer is served last by the peers that it has failed.
 
 **Tests.** `tricklers-in-one-region` and `padding-beside-own-download` in `crates/simulator/tests/promises/regressions`, and the test in `crates/transfer/src/scheduler.rs`.
+
+## A sweep of 10,000 seeds from 9200000
+
+131 seeds were late, in 379 of 319,983 blocks, and none broke another promise. These were not traced, and have no test of their own:
+9206908 (50 s, and one node never), 9202065 (37 s), 9207148 (15 s) and 9208940 (12 s), which all configure CUBIC, and 9206549 and 9201241 (11 s and 10 s, with throttled links).

@@ -14,3 +14,6 @@ finality, which a reset needs, the node must also have seen that height announce
 
 **Tests.** `commitment_of_an_abandoned_branch_does_not_end_readiness` and `stored_commitment_does_not_end_readiness_after_a_reset` in
  `crates/commitment-store/tests/rules/catch_up_delays.rs`.
+
+**An unconfirmed lead.** In one recorded rolling upgrade, an observer without finality that `9b6254a` had reset was unready for the last 12 s, while it delivered blocks.
+It had kept an abandoned commitment within 16 heights of its header. Three reduced cases did not reproduce it.

@@ -1,6 +1,6 @@
 # Bug 246: After 200 restarts, 1,000 relays that share 32 cores fall behind
 
-**Open.**
+**Open, in part.**
 
 **Found by** a language model repeating the run of [bug 75](bug-075-slow-producer-on-1000-hosts.md) with 1,000 processes on one machine.
 
@@ -14,10 +14,16 @@ The worst read of each run, on 32 Intel Xeon cores:
 
 In the first run with 5 MiB, the cores had no idle time from the restarts to the end. In the second, blocks before the restarts took at most 1.2 s.
 
-**Cause.** Not traced. The machine is full, but the load does not fall once the restarts are over, and it is higher than with `9b6254a`. Three things that
-the fixes added are suspects. Catch-up tallies all votes for each request and reply, which is about 40% of the CPU time of a simulated run with 1,000 nodes and two blocks.
-A late commitment starts lookups at every node. A read that waits over 3 s makes its relay dial further nodes.
+**Cause.** The machine is full, and catch-up costs more than with `9b6254a`. A profile of 250 relays on 8 cores showed two parts:
 
-**Not fixed.** Computing parts of the tally lazily did not change its share of the profile, and was undone. The other two were not tried.
+- Each tick recomputed the heights that are final at peers once for each peer, for as long as a node ran after its first start. That was 10% of all CPU time with witnesses of 256 KiB.
+- Each reply and request of catch-up tallies all votes, which was 42% during the start. Restarted relays were ready after 0.9 to 1.5 s instead of 0.4 to 1.2 s,
+  and with 5 MiB after 2.9 to 5.8 s instead of 0.2 to 2.7 s.
 
-**Test.** None. The run needs 32 idle cores and depends on the wall clock, and no simulated form was written.
+A late commitment also starts lookups at every node, and a read that waits over 3 s dials further nodes. Their share was not measured.
+
+**Fixed in part.** The tick takes linear time. That did not cure the run: with 1,000 relays on a machine that was not idle, seven blocks missed 20 to 999 nodes.
+In the same conditions, three blocks of `9b6254a` missed one or two. Computing parts of the tally lazily did not change its share of the profile, and was undone.
+
+**Tests**, in `crates/commitment-store/tests/rules/catch_up_delays.rs`: `idle_tick_takes_linear_time_in_the_number_of_peers`, and the expected failure
+`catch_up_takes_linear_time_in_the_number_of_peers`. They show those causes. The run itself needs 32 idle cores and depends on the wall clock.

@@ -545,3 +545,21 @@ fn peer_that_replays_the_open_history_delays_readiness_by_at_most_the_paging_tim
     let elapsed_ms = network.restart_node(1);
     assert!(elapsed_ms <= 450 + 10_100, "readiness takes {} s", elapsed_ms / 1000);
 }
+
+/// Returns the CPU time of a restart and catch-up of a node with `peer_count` ready peers.
+fn measure_catch_up(peer_count: usize) -> Duration {
+    let links = Vec::from_iter((1..=peer_count).map(|peer| (0, peer)));
+    let mut network = Network::configure(peer_count + 1, &links).start();
+    (0..5).map(|_| measure_cpu_time(|| _ = network.restart_node(0))).min().unwrap()
+}
+
+/// An expected failure: each reply tallies all votes, which fills shared cores after many restarts.
+#[test]
+#[should_panic(expected = "catch-up takes more than linear time")]
+fn catch_up_takes_linear_time_in_the_number_of_peers() {
+    let [short_duration, long_duration] = [15, 240].map(measure_catch_up);
+    assert!(
+        long_duration < 32 * short_duration,
+        "catch-up takes more than linear time: 15 peers take {short_duration:?}, and 240 peers take {long_duration:?}"
+    );
+}
