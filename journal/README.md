@@ -312,3 +312,45 @@ The [known issues](../README.md#known-issues) are those that are still open. Num
 | [244](bug-244-drained-queue-delays-last-chunk.md) | The last chunk waited for a queue that had drained |
 | [245](bug-245-late-standby-reset.md) | A `Session` revoked the new branch's failover at a standby that was reset late |
 | [246](bug-246-restarts-saturate-shared-cores.md) | After 200 restarts, 1,000 relays that share 32 cores fall behind |
+| [247](bug-247-repeat-timeout-skips-holder.md) | The repeat timeout skipped a reachable holder |
+| [248](bug-248-false-finality-after-restart.md) | One false finality kept a new network from signing after a restart |
+| [249](bug-249-reply-vouches-for-invalid-row.md) | A reply vouched for a height whose stored commitment was invalid |
+| [250](bug-250-forged-heights-delay-readiness.md) | Forged announcements made every later restart slow |
+| [251](bug-251-stale-sentries-forward-siblings.md) | Sentries with a stale header forwarded siblings without a limit |
+| [252](bug-252-lookup-replies-escape-cap.md) | Awaited lookup replies escaped the flood cap |
+| [253](bug-253-sync-requests-block-driver.md) | One peer's requests blocked a relay for seconds |
+| [254](bug-254-other-key-makes-relay-unready.md) | Another key of a signer made a relay unready |
+| [255](bug-255-refused-publishes-raise-no-alert.md) | A producer that refused every publish was ready, and raised no alert |
+| [256](bug-256-space-warning-outlives-full-disk.md) | The space warning outlived a full disk |
+| [257](bug-257-dropped-siblings-cut-off-sentry.md) | Dropped siblings made a wiped node give up on its honest sentry |
+| [258](bug-258-changing-limit-stops-relay.md) | A changing witness limit stopped a running relay |
+| [259](bug-259-known-commitments-cut-off-holder.md) | Known commitments made a wiped node give up on its honest holder |
+| [260](bug-260-parked-requests-make-sentry-overdue.md) | Withheld witnesses of one chunk made an honest sentry overdue |
+| [261](bug-261-headerless-sentries-pause-each-other.md) | Withheld witnesses of many signers paused the links between sentries without headers |
+| [262](bug-262-slow-peer-starves-recalls.md) | One slow peer made each old read through a new sentry take 36 s |
+| [263](bug-263-start-waits-for-absent-private-peer.md) | A whole network that starts waits 3 s for a private peer that is down |
+| [264](bug-264-lost-store-after-authority-change.md) | After a change of authorities, a lost store stopped the start with the wrong remedy |
+| [265](bug-265-ready-with-incomplete-record.md) | A producer was ready although its incomplete record refused each publish |
+| [266](bug-266-signed-false-for-descheduled-commitment.md) | `signed` was false although the relay held its key's commitment |
+| [267](bug-267-config-check-refuses-new-token-file.md) | `config check` refused a token file in a new data directory |
+| [268](bug-268-untrue-sentences.md) | Sentences of the manual and of `finality reset` were untrue or incomplete |
+| [269](bug-269-sentry-raises-limit-beyond-memory.md) | One faulty sentry raised the witness limit beyond the memory cache |
+| [270](bug-270-foreign-signatures-fill-slots.md) | Foreign signatures fill the signature slots of a roster (open) |
+| [271](bug-271-invented-lookups-cause-dials.md) | Invented lookups kept sentries dialing |
+| [272](bug-272-copied-record-called-damaged.md) | An intact copy of a signing record was called damaged |
+| [273](bug-273-live-blocks-evict-slow-fetch.md) | Every live block evicted a slow fetch for a peer |
+| [274](bug-274-neighbors-corrupt-after-probe.md) | A mesh producer did not detect neighbors that began to corrupt after its probe |
+| [275](bug-275-second-request-skips-slow-holder.md) | A slow holder was skipped when it needed a second request |
+| [276](bug-276-proofs-cut-off-holder.md) | Pages of proofs made a wiped node give up on its honest holder |
+| [277](bug-277-forged-heights-in-gaps-stop-restart.md) | Forged heights in the gaps of a schedule stop restarted relays |
+| [278](bug-278-forwarded-flood-delays-recalls.md) | A flood that the reader forwarded delayed its own old reads |
+| [279](bug-279-slow-fetch-evicts-unread-bodies.md) | A slow fetch for a peer evicted the unread witnesses of a validator |
+| [280](bug-280-repeated-failover-dropped.md) | A `Session` dropped a failover that the validator repeated after a reset |
+| [281](bug-281-base-schedule-clears-withheld-failover.md) | An extension of the base schedule cleared a withheld failover |
+| [282](bug-282-version-0-schedule-at-standby.md) | A `Session`'s version-0 turns could replace those of a reset standby |
+| [283](bug-283-unready-after-refusal-at-tip.md) | A refusal at the tip made a producer unready for the next height |
+| [284](bug-284-readiness-ignores-disk-fault.md) | Readiness missed the end of a quota, and a read-only directory |
+| [285](bug-285-omitted-gaps-permit-second-signature.md) | Reports that omitted lost gaps permitted a second signature |
+| [286](bug-286-replaced-key-signs-between-schedules.md) | After `schedule_withheld`, the base schedule lets the replaced key sign |
+| [287](bug-287-rollback-needs-second-schedule.md) | After a rollback, publishes fail although the schedule was sent again |
+| [288](bug-288-ready-after-refusal-at-unrecorded-tip.md) | `/readyz` returns to 200 while the next height is still refused |
