@@ -64,293 +64,4 @@ All were run by language models. These cover the code up to `d7c1c22`: [review](
 
 ## Bugs
 
-The [known issues](../README.md#known-issues) are those that are still open. Numbers 99 and 100 are unused.
-
-| Bug | What happened |
-|---|---|
-| [1](bug-001-own-witness-not-repaired.md) | A producer did not keep the intact copy of its damaged witness |
-| [2](bug-002-eviction-empties-cache.md) | On XFS, one eviction deleted much or all of the disk cache |
-| [3](bug-003-store-format-version.md) | Going back one release deleted every witness |
-| [4](bug-004-writes-dropped-after-stall.md) | After a disk stall, witnesses were never written |
-| [5](bug-005-too-few-holders.md) | A witness had 12 holders, where 16 are promised |
-| [6](bug-006-old-witness-unreadable.md) | A validator far behind cannot read witnesses that 16 nodes hold |
-| [7](bug-007-shared-sentry-finality.md) | A shared sentry takes the faster validator's finality |
-| [8](bug-008-lost-pin.md) | A confirmed pin is lost |
-| [9](bug-009-catch-up-after-failover.md) | Catch-up omitted the commitments of a replaced producer |
-| [10](bug-010-lagging-peers-overridden.md) | One uninformed peer overrode lagging peers |
-| [11](bug-011-oversize-commitment.md) | Catch-up dropped an oversize commitment and confirmed its height |
-| [12](bug-012-private-peers-not-awaited.md) | Restored public nodes did not wait for their private peers |
-| [13](bug-013-signing-before-first-roster.md) | A node signs before its first roster |
-| [14](bug-014-refused-publish-restored.md) | Recovery restored a refused publish as accepted |
-| [15](bug-015-signing-record-tied-to-path.md) | A signing record was tied to a path, not to its key |
-| [16](bug-016-damage-gets-valid-checksum.md) | Damage to an open signing record got a valid checksum |
-| [17](bug-017-second-signature-after-reset.md) | `finality reset` and `force-ready` permitted a second signature |
-| [18](bug-018-late-schedule-accepts-a-side.md) | A node that had both sides accepted one when its schedule arrived |
-| [19](bug-019-partial-upload-signed.md) | A fragment, a compressed body or the prefix of a file was signed |
-| [20](bug-020-wrong-signed-flag.md) | An error's `signed` flag was wrong, in both directions |
-| [21](bug-021-long-addresses.md) | Long addresses got honest relays banned and paused |
-| [22](bug-022-verdict-after-failover.md) | After a failover, a verdict blames the successor or nobody |
-| [23](bug-023-verdict-after-restart.md) | A restart between a read and its verdict loses the verdict |
-| [24](bug-024-request-flood.md) | A request flood was not capped |
-| [25](bug-025-slow-producer-keeps-memory.md) | A slow producer kept all memory from the next one |
-| [26](bug-026-withdraw-loop.md) | A Withdraw loop stopped a producer with few peers |
-| [27](bug-027-rotated-token.md) | A rotated token kept its access through open requests |
-| [28](bug-028-cancelled-roster-returns.md) | A cancelled roster returned, and admitted a revoked identity |
-| [29](bug-029-private-node-dials-roster.md) | A validator that moved behind sentries kept dialing public nodes |
-| [30](bug-030-parse-error-prints-key.md) | A parse error printed a secret key |
-| [31](bug-031-stale-downlink-estimate.md) | A stale downlink estimate throttled a producer's turn |
-| [32](bug-032-delay-step-lowers-rate.md) | A longer path or a stopped clock lowered the rate for up to 20 s |
-| [33](bug-033-slow-peers-lower-rate.md) | Two slow peers lowered a producer's rate for everyone |
-| [34](bug-034-replacement-neighbors-expire.md) | Replacement neighbors were closed after 60 s, even if they were the only peers |
-| [35](bug-035-signer-clock.md) | A slow moment stopped the downloads of one producer for minutes |
-| [36](bug-036-redial-after-outages.md) | After repeated outages, a private node redialed seconds late |
-| [37](bug-037-repeated-publish-does-not-spread.md) | A repeated publish did not spread |
-| [38](bug-038-repeated-publishes-delay-next-block.md) | Repeated publishes delayed the producer's next block |
-| [39](bug-039-missed-witness-not-fetched.md) | A witness that was missed while live was not fetched without a header |
-| [40](bug-040-catch-up-delays-live-blocks.md) | Catch-up withheld a held witness, or readiness |
-| [41](bug-041-backlog-drains-slowly.md) | After a pause, a backlog of small witnesses took up to 55 s |
-| [42](bug-042-aborted-reads.md) | Reads whose clients had gone delayed a publish |
-| [43](bug-043-far-publish-blocks-later-turns.md) | A far publish or a forged flag blocked later turns, and two of three nodes never started |
-| [44](bug-044-expired-height-closed.md) | An expired announcement closes its height for good |
-| [45](bug-045-pin-behind-sentry.md) | A pin does not reach the sentry |
-| [46](bug-046-private-node-witness-limit.md) | Private nodes ignored the roster's witness limit |
-| [47](bug-047-honest-relays-pause-each-other.md) | Faulty nodes made honest relays pause each other |
-| [48](bug-048-invalid-and-false-forecasts.md) | Invalid forecasts exceeded the cap, and false ones made a mesh late |
-| [49](bug-049-traffic-beyond-the-cap.md) | Four kinds of traffic were outside the flood cap |
-| [50](bug-050-push-budget-and-observer-slots.md) | Whoever came first took the origin's pushes, or the observer slots |
-| [51](bug-051-session-deadlock.md) | `Session` deadlocked in a `select!` loop |
-| [52](bug-052-gateway-errors.md) | A proxy's 502 or 504 was a permanent error |
-| [53](bug-053-silent-event-stream.md) | `follow_events` hung after a reset of the relay's host |
-| [54](bug-054-session-timeouts.md) | `Session` exceeded its timeout, and failed with an unlimited one |
-| [55](bug-055-session-resends.md) | `Session` resent the wrong state, and a failed resend blocked reads |
-| [56](bug-056-python-example-exits.md) | The Python example exited after one lost response |
-| [57](bug-057-events-lost-without-gap.md) | Events were lost without `gap` |
-| [58](bug-058-terminal-states.md) | `pruned` and `equivocated` end a read, yet the next one succeeds |
-| [59](bug-059-ready-but-not-caught-up.md) | `/readyz` was 200 while every publish got `not_ready` |
-| [60](bug-060-missing-proofs.md) | An equivocation leaves no proof at some nodes |
-| [61](bug-061-pin-below-finality.md) | A pin accepts a commitment below finality |
-| [62](bug-062-read-without-descriptors.md) | Without a free file descriptor, a read hung |
-| [63](bug-063-unknown-parameters.md) | Calls ignored unknown parameters |
-| [64](bug-064-storage-failure-reports.md) | A stopping relay reported a storage failure, and a failed signing record none |
-| [65](bug-065-failed-disk-signs.md) | A producer whose disk had failed still signed and announced |
-| [66](bug-066-storage-limits-exceeded.md) | Two limits on stored bytes did not hold |
-| [67](bug-067-unreadable-store-prevents-start.md) | A `state.redb` with an unreadable block prevented every start |
-| [68](bug-068-rollback-procedure.md) | A rollback left sentries at the old finality, and applied pending rosters too early |
-| [69](bug-069-signed-roster-does-not-spread.md) | A signed roster did not reach every node |
-| [70](bug-070-joiner-applies-pending-limit.md) | A joining node applied a pending roster's limit at once |
-| [71](bug-071-address-changes.md) | The last node to move was isolated, and an advertised address overrode a later roster |
-| [72](bug-072-config-check.md) | `config check` was wrong in both directions, and a roster error named the wrong cause |
-| [73](bug-073-package-restarts-relay.md) | The package restarted the relay before the agreed time |
-| [74](bug-074-partial-success.md) | A failed SIGHUP replaced the token, and `get` succeeded with a cut output |
-| [75](bug-075-slow-producer-on-1000-hosts.md) | A slow producer on 1,000 hosts |
-| [76](bug-076-late-blocks.md) | Some scenarios have late blocks |
-| [77](bug-077-mixed-rates-and-adversaries.md) | Late blocks with mixed link rates, and with several kinds of adversary |
-| [78](bug-078-weakened-tests.md) | Tests were loosened or removed |
-| [79](bug-079-documents.md) | The documents promise less than the brief, or contradict each other |
-| [80](bug-080-moved-record-overwritten.md) | A running signer overwrote a signing record that was moved to it |
-| [81](bug-081-old-roster-file-admits-removed-identity.md) | After a lost data directory, an old roster file admitted a removed identity |
-| [82](bug-082-expired-roster-limit.md) | An expired roster's witness limit was forgotten |
-| [83](bug-083-session-restores-refused-schedule.md) | After a disk loss, `Session` installed a refused schedule |
-| [84](bug-084-session-forgets-active-roster.md) | `Session` forgot the active roster when it sent a pending one |
-| [85](bug-085-publish-retries-flood-link.md) | The retries of a publish flooded their own link |
-| [86](bug-086-wait-after-host-reset.md) | `wait_for_witness` did not survive a reset of the relay's host |
-| [87](bug-087-client-stale-address.md) | The client never connected if the first address dropped packets |
-| [88](bug-088-chunked-upload-budget.md) | A chunked upload reserved the whole upload budget |
-| [89](bug-089-slow-signer-never-answers.md) | With a slow disk at the signer, no retry got the signature |
-| [90](bug-090-stale-signer-address.md) | A stale address of the signer's host name blocked signing |
-| [91](bug-091-reset-pins-abandoned-witnesses.md) | After `finality reset`, a producer could not publish the new branch |
-| [92](bug-092-no-eviction-without-inodes.md) | Without a free inode, the cache evicted nothing |
-| [93](bug-093-full-schedule.md) | The schedule fills after 65,536 turns |
-| [94](bug-094-one-header-stops-expiry.md) | One header stops a sentry without finality |
-| [95](bug-095-tip-height-stops.md) | `tip_height` stopped with the validator |
-| [96](bug-096-header-list-skips-latest.md) | A list of missed headers fetched the oldest witnesses, and not the latest four |
-| [97](bug-097-publish-overtaken-during-signature.md) | A publish succeeded although finality or a failover had overtaken it |
-| [98](bug-098-streamed-reads-aborted.md) | Streamed reads were aborted although their clients had not stalled |
-| [101](bug-101-retryable-errors.md) | Errors that a peer can resolve were called not retryable |
-| [102](bug-102-removed-directory-loses-calls.md) | After the data directory was removed, confirmed calls were lost |
-| [103](bug-103-reset-as-root.md) | `finality reset` as root prevented the next start |
-| [104](bug-104-hung-disk-unreported.md) | A hung disk was reported nowhere |
-| [105](bug-105-roster-apply-reports-ignored.md) | `roster apply` called a roster ignored that took effect |
-| [106](bug-106-config-check-addresses.md) | `config check` passed addresses and a token file that stop `run` |
-| [107](bug-107-timelines-of-current-turn.md) | `timeline` dropped the blocks of the current turn |
-| [108](bug-108-pending-roster-stops-first-node.md) | A pending roster stopped the only node of a roster |
-| [109](bug-109-searches-behind-sentries.md) | A private validator with many searches got `unavailable` for 15 s |
-| [110](bug-110-overridden-trusted-schedule.md) | A shared sentry silently drops one validator's failover |
-| [111](bug-111-control-characters-in-json.md) | A peer's control characters reached the terminal through `--json` |
-| [112](bug-112-erased-verdict.md) | Observers' offenses erase a verdict |
-| [113](bug-113-slow-lookup-blocks-signer.md) | A slow name lookup kept a relay from its signer |
-| [114](bug-114-old-own-file-not-reinstated.md) | After the upgrade, a temporary read error hid an intact own witness |
-| [115](bug-115-sigterm-ignored-during-start.md) | SIGTERM was ignored during a long start |
-| [116](bug-116-session-superseded-schedules.md) | `Session` resent every superseded schedule |
-| [117](bug-117-fifth-sibling-waits-for-header.md) | A fifth block of one height is not fetched before its header |
-| [118](bug-118-late-above-link-rate.md) | At 103% of the link rate, blocks are late before the backlog requires it |
-| [119](bug-119-chunks-pushed-to-flooders.md) | Nodes push chunks to a peer that floods them |
-| [120](bug-120-reads-wait-for-lookup.md) | Each read through a sentry took 3.75 s |
-| [121](bug-121-peers-request-same-chunks.md) | Peers of an origin without pushes requested the same chunks |
-| [122](bug-122-synchronized-after-failed-write.md) | `synchronize_state` succeeds after a failed write |
-| [123](bug-123-concurrent-session-updates.md) | A `Session` call succeeds for an update that was never sent |
-| [124](bug-124-session-verdicts-on-two-witnesses.md) | `Session` mishandles verdicts on two witnesses of one block |
-| [125](bug-125-roster-apply-before-restart.md) | `roster apply` fails against a relay that has not been restarted |
-| [126](bug-126-catch-up-floods-neighbors.md) | A node that catches up floods its neighbors |
-| [127](bug-127-lagging-peers-block-restart.md) | Two lagging peers kept a restarted node from becoming ready |
-| [128](bug-128-catch-up-under-old-roster.md) | Catch-up under an old roster outlived that roster |
-| [129](bug-129-restored-peer-lowers-finality.md) | A restored private node lowers its sentry's finality |
-| [130](bug-130-open-pin-after-finality.md) | An open pin delivers a witness after `pruned` |
-| [131](bug-131-verdict-blames-predecessor.md) | A verdict without a root blames the replaced producer |
-| [132](bug-132-slow-link-requests-twice.md) | A node on a slow link requested most chunks twice |
-| [133](bug-133-upgraded-node-recalls-other-side.md) | An upgraded node recalls the other side of a pruned block |
-| [134](bug-134-retained-turns-stall-sentry.md) | Retained turns stall a sentry |
-| [135](bug-135-old-turn-missing.md) | A relay that lacks an old turn passes on no witness of it |
-| [136](bug-136-observer-installs-expired-roster.md) | An observer installed an expired roster at a node with an empty disk |
-| [137](bug-137-immediate-roster-hides-witness.md) | A roster without an effective height hid older witnesses |
-| [138](bug-138-advertised-address-after-disk-loss.md) | A new advertised address was ignored after a move with an empty disk |
-| [139](bug-139-sentry-delays-previous-release.md) | An upgraded sentry delayed the old reads of a private node of the previous release |
-| [140](bug-140-republished-witness-evicted.md) | A witness that was published again after a reset was evicted |
-| [141](bug-141-unreadable-neighboring-record.md) | An unreadable record of another key stopped signing without an explanation |
-| [142](bug-142-inherited-pruned-height.md) | A new key inherited the pruned height of a converted record |
-| [143](bug-143-stop-damages-copied-record.md) | A stop directly after a copy damaged the signing record |
-| [144](bug-144-repair-pins-abandoned-branch.md) | The repair of own witnesses filled the limit with an abandoned branch |
-| [145](bug-145-cached-own-witness-evicted.md) | A cached copy of an own witness was evicted before it was final |
-| [146](bug-146-moved-record-refused.md) | A moved record was refused after a trial start |
-| [147](bug-147-copy-during-commit.md) | A record that was copied to a signer during a commit was ignored |
-| [148](bug-148-refused-start-converts-stores.md) | A refused first start had already converted the stores |
-| [149](bug-149-slow-start-with-full-store.md) | A start with a full commitment store takes 12 s |
-| [150](bug-150-early-publish-deletes-turns.md) | An early publish makes a full schedule drop future turns |
-| [151](bug-151-throttled-nodes-miss-bound.md) | Nodes throttled to 100 Mbit/s miss the bound for slow links |
-| [152](bug-152-limit-checked-before-catch-up.md) | A publish during catch-up was checked against the wrong witness limit |
-| [153](bug-153-second-restart-signs-again.md) | A second restart let a wiped node sign again |
-| [154](bug-154-forced-backups-confirm-each-other.md) | Forced nodes with backups confirmed each other |
-| [155](bug-155-recall-before-catch-up.md) | A wiped node recalled the side of its first peer |
-| [156](bug-156-publish-ignores-tombstone.md) | A publish ignored the tombstone of its block |
-| [157](bug-157-repeat-timeout-too-short.md) | The repeat timeout was shorter than two round trips |
-| [158](bug-158-joiners-end-admission.md) | Joining nodes made all nodes refuse a removed node one version early |
-| [159](bug-159-rollback-below-roster-change.md) | A rollback below a large roster change stops the network |
-| [160](bug-160-pending-removal-stops-producer.md) | A pending removal stops a running producer |
-| [161](bug-161-forced-relay-confirms-final-heights.md) | A forced relay was a ready peer at its final heights |
-| [162](bug-162-lagging-sentry-undoes-reset.md) | A lagging sentry took the abandoned finality after its reset |
-| [163](bug-163-races-in-real-time-tests.md) | Tests with real processes failed now and then |
-| [164](bug-164-replayed-header-ends-roster-check.md) | A replayed header ended the check for removed nodes |
-| [165](bug-165-removed-node-confirms-again.md) | A removed node confirmed the repeated catch-up |
-| [166](bug-166-own-files-vanish.md) | Own witness files that vanished under a running relay were not restored |
-| [167](bug-167-disk-quota.md) | A disk quota stopped the relay, although it could evict |
-| [168](bug-168-evidence-ids-restart.md) | Evidence IDs restarted after a lost store |
-| [169](bug-169-withdrawn-verdict-without-event.md) | A withdrawn verdict sent no event |
-| [170](bug-170-ready-but-cannot-sign.md) | A producer that could not sign reported readiness |
-| [171](bug-171-observers-count-as-peers.md) | Observers counted as connected peers |
-| [172](bug-172-half-closed-connection.md) | A client that half-closed got no response |
-| [173](bug-173-signed-false-before-catch-up.md) | `signed` was false for a signed block |
-| [174](bug-174-recall-ignores-tombstones.md) | A wiped node recalled the other side, although a peer knew the first |
-| [175](bug-175-commitment-error-not-retryable.md) | A successor's missing commitment was reported as a final error |
-| [176](bug-176-private-holder-behind-final-sentry.md) | A sentry that had finalized a height hid its private holder |
-| [177](bug-177-accepted-side-not-passed-to-sentry.md) | An accepted side did not reach a sentry without a choice |
-| [178](bug-178-verdict-after-disk-loss-and-failover.md) | A verdict was refused for good after a disk loss and a failover |
-| [179](bug-179-conflict-stops-at-wiped-sentry.md) | Neither a proof nor a pinned side passed a wiped sentry at a final height |
-| [180](bug-180-wiped-node-far-behind.md) | A wiped node far behind took the side that was recalled first |
-| [181](bug-181-tombstone-outlives-reset.md) | The digest of a removed commitment outlived a reset |
-| [182](bug-182-lookup-flood.md) | One mesh peer's lookups displaced those of a private validator |
-| [183](bug-183-duplicates-exhaust-honest-credit.md) | A faulty node left honest relays without credit at each other |
-| [184](bug-184-live-future-witnesses-pause-relays.md) | Live witnesses of future producers made honest relays pause each other |
-| [185](bug-185-relay-pause-aborts-reads.md) | A pause of the relay aborted the responses of clients that were reading |
-| [186](bug-186-event-for-recalled-commitment.md) | A commitment that only served peers sent an event |
-| [187](bug-187-witness-files-hide-lost-store.md) | Restored witness files made a lost store look intact |
-| [188](bug-188-abandoned-state-outlives-reset.md) | State of the abandoned branch outlived `finality reset` |
-| [189](bug-189-removed-choice-replaced-after-reset.md) | After a reset, a removed choice could be replaced despite its tombstone |
-| [190](bug-190-reset-below-oldest-tombstone.md) | A reset below the oldest tombstone permits a second witness |
-| [191](bug-191-partial-voter-ends-recovery.md) | A peer that was ready at low heights ended a recovery at all heights |
-| [192](bug-192-signature-at-peers-final-height.md) | A wiped producer signed at a height that was final at its sentry |
-| [193](bug-193-unchosen-roster-node-not-awaited.md) | Wiped nodes did not wait for a roster member that none of them dialed |
-| [194](bug-194-former-directory-looks-intact.md) | A data directory that a migration had left behind looked intact |
-| [195](bug-195-missed-witness-not-stored.md) | A holder did not store a witness that it had missed |
-| [196](bug-196-record-check-bypassed.md) | A key with an incomplete record signed a passed block again |
-| [197](bug-197-tip-refused-after-record-loss.md) | A key with an incomplete record refused the tip after a failover |
-| [198](bug-198-discarded-chunks-not-resent.md) | Chunks that preceded their commitment were not sent again |
-| [199](bug-199-repair-loses-published-mark.md) | The repair of a removed directory marked publishes as replicas |
-| [200](bug-200-quota-signs-without-space.md) | Under a full quota, blocks are signed but not stored |
-| [201](bug-201-quota-limit-outlives-fault.md) | A brief excess of a quota shrinks the disk cache for an hour |
-| [202](bug-202-reset-undoes-failover.md) | After a reset, a standby that missed a failover undoes it on its sentry |
-| [203](bug-203-late-reset-restores-schedule.md) | A standby that was reset last restored the abandoned schedule on its sentry |
-| [204](bug-204-late-replies-charged-to-pusher.md) | A peer's late replies were charged to honest pushers |
-| [205](bug-205-truncated-announcement.md) | An own file that had lost part of its announcement was not repaired |
-| [206](bug-206-outdated-roster-file-prevents-start.md) | An outdated roster file prevented the start after a change of authorities |
-| [207](bug-207-renamed-record-called-damaged.md) | An intact signing record was refused as damaged after a rename |
-| [208](bug-208-record-signs-below-known-block.md) | An incomplete record signed below a known block that it lacked |
-| [209](bug-209-repeated-reset-fails.md) | A repeated `finality reset` failed if the data directory had been emptied |
-| [210](bug-210-session-drops-refused-verdict.md) | `Session` dropped an `invalid` verdict that had been refused retryably |
-| [211](bug-211-session-undoes-reset.md) | A running `Session` undid `finality reset` |
-| [212](bug-212-ready-without-signer.md) | `/readyz` was 200 at the next producer, although its signer was down |
-| [213](bug-213-config-check-ignores-lock-files.md) | `config check` passed although a start could not open a file |
-| [214](bug-214-unready-after-rollback.md) | `/readyz` stayed 503 for a height of the abandoned branch |
-| [215](bug-215-reads-missing-from-metrics.md) | Reads after a restart were missing from the metrics |
-| [216](bug-216-verdict-lacks-old-commitment.md) | A verdict on an old or final block was refused after a disk loss |
-| [217](bug-217-limit-of-missed-roster.md) | A node refused the witnesses that a missed roster had allowed |
-| [218](bug-218-read-pins-sentry.md) | A read at a trusted private node pinned its sentry |
-| [219](bug-219-stalled-witness-delays-next-block.md) | A stalled witness delayed the next block at a private node |
-| [220](bug-220-speculative-limit-refuses-fast-chain.md) | The shared limit on speculative witnesses refused those of a fast chain |
-| [221](bug-221-smaller-witness-evicts-previous.md) | A smaller witness evicted the previous one while peers still requested it |
-| [222](bug-222-link-falls-to-half-a-megabit.md) | Small witnesses take seconds after a link falls to 0.5 Mbit/s |
-| [223](bug-223-recall-duplicates-evidence.md) | Each recall of a pruned equivocation added duplicate evidence |
-| [224](bug-224-standby-repeat-refused.md) | A shared signer refused a standby's repeat as `finalized` |
-| [225](bug-225-second-wiped-node-reopens-final-height.md) | A second wiped node reported a final height as open |
-| [226](bug-226-full-cache-prevents-start.md) | A cache that had filled a quota prevented every start |
-| [227](bug-227-hung-publish-unreported.md) | A producer's hung data disk was not reported |
-| [228](bug-228-outer-sentry-keeps-failover.md) | The outer of two chained sentries kept an abandoned failover |
-| [229](bug-229-stale-reset-turns.md) | The reset turns of a completed rollback changed a sentry's schedule |
-| [230](bug-230-stale-minimum-round-trip.md) | After a path lengthened, restarts of BBR starved its connections |
-| [231](bug-231-catch-up-fills-store.md) | A catch-up that filled the store refused live blocks |
-| [232](bug-232-burst-behind-small-cache.md) | A burst of witnesses is late behind a small memory cache |
-| [233](bug-233-paging-timeout-skips-tombstones.md) | The paging timeout cut off the only peer that knew a lost choice |
-| [234](bug-234-second-reset-hides-first.md) | A second reset hid the first from a `Session` |
-| [235](bug-235-reset-of-a-standby.md) | A `Session` ignored the reset of a standby |
-| [236](bug-236-read-from-before-a-reset.md) | A read from before a reset sent its abandoned header again |
-| [237](bug-237-hostile-pages-prolong-catch-up.md) | A hostile producer prolonged catch-up with its own commitments |
-| [238](bug-238-unverified-tombstone-sent.md) | A commitment that was pruned before its verification was sent unverified |
-| [239](bug-239-evicted-search-not-repeated.md) | A relay refuses a search for 15 s after a live witness evicts its download |
-| [240](bug-240-private-backlog-sent-twice.md) | The backlog of a private producer drains slower than its uplink permits |
-| [241](bug-241-evicted-download-loses-priority.md) | An evicted download of an old witness reopens with the lowest priority |
-| [242](bug-242-cubic-on-long-lossy-path.md) | Configured CUBIC is late on a long, lossy path |
-| [243](bug-243-publish-refused-at-limit.md) | A publish was refused at the limit although finality had not stalled |
-| [244](bug-244-drained-queue-delays-last-chunk.md) | The last chunk waited for a queue that had drained |
-| [245](bug-245-late-standby-reset.md) | A `Session` revoked the new branch's failover at a standby that was reset late |
-| [246](bug-246-restarts-saturate-shared-cores.md) | After 200 restarts, 1,000 relays that share 32 cores fall behind |
-| [247](bug-247-repeat-timeout-skips-holder.md) | The repeat timeout skipped a reachable holder |
-| [248](bug-248-false-finality-after-restart.md) | One false finality kept a new network from signing after a restart |
-| [249](bug-249-reply-vouches-for-invalid-row.md) | A reply vouched for a height whose stored commitment was invalid |
-| [250](bug-250-forged-heights-delay-readiness.md) | Forged announcements made every later restart slow |
-| [251](bug-251-stale-sentries-forward-siblings.md) | Sentries with a stale header forwarded siblings without a limit |
-| [252](bug-252-lookup-replies-escape-cap.md) | Awaited lookup replies escaped the flood cap |
-| [253](bug-253-sync-requests-block-driver.md) | One peer's requests blocked a relay for seconds |
-| [254](bug-254-other-key-makes-relay-unready.md) | Another key of a signer made a relay unready |
-| [255](bug-255-refused-publishes-raise-no-alert.md) | A producer that refused every publish was ready, and raised no alert |
-| [256](bug-256-space-warning-outlives-full-disk.md) | The space warning outlived a full disk |
-| [257](bug-257-dropped-siblings-cut-off-sentry.md) | Dropped siblings made a wiped node give up on its honest sentry |
-| [258](bug-258-changing-limit-stops-relay.md) | A changing witness limit stopped a running relay |
-| [259](bug-259-known-commitments-cut-off-holder.md) | Known commitments made a wiped node give up on its honest holder |
-| [260](bug-260-parked-requests-make-sentry-overdue.md) | Withheld witnesses of one chunk made an honest sentry overdue |
-| [261](bug-261-headerless-sentries-pause-each-other.md) | Withheld witnesses of many signers paused the links between sentries without headers |
-| [262](bug-262-slow-peer-starves-recalls.md) | One slow peer made each old read through a new sentry take 36 s |
-| [263](bug-263-start-waits-for-absent-private-peer.md) | A whole network that starts waits 3 s for a private peer that is down |
-| [264](bug-264-lost-store-after-authority-change.md) | After a change of authorities, a lost store stopped the start with the wrong remedy |
-| [265](bug-265-ready-with-incomplete-record.md) | A producer was ready although its incomplete record refused each publish |
-| [266](bug-266-signed-false-for-descheduled-commitment.md) | `signed` was false although the relay held its key's commitment |
-| [267](bug-267-config-check-refuses-new-token-file.md) | `config check` refused a token file in a new data directory |
-| [268](bug-268-untrue-sentences.md) | Sentences of the manual and of `finality reset` were untrue or incomplete |
-| [269](bug-269-sentry-raises-limit-beyond-memory.md) | One faulty sentry raised the witness limit beyond the memory cache |
-| [270](bug-270-foreign-signatures-fill-slots.md) | Foreign signatures fill the signature slots of a roster (open) |
-| [271](bug-271-invented-lookups-cause-dials.md) | Invented lookups kept sentries dialing |
-| [272](bug-272-copied-record-called-damaged.md) | An intact copy of a signing record was called damaged |
-| [273](bug-273-live-blocks-evict-slow-fetch.md) | Every live block evicted a slow fetch for a peer |
-| [274](bug-274-neighbors-corrupt-after-probe.md) | A mesh producer did not detect neighbors that began to corrupt after its probe |
-| [275](bug-275-second-request-skips-slow-holder.md) | A slow holder was skipped when it needed a second request |
-| [276](bug-276-proofs-cut-off-holder.md) | Pages of proofs made a wiped node give up on its honest holder |
-| [277](bug-277-forged-heights-in-gaps-stop-restart.md) | Forged heights in the gaps of a schedule stop restarted relays |
-| [278](bug-278-forwarded-flood-delays-recalls.md) | A flood that the reader forwarded delayed its own old reads |
-| [279](bug-279-slow-fetch-evicts-unread-bodies.md) | A slow fetch for a peer evicted the unread witnesses of a validator |
-| [280](bug-280-repeated-failover-dropped.md) | A `Session` dropped a failover that the validator repeated after a reset |
-| [281](bug-281-base-schedule-clears-withheld-failover.md) | An extension of the base schedule cleared a withheld failover |
-| [282](bug-282-version-0-schedule-at-standby.md) | A `Session`'s version-0 turns could replace those of a reset standby |
-| [283](bug-283-unready-after-refusal-at-tip.md) | A refusal at the tip made a producer unready for the next height |
-| [284](bug-284-readiness-ignores-disk-fault.md) | Readiness missed the end of a quota, and a read-only directory |
-| [285](bug-285-omitted-gaps-permit-second-signature.md) | Reports that omitted lost gaps permitted a second signature |
-| [286](bug-286-replaced-key-signs-between-schedules.md) | After `schedule_withheld`, the base schedule lets the replaced key sign |
-| [287](bug-287-rollback-needs-second-schedule.md) | After a rollback, publishes fail although the schedule was sent again |
-| [288](bug-288-ready-after-refusal-at-unrecorded-tip.md) | `/readyz` returns to 200 while the next height is still refused |
+[bugs/](bugs/README.md) has one entry per bug, with its cause, test and cost.

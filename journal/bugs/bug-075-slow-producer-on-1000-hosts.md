@@ -2,7 +2,7 @@
 
 **Open: simulated in one possible form, and not retested on hosts.**
 
-**Found by** [a run on 1,000 hosts](host-series.md#1000-hosts).
+**Found by** [a run on 1,000 hosts](../host-series.md#1000-hosts).
 
 **How it showed.** 8 of 12 blocks were late, up to 6.4 s. One producer sent 18 MiB/s on a link of 112, with idle cores. Its rate estimate was not recorded.
 

@@ -16,7 +16,7 @@ They run in CI as `attacks/flood-replays`, which now passes, and as the expected
 | `d1993ff` | The sweep's eight runs of siblings with their drawn header delays, as a test beside the sweep, whose seeds keep their scenarios. The first `stalled-finality`, as `chain/stalled-finality-restarts` |
 | `a5af57e`, `3c528b3` | The cap on requests of a peer without heartbeats. Two tests of blame, which pass without the added demands |
 | `e287733` | 23 scenario files, of which `load/throttled-third` is an expected failure. `successive-neighbors` and `sentries/busiest-faulty` have six blocks again, and `restarts-near-completion` has 1,000 nodes |
-| `e287733` | The nine blocks of `uneven-links`, as `load/uneven-links-rotations`. All four of 60 MiB were late, at 1,545 to 1,751 ms. [Late blocks](late-blocks.md) has the cause of the 1,545; the one node at 1,751 was not traced |
+| `e287733` | The nine blocks of `uneven-links`, as `load/uneven-links-rotations`. All four of 60 MiB were late, at 1,545 to 1,751 ms. [Late blocks](../late-blocks.md) has the cause of the 1,545; the one node at 1,751 was not traced |
 | `913aac3` | The old `mesh` case 6 of the corpus, as `mesh/busiest-faulty` |
 
 `f80db38` had only removed an added demand, and the limit of 64 disk reads equals the old constant. Nine more scenarios pass, and stay out of CI for their cost:
@@ -37,6 +37,6 @@ They run in CI as `attacks/flood-replays`, which now passes, and as the expected
 
 ## Margins that no document promises
 
-These stay out, like the [dropped limits](dropped-limits.md) and the single path of the [forgotten tests](forgotten-tests.md).
+These stay out, like the [dropped limits](../dropped-limits.md) and the single path of the [forgotten tests](../forgotten-tests.md).
 The four sentry limits of `508639f` were 800 ms, 1.2 copies uploaded, 1.02 downloaded and 800 ms. The core takes 868, 1.31, 1.026 and 875.
 The harness allows three timeouts at one instant, not one. A node without headers may briefly report a distant height as its tip.

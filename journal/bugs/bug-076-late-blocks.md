@@ -17,7 +17,7 @@
 | `processes/restarts-after-equivocation`, with real processes on two cores | a read ends up to about 50 after its limit, or a block takes 1,589, in 6 of 24 runs of four networks at once | Probably the 60 relays' load on those cores: all 16 runs of two networks at once pass. No other promise was broken |
 | Corpus `mesh` 770000, with 40 nodes | 1,656 | Not traced |
 
-[Open failures](open-failures.md), [late blocks](late-blocks.md) and [mesh priorities](mesh-priorities.md) have further cases, and the failed attempts.
+[Open failures](../open-failures.md), [late blocks](../late-blocks.md) and [mesh priorities](../mesh-priorities.md) have further cases, and the failed attempts.
 
 **Fixed so far.** [Bug 132](bug-132-slow-link-requests-twice.md) was one cause of late blocks at throttled nodes. The fixes of bugs 31 to 33 and 48 did not cure `mesh/packet-loss` (1,553 to 1,540).
 In that file, a traced node waited 170 ms for nine last chunks from one distant peer, which is one retransmission. Two rules failed, over 12 blocks of seeds 1, 2 and 4 with a mean of 1,488:
