@@ -251,6 +251,7 @@ fn describe_withheld_turn(height: u64) -> Error {
         state: None,
         signed: None,
         waiting_for: None,
+        epoch: None,
     };
     Error::Api { status: 409, body }
 }
@@ -267,6 +268,7 @@ fn describe_suspended_header(height: u64) -> Error {
         state: Some(WitnessState::AwaitingHeader),
         signed: None,
         waiting_for: None,
+        epoch: None,
     };
     Error::Api { status: 404, body }
 }

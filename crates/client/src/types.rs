@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 pub use witness_protocol::{
-    Counters, Evidence, Header, Offense, PeerInfo, Roster, RosterNode, ScheduleUpdate, Timeline,
-    Timestamp, Turn, Verdict, VersionedTurn, WaitingFor, WitnessState,
+    ChainView, Counters, Evidence, Header, Offense, PeerInfo, Roster, RosterNode, ScheduleUpdate,
+    Timeline, Timestamp, Turn, Verdict, VersionedTurn, WaitingFor, WitnessState,
 };
 
 /// The response header that identifies one run of a relay process.
 pub const INSTANCE_HEADER: &str = "relay-instance";
+/// The response header with the relay's highest roster version. It is absent without a roster.
+pub const ROSTER_VERSION_HEADER: &str = "relay-roster-version";
 /// The response header that carries the BLAKE3 hash of a witness.
 pub const WITNESS_ROOT_HEADER: &str = "witness-root";
 
@@ -30,6 +32,9 @@ pub struct ErrorBody {
     /// What a relay that is not ready lacks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<WaitingFor>,
+    /// The relay's epoch, with `stale_epoch` and `unknown_epoch`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
 }
 
 /// A block's commitment and the state of its witness: the result of a publish or a lookup.
@@ -41,6 +46,16 @@ pub struct CommitmentBody {
     #[serde(flatten)]
     pub announcement: Announcement,
     pub state: WitnessState,
+}
+
+/// The result of `GET` and `PUT /v1/chain`: the relay's view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChainBody {
+    #[serde(flatten)]
+    pub view: ChainView,
+    /// As in [`ScheduleBody`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub not_applied: Vec<VersionedTurn>,
 }
 
 /// The body of `GET /v1/schedule`: the merge of all updates.

@@ -21,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod chain;
+mod chain_view;
 mod evidence;
 mod evidence_log;
 mod heights;
@@ -37,6 +38,7 @@ mod table;
 mod tombstones;
 mod unscheduled;
 
+pub use chain_view::ChainView;
 pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
 pub use interface::*;
 pub use record::{CommitmentKey, Restored, StoreRecord};

@@ -29,8 +29,8 @@ pub use node::Node;
 pub use record::{Record, StoredState};
 pub use report::*;
 pub use witness_commitment_store::{
-    BlockId, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError, ProofError,
-    PublishError, PublishTarget, Schedule, ScheduleError, ScheduleUpdate, StoreRecord,
+    BlockId, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError,
+    ProofError, PublishError, PublishTarget, Schedule, ScheduleError, ScheduleUpdate, StoreRecord,
     TombstoneBatch, Turn, Verdict, VerdictError, VersionedTurn, WaitingFor, WitnessState,
 };
 pub use witness_peers::{

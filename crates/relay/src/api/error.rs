@@ -25,6 +25,7 @@ impl ApiError {
             state: None,
             signed: None,
             waiting_for: None,
+            epoch: None,
         };
         Self { status, body }
     }
