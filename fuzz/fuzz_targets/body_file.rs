@@ -1,34 +1,25 @@
 //! A damaged file of the disk cache. A chunk that is read from it verifies only if it is right.
 #![no_main]
-#![allow(dead_code)]
-
-#[path = "../../crates/relay/src/storage/body_file.rs"]
-mod body_file;
-#[path = "../../crates/relay/src/buffer_pool.rs"]
-mod buffer_pool;
-#[path = "../../crates/relay/src/storage/commit_priority.rs"]
-mod commit_priority;
 
 use std::fs;
 use std::time::Instant;
 
+use witness_body_store::{BodyReader, append_announcement, write_body};
 use witness_commitment::verify_chunk;
 use witness_fuzz::{Edit, FIXTURE, apply_edits};
-use witness_relay::files;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Option<u64>, u32, Vec<Edit>)| {
     let (selector, witness_len, extra_index, edits) = input;
     let witness = FIXTURE.get_witness(selector % 3);
     let commitment = witness.announcement.commitment;
     let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
-    let written = body_file::write_body(file.path(), &witness.chunks, Instant::now()).unwrap();
-    body_file::append_announcement(&written, &witness.announcement).unwrap();
+    let written = write_body(file.path(), &witness.chunks, Instant::now()).unwrap();
+    append_announcement(&written, &witness.announcement).unwrap();
     fs::write(&file, apply_edits(&fs::read(&file).unwrap(), &edits)).unwrap();
 
     let is_intact = edits.is_empty() && witness_len.is_none();
     let reader =
-        body_file::BodyReader::open(file.path(), witness_len.unwrap_or(commitment.witness_len))
-            .unwrap();
+        BodyReader::open(file.path(), witness_len.unwrap_or(commitment.witness_len)).unwrap();
     let announcement = reader.read_announcement().ok();
     let verified = announcement.and_then(|it| it.verify(&FIXTURE.chain_id).ok());
     if is_intact || verified.is_some() {

@@ -2,8 +2,6 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/relay/src/storage/commit_priority.rs"]
-mod commit_priority;
 #[path = "../../crates/relay/src/storage/database.rs"]
 mod database;
 #[path = "../../crates/relay/src/storage/overwrite_guard.rs"]

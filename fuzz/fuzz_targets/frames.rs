@@ -2,8 +2,6 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/relay/src/buffer_pool.rs"]
-mod buffer_pool;
 #[path = "../../crates/relay/src/transport/frame.rs"]
 mod frame;
 

@@ -1,14 +1,15 @@
 //! File system operations: reading and creating small text files, directories and locks.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustix::fs::{Access, access, syncfs};
+use rustix::fs::{Access, access};
 use serde::de::DeserializeOwned;
+pub use witness_os::files::*;
 
 /// Reads `path` as UTF-8, or in the encoding that its byte order mark names.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -57,43 +58,6 @@ pub fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         sync_parent_directory(path)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
-}
-
-/// Returns the directory that contains `path`, which is `.` for a bare file name.
-pub fn get_parent_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-/// Makes the creation or renaming of `path` durable.
-pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    match File::open(get_parent_directory(path)).and_then(|directory| directory.sync_all()) {
-        // A directory that is writable but not readable cannot be opened.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(syncfs(File::open(path)?)?),
-        // Some network and FUSE file systems have no fsync for directories.
-        Err(error) if is_unsupported(&error) => Ok(()),
-        result => result,
-    }
-}
-
-/// Returns whether `error` says that the file system lacks the operation.
-pub fn is_unsupported(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EOPNOTSUPP | libc::ENOSYS))
-}
-
-/// Returns whether `error` says that the file system or a disk quota is full.
-pub fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
-
-/// Durably creates the directory `path` and its missing ancestors. If `path` exists, its parent is
-/// not accessed, and so may be unreadable or immutable.
-pub fn create_directory(path: &Path) -> io::Result<()> {
-    let missing: Vec<_> = path
-        .ancestors()
-        .take_while(|path| !path.as_os_str().is_empty() && !path.exists())
-        .collect();
-    fs::create_dir_all(path)?;
-    missing.into_iter().try_for_each(sync_parent_directory)
 }
 
 /// Fails unless this process could create the directory `path`, and files in it. Changes nothing.

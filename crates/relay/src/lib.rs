@@ -2,7 +2,6 @@
 
 mod address;
 mod api;
-mod buffer_pool;
 pub mod config;
 pub mod config_warnings;
 mod data_directory;

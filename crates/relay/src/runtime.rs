@@ -21,8 +21,10 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
+use witness_body_store::BodyQueue;
 use witness_client::types::RelayEvent;
 use witness_commitment::PublicKey;
+use witness_os::buffer_pool::grow_pool_ahead;
 use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
 use witness_protocol::wire::Extensions;
 use witness_protocol::wire::PROTOCOL_VERSION;
@@ -32,7 +34,6 @@ use witness_protocol::{
 };
 
 use crate::api::{self, EventLog, Waiters};
-use crate::buffer_pool::grow_pool_ahead;
 use crate::config::{Config, ConfigFiles};
 use crate::config_warnings::list_config_warnings;
 use crate::driver::{Command, Driver, DriverHandle};
@@ -42,7 +43,7 @@ use crate::metrics::Metrics;
 use crate::reload::{ConfigLoader, reload_on_signal};
 use crate::signer::Signers;
 use crate::sockets::check_file_limit;
-use crate::storage::{BodyQueue, RecordQueue, RecordStore, Storage};
+use crate::storage::{RecordQueue, RecordStore, RelayBodyHost, Storage};
 use crate::transport::{Connector, Endpoint};
 
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
@@ -274,7 +275,10 @@ fn open_relay(
             connector_runtime,
         )),
         records,
-        body_queue: BodyQueue::new(body_cache, engine.clone(), metrics.clone()),
+        body_queue: BodyQueue::new(
+            body_cache,
+            Box::new(RelayBodyHost { engine: engine.clone(), metrics: metrics.clone() }),
+        ),
         waiters: Waiters::default(),
         events: EventLog::default(),
         engine,

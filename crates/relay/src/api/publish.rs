@@ -7,6 +7,7 @@ use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::StatusCode;
+use witness_body_store::BodySource;
 use witness_client::types::CommitmentBody;
 use witness_commitment::{Commitment, Hash, PublicKey, VerifiedAnnouncement};
 use witness_protocol::{BlockId, CommitmentKey, Event, PublishError, PublishTarget, WaitingFor};
@@ -16,7 +17,7 @@ use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
-use crate::storage::{BodySource, SignError};
+use crate::storage::SignError;
 
 /// The longest delay that the question whether a block is signed adds to an error response.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);

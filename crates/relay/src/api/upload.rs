@@ -15,9 +15,9 @@ use tokio::time::timeout;
 use witness_commitment::{
     CHUNK_LEN, Hash, HashedChunk, VerifiedChunk, assemble_witness, hash_chunk,
 };
+use witness_os::buffer_pool::PartialBuffer;
 
 use super::ApiError;
-use crate::buffer_pool::PartialBuffer;
 
 /// Memory for witnesses that are not yet on disk: two of 60 MiB, or one of any size. More wait.
 const BUDGET_BYTES: u32 = 128 << 20;

@@ -15,6 +15,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
+use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_protocol::{BlockId, ReadResult, WitnessState};
 
@@ -22,7 +23,6 @@ use super::response_slots::{IdleCause, ResponseSlot};
 use super::{Api, ApiError, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::rate_limited_log::warn_about_peer;
-use crate::storage::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;

@@ -27,8 +27,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use witness_os::commit_priority::run_commit;
 
-use super::commit_priority::run_commit;
 use super::overwrite_guard::{GuardedBackend, OverwriteGuard};
 use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_parent_directory};
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use tracing::warn;
+use witness_body_store::BodyCache;
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
 use witness_protocol::{CommitmentKey, Record, StoreRecord, StoredState};
 
-use super::{BodyCache, SigningRecords};
+use super::SigningRecords;
 
 /// Adds to `stored` the commitment of each own body above finality that has none. It comes from
 /// the end of the body's file, or else from `signing_records`. Returns the records to persist.

@@ -8,9 +8,9 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use witness_client::types::FinalityReset;
 
-use super::replace_file::replace_file;
 use crate::Config;
 use crate::files::create_directory;
+use crate::files::replace_file;
 
 impl Config {
     /// Records a reset to `height`. A missing `data_directory` is created only if the start marker or

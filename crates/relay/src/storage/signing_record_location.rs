@@ -14,7 +14,7 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 use tracing::warn;
 
 use super::RecordPaths;
-use super::replace_file::replace_file;
+use crate::files::replace_file;
 
 /// `PATH_MAX` and a generation fit.
 const ATTRIBUTE_BYTES_MAX: usize = 8192;

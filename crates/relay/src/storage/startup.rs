@@ -6,15 +6,15 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use tracing::warn;
+use witness_body_store::{BodyCache, CacheLimits, count_bodies, record_reopened_bodies};
 use witness_protocol::{Roster, StoredState};
 
-use super::body_index::read_entries;
 use super::database::check_space;
 use super::record_store::FILE_NAME;
 use super::recovery::{list_missing_own_ids, reconcile_published_bodies, restore_own_commitments};
 use super::signing_record::check_signing_records;
-use super::{BodyCache, RecordQueue, RecordStore, SigningRecords, open_signing_records};
-use crate::config::{Config, ConfigFiles};
+use super::{RecordQueue, RecordStore, SigningRecords, open_signing_records};
+use crate::config::{Config, ConfigFiles, StorageConfig};
 use crate::data_directory::{format_chain_digest, write_chain_marker};
 use crate::files::check_writable_directory;
 
@@ -36,7 +36,7 @@ impl Storage {
         let start_marker = config.get_start_marker();
         let body_directory = config.get_body_directory();
         let has_existed = start_marker.exists()
-            || read_entries(&body_directory).is_ok_and(|entries| !entries.is_empty());
+            || count_bodies(&body_directory).is_ok_and(|body_count| body_count > 0);
         let (record_store, mut stored) =
             config.write_with_eviction(&[&config.data_directory], || {
                 RecordStore::open(
@@ -51,7 +51,9 @@ impl Storage {
         let signing_records = config.write_with_eviction(&record_paths, || {
             open_signing_records(keys.clone(), record_directory, &config.chain_id)
         })?;
-        let mut body_cache = BodyCache::open(&body_directory, &config.storage)
+        let StorageConfig { disk_cache_mib, unfinalized_limit_mib, .. } = config.storage;
+        let limits = CacheLimits { disk_cache_mib, unfinalized_limit_mib };
+        let mut body_cache = BodyCache::open(&body_directory, limits)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         let records = RecordQueue::new(
             stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
@@ -96,7 +98,7 @@ impl Config {
         let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
         let body_directory = self.get_body_directory();
         check_writable_directory(&body_directory).context("data_directory")?;
-        read_entries(&body_directory)
+        count_bodies(&body_directory)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         files.check_roster(&stored.rosters)?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
@@ -112,6 +114,21 @@ impl Config {
     pub(super) fn get_start_marker(&self) -> PathBuf {
         let extension = format!("started-{}", format_chain_digest(&self.chain_id));
         self.identity_key_file.with_added_extension(extension)
+    }
+
+    /// Calls [`record_reopened_bodies`] for a reset of `stored` to `height`.
+    pub(super) fn record_reopened_bodies(
+        &self,
+        StoredState { store, published_ids, .. }: &StoredState,
+        height: u64,
+    ) -> Result<Option<PathBuf>> {
+        Ok(record_reopened_bodies(
+            &self.get_body_directory(),
+            store.commitments.values().map(|announcement| announcement.commitment.compute_id()),
+            published_ids.iter().copied(),
+            store.finalized_height,
+            height,
+        )?)
     }
 
     pub(super) fn get_body_directory(&self) -> PathBuf {

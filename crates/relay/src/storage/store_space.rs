@@ -1,4 +1,4 @@
-//! Evicts bodies for the copy of a store that each start writes. No [`super::BodyCache`] is open then.
+//! Evicts bodies for the copy of a store that each start writes. No `BodyCache` is open then.
 
 use std::fs::{self, File};
 use std::io;
@@ -8,11 +8,9 @@ use std::path::Path;
 use anyhow::Result;
 use rustix::fs::syncfs;
 use tracing::warn;
+use witness_body_store::{EvictableFile, compute_reserved_bytes, list_evictable_files};
 
-use super::body_index::{Entry, read_entries};
 use super::database::DatabaseError;
-use super::disk_space::compute_reserved_bytes;
-use super::final_marker::find_marked_entry;
 use super::record_store::RecordStore;
 use crate::Config;
 use crate::files::is_out_of_space;
@@ -39,16 +37,14 @@ impl Config {
                 result => return result,
             };
             let entries = self.list_evictable_entries(paths);
-            let total_bytes = entries.iter().map(Entry::get_disk_len).sum();
+            let total_bytes = entries.iter().map(|file| file.disk_len).sum();
             // Each attempt reads the whole store, so the evicted amount doubles.
             let target_bytes =
                 evicted_bytes + compute_reserved_bytes(total_bytes).max(evicted_bytes);
             let (directory, previous_bytes) = (self.get_body_directory(), evicted_bytes);
             for entry in entries {
-                if evicted_bytes < target_bytes
-                    && fs::remove_file(directory.join(entry.format_file_name())).is_ok()
-                {
-                    evicted_bytes += entry.get_disk_len();
+                if evicted_bytes < target_bytes && fs::remove_file(&entry.path).is_ok() {
+                    evicted_bytes += entry.disk_len;
                 }
             }
             if evicted_bytes == previous_bytes {
@@ -65,12 +61,12 @@ impl Config {
     pub(super) fn can_evict_for(&self, path: &Path, error: &anyhow::Error) -> bool {
         let store_bytes = fs::metadata(path).map_or(0, |metadata| metadata.len());
         is_space_error(error)
-            && self.list_evictable_entries(&[path]).iter().map(Entry::get_disk_len).sum::<u64>()
+            && self.list_evictable_entries(&[path]).iter().map(|file| file.disk_len).sum::<u64>()
                 > store_bytes
     }
 
     /// Returns the bodies that are not pinned, oldest first, if one of `paths` is on their file system.
-    fn list_evictable_entries(&self, paths: &[impl AsRef<Path>]) -> Vec<Entry> {
+    fn list_evictable_entries(&self, paths: &[impl AsRef<Path>]) -> Vec<EvictableFile> {
         let get_device =
             |path: &Path| Some(path.ancestors().find_map(|it| it.metadata().ok())?.dev());
         let directory = self.get_body_directory();
@@ -79,16 +75,6 @@ impl Config {
         }
         let stored = RecordStore::check(&self.data_directory);
         let finalized_height = stored.ok().and_then(|stored| stored.store.finalized_height);
-        let mut entries = read_entries(&directory).unwrap_or_default();
-        let marked = find_marked_entry(&directory, &entries).filter(|_| finalized_height.is_none());
-        let is_final = |entry: &Entry| match marked {
-            Some(marked) => {
-                entry.sequence <= marked.sequence && entry.id.height <= marked.id.height
-            }
-            None => Some(entry.id.height) <= finalized_height,
-        };
-        entries.retain(|entry| !entry.is_own || is_final(entry));
-        entries.sort_by_key(|entry| entry.sequence);
-        entries
+        list_evictable_files(&directory, finalized_height)
     }
 }

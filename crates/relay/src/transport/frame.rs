@@ -1,9 +1,8 @@
 //! Cutting a byte stream into frames.
 
 use bytes::{Buf, Bytes};
+use witness_os::buffer_pool::PartialBuffer;
 use witness_protocol::wire::{DecodeError, FRAME_PREFIX_LEN, decode_frame_len};
-
-use crate::buffer_pool::PartialBuffer;
 
 /// The bytes after a length prefix, or the error for a prefix that is out of range. After an error
 /// the stream has no further frame boundary.

@@ -8,11 +8,11 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsStream;
 use witness_commitment::{PublicKey, RawChunk};
+use witness_os::buffer_pool::Buffer;
 use witness_protocol::Message;
 use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_frame_len, decode_message, encode_message};
 
 use super::LimitedStream;
-use crate::buffer_pool::Buffer;
 
 /// A connection whose peer has proved its identity and has the same protocol version and chain ID.
 #[derive(Debug)]

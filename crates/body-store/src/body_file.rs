@@ -14,32 +14,27 @@ use bytes::Bytes;
 use witness_commitment::{
     Announcement, CHUNK_LEN, Commitment, RawChunk, VerifiedChunk, verify_chunk,
 };
-use witness_protocol::limits::WITNESS_MIB_MAX;
-
-use super::commit_priority::yield_to_commits;
-use crate::buffer_pool::Buffer;
-use crate::files::is_unsupported;
+use witness_os::buffer_pool::Buffer;
+use witness_os::commit_priority::yield_to_commits;
+use witness_os::files::is_unsupported;
 
 const HASH_LEN: usize = 32;
 const PATH_HASHES_MAX: usize = 16;
 /// The number of hashes in one byte, the hashes, and zeros.
 const PATH_ENTRY_LEN: usize = 1 + PATH_HASHES_MAX * HASH_LEN;
-const _: () = assert!(WITNESS_MIB_MAX << 20 <= (CHUNK_LEN as u64) << PATH_HASHES_MAX);
+/// The longest witness whose Merkle paths fit into a body file.
+pub const WITNESS_LEN_MAX: u64 = (CHUNK_LEN as u64) << PATH_HASHES_MAX;
 
 /// 1 MiB at a time, so that a commitment's fsync waits for little in the device's queue.
 const CHUNKS_PER_WRITE: usize = 16;
 
-pub(super) fn get_file_len(witness_len: u64) -> u64 {
+pub(crate) fn get_file_len(witness_len: u64) -> u64 {
     witness_len.saturating_add(witness_len.div_ceil(CHUNK_LEN as u64) * PATH_ENTRY_LEN as u64)
 }
 
 /// Writes the whole witness `chunks` to a new file, and returns that file, not yet synced.
 /// Until `yield_until`, the write pauses for commits.
-pub(super) fn write_body(
-    path: &Path,
-    chunks: &[VerifiedChunk],
-    yield_until: Instant,
-) -> io::Result<File> {
+pub fn write_body(path: &Path, chunks: &[VerifiedChunk], yield_until: Instant) -> io::Result<File> {
     let file = File::create(path)?;
     let full_count = chunks.partition_point(|chunk| chunk.get_bytes().len() == CHUNK_LEN);
     let (full_chunks, short_chunks) = chunks.split_at(full_count);
@@ -62,7 +57,7 @@ pub(super) fn write_body(
 }
 
 /// Appends `announcement` to the `file` that [`write_body`] returned.
-pub(super) fn append_announcement(file: &File, announcement: &Announcement) -> io::Result<()> {
+pub fn append_announcement(file: &File, announcement: &Announcement) -> io::Result<()> {
     file.write_all_at(&announcement.encode(), get_file_len(announcement.commitment.witness_len))
 }
 
@@ -83,37 +78,37 @@ fn write_chunks(mut file: &File, chunks: &[VerifiedChunk], yield_until: Instant)
 }
 
 /// The pause before a read is repeated after an error for which [`is_transient_error`] holds.
-pub(crate) const READ_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const READ_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A lack of descriptors or memory says nothing about the file, which may be the only copy.
-pub(crate) fn is_transient_error(error: &io::Error) -> bool {
+pub fn is_transient_error(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
 
 /// An open body file. It stays readable if the cache evicts the body meanwhile.
-pub(crate) struct BodyReader {
+pub struct BodyReader {
     file: File,
     witness_len: u64,
 }
 
 impl BodyReader {
-    pub(super) fn open(path: &Path, witness_len: u64) -> io::Result<Self> {
+    pub fn open(path: &Path, witness_len: u64) -> io::Result<Self> {
         Ok(Self { file: File::open(path)?, witness_len })
     }
 
     /// Returns whatever follows the paths. The caller verifies it.
-    pub(super) fn read_announcement(&self) -> io::Result<Announcement> {
+    pub fn read_announcement(&self) -> io::Result<Announcement> {
         let mut encoded = [0; Announcement::ENCODED_LEN];
         self.file.read_exact_at(&mut encoded, get_file_len(self.witness_len))?;
         Ok(Announcement::decode(&encoded))
     }
 
     /// Reads every chunk, and fails unless it matches `commitment`.
-    pub(super) fn verify_body(&self, commitment: &Commitment) -> io::Result<()> {
+    pub(crate) fn verify_body(&self, commitment: &Commitment) -> io::Result<()> {
         self.read_verified_chunks(commitment).try_for_each(|chunk| chunk.map(drop))
     }
 
-    pub(super) fn read_verified_chunks(
+    pub(crate) fn read_verified_chunks(
         &self,
         commitment: &Commitment,
     ) -> impl Iterator<Item = io::Result<VerifiedChunk>> {
@@ -124,7 +119,7 @@ impl BodyReader {
     }
 
     /// Returns whatever the file has at the position of chunk `index`. The caller verifies it.
-    pub(crate) fn read_chunk(&self, index: u32) -> io::Result<RawChunk> {
+    pub fn read_chunk(&self, index: u32) -> io::Result<RawChunk> {
         let offset = u64::from(index) * CHUNK_LEN as u64;
         let chunk_len = self.witness_len.saturating_sub(offset).min(CHUNK_LEN as u64);
         let mut bytes = Buffer::allocate(chunk_len as usize);

@@ -9,13 +9,13 @@ use std::{fs, io};
 
 use witness_commitment::{Announcement, CommitmentId};
 
-use super::BodySource;
-use super::body_file::get_file_len;
+use crate::BodySource;
+use crate::body_file::get_file_len;
 
-pub(super) const BLOCK_BYTES: u64 = 4096;
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     /// Orders the copies by the time of storing.
     pub sequence: u64,
     pub id: CommitmentId,
@@ -68,7 +68,7 @@ impl Entry {
 }
 
 /// Lists the body files in `directory`, which may be missing. Changes nothing.
-pub(super) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
+pub(crate) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
     let files = match fs::read_dir(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         result => result?.collect::<io::Result<_>>()?,
@@ -77,7 +77,7 @@ pub(super) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
 }
 
 /// Parses the two fields of a displayed [`CommitmentId`].
-pub(super) fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
+pub(crate) fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
     Some(CommitmentId {
         height: height.parse().ok()?,
         digest: hex::decode(digest).ok()?.try_into().ok()?,
@@ -85,13 +85,13 @@ pub(super) fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
 }
 
 /// Returns the most that the file of a witness occupies.
-pub(super) fn get_disk_len(witness_len: u64) -> u64 {
+pub(crate) fn get_disk_len(witness_len: u64) -> u64 {
     (get_file_len(witness_len) + Announcement::ENCODED_LEN as u64).next_multiple_of(BLOCK_BYTES)
 }
 
 /// An own body above the finalized height is *pinned*: only a new own copy replaces it.
 #[derive(Default)]
-pub(super) struct Index {
+pub(crate) struct Index {
     entries: BTreeMap<CommitmentId, Entry>,
     /// The entries that are not pinned, in the order of storing.
     evictable: BTreeSet<(u64, CommitmentId)>,

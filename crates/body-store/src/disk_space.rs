@@ -7,21 +7,22 @@ const RESERVED_BYTES: u64 = 256 << 20;
 const RESERVED_INODE_COUNT: u64 = 16;
 
 /// Returns the space of a directory's file system, if that reports a size.
-pub(super) type SpaceProbe = Box<dyn Fn(&Path) -> Option<DiskSpace> + Send + Sync>;
+pub(crate) type SpaceProbe = Box<dyn Fn(&Path) -> Option<DiskSpace> + Send + Sync>;
 
 #[derive(Clone, Copy)]
-pub(super) struct DiskSpace {
+pub(crate) struct DiskSpace {
     pub available_bytes: u64,
     pub reserved_bytes: u64,
     /// The files that must be removed so that a new one leaves the reserve of inodes.
     pub excess_file_count: u64,
 }
 
-pub(super) fn compute_reserved_bytes(total_bytes: u64) -> u64 {
+/// Returns how much of a file system of `total_bytes` the bodies leave free.
+pub fn compute_reserved_bytes(total_bytes: u64) -> u64 {
     RESERVED_BYTES.min(total_bytes / 10)
 }
 
-pub(super) fn probe_space(directory: &Path) -> Option<DiskSpace> {
+pub(crate) fn probe_space(directory: &Path) -> Option<DiskSpace> {
     let stats = rustix::fs::statvfs(directory).ok().filter(|stats| stats.f_blocks > 0)?;
     let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
     // A file system without a limit on inodes reports 0 of them.

@@ -12,14 +12,12 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use witness_commitment::CommitmentId;
-use witness_protocol::StoredState;
+use witness_os::files::replace_file;
 
-use super::body_index::{parse_id, read_entries};
-use super::final_marker::remove_final_marker;
-use super::replace_file::replace_file;
-use crate::Config;
+use crate::body_index::{parse_id, read_entries};
+use crate::final_marker::remove_final_marker;
 
-pub(super) struct ReopenedIds {
+pub(crate) struct ReopenedIds {
     ids: Mutex<BTreeSet<CommitmentId>>,
     /// Locked during a write, for which a lookup in `ids` must not wait.
     path: Mutex<PathBuf>,
@@ -66,7 +64,7 @@ fn read_reopened_ids(body_directory: &Path) -> BTreeSet<CommitmentId> {
 }
 
 /// Returns the own bodies that do not count toward `unfinalized_limit_mib`.
-pub(super) fn read_exempt_ids(body_directory: &Path) -> BTreeSet<CommitmentId> {
+pub(crate) fn read_exempt_ids(body_directory: &Path) -> BTreeSet<CommitmentId> {
     read_ids(&get_exempt_list_path(body_directory))
 }
 
@@ -77,38 +75,37 @@ fn read_ids(path: &Path) -> BTreeSet<CommitmentId> {
     fields.filter_map(|(height, digest)| parse_id(height, digest)).collect()
 }
 
-impl Config {
-    /// Adds what a reset of `stored` to `height` abandons to both lists. The store must be locked.
-    /// Returns the path of the list of exempt bodies, if that has grown.
-    pub(super) fn record_reopened_bodies(
-        &self,
-        StoredState { store, published_ids, .. }: &StoredState,
-        height: u64,
-    ) -> anyhow::Result<Option<PathBuf>> {
-        let body_directory = self.get_body_directory();
-        remove_final_marker(&body_directory)?;
-        let mut reopened_ids = read_reopened_ids(&body_directory);
-        if store.finalized_height > Some(height) {
-            reopened_ids = (store.commitments.values())
-                .map(|announcement| announcement.commitment.compute_id())
-                .filter(|id| Some(id.height) <= store.finalized_height || reopened_ids.contains(id))
-                .filter(|id| id.height > height)
-                .collect();
-            write_ids(&get_list_path(&body_directory), reopened_ids.iter().copied())?;
-        }
-        let earlier_ids = read_exempt_ids(&body_directory);
-        let exempt_ids: BTreeSet<_> = (read_entries(&body_directory)?.into_iter())
-            .filter_map(|entry| entry.is_own.then_some(entry.id))
-            // A repair restores these if their files are missing.
-            .chain(published_ids.iter().copied())
-            .filter(|id| id.height > height || earlier_ids.contains(id))
-            .filter(|id| !reopened_ids.contains(id))
+/// Adds what a reset from `finalized_height` to `height` abandons to both lists. `commitment_ids` and
+/// `published_ids` are those of the commitment store, which must be locked. Returns the path of the
+/// list of exempt bodies, if that has grown.
+pub fn record_reopened_bodies(
+    body_directory: &Path,
+    commitment_ids: impl Iterator<Item = CommitmentId>,
+    published_ids: impl Iterator<Item = CommitmentId>,
+    finalized_height: Option<u64>,
+    height: u64,
+) -> io::Result<Option<PathBuf>> {
+    remove_final_marker(body_directory)?;
+    let mut reopened_ids = read_reopened_ids(body_directory);
+    if finalized_height > Some(height) {
+        reopened_ids = commitment_ids
+            .filter(|id| Some(id.height) <= finalized_height || reopened_ids.contains(id))
+            .filter(|id| id.height > height)
             .collect();
-        if exempt_ids.is_subset(&earlier_ids) {
-            return Ok(None);
-        }
-        let path = get_exempt_list_path(&body_directory);
-        write_ids(&path, exempt_ids)?;
-        Ok(Some(path))
+        write_ids(&get_list_path(body_directory), reopened_ids.iter().copied())?;
     }
+    let earlier_ids = read_exempt_ids(body_directory);
+    let exempt_ids: BTreeSet<_> = (read_entries(body_directory)?.into_iter())
+        .filter_map(|entry| entry.is_own.then_some(entry.id))
+        // A repair restores these if their files are missing.
+        .chain(published_ids)
+        .filter(|id| id.height > height || earlier_ids.contains(id))
+        .filter(|id| !reopened_ids.contains(id))
+        .collect();
+    if exempt_ids.is_subset(&earlier_ids) {
+        return Ok(None);
+    }
+    let path = get_exempt_list_path(body_directory);
+    write_ids(&path, exempt_ids)?;
+    Ok(Some(path))
 }

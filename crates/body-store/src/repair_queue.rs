@@ -10,7 +10,7 @@ const RETRY_DELAY_MIN: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(super) struct RepairQueue {
+pub(crate) struct RepairQueue {
     order: BTreeSet<(Instant, CommitmentId)>,
     /// The due time of each body, and the delay before it.
     attempts: BTreeMap<CommitmentId, (Instant, Duration)>,

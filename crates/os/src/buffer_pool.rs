@@ -14,7 +14,7 @@ use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use witness_commitment::CHUNK_LEN;
-use witness_protocol::wire::FRAME_LEN_MAX;
+use witness_wire::FRAME_LEN_MAX;
 
 /// The pool grows by one huge page at a time.
 const SLAB_BYTES: usize = 2 << 20;
@@ -60,7 +60,7 @@ fn map_slab() -> &'static mut [u8] {
 
 /// Touches new memory, while no chunk is arriving, until the pool holds a full memory cache. A
 /// download evicts before it allocates, but an upload does not, so `is_producer` adds room for one.
-pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize, is_producer: bool) {
+pub fn grow_pool_ahead(memory_cache_bytes: usize, is_producer: bool) {
     let upload_bytes = if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 };
     let mut seen_take_count = 0;
     while POOL.lock().slot_count * CHUNK_LEN < memory_cache_bytes + upload_bytes {
@@ -77,13 +77,13 @@ pub(crate) fn grow_pool_ahead(memory_cache_bytes: usize, is_producer: bool) {
 }
 
 /// A writable buffer whose initial content is unspecified. Overwrite all of it before freezing it.
-pub(crate) enum Buffer {
+pub enum Buffer {
     Pooled(Slot),
     Heap(Vec<u8>),
 }
 
 /// Memory that returns to the pool on drop.
-pub(crate) struct Slot {
+pub struct Slot {
     memory: &'static mut [u8],
     range: Range<usize>,
 }
@@ -91,7 +91,7 @@ pub(crate) struct Slot {
 impl Buffer {
     /// Returns a buffer of `len` bytes. Only a full chunk or its frame is pooled: the caches count
     /// bytes, so a short chunk must not occupy a whole slot.
-    pub(crate) fn allocate(len: usize) -> Self {
+    pub fn allocate(len: usize) -> Self {
         match len {
             CHUNK_LEN..=SLOT_BYTES => {
                 let end = len.next_multiple_of(SECTOR_BYTES);
@@ -102,7 +102,7 @@ impl Buffer {
     }
 
     /// Makes the buffer immutable and shareable, without copying it.
-    pub(crate) fn freeze(self) -> Bytes {
+    pub fn freeze(self) -> Bytes {
         match self {
             Self::Pooled(slot) => Bytes::from_owner(slot),
             Self::Heap(bytes) => bytes.into(),
@@ -152,18 +152,18 @@ impl DerefMut for Buffer {
 }
 
 /// A [`Buffer`] that is filled from pieces of any size.
-pub(crate) struct PartialBuffer {
+pub struct PartialBuffer {
     buffer: Buffer,
     filled_len: usize,
 }
 
 impl PartialBuffer {
-    pub(crate) fn allocate(len: usize) -> Self {
+    pub fn allocate(len: usize) -> Self {
         Self { buffer: Buffer::allocate(len), filled_len: 0 }
     }
 
     /// Moves as many bytes as fit from the front of `input`. Returns whether the buffer is full.
-    pub(crate) fn fill_from(&mut self, input: &mut &[u8]) -> bool {
+    pub fn fill_from(&mut self, input: &mut &[u8]) -> bool {
         let (piece, rest) = input.split_at(input.len().min(self.get_missing_len()));
         self.buffer[self.filled_len..][..piece.len()].copy_from_slice(piece);
         *input = rest;
@@ -171,7 +171,7 @@ impl PartialBuffer {
     }
 
     /// Returns the missing bytes, followed by whatever is unused of a pooled buffer's slot.
-    pub(crate) fn get_unfilled(&mut self) -> &mut [u8] {
+    pub fn get_unfilled(&mut self) -> &mut [u8] {
         match &mut self.buffer {
             Buffer::Pooled(slot) => &mut slot.memory[slot.range.start + self.filled_len..],
             Buffer::Heap(bytes) => &mut bytes[self.filled_len..],
@@ -179,17 +179,17 @@ impl PartialBuffer {
     }
 
     /// Marks `len` more bytes as filled. Returns whether the buffer is full.
-    pub(crate) fn advance_filled(&mut self, len: usize) -> bool {
+    pub fn advance_filled(&mut self, len: usize) -> bool {
         self.filled_len += len;
         self.get_missing_len() == 0
     }
 
-    pub(crate) fn get_missing_len(&self) -> usize {
+    pub fn get_missing_len(&self) -> usize {
         self.buffer.len() - self.filled_len
     }
 
     /// Returns the bytes filled so far. They are copied only if the buffer is not full.
-    pub(crate) fn freeze(self) -> Bytes {
+    pub fn freeze(self) -> Bytes {
         match self.get_missing_len() {
             0 => self.buffer.freeze(),
             _ => Bytes::copy_from_slice(&self.buffer[..self.filled_len]),

@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatfs};
 use tracing::warn;
 use witness_commitment::{Commitment, CommitmentId};
+use witness_os::files::{is_out_of_space, is_unsupported};
 
-use super::body_cache::RECLAIM_TIMEOUT;
-use super::body_index::{Entry, get_disk_len};
-use super::disk_space::compute_reserved_bytes;
-use super::{BodyCache, BodySource};
-use crate::files::{is_out_of_space, is_unsupported};
+use crate::body_cache::RECLAIM_TIMEOUT;
+use crate::body_index::{Entry, get_disk_len};
+use crate::disk_space::compute_reserved_bytes;
+use crate::{BodyCache, BodySource};
 
 /// What a publish needs beside its body, for its commitment and its signing record.
 const RECORD_BYTES: u64 = 1 << 20;
@@ -28,7 +28,7 @@ const PROBE_WRITE_LEN: usize = 1 << 20;
 
 /// What a probe does on a file system that cannot allocate bytes without writing them.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum ProbeFallback {
+pub(crate) enum ProbeFallback {
     WriteOneByte,
     WriteAllBytes,
 }
@@ -36,7 +36,7 @@ pub(super) enum ProbeFallback {
 /// Occupies and frees a number of bytes in a directory. Returns false if it occupied only one.
 type QuotaProbe = Box<dyn Fn(&Path, u64, ProbeFallback) -> io::Result<bool> + Send + Sync>;
 
-pub(super) struct DiskQuota {
+pub(crate) struct DiskQuota {
     pub probe: QuotaProbe,
     /// A probe that fails briefly occupies the rest of the quota, so probes must not overlap.
     pub probe_lock: Mutex<()>,
@@ -108,7 +108,7 @@ fn allocate_bytes(file: &File, len: u64) -> io::Result<bool> {
 impl BodyCache {
     /// Takes the present size of all bodies for a limit that a write has hit, and evicts bodies until
     /// `new_entry` and a reserve fit. Returns false if none can be evicted.
-    pub(super) fn lower_observed_limit(
+    pub(crate) fn lower_observed_limit(
         &self,
         new_entry: Option<&Entry>,
         mut handle_eviction: impl FnMut(CommitmentId),
@@ -144,7 +144,7 @@ impl BodyCache {
 
     /// Calls `write`, and while that finds no space, evicts for `new_entry` and calls it again, up to
     /// three times.
-    pub(super) fn retry_with_eviction(
+    pub(crate) fn retry_with_eviction(
         &self,
         new_entry: &Entry,
         mut handle_eviction: impl FnMut(CommitmentId),
@@ -166,7 +166,7 @@ impl BodyCache {
 
     /// Fails if the file system rejects writes, or if a quota leaves no room for the own body of
     /// `commitment` and the reserved ones, even after evictions. The caller holds `probe_lock`.
-    pub(super) fn probe_write(
+    pub(crate) fn probe_write(
         &self,
         commitment: &Commitment,
         source: BodySource,
@@ -211,7 +211,7 @@ impl BodyCache {
     }
 
     /// Raises the observed limit if it would cause an eviction for `new_bytes`, although they fit.
-    pub(super) fn recheck_observed_limit(&self, new_bytes: u64) {
+    pub(crate) fn recheck_observed_limit(&self, new_bytes: u64) {
         if self.get_used_bytes() + new_bytes > self.quota.get_limit_bytes() {
             let _probe_guard = self.quota.probe_lock.lock();
             _ = self.raise_observed_limit(new_bytes, ProbeFallback::WriteOneByte);
@@ -219,7 +219,7 @@ impl BodyCache {
     }
 
     /// Raises the observed limit if it would refuse an own body of `witness_len` bytes that fits.
-    pub(super) fn recheck_quota_for_publish(&self, witness_len: u64) {
+    pub(crate) fn recheck_quota_for_publish(&self, witness_len: u64) {
         let _probe_guard = self.quota.probe_lock.lock();
         let index = self.index.lock();
         let new_bytes = get_disk_len(witness_len);
@@ -233,7 +233,7 @@ impl BodyCache {
     }
 
     /// Returns false if a write of one byte fails with another error than a lack of space.
-    pub(super) fn is_writable(&self) -> bool {
+    pub(crate) fn is_writable(&self) -> bool {
         let _probe_guard = self.quota.probe_lock.lock();
         let result = (self.quota.probe)(&self.directory, 1, ProbeFallback::WriteOneByte);
         result.err().is_none_or(|error| is_out_of_space(&error))
@@ -252,7 +252,7 @@ impl BodyCache {
 
     /// Checks that twice the pinned bodies fit, so that `status` warns of a quota as early as of a
     /// full disk. Call it after the write of an own body.
-    pub(super) fn probe_unfinalized_space(&self) {
+    pub(crate) fn probe_unfinalized_space(&self) {
         let _probe_guard = self.quota.probe_lock.lock();
         let index = self.index.lock();
         let pinned_bytes = index.get_pinned_bytes();
@@ -304,8 +304,8 @@ mod tests {
     use witness_commitment::{Announcement, Hash, PublicKey, Signature, split_witness};
 
     use super::*;
-    use crate::config::StorageConfig;
-    use crate::storage::disk_space::DiskSpace;
+    use crate::CacheLimits;
+    use crate::disk_space::DiskSpace;
 
     const WITNESS_LEN: u64 = 1 << 20;
 
@@ -329,7 +329,7 @@ mod tests {
     impl QuotaCache {
         fn new(body_count: u64) -> Self {
             let directory = tempfile::tempdir().unwrap();
-            let mut cache = BodyCache::open(directory.path(), &StorageConfig::default()).unwrap();
+            let mut cache = BodyCache::open(directory.path(), CacheLimits::TEST).unwrap();
             let quota_bytes = Arc::new(AtomicU64::new(body_count * get_disk_len(WITNESS_LEN)));
             let probed_quota_bytes = quota_bytes.clone();
             cache.quota.probe = Box::new(move |directory, len, _| {

@@ -14,20 +14,19 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tracing::warn;
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
+use witness_os::files::{create_directory, sync_parent_directory};
 
-use super::body_file::{BodyReader, append_announcement, get_file_len, write_body};
-use super::body_index::{Entry, Index, get_disk_len};
-use super::disk_quota::DiskQuota;
-use super::disk_space::{DiskSpace, SpaceProbe, probe_space};
-use super::reopened_bodies::{ReopenedIds, read_exempt_ids};
-use crate::config::StorageConfig;
-use crate::files::{create_directory, sync_parent_directory};
+use crate::body_file::{BodyReader, append_announcement, get_file_len, write_body};
+use crate::body_index::{Entry, Index, get_disk_len};
+use crate::disk_quota::DiskQuota;
+use crate::disk_space::{DiskSpace, SpaceProbe, probe_space};
+use crate::reopened_bodies::{ReopenedIds, read_exempt_ids};
 
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 
 /// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
-pub(super) const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// For this long the write of a body from peers pauses for commits. No client waits for it.
@@ -52,7 +51,7 @@ pub(crate) struct UnfinalizedSpace {
     "published witnesses that are not final fill storage.disk_cache_mib: send PUT /v1/finalized, \
      or raise that limit"
 )]
-pub(super) struct PinnedCacheError;
+pub(crate) struct PinnedCacheError;
 
 impl UnfinalizedSpace {
     fn has_room(&self, witness_len: u64) -> bool {
@@ -61,7 +60,7 @@ impl UnfinalizedSpace {
 }
 
 /// Counts an own body toward the limit on those that are not final, until it is dropped.
-pub(crate) struct SpaceReservation {
+pub struct SpaceReservation {
     index: Arc<Mutex<Index>>,
     id: CommitmentId,
 }
@@ -74,37 +73,52 @@ impl Drop for SpaceReservation {
 
 /// Where the bytes of a write come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum BodySource {
+pub enum BodySource {
     Publish,
     Peers,
 }
 
-pub(crate) struct BodyCache {
-    pub(super) directory: PathBuf,
+/// The configured sizes of a [`BodyCache`].
+#[derive(Clone, Copy, Debug)]
+pub struct CacheLimits {
+    /// The cap on all bodies, which only pinned ones may exceed. At 0, only own bodies are stored.
+    pub disk_cache_mib: u32,
+    /// The cap on the pinned bodies. At 0, all that the disk has.
+    pub unfinalized_limit_mib: u32,
+}
+
+#[cfg(test)]
+impl CacheLimits {
+    pub(crate) const TEST: Self = Self { disk_cache_mib: 16384, unfinalized_limit_mib: 0 };
+}
+
+/// The directory of bodies and its index.
+pub struct BodyCache {
+    pub(crate) directory: PathBuf,
     capacity_bytes: u64,
     unfinalized_limit_bytes: u64,
-    pub(super) index: Arc<Mutex<Index>>,
-    pub(super) space_probe: SpaceProbe,
+    pub(crate) index: Arc<Mutex<Index>>,
+    pub(crate) space_probe: SpaceProbe,
     /// What all bodies together may occupy of the file system, as last measured.
     disk_limit_bytes: AtomicU64,
-    pub(super) quota: DiskQuota,
+    pub(crate) quota: DiskQuota,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
-    pub(super) missing_own_ids: Vec<CommitmentId>,
+    pub missing_own_ids: Vec<CommitmentId>,
     /// The commitments that were final before a `finality reset`.
-    pub(super) reopened_ids: ReopenedIds,
+    pub(crate) reopened_ids: ReopenedIds,
     /// The own bodies that a `finality reset` has exempted from `unfinalized_limit_bytes`.
     exempt_ids: BTreeSet<CommitmentId>,
 }
 
 impl BodyCache {
     /// Indexes `directory`, and removes what an interrupted write left there.
-    pub(crate) fn open(directory: &Path, config: &StorageConfig) -> io::Result<Self> {
+    pub fn open(directory: &Path, limits: CacheLimits) -> io::Result<Self> {
         create_directory(directory)?;
         let to_bytes = |mib| u64::from(mib) << 20;
         let cache = Self {
             directory: directory.into(),
-            capacity_bytes: to_bytes(config.disk_cache_mib),
-            unfinalized_limit_bytes: match config.unfinalized_limit_mib {
+            capacity_bytes: to_bytes(limits.disk_cache_mib),
+            unfinalized_limit_bytes: match limits.unfinalized_limit_mib {
                 0 => u64::MAX,
                 limit_mib => to_bytes(limit_mib),
             },
@@ -134,7 +148,7 @@ impl BodyCache {
     }
 
     /// Applies a lowered `disk_cache_mib`. Call it at the start, once finality is known.
-    pub(super) fn remove_excess_bodies(&self) {
+    pub fn remove_excess_bodies(&self) {
         let mut index = self.index.lock();
         let mut removed = index.list_entries();
         removed.retain(|entry| self.capacity_bytes == 0 && !entry.is_own);
@@ -148,13 +162,13 @@ impl BodyCache {
     }
 
     /// Removes a body, even a pinned one.
-    pub(super) fn remove_body(&self, id: CommitmentId) {
+    pub fn remove_body(&self, id: CommitmentId) {
         let entry = self.index.lock().remove_entry(id);
         entry.inspect(|entry| self.remove_file(entry));
     }
 
     /// Takes the bodies whose files someone else has removed out of the index, and returns them.
-    pub(super) fn remove_missing_entries(&self) -> Vec<CommitmentId> {
+    pub(crate) fn remove_missing_entries(&self) -> Vec<CommitmentId> {
         let mut entries = self.index.lock().list_entries();
         entries.retain(|entry| matches!(self.get_path(entry).try_exists(), Ok(false)));
         let mut index = self.index.lock();
@@ -164,7 +178,7 @@ impl BodyCache {
 
     /// Returns the pinned bodies that are served, although their files are missing or too short,
     /// each with the number of bytes that it lacks.
-    pub(super) fn list_incomplete_pinned_ids(&self) -> Vec<(CommitmentId, u64)> {
+    pub(crate) fn list_incomplete_pinned_ids(&self) -> Vec<(CommitmentId, u64)> {
         let get_entry = |id| self.index.lock().get_entry(id);
         let count_missing_bytes = |entry: &Entry| {
             let expected_len = get_file_len(entry.witness_len) + Announcement::ENCODED_LEN as u64;
@@ -184,7 +198,7 @@ impl BodyCache {
     }
 
     /// Durably rewrites the end of the own file of `announcement`.
-    pub(super) fn restore_announcement(&self, announcement: &Announcement) -> io::Result<()> {
+    pub(crate) fn restore_announcement(&self, announcement: &Announcement) -> io::Result<()> {
         let entry = self.index.lock().get_entry(announcement.commitment.compute_id());
         let path = self.get_path(&entry.ok_or(ErrorKind::NotFound)?);
         let file = fs::File::options().write(true).open(path)?;
@@ -193,39 +207,39 @@ impl BodyCache {
     }
 
     /// Returns true if the bodies share a file system with the commitment store.
-    pub(super) fn is_on_parent_device(&self) -> bool {
+    pub(crate) fn is_on_parent_device(&self) -> bool {
         let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
         get_device(&self.directory) == self.directory.parent().and_then(get_device)
     }
 
     /// Creates the directory if it was removed since the start, and then returns true.
-    pub(super) fn restore_directory(&self) -> io::Result<bool> {
+    pub(crate) fn restore_directory(&self) -> io::Result<bool> {
         match self.directory.try_exists()? {
             true => Ok(false),
             false => create_directory(&self.directory).map(|()| true),
         }
     }
 
-    pub(crate) fn list_ids(&self) -> BTreeSet<CommitmentId> {
+    pub fn list_ids(&self) -> BTreeSet<CommitmentId> {
         self.index.lock().list_ids()
     }
 
     /// Returns the own bodies above the finalized height.
-    pub(super) fn list_pinned_ids(&self) -> Vec<CommitmentId> {
+    pub fn list_pinned_ids(&self) -> Vec<CommitmentId> {
         self.index.lock().list_pinned_ids()
     }
 
-    pub(crate) fn get_used_bytes(&self) -> u64 {
+    pub fn get_used_bytes(&self) -> u64 {
         self.index.lock().get_total_bytes()
     }
 
     /// Lets the own bodies up to `finalized_height` be evicted.
-    pub(crate) fn advance_finality(&self, finalized_height: Option<u64>) {
+    pub fn advance_finality(&self, finalized_height: Option<u64>) {
         self.index.lock().advance_finality(finalized_height);
     }
 
     /// Returns `None` if the file system reports no size.
-    pub(crate) fn measure_available_bytes(&self) -> Option<u64> {
+    pub fn measure_available_bytes(&self) -> Option<u64> {
         self.measure_file_system().map(|space| space.available_bytes)
     }
 
@@ -249,7 +263,7 @@ impl BodyCache {
     }
 
     /// Reserves the space of an own body, or returns what is left if that does not suffice.
-    pub(super) fn reserve_space(
+    pub(crate) fn reserve_space(
         &self,
         commitment: &Commitment,
     ) -> Result<SpaceReservation, UnfinalizedSpace> {
@@ -267,7 +281,7 @@ impl BodyCache {
     /// Returns the pinned bodies of the branch that a new block at `height` abandons, in ascending
     /// order: those from `height` up, and those whose height has another published block. Only
     /// replicas and bodies that were final before a reset qualify, never a confirmed publish.
-    pub(super) fn list_abandoned_ids(&self, height: u64) -> Vec<CommitmentId> {
+    pub(crate) fn list_abandoned_ids(&self, height: u64) -> Vec<CommitmentId> {
         let index = self.index.lock();
         let (mut ids, published_ids): (Vec<_>, Vec<_>) =
             index.list_pinned_ids().into_iter().partition(|id| {
@@ -279,7 +293,7 @@ impl BodyCache {
         ids
     }
 
-    pub(super) fn unpin_body(&self, id: CommitmentId) {
+    pub(crate) fn unpin_body(&self, id: CommitmentId) {
         let mut index = self.index.lock();
         if index.is_pinned(id) {
             index.unpin_entry(id);
@@ -298,24 +312,24 @@ impl BodyCache {
     }
 
     /// Does no I/O. Returns true if another own body of `witness_len` bytes can be pinned.
-    pub(super) fn has_room(&self, witness_len: u64) -> bool {
+    pub(crate) fn has_room(&self, witness_len: u64) -> bool {
         self.get_unfinalized_space(&self.index.lock()).has_room(witness_len)
     }
 
     /// Returns the space of the pinned bodies if they fill half of it, or the whole disk cache.
-    pub(super) fn check_unfinalized_space(&self) -> Option<UnfinalizedSpace> {
+    pub(crate) fn check_unfinalized_space(&self) -> Option<UnfinalizedSpace> {
         let space = self.get_unfinalized_space(&self.index.lock());
         (space.used_bytes > self.get_eviction_threshold().min(space.limit_bytes / 2))
             .then_some(space)
     }
 
-    pub(super) fn get_eviction_threshold(&self) -> u64 {
+    pub(crate) fn get_eviction_threshold(&self) -> u64 {
         if self.capacity_bytes == 0 { FINAL_OWN_BYTES_MAX } else { self.capacity_bytes }
     }
 
     /// Returns whether a body from peers is worth writing: it `is_own` and has no intact own file, or it
     /// is not stored and fits the cap.
-    pub(super) fn needs_body(&self, commitment: &Commitment, is_own: bool) -> bool {
+    pub(crate) fn needs_body(&self, commitment: &Commitment, is_own: bool) -> bool {
         let (index, id) = (self.index.lock(), commitment.compute_id());
         match index.get_entry(id).filter(|_| !index.is_suspect(id)) {
             Some(entry) => is_own && !entry.is_own,
@@ -323,37 +337,37 @@ impl BodyCache {
         }
     }
 
-    pub(super) fn has_body(&self, id: CommitmentId) -> bool {
+    pub(crate) fn has_body(&self, id: CommitmentId) -> bool {
         let index = self.index.lock();
         index.get_entry(id).is_some() && !index.is_suspect(id)
     }
 
     /// Returns whether the file is known to be that of an accepted publish.
-    pub(super) fn is_published(&self, id: CommitmentId) -> bool {
+    pub fn is_published(&self, id: CommitmentId) -> bool {
         self.index.lock().get_entry(id).is_some_and(|it| it.source == Some(BodySource::Publish))
     }
 
-    pub(super) fn is_replica(&self, id: CommitmentId) -> bool {
+    pub fn is_replica(&self, id: CommitmentId) -> bool {
         self.index.lock().get_entry(id).is_some_and(|entry| entry.is_replica())
     }
 
     /// Marks the body as published if a repair writes it.
-    pub(super) fn expect_published_body(&self, id: CommitmentId) {
+    pub fn expect_published_body(&self, id: CommitmentId) {
         self.index.lock().add_missing_source(id, Some(BodySource::Publish));
     }
 
-    pub(crate) fn is_pinned(&self, id: CommitmentId) -> bool {
+    pub fn is_pinned(&self, id: CommitmentId) -> bool {
         self.index.lock().is_pinned(id)
     }
 
-    pub(crate) fn open_body(&self, id: CommitmentId) -> io::Result<BodyReader> {
+    pub fn open_body(&self, id: CommitmentId) -> io::Result<BodyReader> {
         let entry = self.index.lock().get_entry(id).ok_or(ErrorKind::NotFound)?;
         BodyReader::open(&self.get_path(&entry), entry.witness_len)
     }
 
     /// Stores a whole body. An own body, which comes with its `announcement`, is durable on return;
     /// any other may be lost in a crash. `handle_eviction` gets each body that is evicted for it.
-    pub(super) fn store_body(
+    pub(crate) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
@@ -455,19 +469,19 @@ impl BodyCache {
 
     /// Stops serving a body. Returns its entry for [`Self::remove_file`], which can be slow, unless
     /// the body is pinned.
-    pub(super) fn discard_body(&self, id: CommitmentId) -> Option<Entry> {
+    pub(crate) fn discard_body(&self, id: CommitmentId) -> Option<Entry> {
         self.index.lock().discard_entry(id)
     }
 
     /// Verifies a pinned body after [`Self::discard_body`]. If it is intact, it is served again.
-    pub(super) fn reinstate_body(&self, commitment: &Commitment) -> io::Result<()> {
+    pub(crate) fn reinstate_body(&self, commitment: &Commitment) -> io::Result<()> {
         let id = commitment.compute_id();
         self.open_body(id)?.verify_body(commitment)?;
         self.index.lock().clear_suspect(id);
         Ok(())
     }
 
-    pub(super) fn remove_file(&self, entry: &Entry) {
+    pub(crate) fn remove_file(&self, entry: &Entry) {
         let path = self.get_path(entry);
         if let Err(error) = fs::remove_file(&path)
             && error.kind() != ErrorKind::NotFound
@@ -486,10 +500,10 @@ mod tests {
     use witness_commitment::{Hash, PublicKey, Signature, split_witness};
 
     use super::*;
-    use crate::storage::body_index::BLOCK_BYTES;
+    use crate::body_index::BLOCK_BYTES;
 
     fn open_cache(directory: &Path) -> BodyCache {
-        let cache = BodyCache::open(directory, &StorageConfig::default()).unwrap();
+        let cache = BodyCache::open(directory, CacheLimits::TEST).unwrap();
         BodyCache { capacity_bytes: 2 * BLOCK_BYTES, ..cache }
     }
 

@@ -2,22 +2,18 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tracing::{debug, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
-use witness_protocol::Event;
+use witness_os::files::{DISK_ADVICE, is_out_of_space};
 
-use super::body_cache::{PinnedCacheError, SpaceReservation};
-use super::body_index::Entry;
-use super::repair_queue::RepairQueue;
-use super::{BodyCache, BodySource, DISK_ADVICE, READ_RETRY_DELAY, is_transient_error};
-use crate::engine_handle::EngineHandle;
-use crate::files::is_out_of_space;
-use crate::metrics::Metrics;
+use crate::body_cache::{PinnedCacheError, SpaceReservation};
+use crate::body_index::Entry;
+use crate::repair_queue::RepairQueue;
+use crate::{BodyCache, BodyHost, BodySource, READ_RETRY_DELAY, is_transient_error};
 
 /// A body is written this long after it completes, when this node has forwarded it and its
 /// validator has read it.
@@ -52,10 +48,9 @@ fn describe_write_error(error: &io::Error) -> String {
     }
 }
 
-pub(crate) struct BodyQueue {
-    pub(crate) cache: BodyCache,
-    pub(super) engine: Arc<EngineHandle>,
-    metrics: Metrics,
+pub struct BodyQueue {
+    pub cache: BodyCache,
+    pub(crate) host: Box<dyn BodyHost>,
     jobs: Mutex<Jobs>,
     writer_has_work: Condvar,
     reader_has_work: Condvar,
@@ -68,15 +63,14 @@ pub(crate) struct BodyQueue {
 }
 
 impl BodyQueue {
-    pub(crate) fn new(mut cache: BodyCache, engine: Arc<EngineHandle>, metrics: Metrics) -> Self {
+    pub fn new(mut cache: BodyCache, host: Box<dyn BodyHost>) -> Self {
         let mut jobs = Jobs::default();
         for id in std::mem::take(&mut cache.missing_own_ids) {
             jobs.repairs.schedule_retry(id, Duration::ZERO);
         }
         Self {
             cache,
-            engine,
-            metrics,
+            host,
             jobs: Mutex::new(jobs),
             writer_has_work: Condvar::new(),
             reader_has_work: Condvar::new(),
@@ -87,7 +81,7 @@ impl BodyQueue {
         }
     }
 
-    pub(crate) fn queue_write(&self, commitment: Commitment, chunks: Vec<VerifiedChunk>) {
+    pub fn queue_write(&self, commitment: Commitment, chunks: Vec<VerifiedChunk>) {
         if !self.cache.needs_body(&commitment, self.is_own(&commitment)) {
             return;
         }
@@ -107,7 +101,7 @@ impl BodyQueue {
 
     /// Enforces [`QUEUED_BYTES_MAX`], but keeps one body of any size. Call it after each download,
     /// which may have displaced waiting bodies from the memory cache.
-    pub(crate) fn limit_queued_bytes(&self) {
+    pub fn limit_queued_bytes(&self) {
         let is_over_limit = |commitments: &VecDeque<Commitment>| {
             commitments.len() > 1
                 && commitments.iter().map(|it| it.witness_len).sum::<u64>() > QUEUED_BYTES_MAX
@@ -116,9 +110,7 @@ impl BodyQueue {
         if !is_over_limit(&queued) {
             return;
         }
-        self.engine.query_node(|node| {
-            queued.retain(|it| node.list_chunks_to_store(&it.compute_id()).is_none());
-        });
+        queued.retain(|it| self.host.list_chunks_to_store(&it.compute_id()).is_none());
         while is_over_limit(&queued)
             && let Some(skipped) = queued.pop_front()
         {
@@ -132,22 +124,18 @@ impl BodyQueue {
     }
 
     /// Checks after `delay` that each of these bodies is on disk, and restores it if it is not.
-    pub(crate) fn queue_repairs(
-        &self,
-        ids: impl IntoIterator<Item = CommitmentId>,
-        delay: Duration,
-    ) {
+    pub fn queue_repairs(&self, ids: impl IntoIterator<Item = CommitmentId>, delay: Duration) {
         let mut jobs = self.jobs.lock();
         ids.into_iter().for_each(|id| jobs.repairs.schedule_attempt(id, delay));
         self.writer_has_work.notify_one();
     }
 
-    pub(super) fn pause_repairs(&self) {
+    pub(crate) fn pause_repairs(&self) {
         self.jobs.lock().repairs.pause_attempts();
     }
 
     /// An own body above the finalized height is kept, and verified again.
-    pub(crate) fn queue_removal(&self, id: CommitmentId) {
+    pub fn queue_removal(&self, id: CommitmentId) {
         self.update_finality();
         match self.cache.discard_body(id) {
             Some(entry) => self.jobs.lock().removals.push(entry),
@@ -157,36 +145,36 @@ impl BodyQueue {
     }
 
     /// Removes a body that a read found damaged, and notifies the core.
-    pub(crate) fn discard_body(&self, id: CommitmentId) {
-        self.engine.submit_event(Event::BodyLost(id));
+    pub fn discard_body(&self, id: CommitmentId) {
+        self.host.report_lost_body(id);
         self.queue_removal(id);
     }
 
-    pub(crate) fn queue_read(&self, id: CommitmentId, index: u32) {
+    pub fn queue_read(&self, id: CommitmentId, index: u32) {
         self.jobs.lock().reads.push_back((id, index));
         self.reader_has_work.notify_one();
     }
 
     /// Makes the writer finish its queue without delay, and both threads return.
-    pub(crate) fn close(&self) {
+    pub fn close(&self) {
         self.jobs.lock().is_closed = true;
         self.writer_has_work.notify_one();
         self.reader_has_work.notify_one();
     }
 
     /// Returns why the latest write failed, if it did, and what to do.
-    pub(crate) fn get_error(&self) -> Option<String> {
+    pub fn get_error(&self) -> Option<String> {
         self.last_error.lock().clone()
     }
 
     /// Fails if an own body could not be written, or not be kept until it is final.
-    pub(crate) fn reserve_space(
+    pub fn reserve_space(
         &self,
         commitment: &Commitment,
         source: BodySource,
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
-        let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
+        let report_loss = |id| self.host.report_lost_body(id);
         let record_error = |error| self.record_write_error(commitment, &error);
         let record_fault = |error| {
             if source == BodySource::Publish {
@@ -208,9 +196,7 @@ impl BodyQueue {
         // Only the publish of a new block shows which branch the chain follows.
         if reservation.is_err()
             && source == BodySource::Publish
-            && self
-                .engine
-                .query_node(|node| node.find_announcement(&commitment.compute_id()).is_none())
+            && self.host.find_announcement(&commitment.compute_id()).is_none()
         {
             let mut abandoned_ids = self.cache.list_abandoned_ids(commitment.height);
             while reservation.is_err()
@@ -231,7 +217,7 @@ impl BodyQueue {
         probe_result.map_err(record_error)?;
         reservation.map_err(|space| {
             if source == BodySource::Publish {
-                self.metrics.record_storage_error();
+                self.host.record_storage_error();
             }
             format!("no space for the witness: {space}")
         })
@@ -239,19 +225,19 @@ impl BodyQueue {
 
     /// Returns true if the latest publish was refused, and its witness still does not fit. It must be
     /// for `next_height` or the chain's tip, because a later witness may be smaller.
-    pub(crate) fn lacks_space_for_publish(&self, next_height: u64) -> bool {
+    pub fn lacks_space_for_publish(&self, next_height: u64) -> bool {
         let Some(refused) = *self.refused_publish.lock() else { return false };
         self.update_finality();
         refused.height.saturating_add(1) >= next_height && !self.cache.has_room(refused.witness_len)
     }
 
     /// Returns true if the directory has rejected the latest publish, and every probe since.
-    pub(crate) fn has_publish_write_error(&self) -> bool {
+    pub fn has_publish_write_error(&self) -> bool {
         self.unwritable_publish.lock().is_some()
     }
 
     /// Probes the disk for the latest refused publish, so that readiness returns without another one.
-    pub(crate) fn recheck_refused_publish(&self, next_height: u64) {
+    pub fn recheck_refused_publish(&self, next_height: u64) {
         let unwritable = *self.unwritable_publish.lock();
         if let Some(commitment) = unwritable
             && self.restore_directory().is_ok()
@@ -274,15 +260,15 @@ impl BodyQueue {
 
     fn report_missing_files(&self) {
         let ids = self.cache.remove_missing_entries();
-        ids.iter().for_each(|id| self.engine.submit_event(Event::BodyLost(*id)));
+        ids.iter().for_each(|id| self.host.report_lost_body(*id));
         self.queue_repairs(ids, Duration::ZERO);
     }
 
     /// Evicts bodies after a write to the commitment store has found the disk or a quota full.
-    pub(crate) fn release_quota(&self) {
+    pub fn release_quota(&self) {
         if self.cache.is_on_parent_device() {
             self.update_finality();
-            let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
+            let report_loss = |id| self.host.report_lost_body(id);
             self.cache.lower_observed_limit(None, report_loss);
         }
     }
@@ -290,25 +276,24 @@ impl BodyQueue {
     /// Logs and counts `error`, and returns the warning that `status` now shows.
     fn record_write_error(&self, commitment: &Commitment, error: &io::Error) -> String {
         warn!(height = commitment.height, %error, "cannot store a witness");
-        self.metrics.record_storage_error();
+        self.host.record_storage_error();
         self.last_error.lock().insert(describe_write_error(error)).clone()
     }
 
     /// Returns a warning long before own bodies that are not final fill their space.
-    pub(crate) fn get_space_warning(&self) -> Option<String> {
+    pub fn get_space_warning(&self) -> Option<String> {
         self.update_finality();
         let space = self.cache.check_unfinalized_space();
         space.map(|space| format!("{space}; publishing is refused at the limit"))
     }
 
-    pub(super) fn update_finality(&self) {
-        self.cache
-            .advance_finality(self.engine.query_node(|node| node.get_status().finalized_height));
+    pub(crate) fn update_finality(&self) {
+        self.cache.advance_finality(self.host.get_finalized_height());
     }
 
     /// Stores a body on the calling thread, and reports the result and the evictions to the core.
     /// An own body comes with its `announcement`.
-    pub(crate) fn store_body(
+    pub fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
@@ -316,7 +301,7 @@ impl BodyQueue {
         source: BodySource,
     ) -> io::Result<()> {
         self.update_finality();
-        let report_loss = |id| self.engine.submit_event(Event::BodyLost(id));
+        let report_loss = |id| self.host.report_lost_body(id);
         let result = self.restore_directory().and_then(|()| {
             self.cache.store_body(commitment, chunks, announcement, source, report_loss)
         });
@@ -331,19 +316,18 @@ impl BodyQueue {
         }
         // A failed write leaves an earlier copy in place.
         match self.cache.has_body(id) {
-            true => self.engine.submit_event(Event::BodyStored(id)),
+            true => self.host.report_stored_body(id),
             false => report_loss(id),
         }
         result
     }
 
     /// Stores a body from peers. Returns false if it should be on disk and is not.
-    pub(super) fn write_body(&self, commitment: &Commitment, chunks: &[VerifiedChunk]) -> bool {
+    pub(crate) fn write_body(&self, commitment: &Commitment, chunks: &[VerifiedChunk]) -> bool {
         let (id, is_own) = (commitment.compute_id(), self.is_own(commitment));
         let reservation =
             is_own.then(|| self.reserve_space(commitment, BodySource::Peers).ok()).flatten();
-        let announcement = (reservation.as_ref())
-            .and_then(|_| self.engine.query_node(|node| node.find_announcement(&id)));
+        let announcement = (reservation.as_ref()).and_then(|_| self.host.find_announcement(&id));
         if !self.cache.needs_body(commitment, announcement.is_some()) {
             return !self.cache.needs_body(commitment, is_own);
         }
@@ -358,7 +342,7 @@ impl BodyQueue {
         }
     }
 
-    pub(crate) fn run_writer(&self) {
+    pub fn run_writer(&self) {
         let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
@@ -394,7 +378,7 @@ impl BodyQueue {
         }
     }
 
-    pub(crate) fn run_reader(&self) {
+    pub fn run_reader(&self) {
         loop {
             let mut jobs = self.jobs.lock();
             self.reader_has_work
@@ -408,9 +392,7 @@ impl BodyQueue {
                     std::thread::sleep(READ_RETRY_DELAY);
                     self.queue_read(id, index);
                 }
-                chunk => {
-                    self.engine.submit_event(Event::ChunkLoaded { id, index, chunk: chunk.ok() })
-                }
+                chunk => self.host.report_loaded_chunk(id, index, chunk.ok()),
             }
         }
     }

@@ -7,29 +7,25 @@ use std::time::Duration;
 
 use tracing::{error, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId};
-use witness_protocol::Event;
 
-use super::{BodyQueue, BodySource};
+use crate::{BodyQueue, BodySource};
 
 /// A publish or a live download has normally stored an own body this long after its acceptance.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 impl BodyQueue {
-    pub(super) fn is_own(&self, commitment: &Commitment) -> bool {
+    pub(crate) fn is_own(&self, commitment: &Commitment) -> bool {
         let id = commitment.compute_id();
-        let is_open = self.engine.query_node(|node| {
-            node.get_config().producers.contains(&commitment.producer)
-                && Some(commitment.height) > node.get_status().finalized_height
-        });
+        let is_open = self.host.is_own_unfinalized(commitment);
         (is_open && !self.cache.reopened_ids.contains(&id)) || self.cache.is_pinned(id)
     }
 
     /// Call it when `commitment` is accepted, and when its body is complete in memory. The core
     /// offers only its share to the disk, and no body that it fetched for a peer.
-    pub(crate) fn ensure_own_body(&self, commitment: Commitment) {
+    pub fn ensure_own_body(&self, commitment: Commitment) {
         let id = commitment.compute_id();
         if self.is_own(&commitment) {
-            match self.engine.query_node(|node| node.list_chunks_to_store(&id)) {
+            match self.host.list_chunks_to_store(&id) {
                 Some(chunks) => self.queue_write(commitment, chunks),
                 None => self.queue_repairs([id], FIRST_CHECK_DELAY),
             }
@@ -38,12 +34,11 @@ impl BodyQueue {
 
     /// Starts the repair of each pinned file that is missing or too short. A file that lacks only
     /// bytes of its announcement is completed in place, and stays readable.
-    pub(super) fn check_pinned_files(&self) {
+    pub(crate) fn check_pinned_files(&self) {
         for (id, missing_len) in self.cache.list_incomplete_pinned_ids() {
             if missing_len > Announcement::ENCODED_LEN as u64 {
                 self.discard_body(id);
-            } else if let Some(announcement) =
-                self.engine.query_node(|node| node.find_announcement(&id))
+            } else if let Some(announcement) = self.host.find_announcement(&id)
                 && let Err(error) = self.cache.restore_announcement(&announcement)
             {
                 warn!(height = id.height, %error, "cannot restore the announcement of an own file");
@@ -53,9 +48,9 @@ impl BodyQueue {
 
     /// Tries the file, the memory cache, and for an own body the peers. Returns true if no further
     /// attempt is needed.
-    pub(super) fn repair_body(&self, id: CommitmentId) -> bool {
+    pub(crate) fn repair_body(&self, id: CommitmentId) -> bool {
         self.update_finality();
-        let Some(announcement) = self.engine.query_node(|node| node.find_announcement(&id)) else {
+        let Some(announcement) = self.host.find_announcement(&id) else {
             return !self.cache.is_pinned(id) || self.cache.has_body(id);
         };
         let commitment = announcement.commitment;
@@ -66,12 +61,12 @@ impl BodyQueue {
         // The read error may have been temporary.
         if self.cache.is_pinned(id) {
             let Err(error) = self.cache.reinstate_body(&commitment) else {
-                self.engine.submit_event(Event::BodyStored(id));
+                self.host.report_stored_body(id);
                 return true;
             };
             error!(height = id.height, %error, "a published witness is damaged on disk");
         }
-        if let Some(chunks) = self.engine.query_node(|node| node.list_chunks_to_store(&id)) {
+        if let Some(chunks) = self.host.list_chunks_to_store(&id) {
             return self.write_body(&commitment, &chunks);
         }
         if is_own {
@@ -86,7 +81,7 @@ impl BodyQueue {
             }
             self.pause_repairs();
             if has_space {
-                self.engine.update_node(|node, now| node.demand_witness(now, (&commitment).into()));
+                self.host.demand_witness(&commitment);
             }
         }
         !is_own

@@ -18,7 +18,7 @@ struct Commits {
 
 static COMMITS: Mutex<Commits> = Mutex::new(Commits { running_count: 0, ended_at: None });
 
-pub(super) fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
+pub fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
     COMMITS.lock().running_count += 1;
     let result = commit();
     let mut commits = COMMITS.lock();
@@ -28,7 +28,7 @@ pub(super) fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
 }
 
 /// Sleeps while commits have the disk, but not beyond `deadline`, so that they cannot starve a write.
-pub(super) fn yield_to_commits(deadline: Instant) {
+pub fn yield_to_commits(deadline: Instant) {
     let is_disk_reserved = || {
         let Commits { running_count, ended_at } = *COMMITS.lock();
         running_count > 0 || ended_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_COMMIT)

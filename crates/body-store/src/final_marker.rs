@@ -5,9 +5,10 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use super::BodyCache;
-use super::body_index::Entry;
-use super::replace_file::replace_file;
+use witness_os::files::replace_file;
+
+use crate::BodyCache;
+use crate::body_index::Entry;
 
 fn get_marker_path(body_directory: &Path) -> PathBuf {
     body_directory.with_file_name("last-final")
@@ -18,16 +19,16 @@ fn read_marker(body_directory: &Path) -> Option<Entry> {
 }
 
 /// Returns the marked entry if it is among `entries`. Otherwise its sequence number may have been reused.
-pub(super) fn find_marked_entry(body_directory: &Path, entries: &[Entry]) -> Option<Entry> {
+pub(crate) fn find_marked_entry(body_directory: &Path, entries: &[Entry]) -> Option<Entry> {
     read_marker(body_directory).filter(|marked| entries.contains(marked))
 }
 
 /// Call it for a `finality reset`, after which those bodies must be kept again.
-pub(super) fn remove_final_marker(body_directory: &Path) -> io::Result<()> {
+pub(crate) fn remove_final_marker(body_directory: &Path) -> io::Result<()> {
     match read_marker(body_directory) {
         Some(_) => {
             let path = get_marker_path(body_directory);
-            fs::remove_file(&path).and_then(|()| crate::files::sync_parent_directory(&path))
+            fs::remove_file(&path).and_then(|()| witness_os::files::sync_parent_directory(&path))
         }
         None => Ok(()),
     }
@@ -35,7 +36,7 @@ pub(super) fn remove_final_marker(body_directory: &Path) -> io::Result<()> {
 
 impl BodyCache {
     /// After a failure the previous marker stays, which is still true.
-    pub(super) fn update_final_marker(&self) -> io::Result<()> {
+    pub(crate) fn update_final_marker(&self) -> io::Result<()> {
         let newest = self.index.lock().find_newest_final_entry();
         match newest.filter(|entry| read_marker(&self.directory) != Some(*entry)) {
             Some(entry) => {

@@ -1,0 +1,6 @@
+//! What the daemon's crates share of the operating system: memory for chunks, durable file
+//! operations, and the order of writes to the disk.
+
+pub mod buffer_pool;
+pub mod commit_priority;
+pub mod files;

@@ -1,0 +1,59 @@
+//! Connects the body store to the protocol core and the metrics.
+
+use std::sync::Arc;
+
+use witness_body_store::{BodyHost, WITNESS_LEN_MAX};
+use witness_commitment::{Commitment, CommitmentId, RawChunk, VerifiedAnnouncement, VerifiedChunk};
+use witness_protocol::Event;
+use witness_protocol::limits::WITNESS_MIB_MAX;
+
+use crate::engine_handle::EngineHandle;
+use crate::metrics::Metrics;
+
+const _: () = assert!(WITNESS_MIB_MAX << 20 <= WITNESS_LEN_MAX);
+
+pub(crate) struct RelayBodyHost {
+    pub(crate) engine: Arc<EngineHandle>,
+    pub(crate) metrics: Metrics,
+}
+
+impl BodyHost for RelayBodyHost {
+    fn get_finalized_height(&self) -> Option<u64> {
+        self.engine.query_node(|node| node.get_status().finalized_height)
+    }
+
+    fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
+        self.engine.query_node(|node| {
+            node.get_config().producers.contains(&commitment.producer)
+                && Some(commitment.height) > node.get_status().finalized_height
+        })
+    }
+
+    fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
+        self.engine.query_node(|node| node.find_announcement(id))
+    }
+
+    fn list_chunks_to_store(&self, id: &CommitmentId) -> Option<Vec<VerifiedChunk>> {
+        self.engine.query_node(|node| node.list_chunks_to_store(id))
+    }
+
+    fn demand_witness(&self, commitment: &Commitment) {
+        self.engine.update_node(|node, now| node.demand_witness(now, commitment.into()));
+    }
+
+    fn report_stored_body(&self, id: CommitmentId) {
+        self.engine.submit_event(Event::BodyStored(id));
+    }
+
+    fn report_lost_body(&self, id: CommitmentId) {
+        self.engine.submit_event(Event::BodyLost(id));
+    }
+
+    fn report_loaded_chunk(&self, id: CommitmentId, index: u32, chunk: Option<RawChunk>) {
+        self.engine.submit_event(Event::ChunkLoaded { id, index, chunk });
+    }
+
+    fn record_storage_error(&self) {
+        self.metrics.record_storage_error();
+    }
+}
