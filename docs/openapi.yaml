@@ -387,7 +387,12 @@ components:
       properties:
         code: { type: string, description: A stable identifier. }
         message: { type: string }
-        retryable: { type: boolean, description: Whether the same request can succeed without another call or an operator's change. }
+        retryable:
+          type: boolean
+          description: >-
+            Whether to repeat the same request. True if the relay only lacks something that can still
+            arrive: a peer's message, a turn or header, the rest of a body, space or its signer. False
+            if the request contradicts the relay's keys, limits or records.
         state: { $ref: "#/components/schemas/State" }
         signed:
           type: boolean

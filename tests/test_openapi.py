@@ -23,6 +23,15 @@ from relay import (
 )
 
 DOCUMENT = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
+# The column `retryable` of docs/api.md, by status and code.
+ERROR_TABLE = {
+    (int(status), code): retryable
+    for status, code, retryable in re.findall(
+        r"^\| (\d{3}) \| `(\w+)` \| (\w+) \|",
+        (REPOSITORY / "docs/api.md").read_text(),
+        re.MULTILINE,
+    )
+}
 OPERATIONS = {
     operation["operationId"]: (method.upper(), path, operation)
     for path, item in DOCUMENT["paths"].items()
@@ -73,6 +82,9 @@ class CheckedApi:
         if "schema" not in content:
             return response.body
         jsonschema.validate(response.parse_json(), content["schema"])
+        if status >= 400:
+            error = response.parse_json()
+            assert ERROR_TABLE[status, error["code"]] in ("depends", json.dumps(error["retryable"]))
         return response.parse_json()
 
     def read_events(self, relay: Relay, last_event_id: str) -> Iterator[str]:
@@ -97,6 +109,16 @@ def test_document_is_valid_and_has_the_routes_of_the_server() -> None:
     openapi_spec_validator.validate(DOCUMENT)
     router_source = (REPOSITORY / "crates/relay/src/api/mod.rs").read_text()
     assert set(re.findall(r'\.route\(\s*"([^"]+)"', router_source)) == set(DOCUMENT["paths"])
+
+
+def test_error_table_has_every_code_of_the_server() -> None:
+    source = (REPOSITORY / "crates/relay/src/api/error_cause.rs").read_text()
+    expected: dict[tuple[int, str], str] = {}
+    for status, code, rule in re.findall(r'\((\d{3}), "(\w+)", (\w+)', source):
+        key = (int(status), code)
+        is_constant = rule in ("true", "false") and expected.get(key, rule) == rule
+        expected[key] = rule if is_constant else "depends"
+    assert expected == ERROR_TABLE
 
 
 def test_server_follows_the_document(network: Network) -> None:

@@ -20,7 +20,7 @@ pub struct ErrorBody {
     /// A stable identifier in snake case.
     pub code: String,
     pub message: String,
-    /// Whether the same request can succeed later.
+    /// Whether to repeat the same request: the relay only lacks something that can still arrive.
     pub retryable: bool,
     /// Why a witness or a commitment is not available.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use witness_client::types::{FinalizedBody, RosterResult, ScheduleBody};
 use witness_protocol::{Header, Roster, RosterError, ScheduleError, ScheduleUpdate};
 
 use super::extract::{JsonBody, NoFields, parse_json};
-use super::{Api, ApiError, ApiState};
+use super::{Api, ApiError, ApiState, Cause};
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
@@ -31,7 +30,7 @@ pub(super) async fn put_schedule(
 ) -> Result<Json<ScheduleBody>, ApiError> {
     let result = api.relay.engine.update_node(|node, now| node.update_schedule(now, &update));
     let not_applied = result.map_err(|error| match error {
-        ScheduleError::Conflict { .. } => ApiError::conflict("schedule_conflict", error),
+        ScheduleError::Conflict { .. } => ApiError::new(Cause::ScheduleConflict, error),
         _ => ApiError::invalid_request(error),
     })?;
     api.relay.waiters.wake_all();
@@ -42,9 +41,7 @@ pub(super) async fn put_schedule(
 pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>, ApiError> {
     let roster = api.relay.engine.query_node(|node| node.get_roster().cloned());
     let message = "the relay has no roster: set network.roster_file or call PUT /v1/roster";
-    roster.map(Json).ok_or_else(|| {
-        ApiError::new(StatusCode::NOT_FOUND, "no_roster", message).with_retryable(true)
-    })
+    roster.map(Json).ok_or_else(|| ApiError::new(Cause::NoRoster, message))
 }
 
 pub(super) async fn put_roster(
@@ -67,8 +64,8 @@ pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<RosterResul
         })
     });
     let result = result.map_err(|error| match error {
-        RosterError::Conflict(_) => ApiError::conflict("roster_conflict", error),
-        RosterError::TooManyPending => ApiError::invalid_request(error).with_retryable(true),
+        RosterError::Conflict(_) => ApiError::new(Cause::RosterConflict, error),
+        RosterError::TooManyPending => ApiError::new(Cause::TooManyRosters, error),
         _ => ApiError::invalid_request(error),
     })?;
     api.relay.connector.reload_roster();

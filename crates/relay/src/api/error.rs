@@ -8,6 +8,8 @@ use axum::response::{IntoResponse, Response};
 use witness_client::types::ErrorBody;
 use witness_protocol::{WaitingFor, WitnessState};
 
+use super::Cause;
+
 #[derive(Debug, thiserror::Error)]
 #[error("{}", body.message)]
 pub(super) struct ApiError {
@@ -16,34 +18,30 @@ pub(super) struct ApiError {
 }
 
 impl ApiError {
-    /// Creates an error that is retryable if, and only if, `status` is a server error.
-    pub(super) fn new(status: StatusCode, code: &str, message: impl Display) -> Self {
+    pub(super) fn new(cause: Cause, message: impl Display) -> Self {
+        let (status, code, retryable) = cause.get_properties();
         let body = ErrorBody {
             code: code.to_owned(),
             message: message.to_string(),
-            retryable: status.is_server_error(),
-            state: None,
+            retryable,
+            state: cause.get_state(),
             signed: None,
             waiting_for: None,
             epoch: None,
         };
-        Self { status, body }
+        Self { status: StatusCode::from_u16(status).expect("the status has three digits"), body }
     }
 
     pub(super) fn invalid_request(message: impl Display) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
-    }
-
-    pub(super) fn conflict(code: &str, message: impl Display) -> Self {
-        Self::new(StatusCode::CONFLICT, code, message)
+        Self::new(Cause::InvalidRequest, message)
     }
 
     pub(super) fn storage_failed(message: impl Display) -> Self {
-        Self::new(StatusCode::INSUFFICIENT_STORAGE, "storage_failed", message)
+        Self::new(Cause::StorageFailed, message)
     }
 
     pub(super) fn stopping() -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", "the relay is stopping")
+        Self::new(Cause::Stopping, "the relay is stopping")
     }
 
     pub(super) fn not_ready(waiting_for: WaitingFor) -> Self {
@@ -59,28 +57,17 @@ impl ApiError {
                  force-ready` lets it accept witnesses, but not sign"
             }
         };
-        let mut error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message);
+        let mut error = Self::new(Cause::NotReady, message);
         error.body.waiting_for = Some(waiting_for);
         error
     }
 
-    /// The 404 for a block in `state`. `subject` is `witness` or `commitment`.
-    pub(super) fn not_available(subject: &str, state: WitnessState) -> Self {
-        let cause = describe_state(state);
-        let message =
-            format!("the {subject} is not available: the state is {state}, because {cause}");
-        let error = Self::new(StatusCode::NOT_FOUND, &format!("{subject}_not_available"), message);
-        error.with_state(state).with_retryable(!state.is_terminal())
+    pub(super) fn witness_not_available(state: WitnessState) -> Self {
+        Self::new(Cause::WitnessNotAvailable(state), describe_state("witness", state))
     }
 
-    pub(super) fn with_state(mut self, state: WitnessState) -> Self {
-        self.body.state = Some(state);
-        self
-    }
-
-    pub(super) fn with_retryable(mut self, retryable: bool) -> Self {
-        self.body.retryable = retryable;
-        self
+    pub(super) fn commitment_not_available(state: WitnessState) -> Self {
+        Self::new(Cause::CommitmentNotAvailable(state), describe_state("commitment", state))
     }
 
     pub(super) fn with_signed(mut self, signed: bool) -> Self {
@@ -89,8 +76,8 @@ impl ApiError {
     }
 }
 
-fn describe_state(state: WitnessState) -> &'static str {
-    match state {
+fn describe_state(subject: &str, state: WitnessState) -> String {
+    let reason = match state {
         WitnessState::AwaitingSchedule => "the schedule does not cover this height",
         WitnessState::AwaitingCommitment => {
             "no announcement of the scheduled producer has arrived for this height and block_hash"
@@ -103,7 +90,8 @@ fn describe_state(state: WitnessState) -> &'static str {
         WitnessState::Descheduled => "a newer schedule has replaced the block's signer",
         WitnessState::Equivocated => "the producer signed two witnesses and neither is pinned",
         WitnessState::Pruned => "the height is final and the witness is no longer held",
-    }
+    };
+    format!("the {subject} is not available: the state is {state}, because {reason}")
 }
 
 impl IntoResponse for ApiError {

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use super::ApiError;
 use super::upload::read_bytes;
+use super::{ApiError, Cause};
 
 /// Holds a roster or a schedule of the greatest size.
 const JSON_BYTES_MAX: usize = 16 << 20;
@@ -75,7 +74,7 @@ async fn read_json_bytes(mut body: Body) -> Result<Vec<u8>, ApiError> {
     while let Some(bytes) = read_bytes(&mut body, || false).await? {
         if json.len() + bytes.len() > JSON_BYTES_MAX {
             let message = format!("the JSON body has more than {JSON_BYTES_MAX} bytes");
-            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "invalid_request", message));
+            return Err(ApiError::new(Cause::JsonTooLarge, message));
         }
         json.extend_from_slice(&bytes);
     }

@@ -5,6 +5,7 @@
 mod chain;
 mod disk_stalls;
 mod error;
+mod error_cause;
 mod events;
 mod extract;
 mod half_close;
@@ -25,8 +26,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_extractor, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
@@ -37,6 +38,7 @@ use witness_commitment::{Announcement, PublicKey};
 use witness_protocol::{BlockId, Roster};
 
 use self::error::ApiError;
+use self::error_cause::Cause;
 pub(crate) use self::events::EventLog;
 use self::extract::{NoFields, Query};
 use self::pauses::Pauses;
@@ -127,12 +129,10 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
     ] {
         let Some(address) = address else { continue };
         let router = routes
-            .fallback(async || {
-                ApiError::new(StatusCode::NOT_FOUND, "unknown_path", "no call has this path")
-            })
+            .fallback(async || ApiError::new(Cause::UnknownPath, "no call has this path"))
             .method_not_allowed_fallback(async || {
                 let message = "this path does not support this method";
-                ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+                ApiError::new(Cause::MethodNotAllowed, message)
             })
             .layer(from_fn_with_state(api.clone(), handle_request))
             .with_state(api.clone());
@@ -189,7 +189,7 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
     } else {
         let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \
                        than api.token_file";
-        let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
+        let error = ApiError::new(Cause::Unauthorized, message);
         ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
     };
     if !has_token {

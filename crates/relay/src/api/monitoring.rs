@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
@@ -18,7 +17,7 @@ use witness_protocol::{
 };
 
 use super::extract::{Path, Query};
-use super::{Api, ApiError, ApiState, run_blocking};
+use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::driver::Command;
 use crate::engine_handle::RelayNode;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
@@ -130,7 +129,7 @@ fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
             let message = format!(
                 "the relay cannot sign at height {height}: see the warnings of `witness-relay status`"
             );
-            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", message))
+            Err(ApiError::new(Cause::SignerUnavailable, message))
         }
         _ => Ok(()),
     }

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::StatusCode;
 use witness_body_store::BodySource;
 use witness_client::types::CommitmentBody;
 use witness_commitment::{Commitment, Hash, PublicKey, VerifiedAnnouncement};
@@ -14,7 +13,7 @@ use witness_protocol::{BlockId, CommitmentKey, Event, PublishError, PublishTarge
 
 use super::extract::{Path, Query, WaitQuery};
 use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
-use super::{Api, ApiError, ApiState, describe_commitment, run_blocking};
+use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
 use crate::storage::SignError;
@@ -105,7 +104,7 @@ async fn publish_upload(
     let announcement = signer.sign_commitment(commitment, finalized_height, is_repeat);
     let announcement = announcement.await.map_err(|error| match error {
         SignError::Conflict(signed_root) => describe_conflict(signed_root),
-        SignError::Finalized(_) => ApiError::conflict("finalized", error),
+        SignError::Finalized(_) => ApiError::new(Cause::Finalized, error),
         SignError::Storage(_) => {
             api.relay.metrics.record_storage_error();
             ApiError::storage_failed(error)
@@ -164,7 +163,7 @@ async fn check_record_coverage(
          or schedule another key; if the block is the chain's tip, post its header",
         unrecorded.height, block.height
     );
-    let error = ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message);
+    let error = ApiError::new(Cause::NotReady, message);
     Ok(Some((unrecorded.height, error)))
 }
 
@@ -172,16 +171,14 @@ fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), A
     if target.producer != commitment.producer {
         let message =
             format!("the producer of height {} is now {}", commitment.height, target.producer);
-        return Err(
-            ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message).with_retryable(true)
-        );
+        return Err(ApiError::new(Cause::NotScheduled, message));
     }
     match target.existing.filter(|existing| existing.commitment != *commitment) {
         Some(existing) => Err(describe_conflict(existing.commitment.witness_root)),
         None if target.tombstone_digest.is_some_and(|it| it != commitment.compute_id().digest) => {
             let message = "the producer has signed another witness for this block, whose \
                            commitment the relay has pruned";
-            Err(ApiError::conflict("witness_conflict", message))
+            Err(ApiError::new(Cause::WitnessConflict, message))
         }
         None => Ok(()),
     }
@@ -190,15 +187,13 @@ fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), A
 fn describe_publish_error(error: PublishError) -> ApiError {
     match error {
         PublishError::NotReady => ApiError::not_ready(WaitingFor::Peers),
-        PublishError::Unscheduled { .. } => {
-            ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", error).with_retryable(true)
-        }
-        PublishError::Finalized { .. } => ApiError::conflict("finalized", error),
-        PublishError::Equivocated => ApiError::conflict("equivocated", error),
+        PublishError::Unscheduled { .. } => ApiError::new(Cause::NotScheduled, error),
+        PublishError::Finalized { .. } => ApiError::new(Cause::Finalized, error),
+        PublishError::Equivocated => ApiError::new(Cause::Equivocated, error),
         PublishError::StoreFull { .. } => {
             ApiError::storage_failed(format!("{error}: send PUT /v1/finalized"))
         }
-        PublishError::TooManyBlocks { .. } => ApiError::conflict("too_many_blocks", error),
+        PublishError::TooManyBlocks { .. } => ApiError::new(Cause::TooManyBlocks, error),
     }
 }
 
@@ -207,6 +202,12 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
     if matches!(target, Err(PublishError::StoreFull { .. })) {
         api.relay.metrics.record_storage_error();
     }
+    if matches!(target, Err(PublishError::Unscheduled { .. }))
+        && api.relay.signers.list_producers().is_empty()
+    {
+        let message = "the relay has no key: producer_key_files and signer.producers are empty";
+        return Err(ApiError::new(Cause::MissingKey, message));
+    }
     let target = target.map_err(describe_publish_error)?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(
@@ -214,8 +215,7 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
              signer.producers",
             block.height, target.producer
         );
-        // The schedule of a failover may be on its way.
-        ApiError::new(StatusCode::FORBIDDEN, "not_scheduled", message).with_retryable(true)
+        ApiError::new(Cause::MissingKey, message)
     })?;
     Ok((target, signer))
 }
@@ -249,9 +249,9 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
 }
 
 fn describe_unavailable_signer(error: SignError) -> ApiError {
-    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "signer_unavailable", error)
+    ApiError::new(Cause::SignerUnavailable, error)
 }
 
 fn describe_conflict(signed_root: Hash) -> ApiError {
-    ApiError::conflict("witness_conflict", SignError::Conflict(signed_root))
+    ApiError::new(Cause::WitnessConflict, SignError::Conflict(signed_root))
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -13,9 +12,7 @@ use witness_client::types::{
     CommitmentBody, PinBody, RelayEvent, VerdictBody, WITNESS_ROOT_HEADER,
 };
 use witness_commitment::Commitment;
-use witness_protocol::{
-    BlockId, PinError, ReadResult, Verdict, VerdictError, WaitingFor, WitnessState,
-};
+use witness_protocol::{BlockId, PinError, ReadResult, VerdictError, WaitingFor, WitnessState};
 
 use super::extract::{JsonBody, Path, Query, ReadQuery, WaitQuery};
 use super::half_close::cancel_on_eof;
@@ -23,7 +20,7 @@ use super::read_priority::is_newest_block;
 use super::response_slots::{RESPONSES_MAX, ResponseSlot};
 use super::server::ConnectionCloser;
 use super::witness_body::{create_witness_body, is_stored_body_intact};
-use super::{Api, ApiError, ApiState, Interest, describe_commitment};
+use super::{Api, ApiError, ApiState, Cause, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
 
 /// A request waits for a response slot until its `timeout_ms` ends, and at least this long.
@@ -81,7 +78,7 @@ async fn wait_for_witness(
         if query.timeout_ms > 0 && !state.is_terminal() {
             api.relay.metrics.record_witness_timeout();
         }
-        ApiError::not_available("witness", state)
+        ApiError::witness_not_available(state)
     })
 }
 
@@ -113,7 +110,7 @@ async fn acquire_response_slot(
     let slot = cancel_on_eof(api.response_slots.acquire_slot(block, is_newest, closer));
     timeout_at(deadline.max(Instant::now() + SLOT_WAIT_MIN), slot).await.map_err(|_| {
         let message = format!("{RESPONSES_MAX} other witness responses are in progress");
-        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_reads", message)
+        ApiError::new(Cause::TooManyReads, message)
     })
 }
 
@@ -137,11 +134,7 @@ async fn wait_for_commitment(
         None => Err(node.get_state(block)),
     };
     let result = api.wait_for_block(block, Interest::State, deadline, query, || ()).await;
-    result.map_err(|state| {
-        // Unlike its witness, the commitment of the scheduled producer needs no new header.
-        let is_pending = !matches!(state, WitnessState::Equivocated | WitnessState::Pruned);
-        ApiError::not_available("commitment", state).with_retryable(is_pending)
-    })
+    result.map_err(ApiError::commitment_not_available)
 }
 
 pub(super) async fn pin_commitment(
@@ -153,13 +146,11 @@ pub(super) async fn pin_commitment(
     api.wait_until_ready(block, query.compute_deadline()).await?;
     let result = api.relay.engine.update_node(|node, now| node.pin_commitment(now, block, pin));
     result.map_err(|error| match error {
-        PinError::OtherAccepted { .. } => ApiError::conflict("commitment_conflict", error),
+        PinError::OtherAccepted { .. } => ApiError::new(Cause::CommitmentConflict, error),
         PinError::AmbiguousLength { .. } => ApiError::invalid_request(error),
         PinError::NotReady => ApiError::not_ready(WaitingFor::Peers),
-        PinError::Finalized { .. } => ApiError::conflict("finalized", error),
-        PinError::NotEquivocated { state } => ApiError::conflict("not_equivocated", error)
-            .with_state(state)
-            .with_retryable(state != WitnessState::Pruned),
+        PinError::Finalized { .. } => ApiError::new(Cause::Finalized, error),
+        PinError::NotEquivocated { state } => ApiError::new(Cause::NotEquivocated(state), error),
     })?;
     api.sync_records().await?;
     Ok(Json(pin))
@@ -179,20 +170,10 @@ pub(super) async fn post_verdict(
     });
     let is_withdrawal = result.map_err(|error| match error {
         VerdictError::NotRead { state } => {
-            // A verdict that blames nobody needs no read, only an available witness.
-            let is_pending = verdict.result != Verdict::Invalid && !state.is_terminal();
-            ApiError::conflict("witness_not_available", error)
-                .with_state(state)
-                .with_retryable(is_pending)
+            ApiError::new(Cause::VerdictWithoutRead(state, verdict.result), error)
         }
-        VerdictError::UnknownRoot { state, .. } => {
-            let is_pending =
-                matches!(state, WitnessState::AwaitingSchedule | WitnessState::AwaitingCommitment);
-            ApiError::conflict("witness_not_available", error)
-                .with_state(state)
-                .with_retryable(is_pending)
-        }
-        VerdictError::AmbiguousRoot { .. } => ApiError::conflict("ambiguous_verdict", error),
+        VerdictError::UnknownRoot { state, .. } => ApiError::new(Cause::UnknownRoot(state), error),
+        VerdictError::AmbiguousRoot { .. } => ApiError::new(Cause::AmbiguousVerdict, error),
     })?;
     // The event must follow that of the withdrawn item, which waits for the disk, and must not depend
     // on this client's connection.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, TRANSFER_ENCODING};
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -17,7 +16,7 @@ use witness_commitment::{
 };
 use witness_os::buffer_pool::PartialBuffer;
 
-use super::ApiError;
+use super::{ApiError, Cause};
 
 /// Memory for witnesses that are not yet on disk: two of 60 MiB, or one of any size. More wait.
 const BUDGET_BYTES: u32 = 128 << 20;
@@ -43,13 +42,10 @@ impl<S: Send + Sync> FromRequest<S> for WitnessBody {
                 || (name == TRANSFER_ENCODING && text != b"chunked")
                 || (name == CONTENT_TYPE && text.starts_with(b"multipart/"));
             if is_encoded || name == CONTENT_RANGE {
-                let status = match is_encoded {
-                    true => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-                    false => StatusCode::BAD_REQUEST,
-                };
+                let cause = if is_encoded { Cause::EncodedBody } else { Cause::InvalidRequest };
                 let message =
                     format!("the header {name} is {value:?}: send the whole witness, unencoded");
-                return Err(ApiError::new(status, "invalid_request", message));
+                return Err(ApiError::new(cause, message));
             }
         }
         Ok(Self(request.into_body()))
@@ -113,11 +109,11 @@ pub(super) struct Upload {
 /// Rejects an empty witness, and one longer than `len_max`.
 pub(super) fn check_witness_len(witness_len: u64, len_max: u64) -> Result<(), ApiError> {
     if witness_len == 0 {
-        Err(ApiError::new(StatusCode::BAD_REQUEST, "empty_witness", "the witness has no bytes"))
+        Err(ApiError::new(Cause::EmptyWitness, "the witness has no bytes"))
     } else if witness_len > len_max {
         let message =
             format!("the witness has {witness_len} bytes or more: the limit is {len_max}");
-        Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "witness_too_large", message))
+        Err(ApiError::new(Cause::WitnessTooLarge, message))
     } else {
         Ok(())
     }
@@ -159,12 +155,11 @@ pub(super) async fn read_bytes(
         idle_duration += CONTENDED_IDLE_TIMEOUT;
         if idle_duration >= IDLE_TIMEOUT || is_contended() {
             let message = format!("no byte of the body arrived for {idle_duration:?}");
-            let error = ApiError::new(StatusCode::REQUEST_TIMEOUT, "upload_timeout", message);
-            return Err(error.with_retryable(true));
+            return Err(ApiError::new(Cause::UploadTimeout, message));
         }
     };
     let frame = frame.transpose().map_err(|error| {
-        ApiError::invalid_request(format!("the upload is incomplete: {error}")).with_retryable(true)
+        ApiError::new(Cause::IncompleteBody, format!("the upload is incomplete: {error}"))
     })?;
     // A frame without data holds trailers.
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::StatusCode;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
@@ -20,7 +19,7 @@ use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_protocol::{BlockId, ReadResult, WitnessState};
 
 use super::response_slots::{IdleCause, ResponseSlot};
-use super::{Api, ApiError, Interest, run_blocking};
+use super::{Api, ApiError, Cause, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::rate_limited_log::warn_about_peer;
 
@@ -140,7 +139,7 @@ impl WitnessReader {
         if chunks.as_ref().is_err_and(|state| !state.is_terminal()) {
             api.relay.metrics.record_witness_timeout();
         }
-        if let Some(chunks) = chunks.map_err(|state| ApiError::not_available("witness", state))? {
+        if let Some(chunks) = chunks.map_err(ApiError::witness_not_available)? {
             return Ok(chunks);
         }
         let indexes = next_index..commitment.get_chunk_count().min(next_index + CHUNKS_PER_BATCH);
@@ -168,7 +167,7 @@ pub(super) async fn is_stored_body_intact(
     let result = timeout_at(deadline.max(Instant::now() + VERIFICATION_WAIT_MIN), verification);
     let result = result.await.map_err(|_| {
         let message = "the disk is too slow or too busy to verify the stored witness in time";
-        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_reads", message)
+        ApiError::new(Cause::TooManyReads, message)
     })?;
     Ok(result?.is_some())
 }

@@ -200,7 +200,7 @@ async fn ends_a_wait_when_the_header_names_another_producer() {
     let read = tokio::time::timeout(TIMEOUT, node.read_witness(&block, 10 * TIMEOUT));
     let (result, _) = tokio::join!(read, node.client.post_headers(&headers));
     let error = result.unwrap().unwrap_err();
-    assert_eq!((error.state(), error.is_retryable()), (Some(WitnessState::HeaderMismatch), false));
+    assert_eq!((error.state(), error.is_retryable()), (Some(WitnessState::HeaderMismatch), true));
 }
 
 #[tokio::test]

@@ -114,7 +114,6 @@ async fn every_call_refuses_a_parameter_that_it_does_not_have() {
         ("GET /v1/timeline/1", json!(null)),
         ("GET /v1/events", json!(null)),
         ("GET /v1/evidence", json!(null)),
-        (&format!("PUT {witness_path}"), json!("witness")),
         (&format!("POST {witness_path}/verdict"), json!({ "result": "valid" })),
         (&format!("GET /v1/commitments/1/{hash}"), json!(null)),
         (&format!("PUT /v1/commitments/1/{hash}"), json!({ "witness_root": hash })),
@@ -137,7 +136,6 @@ async fn error_that_a_peer_can_resolve_is_retryable() {
     let (witness_path, hash) = (block.get_witness_path(), block.hash);
     for (request_line, body) in [
         ("GET /v1/roster", json!(null)),
-        (&format!("PUT {witness_path}"), json!("witness")),
         (&format!("POST {witness_path}/verdict"), json!({ "result": "valid" })),
         (
             &format!("POST {witness_path}/verdict"),
@@ -148,6 +146,35 @@ async fn error_that_a_peer_can_resolve_is_retryable() {
         let error = network[1].send_request(request_line, body.to_string()).await.json;
         assert_eq!(error["retryable"], true, "{request_line}: {error}");
     }
+}
+
+#[tokio::test]
+async fn publish_is_retryable_without_the_turn_but_not_without_the_key() {
+    let network = Network::start_line(2).await;
+    let (scheduled, unscheduled) = (Block::generate(1, 1), Block::generate(0, 1));
+    for (index, block, expected) in
+        [(0, &unscheduled, true), (1, &unscheduled, false), (1, &scheduled, false)]
+    {
+        let error = network[index].publish_witness(block).await.unwrap_err();
+        assert_eq!((error.status(), error.is_retryable()), (Some(403), expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn read_whose_failover_header_precedes_its_schedule_is_retryable() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 100));
+    let mut schedule = build_schedule();
+    schedule.version = 2;
+    schedule.turns[0].producer = node.identity;
+    node.client.put_schedule(&schedule).await.unwrap();
+    node.post_header(&block).await;
+    assert!(node.read_witness(&block, TIMEOUT).await.unwrap_err().is_retryable());
+    schedule.version = 3;
+    schedule.turns = build_schedule().turns;
+    node.client.put_schedule(&schedule).await.unwrap();
+    node.publish_witness(&block).await.unwrap();
+    assert_eq!(node.read_witness(&block, TIMEOUT).await.unwrap(), block.witness);
 }
 
 #[tokio::test]
