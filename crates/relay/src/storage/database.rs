@@ -34,7 +34,7 @@ use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_
 
 /// Covers the tables, the encoding of records and the body files. Raise it for every new kind or
 /// field of a record, so that earlier releases refuse the store.
-const FORMAT_VERSION: u64 = 2;
+pub(super) const FORMAT_VERSION: u64 = 3;
 
 /// It has neither `row_checksum` nor `inode_hash`, and is converted when it is opened.
 const FIRST_FORMAT_VERSION: u64 = 1;
@@ -228,16 +228,17 @@ impl Database {
 
     /// Verifies the file, or creates it, and returns every row. All of them are durable.
     pub(crate) fn load_rows(&mut self) -> Result<Rows, DatabaseError> {
-        self.load_decoded(|rows| Ok(rows.clone()))
+        self.load_decoded(|rows, _| Ok(rows.clone()))
     }
 
-    /// Like [`Self::load_rows`], but returns the result of `decode`. If that fails, the file is
-    /// unchanged.
+    /// Like [`Self::load_rows`], but returns the result of `decode`, which gets the rows and their
+    /// format version. Its changes to the rows become durable together with [`FORMAT_VERSION`]. If it
+    /// fails, the file is unchanged.
     pub(crate) fn load_decoded<T>(
         &mut self,
-        decode: impl FnOnce(&Rows) -> Result<T, DatabaseError>,
+        decode: impl FnOnce(&mut Rows, u64) -> Result<T, DatabaseError>,
     ) -> Result<T, DatabaseError> {
-        let FileContent { sequence, database_id, mut rows, may_be_outdated } =
+        let FileContent { format_version, sequence, database_id, mut rows, may_be_outdated } =
             match open_if_exists(&self.path)? {
                 // redb's own lock reveals a process whose lock file was removed.
                 Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
@@ -261,7 +262,7 @@ impl Database {
             self.sequence += LOSS_SEQUENCE_INCREMENT;
         }
         rows.extend(self.loss_row.clone().filter(|_| may_be_outdated));
-        let decoded = decode(&rows)?;
+        let decoded = decode(&mut rows, format_version)?;
         self.write_new_file(&rows)?;
         Ok(decoded)
     }
@@ -412,18 +413,23 @@ impl Database {
 /// Verifies the database at `path` and returns its rows, or none if it is missing. It takes no lock
 /// and writes nothing.
 pub(super) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
+    inspect_file(path).map(|content| content.rows)
+}
+
+/// Like [`inspect_rows`], with the format version of the rows.
+pub(super) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
     let read_sequence = || {
         let lock_file = open_if_exists(&get_lock_path(path));
         lock_file.map(|file| file.as_ref().map(read_confirmation).unwrap_or_default())
     };
     loop {
         let sequence = read_sequence()?;
-        let Some(file) = open_if_exists(path)? else { return Ok(Rows::new()) };
+        let Some(file) = open_if_exists(path)? else { return Ok(FileContent::default()) };
         match read_file(&file, sequence) {
             // Another process committed while the file was read.
             Err(DatabaseError::Damaged(_) | DatabaseError::MissingCommits { .. })
                 if read_sequence()? != sequence => {}
-            result => return result.map(|content| content.rows),
+            result => return result,
         }
     }
 }
@@ -594,13 +600,20 @@ fn hash_inode(file: &File) -> io::Result<u64> {
     ))
 }
 
-#[derive(Default)]
-struct FileContent {
+pub(super) struct FileContent {
+    pub format_version: u64,
     sequence: u64,
     database_id: u64,
-    rows: Rows,
+    pub rows: Rows,
     /// The rows were not read from the inode that they were written to, which may have had more.
-    may_be_outdated: bool,
+    pub may_be_outdated: bool,
+}
+
+impl Default for FileContent {
+    fn default() -> Self {
+        let (sequence, database_id, rows, may_be_outdated) = Default::default();
+        Self { format_version: FORMAT_VERSION, sequence, database_id, rows, may_be_outdated }
+    }
 }
 
 /// Verifies `file`, which must have reached a `confirmation` of its own, and returns its content. redb
@@ -638,7 +651,7 @@ fn read_file(file: &File, confirmation: Confirmation) -> Result<FileContent, Dat
         verify_row_checksum(&rows, row_checksum)?;
     }
     let may_be_outdated = inode_hash != 0 && inode_hash != hash_inode(file)?;
-    Ok(FileContent { sequence, database_id, rows, may_be_outdated })
+    Ok(FileContent { format_version, sequence, database_id, rows, may_be_outdated })
 }
 
 /// Returns `format_version`, `sequence`, `row_checksum`, `inode_hash` and `database_id`. A missing

@@ -9,7 +9,7 @@ use witness_protocol::{Record, StoreRecord, StoredState};
 use super::database::{Changes, Database, Rows, inspect_rows};
 use super::record_queue::format_peer_finalized_key;
 use super::record_store::{decode_row, decode_rows};
-use super::signed_state::{SignedState, Summary};
+use super::signed_state::SignedState;
 use super::{RecordPaths, record_store};
 use crate::Config;
 use crate::keys::read_producer_key_files;
@@ -142,10 +142,6 @@ impl ResetReport {
             let _locked_key_file = paths.lock_key_file()?;
             let (SignedState { summary, .. }, path) = SignedState::inspect_files(&paths)?;
             has_record |= path.exists();
-            if summary.finalized_height > Some(height) {
-                let lowered = Summary { finalized_height: Some(height), ..summary };
-                self.commit_changes(path, &[lowered.encode_row(producer)].into())?;
-            }
             if let Some(pruned_height) = summary.pruned_height.filter(|pruned| *pruned > height) {
                 self.warnings.push(format!(
                     "the key {producer} signs nothing at or below height {pruned_height}, because \
@@ -155,16 +151,6 @@ impl ResetReport {
             }
         }
         Ok(has_record)
-    }
-
-    fn commit_changes(&mut self, path: PathBuf, changes: &Changes) -> Result<()> {
-        if !changes.is_empty() {
-            (Database::lock(path.clone())
-                .and_then(|mut database| database.commit_changes(changes)))
-            .with_context(|| describe_failure(&path))?;
-            self.changed_paths.push(path);
-        }
-        Ok(())
     }
 }
 

@@ -166,7 +166,7 @@ fn encode_record(record: &Record) -> String {
 }
 
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
-    database.load_decoded(decode_rows)
+    database.load_decoded(|rows, _| decode_rows(rows))
 }
 
 /// Parses the JSON `value` of the row `key`.

@@ -26,8 +26,6 @@ const FINALIZED_KEY: &str = "finalized";
 pub(super) struct Summary {
     /// Rises with each new file, which tells the current record from an earlier copy.
     pub generation: u64,
-    /// Nothing is signed at or below it until `finality reset` lowers it.
-    pub finalized_height: Option<u64>,
     /// Entries at or below it may have been removed, so nothing is ever signed there again.
     pub pruned_height: Option<u64>,
 }
@@ -128,14 +126,13 @@ impl SignedState {
         finalized_height: Option<u64>,
         is_imported: bool,
     ) -> Update {
-        let finalized_height = finalized_height.max(self.summary.finalized_height);
         let excess_count = (self.commitments.len() + 1).saturating_sub(RETAINED_ENTRY_COUNT);
         let pruned_blocks: Vec<_> = (self.commitments.keys().copied().take(excess_count))
             .take_while(|block| Some(block.height) <= finalized_height)
             .collect();
         let pruned_height =
             self.summary.pruned_height.max(pruned_blocks.last().map(|block| block.height));
-        let summary = Summary { finalized_height, pruned_height, ..self.summary };
+        let summary = Summary { pruned_height, ..self.summary };
         Update { commitment, is_imported, summary, pruned_blocks }
     }
 

@@ -17,7 +17,7 @@ use witness_protocol::BlockId;
 
 use super::RecordPaths;
 use super::database::check_lock_file;
-use super::signed_state::{SignedState, Summary};
+use super::signed_state::SignedState;
 use super::signing_record_file::RecordFile;
 use crate::files::{check_writable_directory, get_parent_directory};
 
@@ -28,10 +28,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) enum SignError {
     #[error("this block is already signed with witness_root {0}")]
     Conflict(Hash),
-    #[error(
-        "the height is at or below finalized_height {0} of the signing record; after a rollback of \
-         the chain, see `witness-relay finality reset`"
-    )]
+    #[error("the signing record refuses new blocks at or below height {0}: schedule another key")]
     Finalized(u64),
     #[error("cannot write the signing record: {0}")]
     Storage(String),
@@ -115,8 +112,7 @@ impl SigningRecord {
 
     /// Returns the height up to which the record refuses new blocks.
     pub(crate) fn get_closed_height(&self) -> Option<u64> {
-        let Summary { finalized_height, pruned_height, .. } = self.state.lock().summary;
-        finalized_height.max(pruned_height)
+        self.state.lock().summary.pruned_height
     }
 
     /// Returns why the record cannot be written, if it cannot.
@@ -167,13 +163,11 @@ impl SigningRecord {
         let mut file = self.file.lock();
         self.record_result(file.refresh_state(&self.state, Some(block.height)))?;
         let state = self.state.lock();
-        // A repeat adds no signature, so the finality that another relay has recorded does not apply.
-        // It needs no commit, so a retry succeeds however slow the disk is.
+        // A repeat needs no commit, so a retry succeeds however slow the disk is.
         if state.commitments.get(&block) == Some(&commitment) {
             return Ok(commitment.sign(&self.chain_id, &self.secret_key));
         }
-        let Summary { finalized_height: recorded_height, pruned_height, .. } = state.summary;
-        let closed_height = finalized_height.max(recorded_height).max(pruned_height);
+        let closed_height = state.summary.pruned_height;
         if let Some(closed_height) = closed_height.filter(|height| block.height <= *height) {
             return Err(SignError::Finalized(closed_height));
         }
@@ -270,7 +264,7 @@ mod tests {
     }
 
     #[test]
-    fn refuses_a_final_height_although_the_node_has_lost_its_finality() {
+    fn refuses_a_second_root_at_a_final_height_although_the_node_has_lost_its_finality() {
         let directory = tempfile::tempdir().unwrap();
         let signer = open_signer(directory.path(), "a");
         signer.sign_commitment(build_commitment(5, 1), None, false).unwrap();
@@ -278,7 +272,8 @@ mod tests {
         drop(signer);
         let signer = open_signer(directory.path(), "a");
         let result = signer.sign_commitment(build_commitment(5, 2), None, false);
-        assert!(matches!(result, Err(SignError::Finalized(5))));
+        assert!(matches!(result, Err(SignError::Conflict(_))));
+        signer.sign_commitment(build_commitment(4, 2), None, false).unwrap();
     }
 
     #[test]
@@ -297,7 +292,6 @@ mod tests {
 
         let signer = open_signer(directory.path(), "a");
         assert_eq!(signer.state.lock().commitments.len(), RETAINED_ENTRY_COUNT);
-        signer.state.lock().summary.finalized_height = Some(0);
         let sign_other_root =
             |height| signer.sign_commitment(build_commitment(height, 2), None, false);
         assert!(matches!(sign_other_root(10), Err(SignError::Finalized(10))));

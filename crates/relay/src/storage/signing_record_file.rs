@@ -60,7 +60,7 @@ impl RecordFile {
             Database::lock_guarded(paths.record.clone()).with_context(describe_record)?;
         let mut state = SignedState::new(paths.producer);
         let other_rows = database
-            .load_decoded(|rows| state.merge_rows(rows, true))
+            .load_decoded(|rows, _| state.merge_rows(rows, true))
             .with_context(describe_record)?;
         let merged_stamps = read_stamps(&paths.other_records);
         state.merge_other_files(&paths, None)?;
@@ -128,7 +128,6 @@ impl RecordFile {
         may_skip: bool,
     ) -> anyhow::Result<()> {
         let mut merged = state.lock().clone();
-        let finalized_height = merged.summary.finalized_height;
         if is_changed {
             self.other_rows.extend(merged.merge_rows(&self.database.read_external_rows()?, true)?);
         }
@@ -142,7 +141,6 @@ impl RecordFile {
             );
         }
         self.skipped_paths = skipped_paths;
-        merged.summary.finalized_height = merged.summary.finalized_height.max(finalized_height);
         // Without this condition, two keys in one directory would cause each other's rewrites.
         let is_current = !needs_write && merged == *state.lock();
         // The write can fail after it has replaced the merged file, so memory keeps the entries.

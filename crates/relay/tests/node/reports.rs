@@ -9,7 +9,6 @@ use tokio::time::timeout;
 use witness_client::types::{RelayEvent, ScheduleUpdate, Turn, Verdict, WitnessState};
 use witness_commitment::SecretKey;
 
-use crate::durability::run_command;
 use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
@@ -260,37 +259,6 @@ async fn producer_is_not_ready_while_its_body_directory_rejects_writes() {
     fs::remove_file(&path).unwrap();
     wait_until("/readyz succeeds", async || node.client.check_readiness().await.is_ok()).await;
     node.publish_witness(&block).await.unwrap();
-}
-
-#[tokio::test]
-async fn producer_is_not_ready_at_a_height_that_its_signing_record_has_closed() {
-    for has_signer in [false, true] {
-        let mut network = Network::create(1);
-        let mut signer = has_signer.then(|| TestSigner::create(&mut network, 1));
-        if let Some(signer) = &mut signer {
-            signer.restart().await;
-        }
-        network.start_all().await;
-        let node = &mut network[0];
-        node.client.put_finalized(20).await.unwrap();
-        node.publish_witness(&Block::generate(21, 100)).await.unwrap();
-        node.stop().await;
-        // The reset does not reach the signing record.
-        let key_files = std::mem::take(&mut node.config.producer_key_files);
-        run_command(node, "finality reset --height 10").unwrap();
-        node.config.producer_key_files = key_files;
-        node.start_ready().await;
-        node.post_header(&Block::generate(19, 100)).await;
-        assert_eq!(try_publish(node, &Block::generate(20, 100)).await.1, "finalized");
-        wait_until("the status reports the closed height", async || {
-            let status = node.client.get_status().await.unwrap();
-            !status.ready && status.warnings.iter().any(|it| it.contains("up to height 20"))
-        })
-        .await;
-        assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
-        node.post_header(&Block::generate(20, 100)).await;
-        node.client.check_readiness().await.unwrap();
-    }
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ async fn primary_and_standby_never_sign_two_witnesses() {
 }
 
 #[tokio::test]
-async fn standby_cannot_sign_below_the_finality_of_the_primary_until_a_reset() {
+async fn standby_signs_only_new_blocks_below_the_finality_of_the_primary() {
     let mut network = Network::create(2);
     let mut signer = TestSigner::create(&mut network, 2);
     signer.restart().await;
@@ -154,17 +154,10 @@ async fn standby_cannot_sign_below_the_finality_of_the_primary_until_a_reset() {
         network[0].client.put_finalized(1).await.unwrap();
     }
     let (status, code, _) = try_publish(&network[1], &blocks[0].with_other_witness()).await;
-    assert_eq!((status, code.as_str()), (409, "finalized"));
-    let sibling = Block { hash: Hash([7; 32]), ..Block::generate(1, 1000) };
-    assert_eq!(try_publish(&network[1], &sibling).await.1, "finalized");
-    // The same bytes need no new signature.
+    assert_eq!((status, code.as_str()), (409, "witness_conflict"));
     network[1].publish_witness(&blocks[0]).await.unwrap();
-
-    signer.kill_process();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
-    command.args(["finality", "reset", "--height", "0", "--signer-config"]);
-    assert!(command.arg(signer.directory.join("signer.toml")).output().unwrap().status.success());
-    signer.restart().await;
+    // A rollback needs no change at the signer.
+    let sibling = Block { hash: Hash([7; 32]), ..Block::generate(1, 1000) };
     network[1].publish_witness(&sibling).await.unwrap();
 }
 

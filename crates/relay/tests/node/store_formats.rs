@@ -38,14 +38,14 @@ async fn refuses_an_unknown_kind_of_record() {
 #[tokio::test]
 async fn refuses_a_later_format_version() {
     let edit = |transaction: &WriteTransaction| {
-        transaction.open_table(METADATA).unwrap().insert("format_version", 3).unwrap();
+        transaction.open_table(METADATA).unwrap().insert("format_version", 4).unwrap();
     };
-    assert_refuses_edited_store(edit, "format version 3").await;
+    assert_refuses_edited_store(edit, "format version 4").await;
 }
 
-/// The releases that write format 1 refuse every other version.
+/// The releases that write formats 1 and 2 refuse every later version.
 #[tokio::test]
-async fn marks_a_converted_store_as_format_2() {
+async fn marks_a_converted_store_as_format_3() {
     let mut network = Network::create(1);
     unpack_store_format_1(&network[0]);
     network[0].start().await;
@@ -53,5 +53,5 @@ async fn marks_a_converted_store_as_format_2() {
     let database =
         redb::Database::open(network[0].get_data_directory().join("state.redb")).unwrap();
     let metadata = database.begin_read().unwrap().open_table(METADATA).unwrap();
-    assert_eq!(metadata.get("format_version").unwrap().unwrap().value(), 2);
+    assert_eq!(metadata.get("format_version").unwrap().unwrap().value(), 3);
 }
