@@ -484,6 +484,9 @@ components:
         producer:
           $ref: "#/components/schemas/Producer"
           description: The key that the chain registers for the header's author.
+        witness_root:
+          $ref: "#/components/schemas/Hex32"
+          description: The only root that the relay delivers for this block. Without it, the root of an earlier post stays.
 
     Finalized:
       type: object

@@ -87,6 +87,11 @@ impl Client {
         self.send_json(Method::POST, "/v1/headers", &headers).await
     }
 
+    /// Like [`Self::post_headers`]. For a header with a `witness_root`, the relay delivers no other bytes.
+    pub async fn post_headers_with_roots(&self, headers: &[PostedHeader]) -> Result<()> {
+        self.send_json(Method::POST, "/v1/headers", &headers).await
+    }
+
     /// Declares that this validator no longer needs the blocks up to `height`.
     pub async fn put_finalized(&self, height: u64) -> Result<()> {
         self.send_json(Method::PUT, "/v1/finalized", &FinalizedBody { height }).await

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 pub use witness_protocol::{
-    ChainView, Counters, Evidence, Header, Offense, PeerInfo, Roster, RosterNode, ScheduleUpdate,
-    Timeline, Timestamp, Turn, Verdict, VersionedTurn, WaitingFor, WitnessState,
+    ChainView, Counters, Evidence, Header, Offense, PeerInfo, PostedHeader, Roster, RosterNode,
+    ScheduleUpdate, Timeline, Timestamp, Turn, Verdict, VersionedTurn, WaitingFor, WitnessState,
 };
 
 /// The response header that identifies one run of a relay process.

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use witness_commitment::PublicKey;
+use witness_commitment::{Hash, PublicKey, VerifiedAnnouncement};
 use witness_primitives::{SECOND_US, Timestamp};
 
 use crate::heights::Heights;
 use crate::limits::NEAR_HEIGHT_COUNT;
-use crate::{BlockId, CommitmentKey, Relevance, Schedule};
+use crate::{BlockId, CommitmentKey, PostedHeader, Relevance, Schedule};
 
 /// The headers, in order of arrival, whose blocks are current.
 const RECENT_HEADER_COUNT: usize = 4;
@@ -15,11 +15,18 @@ const RECENT_HEADER_COUNT: usize = 4;
 const HEADER_STALE_US: u64 = 10 * SECOND_US;
 
 #[derive(Debug)]
+struct HeaderEntry {
+    producer: PublicKey,
+    witness_root: Option<Hash>,
+    /// A commitment of `producer` for the block that has another root.
+    rejected: Option<Box<VerifiedAnnouncement>>,
+}
+
+#[derive(Debug)]
 pub(crate) struct Chain {
     schedule: Schedule,
     finalized_height: Option<u64>,
-    /// The producer that each header names.
-    headers: BTreeMap<BlockId, PublicKey>,
+    headers: BTreeMap<BlockId, HeaderEntry>,
     header_count_max: usize,
     /// Newest first. Arrival decides, not height, so a reorg of any depth takes effect at once.
     recent_headers: VecDeque<CommitmentKey>,
@@ -80,15 +87,19 @@ impl Chain {
         Heights::new(self.finalized_height.map_or(0, |height| height.saturating_add(1)), u64::MAX)
     }
 
-    /// Returns false for a repeat. Beyond `header_count_max`, the lowest header is removed.
-    pub fn add_header(&mut self, now: Timestamp, key: CommitmentKey) -> bool {
-        if self.has_header(&key) {
+    /// Returns false for a repeat, which can only add or replace the root. Beyond `header_count_max`,
+    /// the lowest header is removed.
+    pub fn add_header(&mut self, now: Timestamp, header: PostedHeader) -> bool {
+        let (key, witness_root) = (CommitmentKey::from(header.get_header()), header.witness_root);
+        if let Some(entry) = self.get_header_entry_mut(&key) {
+            entry.witness_root = witness_root.or(entry.witness_root);
             return false;
         }
         if self.headers.len() >= self.header_count_max {
             self.headers.pop_first();
         }
-        self.headers.insert(key.get_block(), key.producer);
+        let entry = HeaderEntry { producer: key.producer, witness_root, rejected: None };
+        self.headers.insert(key.get_block(), entry);
         self.recent_headers.push_front(key);
         self.recent_headers.truncate(RECENT_HEADER_COUNT);
         self.fresh_until = Some(now + HEADER_STALE_US);
@@ -108,12 +119,42 @@ impl Chain {
     }
 
     pub fn get_header_producer(&self, block: BlockId) -> Option<PublicKey> {
-        self.headers.get(&block).copied()
+        self.headers.get(&block).map(|entry| entry.producer)
+    }
+
+    fn get_header_entry(&self, key: &CommitmentKey) -> Option<&HeaderEntry> {
+        self.headers.get(&key.get_block()).filter(|entry| entry.producer == key.producer)
+    }
+
+    fn get_header_entry_mut(&mut self, key: &CommitmentKey) -> Option<&mut HeaderEntry> {
+        self.headers.get_mut(&key.get_block()).filter(|entry| entry.producer == key.producer)
+    }
+
+    pub fn get_header_root(&self, key: &CommitmentKey) -> Option<Hash> {
+        self.get_header_entry(key)?.witness_root
+    }
+
+    pub fn get_rejected(&self, key: &CommitmentKey) -> Option<VerifiedAnnouncement> {
+        self.get_header_entry(key)?.rejected.as_deref().copied()
+    }
+
+    /// Keeps `announcement` beside its header, whose root it does not have.
+    pub fn set_rejected(&mut self, announcement: VerifiedAnnouncement) {
+        if let Some(entry) = self.get_header_entry_mut(&(&announcement.commitment).into()) {
+            entry.rejected = Some(Box::new(announcement));
+        }
+    }
+
+    /// Forgets `announcement`, if it is the rejected one of its header.
+    pub fn remove_rejected(&mut self, announcement: &VerifiedAnnouncement) {
+        if let Some(entry) = self.get_header_entry_mut(&(&announcement.commitment).into()) {
+            entry.rejected.take_if(|rejected| **rejected == *announcement);
+        }
     }
 
     pub fn list_headers(&self, heights: Heights) -> impl DoubleEndedIterator<Item = CommitmentKey> {
         let headers = self.headers.range(heights.to_blocks());
-        headers.map(|(block, producer)| CommitmentKey::new(*block, *producer))
+        headers.map(|(block, entry)| CommitmentKey::new(*block, entry.producer))
     }
 
     /// Returns the height of the header that arrived last.

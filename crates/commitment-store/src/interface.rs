@@ -9,7 +9,7 @@ use witness_commitment::{
 use witness_primitives::PeerKey;
 use witness_wire::{LookupReply, LookupRequest, Message, SyncReply, SyncRequest};
 
-use crate::{BlockId, CommitmentKey, Equivocation, Evidence, StoreRecord};
+use crate::{BlockId, CommitmentKey, Equivocation, Evidence, Header, StoreRecord};
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -22,6 +22,47 @@ pub struct StoreConfig {
     /// first. Then those with neither a header nor a body expire. If none is left, new commitments
     /// are refused. As many removed choices keep a tombstone.
     pub commitment_count_max: usize,
+}
+
+/// One item of `POST /v1/headers`: a [`Header`], and the root of its witness if the validator knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PostedHeader {
+    pub height: u64,
+    pub block_hash: Hash,
+    pub producer: PublicKey,
+    /// From the chain, or from an earlier read. `None` keeps the root of an earlier post.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness_root: Option<Hash>,
+}
+
+impl PostedHeader {
+    pub fn new(
+        Header { height, block_hash, producer }: Header,
+        witness_root: Option<Hash>,
+    ) -> Self {
+        Self { height, block_hash, producer, witness_root }
+    }
+
+    pub fn get_header(&self) -> Header {
+        Header { height: self.height, block_hash: self.block_hash, producer: self.producer }
+    }
+}
+
+impl From<Header> for PostedHeader {
+    fn from(header: Header) -> Self {
+        Self::new(header, None)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the header has witness_root {header_root}, but the commitment with witness_root \
+     {accepted_root} is already accepted"
+)]
+pub struct RootConflict {
+    pub header_root: Hash,
+    pub accepted_root: Hash,
 }
 
 /// The highest valid `witness_len` at each height.
@@ -138,7 +179,7 @@ impl Servable {
     }
 }
 
-/// A [`Servable`] that a header matches, at a height for which the node has caught up.
+/// A [`Servable`] that a header matches: by its root, or else at a height for which the node has caught up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Deliverable(pub(crate) Servable);
 
@@ -244,6 +285,8 @@ pub struct PublishTarget {
     pub existing: Option<VerifiedAnnouncement>,
     /// The ID digest of a choice that was removed. If present, no other commitment may be signed.
     pub tombstone_digest: Option<[u8; 24]>,
+    /// The root that the block's header states. If present, no other root may be signed.
+    pub header_root: Option<Hash>,
 }
 
 /// The side of an equivocation that the validator selects.
@@ -267,6 +310,8 @@ impl Pin {
 pub enum PinError {
     #[error("the commitment with witness_root {accepted_root} is already accepted")]
     OtherAccepted { accepted_root: Hash },
+    #[error("the header has witness_root {header_root}")]
+    OtherHeaderRoot { header_root: Hash },
     #[error("the state is {state}, not equivocated")]
     NotEquivocated { state: WitnessState },
     #[error("both sides have this witness_root: add witness_len, {first_len} or {second_len}")]

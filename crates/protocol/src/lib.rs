@@ -30,8 +30,9 @@ pub use record::{Record, StoredState};
 pub use report::*;
 pub use witness_commitment_store::{
     BlockId, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError,
-    ProofError, PublishError, PublishTarget, Schedule, ScheduleError, ScheduleUpdate, StoreRecord,
-    TombstoneBatch, Turn, Verdict, VerdictError, VersionedTurn, WaitingFor, WitnessState,
+    PostedHeader, ProofError, PublishError, PublishTarget, RootConflict, Schedule, ScheduleError,
+    ScheduleUpdate, StoreRecord, TombstoneBatch, Turn, Verdict, VerdictError, VersionedTurn,
+    WaitingFor, WitnessState,
 };
 pub use witness_peers::{
     CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,

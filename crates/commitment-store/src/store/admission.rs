@@ -230,7 +230,7 @@ impl CommitmentStore {
         let key = CommitmentKey::from(commitment);
         self.verify_choice(now, key);
         let entry = self.table.get_entry(&key);
-        let chosen = entry.and_then(|entry| entry.choice).map(|choice| choice.announcement);
+        let chosen = self.get_known_announcement(&key);
         if chosen.is_some_and(|chosen| chosen.commitment == *commitment) {
             return Ok(FrameClass::Control);
         }
@@ -261,9 +261,9 @@ impl CommitmentStore {
                 self.retain_recalled(now, key);
             }
             Some(chosen) => {
-                self.add_proof(now, None, Equivocation { first: *chosen, second: *verified });
+                self.add_proof(now, None, Equivocation { first: chosen, second: *verified });
             }
-            None if is_oversize => {
+            None if is_oversize && self.match_header_root(commitment) != Some(false) => {
                 self.mark_dropped(peer, &key, channel);
                 self.table.insert_choice(verified, Acceptance::Tentative);
             }
@@ -309,7 +309,7 @@ impl CommitmentStore {
         Ok(FrameClass::Useful)
     }
 
-    /// Makes `announcement` the choice for its key, which must have none.
+    /// Makes `announcement` the choice for its key, which must have none, unless its header rejects it.
     pub(super) fn add_choice(
         &mut self,
         announcement: VerifiedAnnouncement,
@@ -318,6 +318,10 @@ impl CommitmentStore {
         is_final: bool,
     ) {
         let key = CommitmentKey::from(&announcement.commitment);
+        let is_final = match self.match_header_root(&announcement.commitment) {
+            Some(false) => return self.chain.set_rejected(announcement),
+            has_root => is_final || has_root.is_some(),
+        };
         let acceptance = if is_final { Acceptance::Reserved } else { Acceptance::Tentative };
         let id = self.table.insert_choice(announcement, acceptance);
         self.quota.observe_key(&key);
@@ -365,6 +369,7 @@ impl CommitmentStore {
             self.outputs.extend(peers.map(|peer| Output::Send(peer, message.clone())));
         }
         self.record_evidence(key.producer, Offense::Equivocation(proof));
+        self.apply_header_root(now, key);
         self.outputs.push_back(Output::BlockChanged(key.get_block()));
     }
 }

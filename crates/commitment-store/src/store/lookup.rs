@@ -32,6 +32,7 @@ impl CommitmentStore {
     pub fn demand_commitment(&mut self, now: Timestamp, block: BlockId, body: BodyState) {
         let Some(key) = self.chain.get_scheduled_key(block) else { return };
         self.verify_choice(now, key);
+        self.apply_header_root(now, key);
         let is_needed = match self.table.get_choice(&key) {
             // The peers may have removed the commitment, and then cannot fetch the body.
             Some(_) => body == BodyState::Stalled,

@@ -2,6 +2,7 @@
 
 mod admission;
 mod confirmation;
+mod header_roots;
 mod lookup;
 mod query;
 mod retention;

@@ -26,7 +26,10 @@ impl CommitmentStore {
 
     /// Returns the token that lets the witness of `block` be given to the validator.
     pub fn get_deliverable(&self, block: BlockId) -> Option<Deliverable> {
-        let is_allowed = self.has_header(block) && self.is_caught_up(block.height);
+        let is_allowed = match self.get_header_root(block) {
+            Some(_) => self.find_root_conflict(block).is_none(),
+            None => self.has_header(block) && self.is_caught_up(block.height),
+        };
         let accepted = self.get_accepted(block).filter(|_| is_allowed)?;
         let entry = self.table.get_entry(&accepted.get_commitment().into())?;
         (!entry.needs_pin()).then_some(Deliverable(accepted))
@@ -55,7 +58,9 @@ impl CommitmentStore {
 
     /// Returns true if a commitment or a tombstone shows a signature for `key`, scheduled or not.
     pub fn has_signature(&self, key: &CommitmentKey) -> bool {
-        self.table.get_entry(key).is_some() || self.tombstones.contains_key(key)
+        self.table.get_entry(key).is_some()
+            || self.tombstones.contains_key(key)
+            || self.chain.get_rejected(key).is_some()
     }
 
     /// Returns the choice, accepted or not, of the producer that is scheduled for `block`.
@@ -137,6 +142,7 @@ impl CommitmentStore {
             None if !has_header && self.table.list_entries(block..=block).next().is_some() => {
                 WitnessState::Descheduled
             }
+            Some(_) if self.find_root_conflict(block).is_some() => WitnessState::HeaderMismatch,
             Some(entry) if entry.needs_pin() => WitnessState::Equivocated,
             _ if is_header_other => WitnessState::HeaderMismatch,
             Some(_) if self.find_choice_id(block).is_none() => WitnessState::AwaitingCommitment,

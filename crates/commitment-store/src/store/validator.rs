@@ -123,17 +123,21 @@ impl CommitmentStore {
         self.admit_unscheduled(now);
     }
 
-    /// Returns false for a repeat, which has no effect.
-    pub fn add_header(&mut self, now: Timestamp, header: Header) -> bool {
-        let is_new = self.chain.add_header(now, header.into());
-        if is_new {
-            self.query_block(now, header.into());
+    /// Returns false for a repeat, which can only add or replace the root.
+    pub fn add_header(&mut self, now: Timestamp, header: impl Into<PostedHeader>) -> bool {
+        let header = header.into();
+        let key = CommitmentKey::from(header.get_header());
+        let previous_root = self.chain.get_header_root(&key);
+        let is_new = self.chain.add_header(now, header);
+        if is_new || self.chain.get_header_root(&key) != previous_root {
+            self.query_block(now, key);
         }
         is_new
     }
 
     /// Asks peers for the commitment that a header names, if it is missing.
     fn query_block(&mut self, now: Timestamp, key: CommitmentKey) {
+        self.apply_header_root(now, key);
         self.outputs.push_back(Output::BlockChanged(key.get_block()));
         if self.table.get_entry(&key).is_some() || self.chain.is_finalized(key.height) {
             return;
@@ -256,7 +260,7 @@ impl CommitmentStore {
     }
 
     /// With `finalized_height`, a pin that needs a new choice is refused.
-    fn apply_pin(
+    pub(super) fn apply_pin(
         &mut self,
         now: Timestamp,
         block: BlockId,
@@ -266,10 +270,14 @@ impl CommitmentStore {
         let not_equivocated = PinError::NotEquivocated { state: self.get_known_state(block) };
         let key = self.chain.get_scheduled_key(block).ok_or(not_equivocated)?;
         self.verify_choice(now, key);
+        let header_root = self.chain.get_header_root(&key);
+        if let Some(header_root) = header_root.filter(|root| *root != pin.witness_root) {
+            return Err(PinError::OtherHeaderRoot { header_root });
+        }
         // A tentative choice can still be discarded, and a conflict can still be found.
         let is_oversize = self.table.get_choice(&key).is_some_and(|it| self.is_oversize(it));
         if !self.chain.is_finalized(block.height)
-            && (is_oversize || !self.catch_up.is_confirmed(block.height))
+            && (is_oversize || (header_root.is_none() && !self.catch_up.is_confirmed(block.height)))
         {
             return Err(PinError::NotReady);
         }
@@ -353,7 +361,9 @@ impl CommitmentStore {
             None => None,
         };
         let tombstone_digest = self.tombstones.get_digest(&key);
-        Ok(PublishTarget { producer: key.producer, existing, tombstone_digest })
+        let existing = existing.or(self.chain.get_rejected(&key));
+        let header_root = self.chain.get_header_root(&key);
+        Ok(PublishTarget { producer: key.producer, existing, tombstone_digest, header_root })
     }
 
     /// Records what this node's producer has signed, also before readiness. A new commitment causes

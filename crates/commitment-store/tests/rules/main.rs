@@ -5,6 +5,7 @@ mod catch_up_delays;
 mod choices;
 mod dropped_siblings;
 mod harness;
+mod header_roots;
 mod hostile_pages;
 mod lagging_peers;
 mod lookup_floods;

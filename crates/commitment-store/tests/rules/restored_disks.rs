@@ -4,6 +4,7 @@ use witness_wire::LookupRequest;
 
 use crate::catch_up::{build_schedule, can_publish};
 use crate::harness::*;
+use crate::header_roots::{get_delivered, post_root};
 use crate::lost_choices::{HEIGHT, assert_invariant, sign_short_conflict};
 
 const PUBLIC_COUNT: usize = 6;
@@ -118,10 +119,27 @@ fn restored_public_nodes_wait_for_a_private_peer_that_is_cut_off() {
     }
 }
 
+/// Like `restore_public_nodes` with a conflict, but each validator sends the root that it has read.
+fn restore_public_nodes_with_roots(topology: Topology, disk_state: DiskState) {
+    let (block, conflict) = (sign_block(HEIGHT), sign_short_conflict());
+    let mut network = configure_with_private_nodes(topology).start();
+    network.disconnect_nodes(0, EQUIVOCATOR);
+    publish_and_restart(&mut network, PUBLIC_COUNT, disk_state);
+    network.disconnect_nodes(SENTRY, PRIVATE_HOLDER);
+    assert_eq!(network.inject_announcement(EQUIVOCATOR, 0, conflict), FrameClass::Useful);
+    (0..PUBLIC_COUNT).for_each(|node| post_root(&mut network, node, &block));
+    assert_invariant(&mut network, 10_000, "the private peer is not connected");
+    assert!((0..PUBLIC_COUNT).all(|node| network.get_accepted(node, &block).is_none()));
+    network.connect_nodes(SENTRY, PRIVATE_HOLDER);
+    assert_invariant(&mut network, 3000, "the private peer is connected");
+    for node in 0..PUBLIC_COUNT {
+        assert_eq!(get_delivered(&network, node, get_block(&block)), Some(block.commitment));
+    }
+}
+
 #[test]
-#[should_panic(expected = "accepts a second witness: the private peer is not connected")]
 fn nodes_with_new_disks_accept_nothing_while_a_private_peer_is_cut_off() {
-    restore_public_nodes(Topology::Ring, DiskState::Empty, true, 10_000);
+    restore_public_nodes_with_roots(Topology::Ring, DiskState::Empty);
 }
 
 #[test]
@@ -131,9 +149,8 @@ fn nodes_with_new_disks_sign_nothing_while_a_private_peer_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "accepts a second witness: the private peer is not connected")]
 fn nodes_with_snapshots_accept_nothing_while_a_private_peer_is_cut_off() {
-    restore_public_nodes(Topology::FullMesh, DiskState::Snapshot, true, 10_000);
+    restore_public_nodes_with_roots(Topology::FullMesh, DiskState::Snapshot);
 }
 
 #[test]

@@ -40,10 +40,12 @@ impl<S: ChunkScheme> Node<S> {
         self.route_outputs(now);
     }
 
-    pub fn add_header(&mut self, now: Timestamp, header: Header) {
-        if !self.store.add_header(now, header) {
-            return;
+    pub fn add_header(&mut self, now: Timestamp, header: impl Into<PostedHeader>) {
+        let posted = header.into();
+        if !self.store.add_header(now, posted) {
+            return self.route_outputs(now);
         }
+        let header = posted.get_header();
         self.chain_feed.queue_header(header);
         self.send_chain_updates();
         self.peers.set_height(now, header.height);
@@ -81,6 +83,16 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns what keeps the node from delivering at `height`. Catch-up covers the highest first.
     pub fn get_waiting_for(&self, height: u64) -> Option<WaitingFor> {
         self.store.get_waiting_for().filter(|_| !self.store.is_caught_up(height))
+    }
+
+    /// Returns true if the header of `block` states a root, so that its calls need no catch-up.
+    pub fn has_header_root(&self, block: BlockId) -> bool {
+        self.store.get_header_root(block).is_some()
+    }
+
+    /// Returns why `block` is never delivered, if its header has another root than the accepted one.
+    pub fn find_root_conflict(&self, block: BlockId) -> Option<RootConflict> {
+        self.store.find_root_conflict(block)
     }
 
     /// Returns the height of the latest own witness that reached no peer, until a later one does.

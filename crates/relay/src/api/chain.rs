@@ -7,7 +7,7 @@ use axum::extract::State;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use witness_client::types::{FinalizedBody, RosterResult, ScheduleBody};
-use witness_protocol::{Header, Roster, RosterError, ScheduleError, ScheduleUpdate};
+use witness_protocol::{PostedHeader, Roster, RosterError, ScheduleError, ScheduleUpdate};
 
 use super::extract::{JsonBody, NoFields, parse_json};
 use super::{Api, ApiError, ApiState, Cause};
@@ -77,7 +77,7 @@ pub(super) async fn post_headers(
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Json<Value>, ApiError> {
     let json = json.get().as_bytes();
-    let headers: Vec<Header> =
+    let headers: Vec<PostedHeader> =
         if json.starts_with(b"[") { parse_json(json)? } else { vec![parse_json(json)?] };
     for batch in headers.chunks(HEADERS_PER_UPDATE) {
         api.relay.engine.update_node(|node, now| {

@@ -86,7 +86,9 @@ fn describe_state(subject: &str, state: WitnessState) -> String {
         WitnessState::Downloading => "chunks are missing",
         WitnessState::Available => "it arrived after the timeout",
         WitnessState::Unavailable => "no peer has the missing chunks so far",
-        WitnessState::HeaderMismatch => "the header names another producer than the schedule",
+        WitnessState::HeaderMismatch => {
+            "the header has another producer than the schedule, or another witness_root than the commitment"
+        }
         WitnessState::Descheduled => "a newer schedule has replaced the block's signer",
         WitnessState::Equivocated => "the producer signed two witnesses and neither is pinned",
         WitnessState::Pruned => "the height is final and the witness is no longer held",

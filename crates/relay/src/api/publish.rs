@@ -173,6 +173,10 @@ fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), A
             format!("the producer of height {} is now {}", commitment.height, target.producer);
         return Err(ApiError::new(Cause::NotScheduled, message));
     }
+    if let Some(root) = target.header_root.filter(|root| *root != commitment.witness_root) {
+        let message = format!("the header of this block has witness_root {root}");
+        return Err(ApiError::new(Cause::WitnessConflict, message));
+    }
     match target.existing.filter(|existing| existing.commitment != *commitment) {
         Some(existing) => Err(describe_conflict(existing.commitment.witness_root)),
         None if target.tombstone_digest.is_some_and(|it| it != commitment.compute_id().digest) => {
@@ -226,7 +230,11 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
     let mut producers = api.relay.signers.list_producers();
     let (scheduled, is_known) = api.relay.engine.query_node(|node| {
         let is_known = match node.check_publish(block) {
-            Ok(target) => target.existing.is_some() || target.tombstone_digest.is_some(),
+            Ok(target) => {
+                target.existing.is_some()
+                    || target.tombstone_digest.is_some()
+                    || target.header_root.is_some()
+            }
             // Until catch-up ends, a peer may have a signature that the signing record has lost.
             Err(PublishError::Equivocated | PublishError::NotReady) => true,
             Err(_) => node.get_commitment(block).is_some(),

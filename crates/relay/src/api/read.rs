@@ -78,7 +78,10 @@ async fn wait_for_witness(
         if query.timeout_ms > 0 && !state.is_terminal() {
             api.relay.metrics.record_witness_timeout();
         }
-        ApiError::witness_not_available(state)
+        match api.relay.engine.query_node(|node| node.find_root_conflict(block)) {
+            Some(conflict) => ApiError::new(Cause::WitnessConflict, conflict),
+            None => ApiError::witness_not_available(state),
+        }
     })
 }
 
@@ -146,7 +149,9 @@ pub(super) async fn pin_commitment(
     api.wait_until_ready(block, query.compute_deadline()).await?;
     let result = api.relay.engine.update_node(|node, now| node.pin_commitment(now, block, pin));
     result.map_err(|error| match error {
-        PinError::OtherAccepted { .. } => ApiError::new(Cause::CommitmentConflict, error),
+        PinError::OtherAccepted { .. } | PinError::OtherHeaderRoot { .. } => {
+            ApiError::new(Cause::CommitmentConflict, error)
+        }
         PinError::AmbiguousLength { .. } => ApiError::invalid_request(error),
         PinError::NotReady => ApiError::not_ready(WaitingFor::Peers),
         PinError::Finalized { .. } => ApiError::new(Cause::Finalized, error),

@@ -63,13 +63,17 @@ impl Drop for Subscription<'_> {
 }
 
 impl Api {
-    /// Waits until the node has caught up on the height of `block`. The error is the 503.
+    /// Waits until the node has caught up on the height of `block`, unless its header states a root.
+    /// The error is the 503.
     pub(super) async fn wait_until_ready(
         &self,
         block: BlockId,
         deadline: Instant,
     ) -> Result<(), ApiError> {
-        self.wait_for_catch_up(block, deadline, |node| node.get_waiting_for(block.height)).await
+        let get_waiting_for = |node: &RelayNode| {
+            node.get_waiting_for(block.height).filter(|_| !node.has_header_root(block))
+        };
+        self.wait_for_catch_up(block, deadline, get_waiting_for).await
     }
 
     /// Waits until `get_waiting_for` returns `None`. The error is the 503.

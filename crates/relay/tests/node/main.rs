@@ -10,6 +10,7 @@ mod disk_reads;
 mod disk_share;
 mod durability;
 mod floods;
+mod headers;
 mod hosts;
 mod own_bodies;
 mod panics;
