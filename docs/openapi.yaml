@@ -4,7 +4,8 @@ info:
   version: 0.1.0
   description: >-
     The API between a validator and its own relay. Every response but a 431 has a Relay-Instance header,
-    which is new at each start of the relay. Responses may gain fields; requests with unknown
+    which is new at each start of the relay. A request whose If-Relay-Instance header has another value gets
+    412, and has no effect. Responses may gain fields; requests with unknown
     fields or parameters under /v1 are rejected.
   license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
 servers:
@@ -154,7 +155,7 @@ paths:
       operationId: publishWitness
       summary: Sign, announce and durably store a witness
       description: >-
-        Needs no header. The same bytes can be published again. Every error but a 401 or 431 says
+        Needs no header. The same bytes can be published again. Every error but a 401, 412 or 431 says
         whether the block may be signed.
       requestBody:
         required: true

@@ -11,6 +11,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, EXPECT};
+use hyper::http::request::Builder;
 use hyper::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,12 +37,32 @@ pub type EventStream = BoxStream<'static, Result<(String, RelayEvent)>>;
 #[derive(Clone)]
 pub struct Client {
     connection: Arc<Connection>,
+    epoch: Option<u64>,
+    producer: Option<PublicKey>,
+    instance: Option<String>,
 }
 
 impl Client {
     /// Creates a client for `url` (`http://HOST:PORT` or `HOST:PORT`). It connects at the first call.
     pub fn new(url: &str, token: &str) -> Result<Self> {
-        Ok(Self { connection: Arc::new(Connection::new(url, token)?) })
+        let connection = Arc::new(Connection::new(url, token)?);
+        Ok(Self { connection, epoch: None, producer: None, instance: None })
+    }
+
+    /// Returns a clone whose schedules, headers, finality and publishes are refused in any other epoch.
+    /// By default, the first three have epoch 0, and a publish applies to every epoch.
+    pub fn with_epoch(&self, epoch: u64) -> Self {
+        Self { epoch: Some(epoch), ..self.clone() }
+    }
+
+    /// Returns a clone whose publishes are signed with the key `producer`, or refused.
+    pub fn with_producer(&self, producer: PublicKey) -> Self {
+        Self { producer: Some(producer), ..self.clone() }
+    }
+
+    /// Returns a clone whose requests get 412 from a relay process with another `Relay-Instance`.
+    pub fn with_instance(&self, instance: String) -> Self {
+        Self { instance: Some(instance), ..self.clone() }
     }
 
     /// Returns the `Relay-Instance` of the latest response.
@@ -49,13 +70,23 @@ impl Client {
         self.connection.get_instance()
     }
 
+    /// Merges `view` into the relay's view, or replaces that if `view.epoch` is higher.
+    pub async fn put_chain(&self, view: &ChainView) -> Result<ChainBody> {
+        read_json(self.send_body(Method::PUT, "/v1/chain", view).await?).await
+    }
+
+    pub async fn get_chain(&self) -> Result<ChainBody> {
+        self.get_json("/v1/chain").await
+    }
+
     pub async fn put_schedule(&self, schedule: &ScheduleUpdate) -> Result<()> {
-        self.send_json(Method::PUT, "/v1/schedule", schedule).await
+        self.send_json(Method::PUT, &self.add_epoch("/v1/schedule"), schedule).await
     }
 
     /// Like [`Client::put_schedule`], and returns the merged schedule with its `not_applied`.
     pub async fn apply_schedule(&self, schedule: &ScheduleUpdate) -> Result<ScheduleBody> {
-        read_json(self.send_body(Method::PUT, "/v1/schedule", schedule).await?).await
+        read_json(self.send_body(Method::PUT, &self.add_epoch("/v1/schedule"), schedule).await?)
+            .await
     }
 
     /// Ends catch-up without waiting for more peers. After a lost or restored disk, the relay may
@@ -84,17 +115,18 @@ impl Client {
 
     /// Posts headers that the validator has authenticated.
     pub async fn post_headers(&self, headers: &[Header]) -> Result<()> {
-        self.send_json(Method::POST, "/v1/headers", &headers).await
+        self.send_json(Method::POST, &self.add_epoch("/v1/headers"), &headers).await
     }
 
     /// Like [`Self::post_headers`]. For a header with a `witness_root`, the relay delivers no other bytes.
     pub async fn post_headers_with_roots(&self, headers: &[PostedHeader]) -> Result<()> {
-        self.send_json(Method::POST, "/v1/headers", &headers).await
+        self.send_json(Method::POST, &self.add_epoch("/v1/headers"), &headers).await
     }
 
     /// Declares that this validator no longer needs the blocks up to `height`.
     pub async fn put_finalized(&self, height: u64) -> Result<()> {
-        self.send_json(Method::PUT, "/v1/finalized", &FinalizedBody { height }).await
+        self.send_json(Method::PUT, &self.add_epoch("/v1/finalized"), &FinalizedBody { height })
+            .await
     }
 
     /// Publishes `witness` without copying it. Returns when it is on the relay's disk.
@@ -118,9 +150,12 @@ impl Client {
         witness_len: u64,
         body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
     ) -> Result<CommitmentBody> {
+        let mut path = self.add_epoch(&format!("/v1/witnesses/{height}/{block_hash}"));
+        if let Some(producer) = self.producer {
+            path += &format!("{}producer={producer}", if self.epoch.is_some() { '&' } else { '?' });
+        }
         let request = self
-            .connection
-            .build_request(Method::PUT, &format!("/v1/witnesses/{height}/{block_hash}"))
+            .build_request(Method::PUT, &path)
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, witness_len)
             .header(EXPECT, "100-continue");
@@ -228,7 +263,7 @@ impl Client {
     /// Opens the event stream, at the present or after `last_event_id`. It fails if the relay,
     /// which sends a comment every 15 s, is silent for 30 s.
     pub async fn open_events(&self, last_event_id: Option<&str>) -> Result<EventStream> {
-        let mut request = self.connection.build_request(Method::GET, "/v1/events");
+        let mut request = self.build_request(Method::GET, "/v1/events");
         if let Some(id) = last_event_id {
             request = request.header("last-event-id", id);
         }
@@ -261,10 +296,22 @@ impl Client {
         let path = format!(
             "/v1/witnesses/{height}/{block_hash}?timeout_ms={timeout_ms}&stream={is_streamed}"
         );
-        let request = self.connection.build_request(Method::GET, &path);
+        let request = self.build_request(Method::GET, &path);
         let timeout = timeout.saturating_add(RESPONSE_TIMEOUT);
         let response = self.connection.send_request(request, create_body(""), timeout).await?;
         WitnessStream::new(response, timeout)
+    }
+
+    fn add_epoch(&self, path: &str) -> String {
+        self.epoch.map_or_else(|| path.to_owned(), |epoch| format!("{path}?epoch={epoch}"))
+    }
+
+    fn build_request(&self, method: Method, path: &str) -> Builder {
+        let request = self.connection.build_request(method, path);
+        match &self.instance {
+            Some(instance) => request.header(EXPECTED_INSTANCE_HEADER, instance),
+            None => request,
+        }
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -272,7 +319,7 @@ impl Client {
     }
 
     async fn send_get(&self, path: &str) -> Result<Response<Incoming>> {
-        let request = self.connection.build_request(Method::GET, path);
+        let request = self.build_request(Method::GET, path);
         self.connection.send_request(request, create_body(""), RESPONSE_TIMEOUT).await
     }
 
@@ -287,7 +334,7 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<Response<Incoming>> {
-        let request = self.connection.build_request(method, path);
+        let request = self.build_request(method, path);
         let request = request.header(CONTENT_TYPE, "application/json");
         let body = create_body(serde_json::to_vec(body).expect("API types serialize to JSON"));
         self.connection.send_request(request, body, RESPONSE_TIMEOUT).await

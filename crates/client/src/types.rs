@@ -9,6 +9,8 @@ pub use witness_protocol::{
 
 /// The response header that identifies one run of a relay process.
 pub const INSTANCE_HEADER: &str = "relay-instance";
+/// The request header that makes every process with another `Relay-Instance` refuse the request.
+pub const EXPECTED_INSTANCE_HEADER: &str = "if-relay-instance";
 /// The response header with the relay's highest roster version. It is absent without a roster.
 pub const ROSTER_VERSION_HEADER: &str = "relay-roster-version";
 /// The response header that carries the BLAKE3 hash of a witness.

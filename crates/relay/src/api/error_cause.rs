@@ -34,6 +34,7 @@ pub(super) enum Cause {
     /// No commitment has a verdict's root.
     UnknownRoot(WitnessState),
     AmbiguousVerdict,
+    InstanceChanged,
     WitnessTooLarge,
     NotReady,
     TooManyReads,
@@ -100,6 +101,7 @@ impl Cause {
                 (409, "witness_not_available", may_lack_commitment)
             }
             Self::AmbiguousVerdict => (409, "ambiguous_verdict", false),
+            Self::InstanceChanged => (412, "instance_changed", true),
             Self::WitnessTooLarge => (413, "witness_too_large", false),
             Self::NotReady => (503, "not_ready", true),
             Self::TooManyReads => (503, "too_many_reads", true),

@@ -33,7 +33,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use witness_client::types::{CommitmentBody, FinalityReset, INSTANCE_HEADER, Timestamp};
+use witness_client::types::{
+    CommitmentBody, EXPECTED_INSTANCE_HEADER, FinalityReset, INSTANCE_HEADER, Timestamp,
+};
 use witness_commitment::{Announcement, PublicKey};
 use witness_protocol::{BlockId, Roster};
 
@@ -184,7 +186,11 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
     {
         signal.report_token();
     }
-    let mut response = if has_token || !request.uri().path().starts_with("/v1") {
+    let expected_instance = request.headers().get(EXPECTED_INSTANCE_HEADER);
+    let mut response = if has_token && expected_instance.is_some_and(|it| *it != api.instance) {
+        let message = "If-Relay-Instance names another process: send PUT /v1/chain and the headers";
+        ApiError::new(Cause::InstanceChanged, message).into_response()
+    } else if has_token || !request.uri().path().starts_with("/v1") {
         next.run(request).await
     } else {
         let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \

@@ -178,6 +178,27 @@ async fn read_whose_failover_header_precedes_its_schedule_is_retryable() {
 }
 
 #[tokio::test]
+async fn request_for_another_instance_is_refused_without_effect_or_wait() {
+    let mut network = Network::start_line(1).await;
+    let (node, block) = (&mut network[0], Block::generate(1, 100));
+    let instance = node.client.get_instance().unwrap();
+    node.client.with_instance(instance.clone()).put_finalized(0).await.unwrap();
+    node.stop().await;
+    node.start_ready().await;
+    let client = node.client.with_instance(instance);
+    let read = tokio::time::timeout(TIMEOUT, client.get_witness(1, block.hash, 10 * TIMEOUT));
+    for error in [
+        read.await.unwrap().map(drop).unwrap_err(),
+        client.publish_witness(1, block.hash, block.witness.clone()).await.unwrap_err(),
+        client.put_finalized(5).await.unwrap_err(),
+    ] {
+        assert_eq!((error.status(), error.is_retryable()), (Some(412), true), "{error}");
+    }
+    assert_eq!(node.client.get_status().await.unwrap().finalized_height, Some(0));
+    node.publish_witness(&block.with_other_witness()).await.unwrap();
+}
+
+#[tokio::test]
 async fn event_stream_starts_with_an_id_from_which_it_can_resume() {
     let network = Network::start_line(1).await;
     let mut lines = BufReader::new(network[0].send_head("GET /v1/events", "").await).lines();
