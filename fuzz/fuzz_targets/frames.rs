@@ -1,12 +1,9 @@
 //! A byte stream, in pieces of any size, through the frame reader and the message decoder.
 #![no_main]
-#![allow(dead_code)]
-
-#[path = "../../crates/relay/src/transport/frame.rs"]
-mod frame;
 
 use bytes::{Bytes, BytesMut};
 use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, decode_message, encode_message};
+use witness_transport::FrameReader;
 
 fn check_round_trip(body: Bytes) {
     let Ok(message) = decode_message(body.clone()) else { return };
@@ -23,7 +20,7 @@ fn check_round_trip(body: Bytes) {
 libfuzzer_sys::fuzz_target!(|input: (u16, &[u8])| {
     let (piece_len, stream) = input;
     check_round_trip(Bytes::copy_from_slice(&stream[..stream.len().min(FRAME_LEN_MAX)]));
-    let mut reader = frame::FrameReader::default();
+    let mut reader = FrameReader::default();
     let mut offset = 0;
     for mut piece in stream.chunks(usize::from(piece_len).max(1)) {
         while let Some(frame) = reader.read_frame(&mut piece) {

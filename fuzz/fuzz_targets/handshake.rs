@@ -1,10 +1,6 @@
 //! A client with any protocol names, hello or raw bytes, against an endpoint on loopback. A session
 //! is established only with the exact hello.
 #![no_main]
-#![allow(dead_code)]
-
-#[path = "../../crates/relay/src/transport/tls.rs"]
-mod tls;
 
 use std::sync::{Arc, LazyLock};
 
@@ -14,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use witness_commitment::SecretKey;
 use witness_fuzz::{Edit, apply_edits};
-use witness_relay::transport::Endpoint;
+use witness_transport::{Endpoint, tls};
 
 const PROTOCOLS: [&[u8]; 2] = [b"witness-relay/1/fuzz", b"witness-relay-mismatch"];
 

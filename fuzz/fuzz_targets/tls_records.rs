@@ -1,17 +1,12 @@
 //! The TLS parsers of this project: the hint in a ClientHello, and the record layer. An edited
 //! stream yields a prefix of the content that was sent. A peer with the key may send any plaintext.
 #![no_main]
-#![allow(dead_code)]
-
-#[path = "../../crates/relay/src/transport/dial_hint.rs"]
-mod dial_hint;
-#[path = "../../crates/relay/src/transport/record.rs"]
-mod record;
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
-use record::{RecordLayer, TrafficKey, get_plaintext_len, get_record_len};
 use rustls::ConnectionTrafficSecrets;
 use witness_fuzz::{Edit, apply_edits};
+use witness_transport::DialHint;
+use witness_transport::record::{RecordLayer, TrafficKey, get_plaintext_len, get_record_len};
 
 const KEY: [u8; 32] = [1; 32];
 const IV: [u8; 12] = [2; 12];
@@ -48,7 +43,7 @@ fn seal_plaintext(plaintext: &[u8]) -> Vec<u8> {
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<Edit>, &[u8])| {
     let (contents, edits, raw) = input;
-    dial_hint::DialHint::parse_client_hello(raw);
+    DialHint::parse_client_hello(raw);
     assert!(raw.starts_with(&read_content(&seal_plaintext(raw))));
 
     let (mut layer, mut stream) = (create_layer(), Vec::new());

@@ -4,6 +4,7 @@ mod address;
 mod api;
 pub mod config;
 pub mod config_warnings;
+mod connector_host;
 mod data_directory;
 pub mod delay_cause;
 mod driver;
@@ -13,17 +14,15 @@ pub mod keys;
 pub mod logging;
 pub mod metrics;
 mod panics;
-mod rate_limited_log;
 mod reload;
 mod runtime;
 pub mod signer;
-mod socket_pool;
 mod sockets;
 mod storage;
-pub mod transport;
 
 pub use config::Config;
 pub use runtime::{EngineWrapper, run, run_with_loader};
+pub use witness_transport as transport;
 
 /// The version of this release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -32,19 +32,20 @@ use witness_protocol::{
     Blake3Chunks, Engine, Event, ExchangeConfig, Node, NodeConfig, PeerAddress, Record,
     StoreRecord, WaitingFor,
 };
+use witness_transport::{Connector, Endpoint, check_file_limit};
 
 use crate::api::{self, EventLog, Waiters};
 use crate::config::{Config, ConfigFiles};
 use crate::config_warnings::list_config_warnings;
+use crate::connector_host::RelayConnectorHost;
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
 use crate::reload::{ConfigLoader, reload_on_signal};
 use crate::signer::Signers;
-use crate::sockets::check_file_limit;
+use crate::sockets::listen_on;
 use crate::storage::{RecordQueue, RecordStore, RelayBodyHost, Storage};
-use crate::transport::{Connector, Endpoint};
 
 /// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
 pub(crate) const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -64,7 +65,7 @@ pub type EngineWrapper =
 pub(crate) struct Relay {
     pub(crate) engine: Arc<EngineHandle>,
     pub(crate) driver: DriverHandle,
-    pub(crate) connector: Arc<Connector>,
+    pub(crate) connector: Arc<Connector<RelayConnectorHost>>,
     pub(crate) records: RecordQueue,
     pub(crate) body_queue: BodyQueue,
     pub(crate) signers: Signers,
@@ -141,7 +142,9 @@ async fn run_node(
         _ = terminate.recv() => return Ok(()),
         _ = interrupt.recv() => return Ok(()),
     };
-    relay.connector.start_tasks(config.network.listen_address.as_ref())?;
+    let bind = |address| relay.connector.bind_listener(address);
+    let listen = |address| listen_on("network.listen_address", address, bind);
+    relay.connector.start_tasks(config.network.listen_address.as_ref().map(listen).transpose()?);
     let api = api::start_servers(&config, relay.clone())?;
     tokio::spawn(reload_on_signal(hangup, config.clone(), load_config, api));
     tokio::spawn(warn_until_ready(relay.clone()));
@@ -270,8 +273,7 @@ fn open_relay(
     let relay = Arc::new(Relay {
         connector: Arc::new(Connector::new(
             endpoint,
-            engine.clone(),
-            driver.clone(),
+            RelayConnectorHost { engine: engine.clone(), driver: driver.clone() },
             connector_runtime,
         )),
         records,

@@ -1,40 +1,13 @@
-//! Listening and accepting, for peers and for the API.
+//! Binding the configured addresses, for peers and for the API.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 use crate::config::{Address, Config};
-use crate::rate_limited_log::warn_about_peer;
-
-/// An accept fails again at once while the process has no free descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// Room for every node of a large roster to dial at once.
-const POOL_CAPACITY_MAX: u64 = 2048;
-
-/// Returns the size of each of the five pools of unauthenticated sockets. Together they take at
-/// most half of the process's file descriptors.
-pub(crate) fn get_pool_capacity() -> usize {
-    POOL_CAPACITY_MAX.min(get_file_limit() / 10) as usize
-}
-
-/// Returns a warning if the other half of the descriptors cannot hold a large roster's connections.
-pub(crate) fn check_file_limit() -> Option<String> {
-    let file_limit = get_file_limit();
-    (file_limit < 2 * POOL_CAPACITY_MAX).then(|| {
-        format!("the limit on open files is {file_limit}: raise its hard limit (nofile) to 65536")
-    })
-}
-
-fn get_file_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
 
 /// Resolves `address`, the value of the configuration key `key`, and listens with `bind` on the
 /// first result that this host has.
@@ -107,15 +80,4 @@ fn bind_first_address<T>(
         result
     });
     listener.with_context(|| format!("cannot listen on {key} {address}"))
-}
-
-/// Waits for the next connection. No accept error is permanent.
-pub(crate) async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => warn_about_peer(format_args!("cannot accept a connection: {error}")),
-        }
-        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-    }
 }

@@ -297,7 +297,7 @@ pub(super) async fn list_peers(State(api): ApiState) -> Json<Vec<PeerInfo>> {
         if peer.connected {
             peer.address = addresses.get(&peer.identity).copied();
         } else {
-            peer.dial_error = api.relay.connector.dial_results.describe_failure(&peer.identity);
+            peer.dial_error = api.relay.connector.describe_dial_failure(&peer.identity);
         }
     }
     Json(peers)

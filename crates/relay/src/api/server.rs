@@ -19,10 +19,9 @@ use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, Semaphore, watch};
+use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity};
 
 use super::half_close::SharedStream;
-use crate::socket_pool::{SocketPool, Source};
-use crate::sockets::{accept_stream, get_pool_capacity};
 
 /// Further clients wait in the listen backlog.
 const CONNECTIONS_MAX: usize = 4096;

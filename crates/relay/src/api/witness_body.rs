@@ -17,11 +17,11 @@ use tracing::warn;
 use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_protocol::{BlockId, ReadResult, WitnessState};
+use witness_transport::warn_about_peer;
 
 use super::response_slots::{IdleCause, ResponseSlot};
 use super::{Api, ApiError, Cause, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
-use crate::rate_limited_log::warn_about_peer;
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;

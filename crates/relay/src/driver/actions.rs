@@ -7,10 +7,10 @@ use tracing::{debug, info};
 use witness_client::types::{RelayEvent, StateChange, WitnessState};
 use witness_commitment::{Commitment, RawChunk};
 use witness_protocol::{Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Message};
+use witness_transport::warn_about_peer;
 
 use super::{Driver, READ_BYTES_AFTER_PAUSE};
 use crate::api::{Interest, describe_commitment};
-use crate::rate_limited_log::warn_about_peer;
 
 /// Actions in one round beyond those already queued, so that a long transfer to a fast peer does
 /// not hold up reads.

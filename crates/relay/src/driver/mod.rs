@@ -18,12 +18,11 @@ use tracing::debug;
 use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_message, get_frame_len};
 use witness_protocol::{Blake3Chunks, ConnectionId, Event, Timestamp};
+use witness_transport::{Connection, Frame, Source};
 
 use crate::engine_handle::EngineHandle;
 use crate::runtime::Relay;
-use crate::socket_pool::Source;
 use crate::storage::SyncRequest;
-use crate::transport::{Connection, Frame};
 
 /// A socket's token is its connection ID.
 pub(crate) const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);

@@ -18,11 +18,11 @@ use witness_commitment::{
     Announcement, ChainId, Commitment, PublicKey, SecretKey, VerifiedAnnouncement,
 };
 use witness_protocol::{BlockId, CommitmentKey};
+use witness_transport::tls::get_peer_identity;
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use crate::config::RemoteSignerConfig;
 use crate::storage::SignError;
-use crate::transport::tls::get_peer_identity;
 
 /// One is free for a signature while the other is being probed.
 const IDLE_CONNECTION_COUNT: usize = 2;

@@ -11,8 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use witness_commitment::{ChainId, Commitment, Hash, PublicKey, SecretKey, Signature};
 use witness_protocol::BlockId;
-
-use crate::transport::tls;
+use witness_transport::tls;
 
 const ALPN_PROTOCOL: &[u8] = b"witness-signer/1";
 

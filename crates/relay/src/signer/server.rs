@@ -12,16 +12,15 @@ use tokio_rustls::server::TlsStream;
 use tracing::{debug, info, warn};
 use witness_commitment::{Commitment, PublicKey};
 use witness_protocol::BlockId;
+use witness_transport::tls::get_peer_identity;
+use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity, warn_about_peer};
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use super::{Signer, SignerConfig, flush_records, start_record_refresh};
 use crate::keys::{read_identity_key_file, read_producer_key_files};
 use crate::logging::flush_log;
-use crate::rate_limited_log::warn_about_peer;
-use crate::socket_pool::{SocketPool, Source};
-use crate::sockets::{accept_stream, get_pool_capacity, listen_on};
+use crate::sockets::listen_on;
 use crate::storage::{SignError, SigningRecords, open_signing_records};
-use crate::transport::tls::get_peer_identity;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -4,15 +4,14 @@ use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
 use witness_commitment::RawChunk;
-use witness_protocol::Message;
-use witness_protocol::wire::encode_message;
+use witness_wire::{Message, encode_message};
 
 /// A larger buffer, as after a catch-up reply, is freed once it is empty.
 const IDLE_CAPACITY_MAX: usize = 16 << 10;
 
 /// Control frames overtake bulk frames. Each class keeps its order.
 #[derive(Default)]
-pub(super) struct SendQueue {
+pub(crate) struct SendQueue {
     control: BytesMut,
     /// Each frame as its fields and its payload, which is shared with the cache.
     bulk: VecDeque<[Bytes; 2]>,
@@ -20,7 +19,7 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
-    pub(super) fn push_message(&mut self, message: &Message<RawChunk>) {
+    pub(crate) fn push_message(&mut self, message: &Message<RawChunk>) {
         if message.is_bulk() {
             let mut head = BytesMut::with_capacity(1000);
             let payload = encode_message(message, &mut head);
@@ -32,13 +31,13 @@ impl SendQueue {
         }
     }
 
-    pub(super) fn get_len(&self) -> usize {
+    pub(crate) fn get_len(&self) -> usize {
         self.control.len() + self.bulk_len
     }
 
     /// Passes all control frames and up to `bulk_count_max` bulk frames to `write_bytes`. Each
     /// payload is a piece of its own, and is not copied.
-    pub(super) fn drain_frames(
+    pub(crate) fn drain_frames(
         &mut self,
         bulk_count_max: usize,
         mut write_bytes: impl FnMut(&[u8]),
@@ -60,10 +59,10 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use witness_protocol::wire::decode_message;
+    use witness_wire::decode_message;
 
     use super::*;
-    use crate::transport::frame::FrameReader;
+    use crate::frame::FrameReader;
 
     #[test]
     fn control_frames_overtake_bulk_frames() {

@@ -13,23 +13,23 @@ const DERIVATION_CONTEXT: &str = "witness-relay dial hint 1";
 const NAME_SUFFIX: &str = ".invalid";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct DialHint(pub(super) [u8; 16]);
+pub struct DialHint(pub(crate) [u8; 16]);
 
 /// Computes the hints between one identity and its peers, in about 50 µs each.
-pub(super) struct HintKey(SigningKey);
+pub(crate) struct HintKey(SigningKey);
 
 impl HintKey {
-    pub(super) fn new(identity_key: &SecretKey) -> Self {
+    pub(crate) fn new(identity_key: &SecretKey) -> Self {
         Self(SigningKey::from_bytes(&identity_key.to_bytes()))
     }
 
     /// Returns the hint for a dial of `peer`, or `None` if that is not a point on the curve.
-    pub(super) fn compute_outbound_hint(&self, peer: &PublicKey) -> Option<DialHint> {
+    pub(crate) fn compute_outbound_hint(&self, peer: &PublicKey) -> Option<DialHint> {
         self.compute_hint(peer, &peer.0)
     }
 
     /// Returns the hint that `peer` sends when it dials this identity.
-    pub(super) fn compute_inbound_hint(&self, peer: &PublicKey) -> Option<DialHint> {
+    pub(crate) fn compute_inbound_hint(&self, peer: &PublicKey) -> Option<DialHint> {
         self.compute_hint(peer, self.0.verifying_key().as_bytes())
     }
 
@@ -42,12 +42,12 @@ impl HintKey {
 }
 
 impl DialHint {
-    pub(super) fn to_server_name(self) -> ServerName<'static> {
+    pub(crate) fn to_server_name(self) -> ServerName<'static> {
         (hex::encode(self.0) + NAME_SUFFIX).try_into().expect("a hint is a valid DNS name")
     }
 
     /// Returns the hint in `bytes`, if they begin with a whole ClientHello that has one.
-    pub(super) fn parse_client_hello(mut bytes: &[u8]) -> Option<Self> {
+    pub fn parse_client_hello(mut bytes: &[u8]) -> Option<Self> {
         let mut acceptor = Acceptor::default();
         acceptor.read_tls(&mut bytes).ok()?;
         let accepted = acceptor.accept().ok()??;

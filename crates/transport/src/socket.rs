@@ -44,7 +44,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// The options that this kernel grants.
 #[derive(Clone, Debug)]
-pub(super) struct SocketOptions {
+pub(crate) struct SocketOptions {
     /// An explicit size turns autotuning off, which is worse than no size if the kernel caps it.
     has_explicit_receive_buffer: bool,
     has_explicit_send_buffer: bool,
@@ -52,12 +52,12 @@ pub(super) struct SocketOptions {
     bbr_rtt_min: Duration,
     bbr_restart_interval: Duration,
     congestion_control: Option<String>,
-    pub(super) warnings: Vec<String>,
+    pub(crate) warnings: Vec<String>,
 }
 
 impl SocketOptions {
     /// Tries every option on an unconnected socket, and records a warning for each one refused.
-    pub(super) fn probe(congestion_control: Option<String>) -> io::Result<Self> {
+    pub(crate) fn probe(congestion_control: Option<String>) -> io::Result<Self> {
         let socket = TcpSocket::new_v4()?;
         let socket = SockRef::from(&socket);
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
@@ -110,13 +110,13 @@ impl SocketOptions {
     }
 
     /// Selects the BBR settings for connections that each carry a large share of the link.
-    pub(super) fn use_mesh_bbr(&mut self) {
+    pub(crate) fn use_mesh_bbr(&mut self) {
         self.bbr_rtt_min = MESH_BBR_RTT_MIN;
         self.bbr_restart_interval = MESH_BBR_RESTART_INTERVAL;
     }
 
     /// Selects the options for a fixed mesh. The kernel caps buffers at `rmem_max` and `wmem_max`.
-    pub(super) fn configure_for_mesh(&mut self) -> io::Result<()> {
+    pub(crate) fn configure_for_mesh(&mut self) -> io::Result<()> {
         self.buffer_bytes = MESH_SOCKET_BUFFER_BYTES;
         self.use_mesh_bbr();
         let socket = self.create_socket(([0, 0, 0, 0], 0).into())?;
@@ -131,13 +131,13 @@ impl SocketOptions {
         Ok(())
     }
 
-    pub(super) fn get_receive_buffer(&self) -> ReceiveBuffer {
+    pub(crate) fn get_receive_buffer(&self) -> ReceiveBuffer {
         let full_bytes = self.has_explicit_receive_buffer.then_some(self.buffer_bytes);
         ReceiveBuffer { full_bytes, is_reduced: false }
     }
 
     /// Creates a socket for `address`. Buffer sizes precede the SYN, which fixes the window scale.
-    pub(super) fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
+    pub(crate) fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         let options = SockRef::from(&socket);
         if self.has_explicit_receive_buffer {
@@ -156,14 +156,14 @@ impl SocketOptions {
     }
 
     /// Listens on `address`. Accepted sockets inherit the listener's options.
-    pub(super) fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
+    pub(crate) fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
         let socket = self.create_socket(address)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     }
 
     /// Selects the configured congestion control, or else the better one for a path with `rtt`.
-    pub(super) fn set_congestion_control(&self, socket: &impl AsFd, rtt: Duration) {
+    pub(crate) fn set_congestion_control(&self, socket: &impl AsFd, rtt: Duration) {
         let default = if rtt >= self.bbr_rtt_min { "bbr" } else { "cubic" };
         let name = self.congestion_control.as_deref().unwrap_or(default);
         // `probe` has already reported a refusal.
@@ -174,7 +174,7 @@ impl SocketOptions {
 /// Reduces the receive buffer of a paused connection. The kernel would otherwise go on accepting a
 /// flood until it holds 8 MiB, which for a dozen flooders occupies the downlink for two blocks.
 #[derive(Debug)]
-pub(super) struct ReceiveBuffer {
+pub(crate) struct ReceiveBuffer {
     /// `None` if the buffer is autotuned, which any explicit size would disable permanently.
     full_bytes: Option<usize>,
     is_reduced: bool,
@@ -182,7 +182,7 @@ pub(super) struct ReceiveBuffer {
 
 impl ReceiveBuffer {
     /// Queued bytes are kept. Further ones are dropped, and the peer retransmits them later.
-    pub(super) fn set_reduced(&mut self, socket: SockRef, is_reduced: bool) {
+    pub(crate) fn set_reduced(&mut self, socket: SockRef, is_reduced: bool) {
         if let Some(full_bytes) = self.full_bytes
             && std::mem::replace(&mut self.is_reduced, is_reduced) != is_reduced
         {
@@ -206,7 +206,7 @@ impl ReceiveBuffer {
 /// Each restart then ends in CUBIC, which begins in slow start because `bbr_init` resets `ssthresh`.
 /// That also holds if BBR is configured, which would otherwise need 10 s to measure the new path.
 #[derive(Debug)]
-pub(super) struct BbrRestarter {
+pub(crate) struct BbrRestarter {
     /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
     restart_at: Option<Instant>,
     interval: Duration,
@@ -219,7 +219,7 @@ pub(super) struct BbrRestarter {
 }
 
 impl BbrRestarter {
-    pub(super) fn new(socket: SockRef, options: &SocketOptions, rtt: Duration) -> Self {
+    pub(crate) fn new(socket: SockRef, options: &SocketOptions, rtt: Duration) -> Self {
         let interval = options.bbr_restart_interval;
         // The name is padded with zeros. A variant such as `bbr2` must not be replaced.
         let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
@@ -236,7 +236,7 @@ impl BbrRestarter {
 
     /// CUBIC leaves slow start for good at the window of a short path, and would need many seconds
     /// to fill a longer one.
-    pub(super) fn handle_path_change(&mut self, socket: SockRef, is_lengthened: bool) {
+    pub(crate) fn handle_path_change(&mut self, socket: SockRef, is_lengthened: bool) {
         if is_lengthened && (self.has_short_path_default || self.restart_at.is_some()) {
             // The core has ruled out a queue, so the next sample decides at once.
             let now = Instant::now();
@@ -252,7 +252,7 @@ impl BbrRestarter {
     }
 
     /// A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
-    pub(super) fn restart_if_due(&mut self, socket: SockRef) {
+    pub(crate) fn restart_if_due(&mut self, socket: SockRef) {
         let now = Instant::now();
         if self.restart_at.is_some()
             && now >= self.sample_at
@@ -290,7 +290,7 @@ impl BbrRestarter {
 
 /// Returns the kernel's smoothed round-trip time. Unlike a timer around the handshake, it excludes
 /// the time that either process waits for a core.
-pub(super) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
+pub(crate) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
     Ok(Duration::from_micros(get_tcp_info(stream)?.tcpi_rtt.into()))
 }
 

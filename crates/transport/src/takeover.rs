@@ -9,13 +9,13 @@ use rustls::{ClientConfig, KeyLog, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{Accept, Connect, TlsStream};
 
-use super::limited_stream::{LimitedStream, unwrap_socket};
-use super::record::{RecordLayer, TrafficKey, TrafficSecret};
+use crate::limited_stream::{LimitedStream, unwrap_socket};
+use crate::record::{RecordLayer, TrafficKey, TrafficSecret};
 
 /// The traffic secrets of one connection. rustls exports only the keys that it derived from them,
 /// from which no key update can be computed.
 #[derive(Default)]
-pub(super) struct SecretLog {
+pub(crate) struct SecretLog {
     client: OnceLock<TrafficSecret>,
     server: OnceLock<TrafficSecret>,
 }
@@ -36,10 +36,10 @@ impl fmt::Debug for SecretLog {
     }
 }
 
-pub(super) struct TlsConnector(pub(super) ClientConfig);
+pub(crate) struct TlsConnector(pub(crate) ClientConfig);
 
 impl TlsConnector {
-    pub(super) fn connect(
+    pub(crate) fn connect(
         &self,
         server_name: ServerName<'static>,
         stream: LimitedStream,
@@ -51,10 +51,10 @@ impl TlsConnector {
     }
 }
 
-pub(super) struct TlsAcceptor(pub(super) ServerConfig);
+pub(crate) struct TlsAcceptor(pub(crate) ServerConfig);
 
 impl TlsAcceptor {
-    pub(super) fn accept(&self, stream: LimitedStream) -> Accept<LimitedStream> {
+    pub(crate) fn accept(&self, stream: LimitedStream) -> Accept<LimitedStream> {
         let mut config = self.0.clone();
         config.key_log = stream.reader().secret_log.clone();
         config.enable_secret_extraction = true;
@@ -63,15 +63,15 @@ impl TlsAcceptor {
 }
 
 /// A connection after its handshake, with everything that the handshake read ahead.
-pub(super) struct Takeover {
-    pub(super) socket: TcpStream,
-    pub(super) records: RecordLayer,
-    pub(super) plaintext: Vec<u8>,
+pub(crate) struct Takeover {
+    pub(crate) socket: TcpStream,
+    pub(crate) records: RecordLayer,
+    pub(crate) plaintext: Vec<u8>,
     /// The start of the record that follows `plaintext`.
-    pub(super) partial_record: Vec<u8>,
+    pub(crate) partial_record: Vec<u8>,
 }
 
-pub(super) fn take_over_stream(stream: TlsStream<LimitedStream>) -> io::Result<Takeover> {
+pub(crate) fn take_over_stream(stream: TlsStream<LimitedStream>) -> io::Result<Takeover> {
     let log = stream.get_ref().0.reader().secret_log.clone();
     let (stream, mut tls, send_secret, receive_secret): (_, rustls::Connection, _, _) = match stream
     {

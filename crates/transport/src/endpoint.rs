@@ -16,18 +16,18 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 
-use super::dial_hint::{DialHint, HintKey};
-use super::limited_stream::{LimitedStream, limit_stream, remove_limit};
-use super::resolver::{RETRY_INTERVAL, Resolver};
-use super::socket::{BbrRestarter, SocketOptions, get_rtt};
-use super::takeover::{TlsAcceptor, TlsConnector};
-use super::{Session, tls};
+use crate::dial_hint::{DialHint, HintKey};
+use crate::limited_stream::{LimitedStream, limit_stream, remove_limit};
+use crate::resolver::{RETRY_INTERVAL, Resolver};
+use crate::socket::{BbrRestarter, SocketOptions, get_rtt};
+use crate::takeover::{TlsAcceptor, TlsConnector};
+use crate::{Session, tls};
 
 /// Per resolved address. It equals the kernel's first SYN retransmission; the core dials again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For name resolution, and again for the TLS handshake.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The head start of each address of a name over the next (RFC 8305, section 5).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -67,7 +67,7 @@ pub enum HandshakeError {
 
 impl HandshakeError {
     /// Returns whether a relay answered, and so an operator must correct an address or a setting.
-    pub(super) fn is_configuration_error(&self) -> bool {
+    pub(crate) fn is_configuration_error(&self) -> bool {
         !matches!(self, Self::Io(_) | Self::Timeout(_))
     }
 }
@@ -80,8 +80,8 @@ pub struct Endpoint {
     acceptor: TlsAcceptor,
     socket_options: SocketOptions,
     private_peers: Vec<PublicKey>,
-    pub(super) hint_key: HintKey,
-    pub(super) resolver: Resolver,
+    pub(crate) hint_key: HintKey,
+    pub(crate) resolver: Resolver,
 }
 
 impl Endpoint {

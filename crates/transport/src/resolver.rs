@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 /// The least time between two lookups of a name that does not resolve, or whose dials fail.
-pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Further addresses of a name are ignored, because a dial may open a socket for each.
 const ADDRESSES_PER_NAME_MAX: usize = 8;
 const LOOKUP_STACK_BYTES: usize = 512 << 10;
 
 type LookUpName = fn(&str) -> io::Result<Vec<SocketAddr>>;
 
-pub(super) struct Resolver {
+pub(crate) struct Resolver {
     look_up_name: LookUpName,
     entries: Mutex<HashMap<String, watch::Sender<Entry>>>,
 }
@@ -42,12 +42,12 @@ impl Default for Resolver {
 }
 
 impl Resolver {
-    pub(super) fn new(look_up_name: LookUpName) -> Self {
+    pub(crate) fn new(look_up_name: LookUpName) -> Self {
         Self { look_up_name, entries: Mutex::default() }
     }
 
     /// Returns the addresses of `name` (`host:port`). It waits only if none is cached.
-    pub(super) async fn resolve_name(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
+    pub(crate) async fn resolve_name(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = name.parse() {
             return Ok(vec![address]);
         }
@@ -65,7 +65,7 @@ impl Resolver {
     }
 
     /// Starts a lookup unless one is pending or is newer than `age_max`. Returns whether it did.
-    pub(super) fn refresh_name(&self, name: &str, age_max: Duration) -> bool {
+    pub(crate) fn refresh_name(&self, name: &str, age_max: Duration) -> bool {
         if name.parse::<SocketAddr>().is_ok() {
             return false;
         }
@@ -90,14 +90,14 @@ impl Resolver {
     }
 
     /// Makes the next dial of `name` begin with `address`.
-    pub(super) fn prefer_address(&self, name: &str, address: SocketAddr) {
+    pub(crate) fn prefer_address(&self, name: &str, address: SocketAddr) {
         if let Some(entry) = self.entries.lock().get(name) {
             entry.send_modify(|entry| entry.addresses.sort_by_key(|other| *other != address));
         }
     }
 
     /// Forgets every other name, unless its lookup is pending.
-    pub(super) fn retain_names(&self, names: &HashSet<&str>) {
+    pub(crate) fn retain_names(&self, names: &HashSet<&str>) {
         let mut entries = self.entries.lock();
         entries.retain(|name, entry| names.contains(name.as_str()) || entry.borrow().is_pending);
     }

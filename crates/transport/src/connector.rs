@@ -1,8 +1,9 @@
-//! The tasks that dial and accept peers, and hand each established connection to the driver.
+//! The tasks that dial and accept peers, and hand each established connection to the host.
 //!
 //! They have a thread of their own, so that hundreds of handshakes delay no API call.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,19 +15,16 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tracing::debug;
 use witness_commitment::PublicKey;
-use witness_protocol::Event;
+use witness_primitives::Timestamp;
 
-use super::admission::{Allowance, HandshakeLimiter};
-use super::dial_hint::DialHint;
-use super::dial_results::DialResults;
-use super::endpoint::HANDSHAKE_TIMEOUT;
-use super::{Connection, Endpoint, HandshakeError, Session};
-use crate::config::Address;
-use crate::driver::{Command, DriverHandle};
-use crate::engine_handle::EngineHandle;
+use crate::accept::{accept_stream, get_pool_capacity};
+use crate::admission::{Allowance, HandshakeLimiter};
+use crate::dial_hint::DialHint;
+use crate::dial_results::DialResults;
+use crate::endpoint::HANDSHAKE_TIMEOUT;
 use crate::rate_limited_log::warn_about_peer;
 use crate::socket_pool::{SocketPool, Source};
-use crate::sockets::{accept_stream, get_pool_capacity, listen_on};
+use crate::{Connection, Endpoint, HandshakeError, Session};
 
 /// How often the known peers are read from the core, which also learns of them from the network.
 const PEER_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -40,11 +38,29 @@ const CLIENT_HELLO_LEN_MAX: usize = 1536;
 /// Concurrent handshakes that the allowances of sources have paid for.
 const SOURCE_HANDSHAKES_MAX: usize = 128;
 
-pub(crate) struct Connector {
-    pub(crate) dial_results: DialResults,
+/// What a [`Connector`] needs from the process that runs it.
+pub trait ConnectorHost: Send + Sync + 'static {
+    fn get_time(&self) -> Timestamp;
+
+    /// Returns the identities that the core admits, with the addresses at which it may dial them.
+    fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>>;
+
+    /// Takes a connection whose peer has proved `identity`. The host decides whether to admit it.
+    fn add_connection(
+        &self,
+        connection: Box<Connection>,
+        identity: PublicKey,
+        is_outbound: bool,
+    ) -> impl Future<Output = ()> + Send;
+
+    fn report_failed_dial(&self, identity: PublicKey);
+}
+
+/// Dials and accepts peers for a [`ConnectorHost`].
+pub struct Connector<Host> {
+    dial_results: DialResults,
     endpoint: Endpoint,
-    engine: Arc<EngineHandle>,
-    driver: DriverHandle,
+    host: Host,
     runtime: Handle,
     limiter: Mutex<HandshakeLimiter>,
     /// Sockets that have sent nothing yet.
@@ -54,19 +70,13 @@ pub(crate) struct Connector {
     roster_changed: Notify,
 }
 
-impl Connector {
+impl<Host: ConnectorHost> Connector<Host> {
     /// Tasks run on `runtime`.
-    pub(crate) fn new(
-        endpoint: Endpoint,
-        engine: Arc<EngineHandle>,
-        driver: DriverHandle,
-        runtime: Handle,
-    ) -> Self {
+    pub fn new(endpoint: Endpoint, host: Host, runtime: Handle) -> Self {
         Self {
             dial_results: DialResults::default(),
             endpoint,
-            engine,
-            driver,
+            host,
             runtime,
             limiter: Mutex::default(),
             silent_sockets: SocketPool::new(get_pool_capacity),
@@ -76,51 +86,47 @@ impl Connector {
         }
     }
 
-    /// Accepts peers on `listen_address`, and resolves their names, for as long as the runtime runs.
-    pub(crate) fn start_tasks(
-        self: &Arc<Self>,
-        listen_address: Option<&Address>,
-    ) -> anyhow::Result<()> {
+    /// Binds a listener for [`Self::start_tasks`], on the connector's runtime.
+    pub fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
         let _context = self.runtime.enter();
-        if let Some(address) = listen_address {
-            let bind = |address| self.endpoint.bind_listener(address);
-            tokio::spawn(self.clone().accept_peers(listen_on(
-                "network.listen_address",
-                address,
-                bind,
-            )?));
-        }
-        tokio::spawn(self.clone().refresh_names());
-        Ok(())
+        self.endpoint.bind_listener(address)
     }
 
-    /// Starts a dial, which ends in `Event::Connected` or `Event::DialFailed`.
-    pub(crate) fn start_dial(self: &Arc<Self>, identity: PublicKey, address: String) {
+    /// Accepts peers on `listener`, and resolves their names, for as long as the runtime runs.
+    pub fn start_tasks(self: &Arc<Self>, listener: Option<TcpListener>) {
+        if let Some(listener) = listener {
+            self.runtime.spawn(self.clone().accept_peers(listener));
+        }
+        self.runtime.spawn(self.clone().refresh_names());
+    }
+
+    /// Describes the last dial of `peer`, which must be disconnected.
+    pub fn describe_dial_failure(&self, peer: &PublicKey) -> Option<String> {
+        self.dial_results.describe_failure(peer)
+    }
+
+    /// Starts a dial, which ends in the host's `add_connection` or `report_failed_dial`.
+    pub fn start_dial(self: &Arc<Self>, identity: PublicKey, address: String) {
         let connector = self.clone();
         self.runtime.spawn(async move {
             let session = connector.endpoint.dial(&address, identity).await;
             connector.dial_results.record_dial(identity, &address, session.as_ref().err());
-            if let Err(error) = connector.send_session_to_driver(session, true).await {
+            if let Err(error) = connector.hand_over_session(session, true).await {
                 log_handshake_error(&address, &error);
-                connector.engine.submit_event(Event::DialFailed { identity });
+                connector.host.report_failed_dial(identity);
             }
         });
     }
 
     /// Gives the nodes of the core's current roster their handshake allowances at once.
-    pub(crate) fn reload_roster(&self) {
+    pub fn reload_roster(&self) {
         self.roster_changed.notify_one();
-    }
-
-    /// Returns the identities that the core admits, with the addresses at which it may dial them.
-    fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
-        self.engine.query_node(|node| node.list_admitted_peers())
     }
 
     async fn refresh_names(self: Arc<Self>) {
         let resolver = &self.endpoint.resolver;
         loop {
-            let peers = self.list_known_peers();
+            let peers = self.host.list_known_peers();
             let names = peers.values().flatten().map(String::as_str).collect();
             resolver.retain_names(&names);
             for name in names {
@@ -135,7 +141,7 @@ impl Connector {
     async fn track_known_peers(self: Arc<Self>) {
         let mut hints = BTreeMap::new();
         loop {
-            let peers = self.list_known_peers();
+            let peers = self.host.list_known_peers();
             hints.retain(|identity, _| peers.contains_key(identity));
             for identity in peers.into_keys() {
                 let compute_hint = || self.endpoint.hint_key.compute_inbound_hint(&identity);
@@ -162,7 +168,7 @@ impl Connector {
         let Some(Ok(Ok(hint))) = self.silent_sockets.run_in_slot(source, peek).await else {
             return;
         };
-        let allowance = self.limiter.lock().try_admit(self.engine.clock.get_time(), source, hint);
+        let allowance = self.limiter.lock().try_admit(self.host.get_time(), source, hint);
         let handshake = Box::pin(self.endpoint.accept(stream));
         let session = match allowance {
             Some(Allowance::Peer(hint)) => self.peer_handshakes.run_in_slot(hint, handshake).await,
@@ -172,14 +178,14 @@ impl Connector {
             None => None,
         };
         if let Some(session) = session
-            && let Err(error) = self.send_session_to_driver(session, false).await
+            && let Err(error) = self.hand_over_session(session, false).await
         {
             // Without the ephemeral port, the log recognizes a repeat.
             log_handshake_error(&address.ip().to_string(), &error);
         }
     }
 
-    async fn send_session_to_driver(
+    async fn hand_over_session(
         &self,
         session: Result<Session, HandshakeError>,
         is_outbound: bool,
@@ -188,19 +194,17 @@ impl Connector {
         let identity = session.identity;
         debug!(%identity, address = %session.address, rtt = ?session.rtt, is_outbound, "connected");
         let connection = Box::new(Connection::from_session(session)?);
-        self.driver
-            .send_command(Command::AddConnection { connection, identity, is_outbound })
-            .await;
+        self.host.add_connection(connection, identity, is_outbound).await;
         Ok(())
     }
 }
 
 /// Waits for the first bytes on `stream`, and leaves them there for the handshake.
-async fn peek_hint(stream: &TcpStream) -> std::io::Result<Option<DialHint>> {
+async fn peek_hint(stream: &TcpStream) -> io::Result<Option<DialHint>> {
     let mut bytes = [0; CLIENT_HELLO_LEN_MAX];
     match stream.peek(&mut bytes).await? {
         // A health check that only connects uses no allowance.
-        0 => Err(std::io::ErrorKind::UnexpectedEof.into()),
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
         len => Ok(DialHint::parse_client_hello(&bytes[..len])),
     }
 }

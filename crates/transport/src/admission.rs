@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
 
-use super::dial_hint::DialHint;
+use crate::dial_hint::DialHint;
 use crate::socket_pool::Source;
 
 /// A handshake reads up to 24 KiB. The sustained rates of a peer and of its source add up to less
@@ -21,13 +21,13 @@ type TotalAllowance = TokenBucket<{ 255 * HANDSHAKE_KIB }, { 256 * HANDSHAKE_KIB
 
 /// The allowance that has paid for a handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Allowance {
+pub(crate) enum Allowance {
     Peer(DialHint),
     Source(Source),
 }
 
 #[derive(Default)]
-pub(super) struct HandshakeLimiter {
+pub(crate) struct HandshakeLimiter {
     peers: HashMap<DialHint, PeerAllowance>,
     /// `total` bounds the number of entries.
     sources: HashMap<Source, SourceAllowance>,
@@ -37,13 +37,13 @@ pub(super) struct HandshakeLimiter {
 
 impl HandshakeLimiter {
     /// Replaces the known peers. One that stays keeps its balance.
-    pub(super) fn set_known_peers(&mut self, hints: impl Iterator<Item = DialHint>) {
+    pub(crate) fn set_known_peers(&mut self, hints: impl Iterator<Item = DialHint>) {
         let get_allowance = |hint| (hint, self.peers.get(&hint).copied().unwrap_or_default());
         self.peers = hints.map(get_allowance).collect();
     }
 
     /// Charges one handshake, or returns `None` if no allowance covers it.
-    pub(super) fn try_admit(
+    pub(crate) fn try_admit(
         &mut self,
         now: Timestamp,
         source: Source,

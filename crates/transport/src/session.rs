@@ -9,10 +9,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsStream;
 use witness_commitment::{PublicKey, RawChunk};
 use witness_os::buffer_pool::Buffer;
-use witness_protocol::Message;
-use witness_protocol::wire::{FRAME_PREFIX_LEN, decode_frame_len, decode_message, encode_message};
+use witness_wire::{FRAME_PREFIX_LEN, Message, decode_frame_len, decode_message, encode_message};
 
-use super::LimitedStream;
+use crate::LimitedStream;
 
 /// A connection whose peer has proved its identity and has the same protocol version and chain ID.
 #[derive(Debug)]
@@ -26,9 +25,9 @@ pub struct Session {
     /// The round-trip time during the handshake.
     pub rtt: Duration,
     /// What the handshake read beyond its usual length. Frames may account for it.
-    pub(super) excess_len: usize,
-    pub(super) bbr_restarter: super::socket::BbrRestarter,
-    pub(super) receive_buffer: super::socket::ReceiveBuffer,
+    pub(crate) excess_len: usize,
+    pub(crate) bbr_restarter: crate::socket::BbrRestarter,
+    pub(crate) receive_buffer: crate::socket::ReceiveBuffer,
 }
 
 impl Session {

@@ -10,11 +10,11 @@ use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk};
 use rustls::ConnectionTrafficSecrets;
 
-pub(super) const HEADER_LEN: usize = 5;
+pub(crate) const HEADER_LEN: usize = 5;
 const TAG_LEN: usize = 16;
 const CONTENT_LEN_MAX: usize = 1 << 14;
 /// The header, the content, its type and the tag. Padding counts as content.
-pub(super) const RECORD_LEN_MAX: usize = HEADER_LEN + CONTENT_LEN_MAX + 1 + TAG_LEN;
+pub(crate) const RECORD_LEN_MAX: usize = HEADER_LEN + CONTENT_LEN_MAX + 1 + TAG_LEN;
 
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
@@ -27,10 +27,10 @@ const KEY_UPDATE_WITH_REQUEST: [u8; 5] = [24, 0, 0, 1, 1];
 const RECORDS_PER_KEY: u64 = 1 << 23;
 
 /// An application traffic secret. Both cipher suites use SHA-256.
-pub(super) type TrafficSecret = [u8; 32];
+pub type TrafficSecret = [u8; 32];
 
 /// The key of one direction.
-pub(super) struct TrafficKey {
+pub struct TrafficKey {
     secret: TrafficSecret,
     key: LessSafeKey,
     iv: [u8; NONCE_LEN],
@@ -39,7 +39,7 @@ pub(super) struct TrafficKey {
 
 impl TrafficKey {
     /// Takes over one direction from rustls. `secret` is needed only for key updates.
-    pub(super) fn new(
+    pub fn new(
         (sequence_number, extracted): (u64, ConnectionTrafficSecrets),
         secret: TrafficSecret,
     ) -> io::Result<Self> {
@@ -89,13 +89,13 @@ fn expand_label(secret: &TrafficSecret, label: &[u8], output: &mut [u8]) {
 }
 
 /// Returns the length, header included, of the record at the start of `input`, once it is known.
-pub(super) fn get_record_len(input: &[u8]) -> Option<usize> {
+pub fn get_record_len(input: &[u8]) -> Option<usize> {
     let [.., high, low] = *input.first_chunk::<HEADER_LEN>()?;
     Some(HEADER_LEN + usize::from(u16::from_be_bytes([high, low])))
 }
 
 /// Returns the length of the buffer that [`RecordLayer::open_record`] needs for such a record.
-pub(super) fn get_plaintext_len(record_len: usize) -> io::Result<usize> {
+pub fn get_plaintext_len(record_len: usize) -> io::Result<usize> {
     if !(HEADER_LEN + 1 + TAG_LEN..=RECORD_LEN_MAX).contains(&record_len) {
         return Err(create_error(&format!("has the invalid length {record_len}")));
     }
@@ -106,19 +106,19 @@ fn create_error(problem: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("a TLS record {problem}"))
 }
 
-pub(super) struct RecordLayer {
+pub struct RecordLayer {
     send_key: TrafficKey,
     receive_key: TrafficKey,
     is_update_requested: bool,
 }
 
 impl RecordLayer {
-    pub(super) fn new(send_key: TrafficKey, receive_key: TrafficKey) -> Self {
+    pub fn new(send_key: TrafficKey, receive_key: TrafficKey) -> Self {
         Self { send_key, receive_key, is_update_requested: false }
     }
 
     /// Appends the records of `content` to `output`.
-    pub(super) fn seal_records(&mut self, content: &[u8], output: &mut Vec<u8>) {
+    pub fn seal_records(&mut self, content: &[u8], output: &mut Vec<u8>) {
         for fragment in content.chunks(CONTENT_LEN_MAX) {
             if std::mem::take(&mut self.is_update_requested)
                 || self.send_key.sequence_number >= RECORDS_PER_KEY
@@ -140,7 +140,7 @@ impl RecordLayer {
 
     /// Decrypts `record` into `output`, which has [`get_plaintext_len`] bytes, and returns how many
     /// of them are application data. An error, which includes any alert, ends the connection.
-    pub(super) fn open_record(&mut self, record: &[u8], output: &mut [u8]) -> io::Result<usize> {
+    pub fn open_record(&mut self, record: &[u8], output: &mut [u8]) -> io::Result<usize> {
         let (header, body) = record.split_at(HEADER_LEN);
         let (ciphertext, tag) = body.split_at(output.len());
         let (nonce, key) = (self.receive_key.take_nonce(), &self.receive_key.key);

@@ -2,15 +2,15 @@
 
 use bytes::{Buf, Bytes};
 use witness_os::buffer_pool::PartialBuffer;
-use witness_protocol::wire::{DecodeError, FRAME_PREFIX_LEN, decode_frame_len};
+use witness_wire::{DecodeError, FRAME_PREFIX_LEN, decode_frame_len};
 
 /// The bytes after a length prefix, or the error for a prefix that is out of range. After an error
 /// the stream has no further frame boundary.
-pub(crate) type Frame = Result<Bytes, DecodeError>;
+pub type Frame = Result<Bytes, DecodeError>;
 
 /// Collects frames from pieces of any size. It holds at most one frame.
 #[derive(Default)]
-pub(super) struct FrameReader {
+pub struct FrameReader {
     prefix: [u8; FRAME_PREFIX_LEN],
     prefix_len: usize,
     frame: Option<PartialBuffer>,
@@ -18,7 +18,7 @@ pub(super) struct FrameReader {
 
 impl FrameReader {
     /// Consumes `input` up to the end of the next frame, or all of it if no frame ends there.
-    pub(super) fn read_frame(&mut self, input: &mut &[u8]) -> Option<Frame> {
+    pub fn read_frame(&mut self, input: &mut &[u8]) -> Option<Frame> {
         if self.frame.is_none() {
             let copy_len = input.len().min(FRAME_PREFIX_LEN - self.prefix_len);
             input.copy_to_slice(&mut self.prefix[self.prefix_len..][..copy_len]);
@@ -36,20 +36,20 @@ impl FrameReader {
 
     /// Returns the next `len` bytes of the frame in progress, of which only the last may lie beyond
     /// its end. That is room for a TLS record's content and its type.
-    pub(super) fn get_unfilled(&mut self, len: usize) -> Option<&mut [u8]> {
+    pub(crate) fn get_unfilled(&mut self, len: usize) -> Option<&mut [u8]> {
         let frame = self.frame.as_mut().filter(|frame| len <= frame.get_missing_len() + 1)?;
         frame.get_unfilled().get_mut(..len)
     }
 
     /// Adds `len` bytes of [`Self::get_unfilled`] to the frame, and returns it if it is complete.
-    pub(super) fn advance_frame(&mut self, len: usize) -> Option<Bytes> {
+    pub(crate) fn advance_frame(&mut self, len: usize) -> Option<Bytes> {
         self.frame.take_if(|frame| frame.advance_filled(len)).map(PartialBuffer::freeze)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use witness_protocol::wire::FRAME_LEN_MAX;
+    use witness_wire::FRAME_LEN_MAX;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use witness_commitment::PublicKey;
 
-use super::HandshakeError;
+use crate::HandshakeError;
 
 /// Only identities of a roster or of the configuration are dialed, so no peer can add an entry.
 #[derive(Default)]

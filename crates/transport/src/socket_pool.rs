@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 /// A client's network address. One IPv6 host usually controls a whole /64, so that is one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Source(pub(crate) IpAddr);
+pub struct Source(pub IpAddr);
 
 impl From<IpAddr> for Source {
     fn from(address: IpAddr) -> Self {
@@ -23,7 +23,7 @@ impl From<IpAddr> for Source {
     }
 }
 
-pub(crate) struct SocketPool<Client> {
+pub struct SocketPool<Client> {
     /// It is called for each socket, because `prlimit` can change the limit on open files.
     get_capacity: fn() -> usize,
     slots: Mutex<Slots<Client>>,
@@ -39,17 +39,13 @@ struct Slots<Client> {
 struct SlotGuard<'a, Client: Copy + Eq + Hash>(&'a SocketPool<Client>, Client, u64);
 
 impl<Client: Copy + Eq + Hash> SocketPool<Client> {
-    pub(crate) fn new(get_capacity: fn() -> usize) -> Self {
+    pub fn new(get_capacity: fn() -> usize) -> Self {
         let slots = Slots { by_client: HashMap::new(), count: 0, last_id: 0 };
         Self { get_capacity, slots: Mutex::new(slots) }
     }
 
     /// Holds a slot of `client` while `work` runs. Returns `None` if the slot is evicted.
-    pub(crate) async fn run_in_slot<T>(
-        &self,
-        client: Client,
-        work: impl Future<Output = T>,
-    ) -> Option<T> {
+    pub async fn run_in_slot<T>(&self, client: Client, work: impl Future<Output = T>) -> Option<T> {
         let (_guard, eviction) = self.insert_slot(client);
         tokio::select! {
             biased;

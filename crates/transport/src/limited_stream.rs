@@ -12,8 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, Join, ReadBuf, Take, join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use super::record::get_record_len;
-use super::takeover::SecretLog;
+use crate::record::get_record_len;
+use crate::takeover::SecretLog;
 
 /// The handshake also reads the first record that follows it, and up to 4 KiB more.
 const HANDSHAKE_BYTES_MAX: u64 = 24 << 10;
@@ -29,7 +29,7 @@ pub struct LimitedReader {
     socket: Take<OwnedReadHalf>,
     /// The bytes read so far of an incomplete TLS record, which rustls does not give back.
     partial_record: Vec<u8>,
-    pub(super) secret_log: Arc<SecretLog>,
+    pub(crate) secret_log: Arc<SecretLog>,
 }
 
 impl AsyncRead for LimitedReader {
@@ -49,14 +49,14 @@ impl AsyncRead for LimitedReader {
     }
 }
 
-pub(super) fn limit_stream(socket: TcpStream) -> LimitedStream {
+pub(crate) fn limit_stream(socket: TcpStream) -> LimitedStream {
     let (reader, writer) = socket.into_split();
     let socket = reader.take(HANDSHAKE_BYTES_MAX);
     join(LimitedReader { socket, partial_record: Vec::new(), secret_log: Arc::default() }, writer)
 }
 
 /// Returns the bytes that were read beyond a usual handshake.
-pub(super) fn remove_limit(stream: &mut LimitedStream) -> usize {
+pub(crate) fn remove_limit(stream: &mut LimitedStream) -> usize {
     let socket = &mut stream.reader_mut().socket;
     let read_len = HANDSHAKE_BYTES_MAX - socket.limit();
     socket.set_limit(u64::MAX);
@@ -64,7 +64,7 @@ pub(super) fn remove_limit(stream: &mut LimitedStream) -> usize {
 }
 
 /// Returns the socket, and the start of the record that it continues.
-pub(super) fn unwrap_socket(stream: LimitedStream) -> io::Result<(TcpStream, Vec<u8>)> {
+pub(crate) fn unwrap_socket(stream: LimitedStream) -> io::Result<(TcpStream, Vec<u8>)> {
     let (reader, writer) = stream.into_inner();
     let socket = reader.socket.into_inner().reunite(writer).map_err(io::Error::other)?;
     Ok((socket, reader.partial_record))

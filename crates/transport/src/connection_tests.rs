@@ -7,10 +7,9 @@ use rand::{Rng, RngCore, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsStream;
 use witness_commitment::SecretKey;
-use witness_protocol::Message;
-use witness_protocol::wire::{FRAME_LEN_MAX, encode_message};
+use witness_wire::{FRAME_LEN_MAX, Message, encode_message};
 
-use super::{Connection, Endpoint, Session};
+use crate::{Connection, Endpoint, Session};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 

@@ -6,15 +6,14 @@ use std::io::{self, ErrorKind, Read, Write};
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
 use witness_commitment::{CHUNK_LEN, RawChunk};
-use witness_protocol::Message;
-use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, RECORD_OVERHEAD_LEN};
+use witness_wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, Message, RECORD_OVERHEAD_LEN};
 
-use super::Session;
-use super::frame::{Frame, FrameReader};
-use super::record::{RECORD_LEN_MAX, RecordLayer, get_plaintext_len, get_record_len};
-use super::send_queue::SendQueue;
-use super::socket::{BbrRestarter, ReceiveBuffer};
-use super::takeover::take_over_stream;
+use crate::Session;
+use crate::frame::{Frame, FrameReader};
+use crate::record::{RECORD_LEN_MAX, RecordLayer, get_plaintext_len, get_record_len};
+use crate::send_queue::SendQueue;
+use crate::socket::{BbrRestarter, ReceiveBuffer};
+use crate::takeover::take_over_stream;
 
 /// Chunks per write while the socket takes everything.
 const BATCH_CHUNKS_MAX: usize = 2;
@@ -32,7 +31,7 @@ thread_local! {
     static SENT_CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
-pub(crate) struct Connection {
+pub struct Connection {
     socket: TcpStream,
     records: RecordLayer,
     /// What the handshake has decrypted already.
@@ -55,7 +54,7 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// Takes the socket out of the async runtime that performed the handshake.
-    pub(crate) fn from_session(session: Session) -> io::Result<Self> {
+    pub fn from_session(session: Session) -> io::Result<Self> {
         let takeover = take_over_stream(session.stream)?;
         let socket = takeover.socket;
         Ok(Self {
@@ -76,42 +75,38 @@ impl Connection {
         })
     }
 
-    pub(crate) fn register_socket(
-        &mut self,
-        poll: &mio::Poll,
-        token: mio::Token,
-    ) -> io::Result<()> {
+    pub fn register_socket(&mut self, poll: &mio::Poll, token: mio::Token) -> io::Result<()> {
         let interests = mio::Interest::READABLE | mio::Interest::WRITABLE;
         poll.registry().register(&mut self.socket, token, interests)
     }
 
-    pub(crate) fn record_readiness(&mut self, event: &mio::event::Event) {
+    pub fn record_readiness(&mut self, event: &mio::event::Event) {
         self.is_read_closed |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable();
     }
 
-    pub(crate) fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
+    pub fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
         self.socket.peer_addr()
     }
 
-    pub(crate) fn is_readable(&self) -> bool {
+    pub fn is_readable(&self) -> bool {
         self.is_readable
     }
 
     /// Stops the kernel from accepting much more, until reads have emptied the socket.
-    pub(crate) fn reduce_receive_buffer(&mut self) {
+    pub fn reduce_receive_buffer(&mut self) {
         self.receive_buffer.set_reduced((&self.socket).into(), true);
     }
 
     /// Follows a path that has become much longer than at the handshake, or is short again.
-    pub(crate) fn select_congestion_control(&mut self, is_lengthened: bool) {
+    pub fn select_congestion_control(&mut self, is_lengthened: bool) {
         self.bbr_restarter.handle_path_change((&self.socket).into(), is_lengthened);
     }
 
     /// Reads up to `read_len_max` bytes in one call, and passes on each frame that is now complete.
     /// Returns the bytes read. An error, such as the end of the stream, ends the connection.
-    pub(crate) fn read_frames(
+    pub fn read_frames(
         &mut self,
         read_len_max: usize,
         mut handle_frame: impl FnMut(Frame),
@@ -150,12 +145,12 @@ impl Connection {
     }
 
     /// Returns the bytes that were read outside complete frames, for a connection that ends.
-    pub(crate) fn get_unframed_len(&self) -> usize {
+    pub fn get_unframed_len(&self) -> usize {
         self.unframed_len
     }
 
     /// Returns, once, the bytes read that no unfinished frame can explain, such as TLS padding.
-    pub(crate) fn take_excess_len(&mut self) -> usize {
+    pub fn take_excess_len(&mut self) -> usize {
         let excess_len = self.unframed_len.saturating_sub(UNFRAMED_LEN_MAX);
         self.unframed_len -= excess_len;
         excess_len
@@ -204,7 +199,7 @@ impl Connection {
     }
 
     /// Queues `message`, and writes at once if a full batch is queued.
-    pub(crate) fn queue_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
+    pub fn queue_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
         self.bbr_restarter.restart_if_due((&self.socket).into());
         self.send_queue.push_message(message);
         if self.get_queued_len() >= BATCH_CHUNKS_MAX * CHUNK_LEN {
@@ -214,17 +209,17 @@ impl Connection {
     }
 
     /// Returns the bytes that are not yet encrypted. Up to one more batch awaits the socket.
-    pub(crate) fn get_queued_len(&self) -> usize {
+    pub fn get_queued_len(&self) -> usize {
         self.send_queue.get_len()
     }
 
     /// Returns whether the socket refused the last write and has not had room since.
-    pub(crate) fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool {
         !self.is_writable
     }
 
     /// Writes until nothing is queued or the socket is full.
-    pub(crate) fn write_queued_frames(&mut self) -> io::Result<()> {
+    pub fn write_queued_frames(&mut self) -> io::Result<()> {
         // Control frames cannot overtake encrypted ones, so after congestion batches are one chunk.
         let mut bulk_count_max = BATCH_CHUNKS_MAX;
         if !self.unsent_ciphertext.is_empty() {

@@ -29,7 +29,7 @@ const SECRET_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// Builds both sides' configurations. Sessions are never resumed, so every handshake checks a key.
-pub(crate) fn build_configs(
+pub fn build_configs(
     identity_key: &SecretKey,
     alpn_protocols: Vec<Vec<u8>>,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
@@ -71,7 +71,7 @@ pub(crate) fn build_configs(
 }
 
 /// Returns the identity that the peer proved in a completed handshake.
-pub(crate) fn get_peer_identity(state: &CommonState) -> Result<PublicKey, Error> {
+pub fn get_peer_identity(state: &CommonState) -> Result<PublicKey, Error> {
     let public_key_der = state.peer_certificates().and_then(<[_]>::first);
     parse_identity(public_key_der.ok_or(Error::NoCertificatesPresented)?)
 }

@@ -12,7 +12,7 @@ const WARNINGS_PER_WINDOW_MAX: usize = 100;
 static LIMITER: Mutex<Limiter> = Mutex::new(Limiter::new());
 
 /// Logs `message` as a warning, or at the debug level if it is a repeat or the cap is reached.
-pub(crate) fn warn_about_peer(message: fmt::Arguments<'_>) {
+pub fn warn_about_peer(message: fmt::Arguments<'_>) {
     let message = message.to_string();
     let is_admitted = LIMITER.lock().try_admit(Instant::now(), &message);
     if is_admitted {
