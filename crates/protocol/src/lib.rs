@@ -10,6 +10,7 @@
 //! | `witness-peers` | who is admitted, what each peer may cost, and who is penalized |
 //! | `witness-roster-exchange` | which signed rosters and addresses are taken from peers |
 //! | `witness-transfer` | which chunk is requested from whom, and which is sent next |
+//! | `witness-link` | how fast the node sends and requests |
 //! | `witness-strategy` | whom to connect to, and what each connection is used for |
 
 #![forbid(unsafe_code)]

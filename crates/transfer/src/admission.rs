@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_commitment_store::BlockId;
+use witness_link::Timing;
 use witness_primitives::{MILLISECOND_US, PeerKey, SECOND_US, Timestamp};
 
 use crate::fair_clock::FairClock;
 use crate::missed::{LATEST_COUNT, MissedWitnesses};
-use crate::timing::Timing;
 
 /// A client repeats its demand within this time while it waits.
 const DEMAND_US: u64 = 5 * SECOND_US;

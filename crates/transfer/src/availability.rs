@@ -2,11 +2,9 @@
 
 use std::collections::VecDeque;
 
+use witness_link::{Link, Links, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
-
-use crate::link::{Link, Links};
-use crate::timing::Timing;
 
 /// More waiting offers of one peer are merged into the latest.
 const WAITING_OFFERS_MAX: usize = 8;

@@ -7,11 +7,9 @@
 use std::collections::BTreeMap;
 
 use witness_commitment::{CHUNK_LEN, CommitmentId, PublicKey};
+use witness_link::{REQUEST_RESERVE_COUNT, Timing};
 use witness_primitives::{KIB, PeerKey, Timestamp, TokenBucket};
 use witness_wire::Delivery;
-
-use crate::link::REQUEST_RESERVE_COUNT;
-use crate::timing::Timing;
 
 /// The chunks that are deferred for one identity, less those that it has then supplied. At zero,
 /// none is deferred, which bounds the memory and the delays that a withholding server can cause.

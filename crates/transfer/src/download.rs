@@ -2,15 +2,14 @@
 
 use witness_commitment::CommitmentId;
 use witness_commitment_store::CommitmentStore;
+use witness_link::{ServiceClass, Timing};
 use witness_primitives::Timestamp;
 use witness_wire::ChunkScheme;
 
 use crate::lifecycle::Class;
-use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Download, Scheduler};
 use crate::table::Table;
-use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 /// A download is finishing once it lacks at most one chunk in this many.

@@ -1,9 +1,8 @@
 //! One round of the request scheduler: the peers that can be asked, and the chunks that need no request.
 
+use witness_link::{INBOUND, Link};
 use witness_primitives::PeerKey;
 use witness_wire::ChunkSet;
-
-use crate::link::{INBOUND, Link};
 
 /// A node's only source may have this multiple of the usual queue.
 const QUEUE_FACTOR_MAX: f64 = 3.0;

@@ -4,9 +4,8 @@
 //! stalled, was superseded, or that the network has long finished gets what the live ones leave.
 
 use witness_commitment_store::Relevance;
+use witness_link::Timing;
 use witness_primitives::{PeerKey, Timestamp};
-
-use crate::timing::Timing;
 
 /// In descending order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

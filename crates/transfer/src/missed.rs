@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 
 use witness_commitment::{CommitmentId, PublicKey};
+use witness_link::Timing;
 use witness_primitives::{Timestamp, TokenBucket};
-
-use crate::timing::Timing;
 
 /// Of the witnesses that were not announced as live, this many with the highest heights are fetched.
 pub(crate) const LATEST_COUNT: usize = 4;

@@ -3,11 +3,9 @@
 use std::collections::VecDeque;
 
 use witness_commitment::{Commitment, CommitmentId};
+use witness_link::{Links, Timing};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Message, Reject, get_frame_len};
-
-use crate::link::Links;
-use crate::timing::Timing;
 
 /// The most indexes in one `Reject`, which keeps it far below the frame limit.
 const REJECT_INDEXES_MAX: usize = 4096;

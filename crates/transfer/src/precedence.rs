@@ -4,10 +4,10 @@
 //! download, and its others give way to those of the next signer.
 
 use witness_commitment::PublicKey;
+use witness_link::Timing;
 use witness_primitives::Timestamp;
 
 use crate::lifecycle::{Class, Priority};
-use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 /// A limit on concurrent transfers admits this many small witnesses.

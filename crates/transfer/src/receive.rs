@@ -3,11 +3,11 @@
 //! Only two things are offenses: a chunk beyond this node's credit, and one that fails verification.
 
 use witness_commitment_store::{CommitmentStore, Offense};
+use witness_link::ServiceClass;
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Delivery, Progress};
 
 use crate::deferred::{DeferredChunks, NewChunk};
-use crate::link::ServiceClass;
 use crate::outbox::{Outbox, Output};
 use crate::scheduler::{Ending, Scheduler};
 use crate::table::Table;

@@ -6,14 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_commitment::PublicKey;
+use witness_link::{Link, Links, ServiceClass, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
-
 use witness_wire::Delivery;
 
 use crate::availability::{Availability, Exchange};
-use crate::link::{Link, Links, ServiceClass};
 use crate::send_queue::SendQueue;
-use crate::timing::Timing;
 
 /// The part of a recipient's delay that is forgotten in one deadline.
 const DELAY_DECAY: f64 = 0.25;

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::CommitmentId;
+use witness_link::{INBOUND, Link, Links, REQUEST_RESERVE_COUNT, ServiceClass, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkSet, Delivery};
 
@@ -16,8 +17,6 @@ use crate::availability::Availability;
 use crate::deferred::NewChunk;
 use crate::forecast::Source;
 use crate::holders::{Holder, PendingChunks, select_holder};
-use crate::link::{INBOUND, Link, Links, REQUEST_RESERVE_COUNT, ServiceClass};
-use crate::timing::Timing;
 
 /// The weight of a new sample in a peer's estimate.
 const SAMPLE_WEIGHT: f64 = 0.4;

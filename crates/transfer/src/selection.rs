@@ -2,12 +2,12 @@
 
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::{BlockId, CommitmentStore, Relevance};
+use witness_link::ServiceClass;
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Message, Offer, Progress};
 
 use crate::admission::Admission;
 use crate::lifecycle::Standing;
-use crate::link::ServiceClass;
 use crate::missed::LATEST_COUNT;
 use crate::outbox::Outbox;
 use crate::precedence::is_below_limit;

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::PublicKey;
+use witness_link::{Link, Links, OUTBOUND, ServiceClass, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::ChunkSet;
 
 use crate::availability::Availability;
 use crate::forecast::ReplyPriority;
-use crate::link::{Link, Links, OUTBOUND, ServiceClass};
-use crate::timing::Timing;
 
 /// A peer that sends nothing for this multiple of `queue_us` may have failed.
 const SILENCE_QUEUES: f64 = 5.0;

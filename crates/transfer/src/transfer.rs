@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::Servable;
+use witness_link::{Link, ServiceClass, Timing};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{Announce, ChunkScheme, Delivery, Message, Offer, Progress, Request};
 
 use crate::availability::{Availability, Exchange};
 use crate::forecast::Forecasts;
 use crate::lifecycle::Lifecycle;
-use crate::link::{Link, ServiceClass};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::send_queue::SendQueue;
-use crate::timing::Timing;
 
 /// The offers of a fallback peer wait for at most this multiple of `queue_us`.
 const FALLBACK_WAIT_QUEUES: f64 = 4.0;

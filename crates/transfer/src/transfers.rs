@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::{BlockId, BodyState, CommitmentStore, Deliverable, Offense};
+use witness_link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links, Timing, convert_rate};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
 use witness_wire::{
     Announce, ChunkScheme, Extensions, LinkReport, Message, Offer, Reject, Request, get_frame_len,
@@ -14,13 +15,11 @@ use crate::admission::Admission;
 use crate::bodies::Bodies;
 use crate::deferred::DeferredChunks;
 use crate::lifecycle::Class;
-use crate::link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links};
 use crate::outbox::{Outbox, Output};
 use crate::receive::{self, Arrival};
 use crate::scheduler::{Ending, Scheduler};
 use crate::selection::Selection;
 use crate::table::Table;
-use crate::timing::{Timing, convert_rate};
 use crate::transfer::{Transfer, build_announce, classify_rejection};
 use crate::uplink::Uplink;
 

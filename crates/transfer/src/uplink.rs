@@ -1,11 +1,11 @@
 //! Which chunk the uplink sends next.
 
 use witness_commitment::CHUNK_LEN;
+use witness_link::{Link, Pacer, ServiceClass};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Delivery, Message};
 
 use crate::bodies::{Bodies, ChunkLookup};
-use crate::link::{Link, Pacer, ServiceClass};
 use crate::outbox::{Outbox, Output};
 use crate::scatter::{Recipients, ScatterContext};
 use crate::send_queue::ReplyFilter;

@@ -29,11 +29,10 @@ pub(crate) use self::priority::ReplyPriority;
 use self::report::{Outlook, compute_reply_interval_us};
 pub(crate) use self::source::Source;
 use self::timeline::Timeline;
-use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::scheduler::Scheduler;
-use crate::timing::Timing;
 use crate::transfer::Transfer;
+use witness_link::{Links, Timing};
 
 /// Keeps a frame far below the limit of its length.
 const FRAME_CHUNKS_MAX: usize = 2048;

@@ -4,16 +4,15 @@
 //! Constants that end in `QUEUES` are multiples of `queue_us`.
 
 use witness_commitment::CHUNK_LEN;
+use witness_link::{INBOUND, Link, Links, OUTBOUND, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkScheme, Delivery};
 
 use super::Arrival;
-use crate::link::{INBOUND, Link, Links, OUTBOUND};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::scheduler::Scheduler;
 use crate::send_queue::SendQueue;
-use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 /// The last of a peer's first this many chunks is the probe.

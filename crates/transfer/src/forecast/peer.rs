@@ -1,11 +1,11 @@
 //! The forecasts of one witness that were exchanged with one peer.
 
+use witness_link::Timing;
 use witness_primitives::Timestamp;
 use witness_wire::{ChunkSet, DownstreamDelay, ExpectedChunk, Forecast, iterate_word};
 
 use super::{Arrival, FRAME_CHUNKS_MAX};
 use crate::availability::{Availability, Exchange};
-use crate::timing::Timing;
 
 /// How often a peer may report each chunk before its forecasts count as control traffic.
 pub(super) const REPORTS_PER_CHUNK_MAX: usize = 48;

@@ -3,6 +3,7 @@
 //!
 //! Constants that end in `QUEUES` are multiples of `queue_us`.
 
+use witness_link::{INBOUND, Links, Timing};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkSet;
 
@@ -10,9 +11,7 @@ use super::peer::{ERROR_QUEUES_MAX, PeerForecast};
 use super::source::{PlannedRequest, Source};
 use super::timeline::{INTERVAL_COUNT, Series, Timeline};
 use super::{Arrival, FRAME_CHUNKS_MAX};
-use crate::link::{INBOUND, Links};
 use crate::scheduler::Scheduler;
-use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 /// The open requests at a peer that claims the whole witness and has delivered nothing since.

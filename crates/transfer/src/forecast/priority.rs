@@ -3,11 +3,9 @@
 //! A full uplink first sends the chunk with the most work after it. That is Jackson's rule, which
 //! minimizes the time of the last delivery. All priorities are in microseconds.
 
+use witness_link::{Link, Pacer, Timing};
 use witness_primitives::Timestamp;
 use witness_wire::Forecast;
-
-use crate::link::{Link, Pacer};
-use crate::timing::Timing;
 
 /// The weight of the round trip to the peer.
 const PEER_RTT_WEIGHT: f64 = 0.48;

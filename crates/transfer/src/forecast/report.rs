@@ -2,16 +2,15 @@
 //! server it learns how far its chunks travel on, and how fast it may send them.
 
 use witness_commitment::{CHUNK_LEN, CommitmentId};
+use witness_link::{Links, Timing};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Forecast, Message};
 
 use super::planner::Due;
 use super::schedule::{Job, Schedule};
 use super::{Arrival, FRAME_CHUNKS_MAX};
-use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::scheduler::Scheduler;
-use crate::timing::Timing;
 use crate::transfer::Transfer;
 
 /// A hop adds this part of its round trip, and this multiple of `queue_us`, to a downstream delay.

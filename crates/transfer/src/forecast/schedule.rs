@@ -1,8 +1,7 @@
 //! When the uplink will answer each open request, and a further one, in the order of `priority`.
 
+use witness_link::Timing;
 use witness_primitives::PeerKey;
-
-use crate::timing::Timing;
 
 /// The intervals that one deadline is divided into. Later replies count in the last one.
 const SLOT_COUNT: usize = 128;

@@ -1,9 +1,7 @@
 //! One peer as the server of requests that may be parked. Its estimates outlive a witness.
 
 use witness_commitment::CommitmentId;
-
-use crate::link::{INBOUND, Link, Links};
-use crate::timing::Timing;
+use witness_link::{INBOUND, Link, Links, Timing};
 
 /// The weight of the service time at the start of a witness, in replies.
 const PRIOR_REPLY_COUNT: f64 = 1.4;

@@ -1,6 +1,6 @@
 //! Counts chunks by the interval of the future in which a link is to carry them.
 
-use crate::timing::Timing;
+use witness_link::Timing;
 
 /// The intervals that one deadline is divided into. Later chunks count in the last one.
 pub(super) const INTERVAL_COUNT: usize = 48;

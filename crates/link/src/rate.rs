@@ -6,7 +6,7 @@
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{SECOND_US, Timestamp};
 
-use super::plateau::Load;
+use crate::plateau::Load;
 
 /// A link that carries less than this part of its rate is underused.
 const USED_SHARE_MIN: f64 = 0.88;
@@ -77,7 +77,7 @@ impl RateEstimate {
         self.bytes_per_us = self.bytes_per_us.max(self.unqueued_bytes_per_us);
     }
 
-    pub(super) fn measure_load(&self, now: Timestamp, is_idle: bool) -> Load {
+    pub(crate) fn measure_load(&self, now: Timestamp, is_idle: bool) -> Load {
         let measured_bytes_per_us = self.period.get_bytes_per_us(now);
         Load { is_idle, measured_bytes_per_us, estimated_bytes_per_us: self.bytes_per_us }
     }

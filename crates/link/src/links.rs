@@ -1,23 +1,13 @@
-//! The state of each connection that outlives a witness, and of this node's own link.
-
-mod delay;
-mod pacer;
-mod padding;
-mod peer;
-mod plateau;
-mod rate;
-#[cfg(test)]
-mod tests;
+//! The table of connections, and the rates of this node's own link in both directions.
 
 use std::collections::BTreeMap;
 
 use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_primitives::{KIB, MIB, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket};
 
-pub(crate) use self::pacer::Pacer;
-pub(crate) use self::peer::{Link, REQUEST_RESERVE_COUNT};
-pub use self::peer::{LinkPolicy, PushGroup, ServiceClass};
-use self::rate::RateEstimate;
+use crate::pacer::Pacer;
+use crate::peer::Link;
+use crate::rate::RateEstimate;
 use crate::timing::{Timing, convert_rate};
 
 /// The bytes of TCP acknowledgements for each received byte.
@@ -42,17 +32,17 @@ const ESTIMATE_LIFETIME_DEADLINES: f64 = 4.0 / 3.0;
 const LOSS_GAP_COUNT: u32 = 3;
 
 /// The directions of a connection, as indexes.
-pub(crate) const INBOUND: usize = 0;
-pub(crate) const OUTBOUND: usize = 1;
+pub const INBOUND: usize = 0;
+pub const OUTBOUND: usize = 1;
 /// The first estimate where no rate is configured.
-pub(crate) const DEFAULT_UPLINK_MBIT: u32 = 1000;
+pub const DEFAULT_UPLINK_MBIT: u32 = 1000;
 /// Half of the time after which a peer counts a connection as silent.
 const HEARTBEAT_US: u64 = SECOND_US * 3 / 4;
 /// The padding that this node requests from one identity, which could otherwise reconnect for more.
 type PaddingBudget = TokenBucket<{ 14 * MIB }, { 4 * KIB }>;
 
 /// Returns the time between two adjustments of the rates.
-fn get_period_us(timing: &Timing) -> u64 {
+pub(crate) fn get_period_us(timing: &Timing) -> u64 {
     (3 * timing.queue_us).max(timing.deadline_us / 25)
 }
 
@@ -62,7 +52,7 @@ fn has_majority(votes: impl Iterator<Item = bool>) -> bool {
 }
 
 #[derive(Debug)]
-pub(crate) struct Links {
+pub struct Links {
     links: PeerMap<Link>,
     padding_budgets: BTreeMap<PublicKey, PaddingBudget>,
     uplink: RateEstimate,
@@ -85,6 +75,12 @@ pub(crate) struct Links {
     /// When the downlink estimate expires, unless another chunk arrives.
     downlink_expires_at: Timestamp,
     was_downloading: bool,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl Links {
@@ -475,3 +471,6 @@ impl std::ops::IndexMut<PeerKey> for Links {
         &mut self.links[peer]
     }
 }
+
+#[cfg(test)]
+mod tests;

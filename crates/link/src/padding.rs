@@ -8,7 +8,7 @@ use witness_commitment::CHUNK_LEN;
 use witness_primitives::{KIB, MIB, MILLISECOND_US, Timestamp};
 
 /// TCP's initial window.
-pub(super) const INITIAL_WINDOW_BYTES: u64 = 14 * KIB;
+pub(crate) const INITIAL_WINDOW_BYTES: u64 = 14 * KIB;
 /// The most that one connection carries in each direction.
 const PADDING_BYTES_MAX: u64 = 12 * MIB;
 /// The round trips that a step may take, with the retransmission of a lost packet.
@@ -23,7 +23,7 @@ const GAP_BYTES_MIN: u64 = 512 * KIB;
 const GAP_US_MIN: u64 = 30 * MILLISECOND_US;
 
 #[derive(Debug, Default)]
-pub(super) struct Padding {
+pub(crate) struct Padding {
     requested_bytes: u64,
     received_bytes: u64,
     granted_bytes: u64,

@@ -4,11 +4,11 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_primitives::{MILLISECOND_US, Timestamp, TokenBucket};
 use witness_wire::{Extensions, LinkReport};
 
-use super::delay::DelayMeter;
-use super::padding::{INITIAL_WINDOW_BYTES, Padding};
-use super::plateau::{DelayPlateau, DelaySample, Load};
-use super::{INBOUND, OUTBOUND};
+use crate::delay::DelayMeter;
+use crate::padding::{INITIAL_WINDOW_BYTES, Padding};
+use crate::plateau::{DelayPlateau, DelaySample, Load};
 use crate::timing::Timing;
+use crate::{INBOUND, OUTBOUND};
 
 /// The round trip that is assumed until one is measured.
 const DEFAULT_RTT_US: u64 = 200 * MILLISECOND_US;
@@ -20,7 +20,7 @@ const BUSY_PADDING_BYTES_PER_US: u64 = 5;
 const LENGTHENED_RTT_US: u64 = 40 * MILLISECOND_US;
 /// The allowance, in chunks, that is never push credit. Any peer that scatters can turn the pushes of
 /// an honest one into duplicates, again and again.
-pub(crate) const REQUEST_RESERVE_COUNT: u32 = 32;
+pub const REQUEST_RESERVE_COUNT: u32 = 32;
 /// The push credit, in chunks, that this node keeps for what it scatters itself, for the same reason.
 const SCATTER_RESERVE_COUNT: i32 = 40;
 /// Keepalive forecasts that the peer counts as control frames. They use at most half of its budget.
@@ -71,7 +71,7 @@ pub struct LinkPolicy {
 }
 
 #[derive(Debug)]
-pub(crate) struct Link {
+pub struct Link {
     identity: PublicKey,
     policy: LinkPolicy,
     extensions: Extensions,
@@ -121,7 +121,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(now: Timestamp, identity: PublicKey) -> Self {
+    pub(crate) fn new(now: Timestamp, identity: PublicKey) -> Self {
         Self {
             identity,
             policy: LinkPolicy::default(),
@@ -234,7 +234,7 @@ impl Link {
     }
 
     /// Observers and peers in bad standing can report any delay, and outnumber the other peers.
-    pub(super) fn has_vote(&self) -> bool {
+    pub(crate) fn has_vote(&self) -> bool {
         !self.policy.is_unsolicited && self.get_service_class() != ServiceClass::Spare
     }
 
@@ -268,7 +268,7 @@ impl Link {
         self.heard_at
     }
 
-    pub(super) fn get_report_time(&self) -> Timestamp {
+    pub(crate) fn get_report_time(&self) -> Timestamp {
         self.reported_at
     }
 
@@ -309,7 +309,7 @@ impl Link {
 
     /// Returns for the inbound and the outbound direction whether it had a standing queue. A direction
     /// in slow start has a queue of its own, and no vote.
-    pub(super) fn take_queue_votes(
+    pub(crate) fn take_queue_votes(
         &mut self,
         queue_us_max: u64,
         link_bytes_per_us: f64,
@@ -334,24 +334,24 @@ impl Link {
     }
 
     /// Notes that the latest report came with a full chunk, and returns its queueing delay.
-    pub(super) fn record_chunk_delay(&mut self) -> u64 {
+    pub(crate) fn record_chunk_delay(&mut self) -> u64 {
         let delay_us = self.latest_delays_us[INBOUND];
         self.chunk_delay_us = Some(self.chunk_delay_us.map_or(delay_us, |it| it.min(delay_us)));
         delay_us
     }
 
     /// Returns true if a sample of this period in `direction` has at most `queue_us_max`.
-    pub(super) fn has_unqueued_sample(&self, direction: usize, queue_us_max: u64) -> bool {
+    pub(crate) fn has_unqueued_sample(&self, direction: usize, queue_us_max: u64) -> bool {
         self.queue_delays_us[direction].is_some_and(|it| it <= queue_us_max)
     }
 
-    pub(super) fn get_latest_vote(&self, direction: usize) -> Option<bool> {
+    pub(crate) fn get_latest_vote(&self, direction: usize) -> Option<bool> {
         self.latest_votes[direction]
     }
 
     /// Applies the period's delay in `direction` if it is a step of the path or of a clock. Returns
     /// whether there was a recent step, or `None` without a sample.
-    pub(super) fn detect_delay_step(
+    pub(crate) fn detect_delay_step(
         &mut self,
         now: Timestamp,
         direction: usize,
@@ -365,7 +365,7 @@ impl Link {
         // A change of the load shows only after one round trip through both queues.
         let duration_us_min = self.get_rtt_us()
             + self.latest_delays_us.iter().sum::<u64>()
-            + super::get_period_us(timing);
+            + crate::links::get_period_us(timing);
         if self.plateaus[direction].add_sample(now, sample, load, duration_us_min, timing) {
             // A delay toward one peer alone may be the full queue of that peer's downlink.
             if is_inbound || self.plateaus[direction].matches_reverse_step(now, timing) {
@@ -377,7 +377,7 @@ impl Link {
     }
 
     /// Counts the recurring delay in `direction` as the path's own.
-    pub(super) fn apply_delay_step(&mut self, now: Timestamp, direction: usize, timing: &Timing) {
+    pub(crate) fn apply_delay_step(&mut self, now: Timestamp, direction: usize, timing: &Timing) {
         self.step_expiry_times[direction] = 0;
         let follows_reverse_step = self.plateaus[direction].matches_reverse_step(now, timing);
         let Some(step_us) = self.plateaus[direction].take_delay_us() else { return };
@@ -389,7 +389,7 @@ impl Link {
 
     /// Applies a recurring inbound delay to both directions, if the idle outbound one has it too.
     /// No chunk can confirm it while TCP's window still suits the shorter path.
-    pub(super) fn apply_symmetric_step(&mut self, now: Timestamp, timing: &Timing) {
+    pub(crate) fn apply_symmetric_step(&mut self, now: Timestamp, timing: &Timing) {
         if let Some(outbound_us) = self.queue_delays_us[OUTBOUND]
             && self.plateaus[INBOUND].has_recurring_delay(outbound_us, timing)
             && let Some(inbound_us) = self.plateaus[INBOUND].take_delay_us()
@@ -408,7 +408,7 @@ impl Link {
         self.latest_delays_us[direction] = self.latest_delays_us[direction].saturating_sub(step_us);
     }
 
-    pub(super) fn record_bytes(&mut self, direction: usize, len: usize) {
+    pub(crate) fn record_bytes(&mut self, direction: usize, len: usize) {
         self.carried_bytes[direction] += len as u64;
     }
 
@@ -434,7 +434,7 @@ impl Link {
         f64::from(round_count) * self.get_rtt_us() as f64
     }
 
-    pub(super) fn set_declines_pushes(&mut self, declines_pushes: bool) {
+    pub(crate) fn set_declines_pushes(&mut self, declines_pushes: bool) {
         // The only source of a node causes no duplicates.
         self.declines_pushes = declines_pushes && self.policy.downlink_share < 1.0;
     }
@@ -477,7 +477,7 @@ impl Link {
     }
 
     /// The first step does not wait for a measured round trip, which would cost one round of slow start.
-    pub(super) fn get_padding_step(&self, now: Timestamp, link_bytes_per_us: f64) -> Option<u32> {
+    pub(crate) fn get_padding_step(&self, now: Timestamp, link_bytes_per_us: f64) -> Option<u32> {
         let is_padded = self.allows_padding
             && (self.get_measured_rtt_us().is_some() || self.padding.is_unrequested())
             && self.is_in_good_standing
@@ -487,7 +487,7 @@ impl Link {
             .filter(|_| is_padded)
     }
 
-    pub(super) fn record_padding_request(&mut self, len: u32) {
+    pub(crate) fn record_padding_request(&mut self, len: u32) {
         self.padding.record_request(len, self.get_rtt_us());
     }
 
@@ -496,7 +496,7 @@ impl Link {
         self.padding.receive_bytes(now, len)
     }
 
-    pub(super) fn get_padding_gap_count(&self) -> u32 {
+    pub(crate) fn get_padding_gap_count(&self) -> u32 {
         self.padding.get_gap_count()
     }
 
@@ -508,7 +508,7 @@ impl Link {
 
     /// Returns the longest step that may run beside a live download. The planner avoids connections in
     /// slow start, so a node that starts under load would otherwise never open their windows.
-    pub(super) fn get_busy_padding_bytes(&self) -> u64 {
+    pub(crate) fn get_busy_padding_bytes(&self) -> u64 {
         if self.exchanges_forecasts() {
             self.get_rtt_us().min(DEFAULT_RTT_US) * BUSY_PADDING_BYTES_PER_US
         } else {
@@ -516,11 +516,11 @@ impl Link {
         }
     }
 
-    pub(super) fn get_awaited_padding_bytes(&self) -> u64 {
+    pub(crate) fn get_awaited_padding_bytes(&self) -> u64 {
         self.padding.get_awaited_bytes()
     }
 
-    pub(super) fn take_padding_frame(&mut self) -> Option<u32> {
+    pub(crate) fn take_padding_frame(&mut self) -> Option<u32> {
         if self.is_blocked { None } else { self.padding.take_frame_len() }
     }
 }

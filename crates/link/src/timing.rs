@@ -16,7 +16,7 @@ const FRAMING_PERCENT: f64 = 106.0;
 const BATCH_MBIT_MAX: u32 = 1000;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Timing {
+pub struct Timing {
     /// The time within which the network must deliver a witness.
     pub deadline_us: u64,
     /// The queueing delay that keeps a link busy although requests and replies come in bursts.
@@ -30,7 +30,7 @@ pub(crate) struct Timing {
 }
 
 /// Returns the frame bytes per microsecond that a link of `mbit` carries.
-pub(crate) fn convert_rate(mbit: u32) -> f64 {
+pub fn convert_rate(mbit: u32) -> f64 {
     f64::from(mbit) / 8.0 * 100.0 / FRAMING_PERCENT
 }
 

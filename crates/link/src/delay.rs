@@ -3,7 +3,7 @@
 use witness_primitives::{SECOND_US, Timestamp};
 use witness_wire::LinkReport;
 
-use super::INBOUND;
+use crate::INBOUND;
 
 /// The minimum covers one to two periods of this length, so it follows clock drift.
 const WINDOW_US: u64 = 10 * SECOND_US;
@@ -69,7 +69,7 @@ pub(crate) struct QueueDelays {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct DelayMeter {
+pub(crate) struct DelayMeter {
     inbound: Option<BaseDelay>,
     outbound: Option<BaseDelay>,
     unreported_delay_us: Option<u32>,

@@ -3,7 +3,7 @@
 use witness_primitives::Timestamp;
 
 #[derive(Debug, Default)]
-pub(crate) struct Pacer {
+pub struct Pacer {
     /// When the link has sent everything recorded so far.
     idle_at: f64,
     /// The rate of the latest charge.

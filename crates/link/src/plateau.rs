@@ -21,7 +21,7 @@ const MATCH_COUNT_MIN: u32 = 3;
 
 /// This node's traffic in one direction during one period.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Load {
+pub(crate) struct Load {
     pub is_idle: bool,
     pub measured_bytes_per_us: f64,
     pub estimated_bytes_per_us: f64,
@@ -29,7 +29,7 @@ pub(super) struct Load {
 
 /// The lowest queueing delays of one period.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct DelaySample {
+pub(crate) struct DelaySample {
     pub is_inbound: bool,
     pub frame_us: u64,
     /// Of a full chunk. Only the receiver measures it.
@@ -38,7 +38,7 @@ pub(super) struct DelaySample {
 
 /// A queueing delay that recurs, with no lower one in between, in one direction of a connection.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct DelayPlateau {
+pub(crate) struct DelayPlateau {
     delay_us: u64,
     started_at: Timestamp,
     matched_at: Timestamp,
