@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: witness-relay validator API
-  version: 0.1.0
+  version: 0.5.0
   description: >-
     The API between a validator and its own relay. Every response but a 431 has a Relay-Instance header,
     which is new at each start of the relay. A request whose If-Relay-Instance header has another value gets

@@ -28,6 +28,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [corpus](corpus.md) | Generated scenarios replace tuning on named ones |
 | [checker](checker.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
+| [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |
 | [cpu-roofline](cpu-roofline.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
 | [operator-trial](operator-trial.md) | Roster changes, a failover and a rolling upgrade, from the manual alone |
 
