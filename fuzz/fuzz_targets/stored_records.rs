@@ -27,7 +27,7 @@ fn build_records() -> Vec<Record> {
         StoreRecord::Commitment(get_announcement(0)),
         StoreRecord::Commitment(get_announcement(3)),
         StoreRecord::Equivocation(equivocation),
-        StoreRecord::Schedule(driver.stored.store.schedule),
+        StoreRecord::View(ChainView { epoch: 1, ..driver.node.get_chain_view().clone() }),
         StoreRecord::Finalized(1),
         StoreRecord::Evidence(evidence),
         StoreRecord::LastEvidenceId(1),

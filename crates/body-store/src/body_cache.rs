@@ -20,7 +20,6 @@ use crate::body_file::{BodyReader, append_announcement, get_file_len, write_body
 use crate::body_index::{Entry, Index, get_disk_len};
 use crate::disk_quota::DiskQuota;
 use crate::disk_space::{DiskSpace, SpaceProbe, probe_space};
-use crate::reopened_bodies::{ReopenedIds, read_exempt_ids};
 
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
@@ -104,10 +103,6 @@ pub struct BodyCache {
     pub(crate) quota: DiskQuota,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub missing_own_ids: Vec<CommitmentId>,
-    /// The commitments that were final before a `finality reset`.
-    pub(crate) reopened_ids: ReopenedIds,
-    /// The own bodies that a `finality reset` has exempted from `unfinalized_limit_bytes`.
-    exempt_ids: BTreeSet<CommitmentId>,
 }
 
 impl BodyCache {
@@ -127,8 +122,6 @@ impl BodyCache {
             disk_limit_bytes: 0.into(),
             quota: DiskQuota::default(),
             missing_own_ids: Vec::new(),
-            reopened_ids: ReopenedIds::open(directory),
-            exempt_ids: read_exempt_ids(directory),
         };
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
@@ -280,34 +273,40 @@ impl BodyCache {
 
     /// Returns the pinned bodies of the branch that a new block at `height` abandons, in ascending
     /// order: those from `height` up, and those whose height has another published block. Only
-    /// replicas and bodies that were final before a reset qualify, never a confirmed publish.
+    /// replicas and bodies that were final before a rollback qualify, never a confirmed publish.
     pub(crate) fn list_abandoned_ids(&self, height: u64) -> Vec<CommitmentId> {
         let index = self.index.lock();
         let (mut ids, published_ids): (Vec<_>, Vec<_>) =
             index.list_pinned_ids().into_iter().partition(|id| {
-                self.reopened_ids.contains(id)
-                    || index.get_entry(*id).is_some_and(|it| it.is_replica())
+                index.was_final(*id) || index.get_entry(*id).is_some_and(|it| it.is_replica())
             });
         let published_heights = BTreeSet::from_iter(published_ids.iter().map(|id| id.height));
         ids.retain(|id| id.height >= height || published_heights.contains(&id.height));
         ids
     }
 
-    pub(crate) fn unpin_body(&self, id: CommitmentId) {
+    /// Unpins the last of `ids` whose space would help a new body of `witness_len` bytes, and removes
+    /// it from `ids`. Returns false if there is none.
+    pub(crate) fn unpin_last_body(&self, ids: &mut Vec<CommitmentId>, witness_len: u64) -> bool {
         let mut index = self.index.lock();
-        if index.is_pinned(id) {
-            index.unpin_entry(id);
-        }
+        let is_within_configured_limit = index.get_pinned_bytes() + get_disk_len(witness_len)
+            <= self.get_configured_limit(&index);
+        let position = (ids.iter()).rposition(|id| {
+            index.is_pinned(*id) && (is_within_configured_limit || !index.is_earlier(*id))
+        });
+        position.map(|position| index.unpin_entry(ids.remove(position))).is_some()
+    }
+
+    /// Returns `unfinalized_limit_bytes`, plus the bodies that do not count toward it.
+    fn get_configured_limit(&self, index: &Index) -> u64 {
+        self.unfinalized_limit_bytes.saturating_add(index.sum_earlier_bytes())
     }
 
     /// Does no I/O. Every body that is not pinned can be evicted for one that is.
     fn get_unfinalized_space(&self, index: &Index) -> UnfinalizedSpace {
-        let exempt_bytes: u64 = (self.exempt_ids.iter().filter(|id| index.is_pinned(**id)))
-            .filter_map(|id| Some(index.get_entry(*id)?.get_disk_len()))
-            .sum();
         let limit_bytes = (self.disk_limit_bytes.load(Ordering::Relaxed))
             .min(self.quota.get_limit_bytes())
-            .min(self.unfinalized_limit_bytes.saturating_add(exempt_bytes));
+            .min(self.get_configured_limit(index));
         UnfinalizedSpace { used_bytes: index.get_pinned_bytes(), limit_bytes }
     }
 
@@ -402,7 +401,7 @@ impl BodyCache {
             BodySource::Peers => Instant::now() + YIELD_DURATION_MAX,
         };
         if source == BodySource::Publish {
-            self.reopened_ids.remove_id(id)?;
+            self.index.lock().remove_earlier_id(id);
         }
         let write_file = || {
             let file = write_body(&partial_path, chunks, yield_until)?;

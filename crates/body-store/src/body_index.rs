@@ -77,7 +77,7 @@ pub(crate) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
 }
 
 /// Parses the two fields of a displayed [`CommitmentId`].
-pub(crate) fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
+fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
     Some(CommitmentId {
         height: height.parse().ok()?,
         digest: hex::decode(digest).ok()?.try_into().ok()?,
@@ -102,7 +102,10 @@ pub(crate) struct Index {
     missing_sources: BTreeMap<CommitmentId, Option<BodySource>>,
     /// The ID and the disk length of each own body that is about to be written.
     reservations: Vec<(CommitmentId, u64)>,
+    /// The own bodies of earlier epochs, stored or not, and whether each has been final.
+    earlier_ids: BTreeMap<CommitmentId, bool>,
     finalized_height: Option<u64>,
+    rollback_count: u64,
     next_sequence: u64,
     total_bytes: u64,
     pinned_bytes: u64,
@@ -170,11 +173,57 @@ impl Index {
     pub fn advance_finality(&mut self, finalized_height: Option<u64>) {
         self.finalized_height = self.finalized_height.max(finalized_height);
         self.missing_sources.retain(|id, _| Some(id.height) > self.finalized_height);
+        while let Some(entry) = self.earlier_ids.first_entry()
+            && Some(entry.key().height) <= self.finalized_height
+        {
+            entry.remove();
+        }
         while let Some(&id) = self.pinned.first()
             && Some(id.height) <= self.finalized_height
         {
             self.unpin_entry(id);
         }
+    }
+
+    /// Like [`Self::advance_finality`], but a lower `finalized_height` pins the own bodies above it.
+    pub fn reset_finality(&mut self, finalized_height: Option<u64>) {
+        self.rollback_count += 1;
+        self.finalized_height = None;
+        for entry in self.entries.values().filter(|it| Some(it.id.height) > finalized_height) {
+            if entry.is_own && self.pinned.insert(entry.id) {
+                self.evictable.remove(&(entry.sequence, entry.id));
+                self.pinned_bytes += entry.get_disk_len();
+            }
+        }
+        self.advance_finality(finalized_height);
+    }
+
+    pub fn get_rollback_count(&self) -> u64 {
+        self.rollback_count
+    }
+
+    /// Returns true if `id` has been final, in this or an earlier epoch.
+    pub fn add_earlier_id(&mut self, id: CommitmentId, was_final: bool) -> bool {
+        *self.earlier_ids.entry(id).and_modify(|it| *it |= was_final).or_insert(was_final)
+    }
+
+    pub fn remove_earlier_id(&mut self, id: CommitmentId) {
+        self.earlier_ids.remove(&id);
+    }
+
+    pub fn is_earlier(&self, id: CommitmentId) -> bool {
+        self.earlier_ids.contains_key(&id)
+    }
+
+    /// Returns true if `id` was final before a rollback.
+    pub fn was_final(&self, id: CommitmentId) -> bool {
+        self.earlier_ids.get(&id) == Some(&true)
+    }
+
+    /// Returns the size of the pinned bodies of earlier epochs.
+    pub fn sum_earlier_bytes(&self) -> u64 {
+        let pinned_ids = self.earlier_ids.keys().filter(|id| self.is_pinned(**id));
+        pinned_ids.map(|id| self.entries[id].get_disk_len()).sum()
     }
 
     /// `id` must be pinned.

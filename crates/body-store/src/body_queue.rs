@@ -38,6 +38,7 @@ struct Jobs {
     repairs: RepairQueue,
     /// The core bounds the chunks that it is loading.
     reads: VecDeque<(CommitmentId, u32)>,
+    is_check_requested: bool,
     is_closed: bool,
 }
 
@@ -130,6 +131,12 @@ impl BodyQueue {
         self.writer_has_work.notify_one();
     }
 
+    /// Makes the writer check the pinned files and update the final marker without delay.
+    pub(crate) fn request_file_check(&self) {
+        self.jobs.lock().is_check_requested = true;
+        self.writer_has_work.notify_one();
+    }
+
     pub(crate) fn pause_repairs(&self) {
         self.jobs.lock().repairs.pause_attempts();
     }
@@ -200,9 +207,8 @@ impl BodyQueue {
         {
             let mut abandoned_ids = self.cache.list_abandoned_ids(commitment.height);
             while reservation.is_err()
-                && let Some(id) = abandoned_ids.pop()
+                && self.cache.unpin_last_body(&mut abandoned_ids, commitment.witness_len)
             {
-                self.cache.unpin_body(id);
                 reservation = self.cache.reserve_space(commitment);
             }
             if reservation.is_ok() && probe_result.is_err() {
@@ -287,10 +293,6 @@ impl BodyQueue {
         space.map(|space| format!("{space}; publishing is refused at the limit"))
     }
 
-    pub(crate) fn update_finality(&self) {
-        self.cache.advance_finality(self.host.get_finalized_height());
-    }
-
     /// Stores a body on the calling thread, and reports the result and the evictions to the core.
     /// An own body comes with its `announcement`.
     pub fn store_body(
@@ -366,7 +368,7 @@ impl BodyQueue {
                 if !self.repair_body(id) {
                     self.jobs.lock().repairs.schedule_retry(id, delay);
                 }
-            } else if check_at <= now {
+            } else if std::mem::take(&mut jobs.is_check_requested) || check_at <= now {
                 drop(jobs);
                 self.check_pinned_files();
                 self.update_final_marker();

@@ -17,7 +17,8 @@ impl BodyQueue {
     pub(crate) fn is_own(&self, commitment: &Commitment) -> bool {
         let id = commitment.compute_id();
         let is_open = self.host.is_own_unfinalized(commitment);
-        (is_open && !self.cache.reopened_ids.contains(&id)) || self.cache.is_pinned(id)
+        let index = self.cache.index.lock();
+        (is_open && !index.was_final(id)) || index.is_pinned(id)
     }
 
     /// Call it when `commitment` is accepted, and when its body is complete in memory. The core

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use witness_os::files::replace_file;
+use witness_os::files::{replace_file, sync_parent_directory};
 
 use crate::BodyCache;
 use crate::body_index::Entry;
@@ -23,26 +23,20 @@ pub(crate) fn find_marked_entry(body_directory: &Path, entries: &[Entry]) -> Opt
     read_marker(body_directory).filter(|marked| entries.contains(marked))
 }
 
-/// Call it for a `finality reset`, after which those bodies must be kept again.
-pub(crate) fn remove_final_marker(body_directory: &Path) -> io::Result<()> {
-    match read_marker(body_directory) {
-        Some(_) => {
-            let path = get_marker_path(body_directory);
-            fs::remove_file(&path).and_then(|()| witness_os::files::sync_parent_directory(&path))
-        }
-        None => Ok(()),
-    }
-}
-
 impl BodyCache {
-    /// After a failure the previous marker stays, which is still true.
+    /// After a failure the previous marker stays. It covers only bodies that have been final.
     pub(crate) fn update_final_marker(&self) -> io::Result<()> {
-        let newest = self.index.lock().find_newest_final_entry();
-        match newest.filter(|entry| read_marker(&self.directory) != Some(*entry)) {
-            Some(entry) => {
-                replace_file(&get_marker_path(&self.directory), entry.format_file_name().as_bytes())
-            }
-            None => Ok(()),
+        let index = self.index.lock();
+        let (newest, rollback_count) =
+            (index.find_newest_final_entry(), index.get_rollback_count());
+        drop(index);
+        let path = get_marker_path(&self.directory);
+        match newest {
+            _ if newest == read_marker(&self.directory) => Ok(()),
+            Some(entry) => replace_file(&path, entry.format_file_name().as_bytes()),
+            // A relay that has lost its store knows no finality, and the marker is still true.
+            None if rollback_count == 0 => Ok(()),
+            None => fs::remove_file(&path).and_then(|()| sync_parent_directory(&path)),
         }
     }
 }

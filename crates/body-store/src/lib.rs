@@ -12,8 +12,8 @@ mod disk_space;
 mod final_marker;
 mod host;
 mod listing;
-mod reopened_bodies;
 mod repair_queue;
+mod rollback;
 
 pub use body_cache::{BodyCache, BodySource, CacheLimits, SpaceReservation};
 pub use body_file::{
@@ -24,4 +24,3 @@ pub use body_queue::BodyQueue;
 pub use disk_space::compute_reserved_bytes;
 pub use host::BodyHost;
 pub use listing::{EvictableFile, count_bodies, list_evictable_files};
-pub use reopened_bodies::record_reopened_bodies;

@@ -150,6 +150,9 @@ pub struct Status {
     /// What the relay lacks while it is not ready. `None` if it lacks only a usable signer.
     pub waiting_for: Option<WaitingFor>,
     pub finalized_height: Option<u64>,
+    /// The epoch of the chain view.
+    #[serde(default)]
+    pub epoch: u64,
     #[serde(default)]
     pub last_reset: Option<FinalityReset>,
     /// The resets before `last_reset` whose height is below that of every later one, oldest first.

@@ -1,4 +1,4 @@
-//! What the validator has said about the chain: the schedule, headers and finality.
+//! What the validator has said about the chain: its view and its headers.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,7 +7,7 @@ use witness_primitives::{SECOND_US, Timestamp};
 
 use crate::heights::Heights;
 use crate::limits::NEAR_HEIGHT_COUNT;
-use crate::{BlockId, CommitmentKey, PostedHeader, Relevance, Schedule};
+use crate::{BlockId, ChainView, CommitmentKey, PostedHeader, Relevance, Schedule};
 
 /// The headers, in order of arrival, whose blocks are current.
 const RECENT_HEADER_COUNT: usize = 4;
@@ -24,8 +24,7 @@ struct HeaderEntry {
 
 #[derive(Debug)]
 pub(crate) struct Chain {
-    schedule: Schedule,
-    finalized_height: Option<u64>,
+    view: ChainView<Schedule>,
     headers: BTreeMap<BlockId, HeaderEntry>,
     header_count_max: usize,
     /// Newest first. Arrival decides, not height, so a reorg of any depth takes effect at once.
@@ -35,56 +34,52 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(schedule: Schedule, finalized_height: Option<u64>, header_count_max: usize) -> Self {
+    pub fn new(view: ChainView<Schedule>, header_count_max: usize) -> Self {
         let (headers, recent_headers) = Default::default();
-        Self {
-            schedule,
-            finalized_height,
-            headers,
-            header_count_max,
-            recent_headers,
-            fresh_until: None,
-        }
+        Self { view, headers, header_count_max, recent_headers, fresh_until: None }
     }
 
     pub fn get_schedule(&self) -> &Schedule {
-        &self.schedule
+        &self.view.turns
     }
 
     /// Returns 0 without a schedule.
     pub fn get_last_scheduled_height(&self) -> u64 {
-        self.schedule.get_last_height().unwrap_or(0)
+        self.view.turns.get_last_height().unwrap_or(0)
     }
 
-    /// Returns the previous schedule.
-    pub fn replace_schedule(&mut self, schedule: Schedule) -> Schedule {
-        std::mem::replace(&mut self.schedule, schedule)
+    pub fn get_view(&self) -> &ChainView<Schedule> {
+        &self.view
+    }
+
+    /// Returns the previous view.
+    pub fn replace_view(&mut self, view: ChainView<Schedule>) -> ChainView<Schedule> {
+        std::mem::replace(&mut self.view, view)
     }
 
     pub fn is_scheduled(&self, key: &CommitmentKey) -> bool {
-        self.schedule.get_producer(key.height) == Some(key.producer)
+        self.view.turns.get_producer(key.height) == Some(key.producer)
     }
 
     /// Returns the key of the commitment that `block` means in the validator API.
     pub fn get_scheduled_key(&self, block: BlockId) -> Option<CommitmentKey> {
-        Some(CommitmentKey::new(block, self.schedule.get_producer(block.height)?))
+        Some(CommitmentKey::new(block, self.view.turns.get_producer(block.height)?))
     }
 
     pub fn get_finalized_height(&self) -> Option<u64> {
-        self.finalized_height
-    }
-
-    pub fn set_finalized_height(&mut self, height: u64) {
-        self.finalized_height = Some(height);
+        self.view.finalized_height
     }
 
     pub fn is_finalized(&self, height: u64) -> bool {
-        Some(height) <= self.finalized_height
+        Some(height) <= self.view.finalized_height
     }
 
     /// Returns the heights above finality.
     pub fn get_open_heights(&self) -> Heights {
-        Heights::new(self.finalized_height.map_or(0, |height| height.saturating_add(1)), u64::MAX)
+        Heights::new(
+            self.view.finalized_height.map_or(0, |height| height.saturating_add(1)),
+            u64::MAX,
+        )
     }
 
     /// Returns false for a repeat, which can only add or replace the root. Beyond `header_count_max`,
@@ -108,6 +103,12 @@ impl Chain {
 
     pub fn remove_header(&mut self, block: BlockId) {
         self.headers.remove(&block);
+    }
+
+    /// After a new epoch, no header above finality shows the chain's height.
+    pub fn remove_open_recent_headers(&mut self) {
+        self.recent_headers.retain(|key| Some(key.height) <= self.view.finalized_height);
+        self.fresh_until = None;
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {

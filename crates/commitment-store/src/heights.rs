@@ -23,6 +23,12 @@ impl Heights {
         Self::new(height, height)
     }
 
+    /// Returns the heights that are final with the finality `upper`, and not with `lower`.
+    pub fn between(lower: Option<u64>, upper: Option<u64>) -> Option<Self> {
+        let last = upper.filter(|_| lower < upper)?;
+        Some(Self::new(lower.map_or(0, |height| height + 1), last))
+    }
+
     pub fn contains(self, height: u64) -> bool {
         (self.first..=self.last).contains(&height)
     }

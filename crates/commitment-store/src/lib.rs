@@ -4,7 +4,7 @@
 //!
 //! | Component | Owns |
 //! |---|---|
-//! | `chain` | what the validator said: schedule, headers and finality |
+//! | `chain` | what the validator said: its [`ChainView`] and headers |
 //! | `table` | the choice and the proof of equivocation for each [`CommitmentKey`] |
 //! | `quota` | how many commitments each signer may add |
 //! | `unscheduled` | announcements that wait for the schedule |
@@ -38,11 +38,11 @@ mod table;
 mod tombstones;
 mod unscheduled;
 
-pub use chain_view::ChainView;
+pub use chain_view::{ChainError, ChainView};
 pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
 pub use interface::*;
 pub use record::{CommitmentKey, Restored, StoreRecord};
-pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn, TurnSource};
+pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn};
 pub use store::CommitmentStore;
 pub use tombstones::TombstoneBatch;
 pub use witness_wire::{BlockId, Equivocation, Header, VersionedTurn};

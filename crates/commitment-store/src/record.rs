@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
 
-use crate::{BlockId, Equivocation, Evidence, Header, Pin, Schedule, TombstoneBatch};
+use crate::{BlockId, ChainView, Equivocation, Evidence, Header, Pin, Schedule, TombstoneBatch};
 
 /// Two commitments conflict if they have the same key and differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,13 +66,10 @@ pub enum StoreRecord {
     },
     /// Removes the commitment, the equivocation and the pin with this key.
     Prune(CommitmentKey),
-    Schedule(Schedule),
+    /// Also replaces `Finalized`.
+    View(ChainView<Schedule>),
+    /// Replaces the `finalized_height` of the latest `View`.
     Finalized(u64),
-    /// The latest finality that a trusted peer has reported. One record per `identity`.
-    PeerFinalized {
-        identity: PublicKey,
-        height: u64,
-    },
     Evidence(Evidence),
     /// Removes the evidence with this ID.
     RemoveEvidence(u64),
@@ -109,9 +106,10 @@ pub struct Restored {
     pub equivocations: BTreeMap<CommitmentKey, Equivocation>,
     pub late_equivocation_keys: BTreeSet<CommitmentKey>,
     pub pins: BTreeMap<CommitmentKey, Pin>,
+    pub epoch: u64,
     pub schedule: Schedule,
     pub finalized_height: Option<u64>,
-    pub peer_finalized_heights: BTreeMap<PublicKey, u64>,
+    pub roster_version: Option<u64>,
     pub evidence: BTreeMap<u64, Evidence>,
     pub last_evidence_id: u64,
     pub tombstones: BTreeMap<u64, TombstoneBatch>,
@@ -153,11 +151,11 @@ impl Restored {
                 self.was_empty = record == StoreRecord::CaughtUpFromEmpty;
             }
             StoreRecord::DataLost => (self.has_caught_up, self.has_lost_data) = (false, true),
-            StoreRecord::Schedule(schedule) => self.schedule = schedule,
-            StoreRecord::Finalized(height) => self.finalized_height = Some(height),
-            StoreRecord::PeerFinalized { identity, height } => {
-                self.peer_finalized_heights.insert(identity, height);
+            StoreRecord::View(ChainView { epoch, turns, finalized_height, roster_version }) => {
+                (self.epoch, self.schedule) = (epoch, turns);
+                (self.finalized_height, self.roster_version) = (finalized_height, roster_version);
             }
+            StoreRecord::Finalized(height) => self.finalized_height = Some(height),
             StoreRecord::Evidence(evidence) => {
                 self.evidence.insert(evidence.id, evidence);
             }

@@ -1,16 +1,11 @@
 //! Which producer may sign at each height.
 
-mod reset;
-mod segments;
-
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 
-pub use self::reset::TurnSource;
-use self::reset::{PeerReset, is_reset};
-use self::segments::list_segments;
 use crate::VersionedTurn;
 use crate::heights::Heights;
 use crate::limits::SCHEDULE_TURNS_MAX;
@@ -70,26 +65,61 @@ pub enum ScheduleError {
     TooManyTurns { turn_count: usize },
 }
 
-/// The merge of all updates: disjoint turns in ascending order.
+/// The merge of all updates: disjoint turns in ascending order. Clones share the turns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<VersionedTurn>", into = "Vec<VersionedTurn>")]
 pub struct Schedule {
-    turns: Vec<VersionedTurn>,
-    /// The turns that a reset has revoked, with their former versions: disjoint and ascending. Until an
-    /// update replaces one, it is also in `turns`, with version 0.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    reset_turns: Vec<VersionedTurn>,
-    /// On a sentry, by the identity of each trusted peer that has reset turns.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    peer_resets: BTreeMap<PublicKey, PeerReset>,
+    turns: Arc<Vec<VersionedTurn>>,
+}
+
+impl TryFrom<Vec<VersionedTurn>> for Schedule {
+    type Error = ScheduleError;
+
+    /// `turns` may have any order. Where they overlap, the highest version applies.
+    fn try_from(mut turns: Vec<VersionedTurn>) -> Result<Self, ScheduleError> {
+        if let Some(&VersionedTurn { first_height, last_height, .. }) =
+            turns.iter().find(|turn| turn.first_height > turn.last_height)
+        {
+            return Err(ScheduleError::EmptyTurn { first_height, last_height });
+        }
+        turns.sort_by_key(|turn| (turn.version, turn.first_height));
+        let mut schedules = Vec::new();
+        for turns_of_version in turns.chunk_by(|first, second| first.version == second.version) {
+            let mut joined = Vec::new();
+            turns_of_version.iter().try_for_each(|turn| append_turn(&mut joined, *turn))?;
+            schedules.push(Self { turns: joined.into() });
+        }
+        Self::merge_schedules(&schedules)
+    }
+}
+
+impl From<Schedule> for Vec<VersionedTurn> {
+    fn from(schedule: Schedule) -> Self {
+        Arc::unwrap_or_clone(schedule.turns)
+    }
+}
+
+/// Appends a turn that starts no earlier than the last one, joining the two if they are equal.
+fn append_turn(turns: &mut Vec<VersionedTurn>, turn: VersionedTurn) -> Result<(), ScheduleError> {
+    match turns.last_mut() {
+        Some(last)
+            if (last.producer, last.version) == (turn.producer, turn.version)
+                && turn.first_height <= last.last_height.saturating_add(1) =>
+        {
+            last.last_height = last.last_height.max(turn.last_height);
+        }
+        Some(last) if turn.first_height <= last.last_height => {
+            let (version, height) = (turn.version, turn.first_height);
+            return Err(ScheduleError::Conflict { version, height });
+        }
+        _ => turns.push(turn),
+    }
+    Ok(())
 }
 
 impl Schedule {
     pub fn get_turns(&self) -> &[VersionedTurn] {
         &self.turns
-    }
-
-    pub fn get_reset_turns(&self) -> &[VersionedTurn] {
-        &self.reset_turns
     }
 
     /// Iterates over the turns that end at `height` or later.
@@ -116,36 +146,54 @@ impl Schedule {
         update: &ScheduleUpdate,
         retained_height: u64,
     ) -> Result<Self, ScheduleError> {
-        self.merge_schedule(&Self::from_turns(update.list_versioned_turns())?, retained_height)
+        let mut merged = self.merge_schedule(&update.list_versioned_turns().try_into()?)?;
+        merged.remove_turns_below(retained_height);
+        Ok(merged)
     }
 
-    pub(crate) fn merge_schedule(
-        &self,
-        added: &Self,
-        retained_height: u64,
-    ) -> Result<Self, ScheduleError> {
-        let mut merged = Self {
-            turns: Vec::new(),
-            reset_turns: self.reset_turns.clone(),
-            peer_resets: self.peer_resets.clone(),
-        };
-        for [old, new, reset] in list_segments([&self.turns, &added.turns, &self.reset_turns]) {
-            if let (Some(old), Some(new)) = (old, new)
+    /// Returns the schedule in which each height has its highest version.
+    pub fn merge_schedule(&self, added: &Self) -> Result<Self, ScheduleError> {
+        if added.turns.is_empty() {
+            return Ok(self.clone());
+        }
+        let mut boundaries: Vec<u64> = (self.turns.iter().chain(added.get_turns()))
+            .flat_map(|turn| [Some(turn.first_height), turn.last_height.checked_add(1)])
+            .flatten()
+            .collect();
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        let mut turns = Vec::new();
+        for (index, &first_height) in boundaries.iter().enumerate() {
+            let last_height = boundaries.get(index + 1).map_or(u64::MAX, |next| next - 1);
+            let (old, new) = (self.find_turn(first_height), added.find_turn(first_height));
+            if let Some((old, new)) = old.zip(new)
                 && old.version == new.version
                 && old.producer != new.producer
-                && !is_reset(&old, reset)
             {
-                let (version, height) = (new.version, new.first_height);
-                return Err(ScheduleError::Conflict { version, height });
+                return Err(ScheduleError::Conflict { version: new.version, height: first_height });
             }
             if let Some(turn) = old.into_iter().chain(new).max_by_key(|turn| turn.version) {
-                merged.append_turn(turn)?;
+                append_turn(&mut turns, VersionedTurn { first_height, last_height, ..*turn })?;
             }
         }
-        merged.turns.retain(|turn| turn.last_height >= retained_height);
-        merged.reset_turns.retain(|turn| turn.last_height >= retained_height);
-        merged.peer_resets.retain(|_, reset| reset.retain_heights(retained_height));
-        Ok(merged)
+        Ok(Self { turns: turns.into() })
+    }
+
+    /// Merges by halves, so that a view with one version for each turn takes no quadratic time.
+    fn merge_schedules(schedules: &[Self]) -> Result<Self, ScheduleError> {
+        match schedules {
+            [] => Ok(Self::default()),
+            [schedule] => Ok(schedule.clone()),
+            _ => {
+                let (first, second) = schedules.split_at(schedules.len() / 2);
+                Self::merge_schedules(first)?.merge_schedule(&Self::merge_schedules(second)?)
+            }
+        }
+    }
+
+    /// Removes the turns that end below `height`.
+    pub fn remove_turns_below(&mut self, height: u64) {
+        Arc::make_mut(&mut self.turns).retain(|turn| turn.last_height >= height);
     }
 
     /// Removes the oldest turns for which `is_unused` holds, until `SCHEDULE_TURNS_MAX` are left.
@@ -154,60 +202,36 @@ impl Schedule {
         is_unused: impl Fn(&VersionedTurn) -> bool,
     ) -> Result<(), ScheduleError> {
         let excess_count = self.turns.len().saturating_sub(SCHEDULE_TURNS_MAX);
-        self.turns.extract_if(.., |turn| is_unused(turn)).take(excess_count).for_each(drop);
+        let unused = Arc::make_mut(&mut self.turns).extract_if(.., |turn| is_unused(turn));
+        unused.take(excess_count).for_each(drop);
         match self.turns.len() {
             ..=SCHEDULE_TURNS_MAX => Ok(()),
             turn_count => Err(ScheduleError::TooManyTurns { turn_count }),
         }
     }
 
-    pub(crate) fn from_turns(mut turns: Vec<VersionedTurn>) -> Result<Self, ScheduleError> {
-        turns.sort_by_key(|turn| turn.first_height);
-        let mut schedule = Self::default();
-        for turn @ VersionedTurn { first_height, last_height, .. } in turns {
-            if first_height > last_height {
-                return Err(ScheduleError::EmptyTurn { first_height, last_height });
-            }
-            schedule.append_turn(turn)?;
-        }
-        Ok(schedule)
-    }
-
-    /// Appends a turn that starts no earlier than the last one, joining the two if they are equal.
-    fn append_turn(&mut self, turn: VersionedTurn) -> Result<(), ScheduleError> {
-        match self.turns.last_mut() {
-            Some(last)
-                if (last.producer, last.version) == (turn.producer, turn.version)
-                    && turn.first_height <= last.last_height.saturating_add(1) =>
-            {
-                last.last_height = last.last_height.max(turn.last_height);
-            }
-            Some(last) if turn.first_height <= last.last_height => {
-                let (version, height) = (turn.version, turn.first_height);
-                return Err(ScheduleError::Conflict { version, height });
-            }
-            _ => self.turns.push(turn),
-        }
-        Ok(())
+    /// Lists the parts of this schedule that name another producer than `turn` at its heights.
+    pub fn list_differing_turns(&self, turn: VersionedTurn) -> impl Iterator<Item = VersionedTurn> {
+        (self.list_turns_from(turn.first_height))
+            .take_while(move |own| own.first_height <= turn.last_height)
+            .filter(move |own| own.producer != turn.producer)
+            .map(move |own| VersionedTurn {
+                first_height: own.first_height.max(turn.first_height),
+                last_height: own.last_height.min(turn.last_height),
+                ..*own
+            })
     }
 
     /// Returns the parts of this schedule that override `added`: they have a higher version and
     /// another producer.
-    pub(crate) fn list_overriding_turns(&self, added: Self) -> Vec<VersionedTurn> {
-        let list_overlaps = |new: VersionedTurn| {
-            (self.list_turns_from(new.first_height))
-                .take_while(move |turn| turn.first_height <= new.last_height)
-                .filter(move |turn| turn.version > new.version && turn.producer != new.producer)
-                .map(move |turn| VersionedTurn {
-                    first_height: turn.first_height.max(new.first_height),
-                    last_height: turn.last_height.min(new.last_height),
-                    ..*turn
-                })
+    pub(crate) fn list_overriding_turns(&self, added: &Self) -> Vec<VersionedTurn> {
+        let list_overlaps = |turn: VersionedTurn| {
+            self.list_differing_turns(turn).filter(move |own| own.version > turn.version)
         };
-        added.turns.into_iter().flat_map(list_overlaps).collect()
+        added.turns.iter().copied().flat_map(list_overlaps).collect()
     }
 
-    /// Returns the smallest range that holds every height whose producer differs from `previous`.
+    /// Returns the smallest range that holds every scheduled height whose producer differs from `previous`.
     pub(crate) fn find_changed_heights(&self, previous: &Self) -> Option<Heights> {
         let mut changed = self.turns.iter().filter(|turn| {
             !previous.find_turn(turn.first_height).is_some_and(|old| {

@@ -149,6 +149,13 @@ impl Peers {
         }
     }
 
+    /// Reports a rollback to `height`, which makes the later rosters pending again.
+    pub fn lower_height(&mut self, now: Timestamp, height: u64) {
+        if self.rosters.lower_height(now, height) {
+            self.apply_rosters();
+        }
+    }
+
     /// Stops admitting the result of [`Rosters::find_unconfirmed_previous`].
     pub fn remove_unconfirmed_previous(&mut self) {
         if self.rosters.remove_unconfirmed_previous() {

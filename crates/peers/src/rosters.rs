@@ -319,6 +319,13 @@ impl Rosters {
         self.stored.advance_height(next_height)
     }
 
+    /// See [`StoredRosters::lower_height`].
+    pub(crate) fn lower_height(&mut self, now: Timestamp, height: u64) -> bool {
+        // Witnesses of the abandoned branch must not yield an estimate.
+        (self.height_reported_at, self.height_window) = (Some(now), None);
+        self.stored.lower_height(height)
+    }
+
     /// Returns true if another roster took effect. The lowest height of a whole period counts, so
     /// that a signer of future heights cannot move it while the current producer publishes.
     pub(crate) fn record_witness_height(&mut self, now: Timestamp, height: u64) -> bool {

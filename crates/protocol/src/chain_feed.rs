@@ -1,41 +1,37 @@
-//! The schedule, headers and finality that a node passes on to its sentries.
+//! The chain view and the headers that a node passes on to its sentries.
 //!
 //! A sentry keeps one `ChainRequest` open at each private peer that it trusts. That peer answers it
 //! as soon as it has news, so a header costs one one-way delay, and a backlog fills no send queue.
 
 use std::collections::VecDeque;
 
-use witness_commitment_store::{CommitmentStore, TurnSource};
+use witness_commitment_store::CommitmentStore;
+use witness_commitment_store::limits::SCHEDULE_TURNS_MAX;
 use witness_primitives::{PeerKey, PeerMap};
 use witness_wire::{ChainRequest, ChainUpdate};
 
-use crate::{Header, Schedule, VersionedTurn};
+use crate::{ChainView, Header, Schedule, VersionedTurn};
 
-/// An update with `item_count_max` items in each list fills three quarters of a frame.
+/// An update with `item_count_max` items in each list fills half of a frame.
 pub(crate) const CHAIN_REQUEST: ChainRequest = ChainRequest { item_count_max: 256 };
 /// Unsent headers for one sentry. Beyond it the oldest is dropped: a sentry delivers no witness
 /// for them, and needs headers only to determine which blocks are live.
 const QUEUED_HEADERS_MAX: usize = 4096;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Follower {
     request: Option<ChainRequest>,
-    /// The turns that end at this height or later are unsent.
-    next_turn_height: Option<u64>,
-    /// The reset turns from this index are unsent.
-    next_reset_index: usize,
+    /// The view that the follower has once it has received `unsent_turns`.
+    view: ChainView<Schedule>,
+    unsent_turns: VecDeque<VersionedTurn>,
     headers: VecDeque<Header>,
-    finalized_height: Option<u64>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ChainFeed {
     followers: PeerMap<Follower>,
-    /// The schedule that every follower has, or has queued.
-    schedule: Schedule,
-    /// On a sentry, the turns from each connected trusted peer, and from its own validator.
-    peer_sources: PeerMap<TurnSource>,
-    pub own_source: TurnSource,
+    /// On a sentry, the view of each connected trusted peer, with only the turns that are not yet merged.
+    peer_views: PeerMap<ChainView>,
 }
 
 impl ChainFeed {
@@ -54,60 +50,45 @@ impl ChainFeed {
                 .sort_by_cached_key(|it| (Some(it.height) == store.get_header_height(), it.height));
             let headers =
                 headers.split_off(headers.len().saturating_sub(QUEUED_HEADERS_MAX)).into();
-            let follower = Follower {
-                request: None,
-                next_turn_height: Some(0),
-                next_reset_index: 0,
-                headers,
-                finalized_height: None,
-            };
-            self.followers.insert(peer, follower);
-            self.queue_schedule(store.get_schedule());
+            self.followers.insert(peer, Follower { headers, ..Follower::default() });
         }
         self.followers[peer].request.replace(request).is_none()
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.followers.remove(peer);
-        self.peer_sources.remove(peer);
+        self.peer_views.remove(peer);
     }
 
-    pub fn get_source_mut(&mut self, peer: PeerKey) -> &mut TurnSource {
-        self.peer_sources.entry(peer).expect("the peer is connected").or_default()
+    /// Adds `update` to the view of `peer`. Returns that view, and removes its turns, once they are complete.
+    pub fn assemble_view(&mut self, peer: PeerKey, update: &ChainUpdate) -> Option<ChainView> {
+        let view = self.peer_views.entry(peer).expect("the peer is connected").or_default();
+        if view.epoch != update.epoch {
+            *view = ChainView { epoch: update.epoch, ..ChainView::default() };
+        }
+        view.finalized_height = update.finalized_height.or(view.finalized_height);
+        view.roster_version = update.roster_version.or(view.roster_version);
+        // No node has more turns, so such a view stays incomplete.
+        if view.turns.len() <= SCHEDULE_TURNS_MAX {
+            view.turns.extend(&update.turns);
+        }
+        let is_complete = !update.has_more_turns && view.turns.len() <= SCHEDULE_TURNS_MAX;
+        let turns = is_complete.then(|| std::mem::take(&mut view.turns))?;
+        Some(view.with_turns(turns))
     }
 
-    pub fn list_sources(&self) -> impl Iterator<Item = &TurnSource> {
-        self.peer_sources.values().chain([&self.own_source])
+    /// Undoes the removal of `turns` by [`Self::assemble_view`].
+    pub fn restore_turns(&mut self, peer: PeerKey, turns: Vec<VersionedTurn>) {
+        self.peer_views[peer].turns = turns;
     }
 
-    /// Queues the turns from the first one that has changed.
-    pub fn queue_schedule(&mut self, schedule: &Schedule) {
-        if self.followers.is_empty() {
-            return;
-        }
-        let previous = std::mem::replace(&mut self.schedule, schedule.clone());
-        // A follower drops a turn for a lower version only if the reset turns precede that version.
-        let is_revoked = |old: &VersionedTurn| {
-            (schedule.list_turns_from(old.first_height))
-                .take_while(|new| new.first_height <= old.last_height)
-                .any(|new| new.version < old.version)
-        };
-        if previous.get_reset_turns() != schedule.get_reset_turns()
-            || previous.get_turns().iter().any(is_revoked)
-        {
-            for follower in self.followers.values_mut() {
-                (follower.next_reset_index, follower.next_turn_height) = (0, Some(0));
-            }
-        }
-        let is_new = |turn: &&VersionedTurn| {
-            previous.list_turns_from(turn.first_height).next() != Some(turn)
-        };
-        if let Some(height) = schedule.get_turns().iter().find(is_new).map(|it| it.first_height) {
-            for follower in self.followers.values_mut() {
-                follower.next_turn_height =
-                    Some(height.min(follower.next_turn_height.unwrap_or(height)));
-            }
-        }
+    pub fn list_peer_views(&self) -> impl Iterator<Item = (PeerKey, &ChainView)> {
+        self.peer_views.iter()
+    }
+
+    /// Call it for a new epoch.
+    pub fn clear_headers(&mut self) {
+        self.followers.values_mut().for_each(|follower| follower.headers.clear());
     }
 
     pub fn queue_header(&mut self, header: Header) {
@@ -118,33 +99,39 @@ impl ChainFeed {
     }
 
     /// Returns an update for each open request for which there is news.
-    pub fn take_updates(&mut self, store: &CommitmentStore) -> Vec<(PeerKey, ChainUpdate)> {
+    pub fn take_updates(&mut self, view: &ChainView<Schedule>) -> Vec<(PeerKey, ChainUpdate)> {
         let followers = self.followers.iter_mut();
-        followers
-            .filter_map(|(peer, follower)| Some((peer, follower.take_update(store)?)))
-            .collect()
+        followers.filter_map(|(peer, follower)| Some((peer, follower.take_update(view)?))).collect()
     }
 }
 
 impl Follower {
-    fn take_update(&mut self, store: &CommitmentStore) -> Option<ChainUpdate> {
+    fn take_update(&mut self, view: &ChainView<Schedule>) -> Option<ChainUpdate> {
         let count_max = self.request?.item_count_max.clamp(1, CHAIN_REQUEST.item_count_max).into();
-        let mut update = ChainUpdate::default();
-        let mut reset_turns =
-            store.get_schedule().get_reset_turns().iter().skip(self.next_reset_index);
-        update.reset_turns = reset_turns.by_ref().take(count_max).copied().collect();
-        self.next_reset_index += update.reset_turns.len();
-        if let Some(height) = self.next_turn_height.filter(|_| reset_turns.next().is_none()) {
-            let mut turns = store.get_schedule().list_turns_from(height);
-            update.turns = turns.by_ref().take(count_max).copied().collect();
-            self.next_turn_height = turns.next().map(|turn| turn.first_height);
+        let has_view_changes = !self.unsent_turns.is_empty() || self.view != *view;
+        self.request.take_if(|_| has_view_changes || !self.headers.is_empty())?;
+        if self.view.epoch != view.epoch {
+            (self.view, self.unsent_turns) = Default::default();
         }
-        update.headers = self.headers.drain(..self.headers.len().min(count_max)).collect();
-        if self.finalized_height != store.get_finalized_height() {
-            self.finalized_height = store.get_finalized_height();
-            update.finalized_height = self.finalized_height;
+        // A view in transit is completed first, so the follower applies only views that this node has had.
+        if self.unsent_turns.is_empty() {
+            let previous = std::mem::replace(&mut self.view, view.clone()).turns;
+            if previous != view.turns {
+                let is_new = |turn: &&VersionedTurn| {
+                    previous.list_turns_from(turn.first_height).next() != Some(turn)
+                };
+                self.unsent_turns.extend(view.turns.get_turns().iter().filter(is_new));
+            }
         }
-        let has_news = update != ChainUpdate::default();
-        self.request.take_if(|_| has_news).map(|_| update)
+        let turns = self.unsent_turns.drain(..self.unsent_turns.len().min(count_max)).collect();
+        let has_more_turns = !self.unsent_turns.is_empty();
+        let mut update =
+            ChainUpdate { turns, epoch: view.epoch, has_more_turns, ..ChainUpdate::default() };
+        if !has_more_turns {
+            update.headers = self.headers.drain(..self.headers.len().min(count_max)).collect();
+            update.finalized_height = self.view.finalized_height.filter(|_| has_view_changes);
+            update.roster_version = self.view.roster_version.filter(|_| has_view_changes);
+        }
+        Some(update)
     }
 }

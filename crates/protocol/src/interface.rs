@@ -187,6 +187,12 @@ pub enum Action<S: ChunkScheme> {
     EvidenceRecorded(Evidence),
     /// No peer has reacted to this node's own witness at this height for several seconds.
     PublishUnreached(u64),
+    /// The view has a new epoch, or a lower finality. It precedes the record of that view.
+    RolledBack {
+        previous_finalized_height: Option<u64>,
+        /// The choices above the new finality, whose branch is probably abandoned.
+        commitments: Vec<Commitment>,
+    },
 }
 
 /// The result of [`Node::read_chunks`].

@@ -30,10 +30,10 @@ pub use node::Node;
 pub use record::{Record, StoredState};
 pub use report::*;
 pub use witness_commitment_store::{
-    BlockId, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin, PinError,
-    PostedHeader, ProofError, PublishError, PublishTarget, RootConflict, Schedule, ScheduleError,
-    ScheduleUpdate, StoreRecord, TombstoneBatch, Turn, Verdict, VerdictError, VersionedTurn,
-    WaitingFor, WitnessState,
+    BlockId, ChainError, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin,
+    PinError, PostedHeader, ProofError, PublishError, PublishTarget, RootConflict, Schedule,
+    ScheduleError, ScheduleUpdate, StoreRecord, TombstoneBatch, Turn, Verdict, VerdictError,
+    VersionedTurn, WaitingFor, WitnessState,
 };
 pub use witness_peers::{
     CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,

@@ -1,25 +1,28 @@
 //! The state that survives a restart.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Commitment, CommitmentId};
 use witness_commitment_store::Restored;
 
-use crate::{Roster, StoreRecord, StoredRosters};
+use crate::{StoreRecord, StoredRosters};
 
 /// One durable write. [`StoredState::apply_record`] defines its effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(clippy::large_enum_variant, reason = "nearly every record is the large variant")]
 pub enum Record {
-    /// The single roster of an older data directory. It is read, and never written.
-    Roster(Arc<Roster>),
     Rosters(StoredRosters),
     /// This node has accepted a publish of the commitment. The host writes it, and removes it with
     /// the commitment.
     Published(Commitment),
+    /// An own commitment of an [`Action::RolledBack`](crate::Action::RolledBack). The host writes it, and
+    /// removes it with the commitment or for a publish.
+    EarlierEpoch {
+        commitment: Commitment,
+        was_final: bool,
+    },
     /// Answer a `StoreRecord::Commitment` with `Event::CommitmentPersisted`.
     #[serde(untagged)]
     Store(StoreRecord),
@@ -32,6 +35,8 @@ pub struct StoredState {
     pub rosters: StoredRosters,
     /// The commitments with a [`Record::Published`]. Only the host reads this field.
     pub published_ids: BTreeSet<CommitmentId>,
+    /// The same for [`Record::EarlierEpoch`], with `was_final`.
+    pub earlier_ids: BTreeMap<CommitmentId, bool>,
     /// The bodies in the disk cache. No record changes this field.
     pub bodies: BTreeSet<CommitmentId>,
 }
@@ -39,9 +44,11 @@ pub struct StoredState {
 impl StoredState {
     pub fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Roster(roster) => self.rosters = roster.into(),
             Record::Rosters(rosters) => self.rosters = rosters,
             Record::Published(commitment) => _ = self.published_ids.insert(commitment.compute_id()),
+            Record::EarlierEpoch { commitment, was_final } => {
+                self.earlier_ids.insert(commitment.compute_id(), was_final);
+            }
             Record::Store(record) => self.store.apply_record(record),
         }
     }

@@ -1,12 +1,15 @@
-//! The schedule merge, compared with a model that stores every height.
+//! The merge of schedules and of chain views, compared with a model that stores every height.
 
 use std::collections::BTreeMap;
 
 use proptest::collection::vec;
+use proptest::option;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use witness_commitment::PublicKey;
-use witness_protocol::{Schedule, ScheduleError, ScheduleUpdate, Turn};
+use witness_protocol::{
+    ChainError, ChainView, Schedule, ScheduleError, ScheduleUpdate, Turn, VersionedTurn,
+};
 
 const HEIGHT_COUNT: u64 = 24;
 
@@ -20,6 +23,30 @@ fn build_update(version: u64, turns: &[(u64, u64, u8)]) -> ScheduleUpdate {
         producer: PublicKey([key_byte; 32]),
     });
     ScheduleUpdate { version, turns: turns.collect() }
+}
+
+/// Returns valid views. A version names one producer in each epoch, so no two of them conflict.
+fn generate_view() -> impl Strategy<Value = ChainView> {
+    let turns = vec((0..HEIGHT_COUNT, 0..8_u64, 0..4_u64), 0..5);
+    let fields = (0..3_u64, turns, option::of(0..HEIGHT_COUNT), option::of(0..4_u64));
+    fields.prop_map(|(epoch, turns, finalized_height, roster_version)| {
+        let turns = Vec::from_iter(turns.into_iter().map(|(first_height, len, version)| {
+            let producer = PublicKey([(4 * epoch + version) as u8; 32]);
+            VersionedTurn { first_height, last_height: first_height + len, producer, version }
+        }));
+        let finalized_height = finalized_height.min(turns.iter().map(|it| it.last_height).max());
+        ChainView { epoch, turns, finalized_height, roster_version }
+    })
+}
+
+/// Only a view of an earlier epoch is refused.
+fn merge_views(views: impl IntoIterator<Item = ChainView>) -> ChainView<Schedule> {
+    views.into_iter().fold(ChainView::default(), |own: ChainView<Schedule>, view| {
+        match own.merge_view(&view.with_turns(view.turns.clone().try_into().unwrap())) {
+            Err(ChainError::StaleEpoch { .. }) if view.epoch < own.epoch => own,
+            result => result.unwrap(),
+        }
+    })
 }
 
 /// Returns `None` if one version names two producers for a height.
@@ -56,6 +83,34 @@ proptest! {
         failure_persistence: None,
         ..ProptestConfig::default()
     })]
+
+    /// Two relays get a part of the views each, and their sentry gets both results and a repeated view.
+    #[test]
+    fn views_converge_in_any_order_of_delivery(
+        (views, shuffled, split_index) in vec(generate_view(), 1..8).prop_flat_map(|views| {
+            (Just(views.clone()), Just(views.clone()).prop_shuffle(), 0..=views.len())
+        }),
+    ) {
+        let merged = merge_views(views.clone());
+        prop_assert_eq!(&merge_views(shuffled.clone()), &merged);
+        let (first, second) = shuffled.split_at(split_index);
+        let relay_views = [first, second].map(|part| merge_views(part.to_vec()).into());
+        prop_assert_eq!(&merge_views(relay_views.into_iter().chain([views[0].clone()])), &merged);
+
+        let epoch = views.iter().map(|view| view.epoch).max().unwrap();
+        let latest = || views.iter().filter(|view| view.epoch == epoch);
+        let mut model = Model::new();
+        for update in ScheduleUpdate::group_turns(latest().flat_map(|view| view.turns.clone())) {
+            model = merge_into_model(&model, &update).unwrap();
+        }
+        let expected = ChainView {
+            epoch,
+            turns: model,
+            finalized_height: latest().filter_map(|view| view.finalized_height).max(),
+            roster_version: latest().filter_map(|view| view.roster_version).max(),
+        };
+        prop_assert_eq!(merged.with_turns(expand_schedule(&merged.turns)), expected);
+    }
 
     /// The heights lie at either end of the `u64` range.
     #[test]

@@ -1,5 +1,5 @@
 //! The frames of [`Extensions::CHAIN`](crate::Extensions::CHAIN), by which a sentry takes the
-//! schedule, headers and finality from a private peer that it trusts.
+//! chain view and headers from a private peer that it trusts.
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ impl_field!(Header { height, block_hash, producer });
 
 /// A range of heights with the highest schedule version that covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct VersionedTurn {
     pub first_height: u64,
     pub last_height: u64,
@@ -39,16 +40,18 @@ pub struct ChainRequest {
 
 impl_field!(ChainRequest { item_count_max });
 
-/// What the sender's validator has said, and was not yet sent on this connection.
+/// What the sender's validator has said in `epoch`, and was not yet sent on this connection.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChainUpdate {
     pub turns: Vec<VersionedTurn>,
     /// In order of arrival.
     pub headers: Vec<Header>,
     pub finalized_height: Option<u64>,
-    /// A trailing field. The turns that the sender's `finality reset` has revoked, with their former
-    /// versions. All of them precede the sender's `turns`, which then start again from the first.
-    pub reset_turns: Vec<VersionedTurn>,
+    /// This and the following are trailing fields. With each new value, all turns are sent again.
+    pub epoch: u64,
+    pub roster_version: Option<u64>,
+    /// The next update continues `turns`, and the receiver must apply them together.
+    pub has_more_turns: bool,
 }
 
 impl Field for ChainUpdate {
@@ -56,21 +59,30 @@ impl Field for ChainUpdate {
         self.turns.encode_field(output);
         self.headers.encode_field(output);
         self.finalized_height.encode_field(output);
-        if !self.reset_turns.is_empty() {
-            self.reset_turns.encode_field(output);
+        if self.epoch > 0 || self.roster_version.is_some() || self.has_more_turns {
+            Vec::<VersionedTurn>::new().encode_field(output);
+            self.epoch.encode_field(output);
+            self.roster_version.encode_field(output);
+            self.has_more_turns.encode_field(output);
         }
     }
 
     fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
-        Ok(Self {
+        let mut update = Self {
             turns: Field::decode_field(input)?,
             headers: Field::decode_field(input)?,
             finalized_height: Field::decode_field(input)?,
-            reset_turns: if input.has_remaining() {
-                Field::decode_field(input)?
-            } else {
-                Vec::new()
-            },
-        })
+            ..Self::default()
+        };
+        if input.has_remaining() {
+            // Release 0.4.0 has a list of revoked turns here.
+            Vec::<VersionedTurn>::decode_field(input)?;
+        }
+        if input.has_remaining() {
+            update.epoch = Field::decode_field(input)?;
+            update.roster_version = Field::decode_field(input)?;
+            update.has_more_turns = Field::decode_field(input)?;
+        }
+        Ok(update)
     }
 }

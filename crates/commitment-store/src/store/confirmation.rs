@@ -57,6 +57,34 @@ impl CommitmentStore {
         self.catch_up.set_own_removal_height(height);
     }
 
+    /// Adapts catch-up to the current view. Heights that are no longer final become unconfirmed.
+    pub(super) fn handle_view_change(
+        &mut self,
+        now: Timestamp,
+        previous_schedule: &Schedule,
+        previous_finalized_height: Option<u64>,
+    ) {
+        let finalized_height = self.get_finalized_height();
+        if finalized_height > previous_finalized_height {
+            self.is_comparison_due |= !self.catch_up.is_ready();
+            self.catch_up.remove_marks_below(self.chain.get_open_heights());
+        }
+        if self.get_schedule() != previous_schedule {
+            self.catch_up.set_schedule(self.chain.get_schedule());
+        }
+        if let Some(heights) = Heights::between(finalized_height, previous_finalized_height) {
+            self.catch_up.start_round(heights);
+            self.client.reset_backoff(now);
+            self.reconcile_heights(now, heights);
+        }
+        if self.get_schedule() != previous_schedule
+            && let Some(heights) = self.get_schedule().find_changed_heights(previous_schedule)
+        {
+            self.client.reset_backoff(now);
+            self.reconcile_heights(now, heights);
+        }
+    }
+
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {
         self.catch_up.advance_clock(now);
         if self.get_waiting_for() != Some(WaitingFor::Schedule) {

@@ -9,8 +9,9 @@ mod retention;
 mod validator;
 mod verdicts;
 mod verification;
+mod view;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
 use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp, TokenBucket};
@@ -46,11 +47,6 @@ pub struct CommitmentStore {
     witness_limits: WitnessLimits,
     is_sentry: bool,
     chain: Chain,
-    peer_finalized_heights: BTreeMap<PublicKey, u64>,
-    /// The trusted peers that have reported their finality since the start.
-    reporting_peers: BTreeSet<PublicKey>,
-    /// The highest schedule version that each trusted peer has sent since the start or its reset.
-    peer_schedule_versions: BTreeMap<PublicKey, u64>,
     table: Table,
     verification_budget:
         TokenBucket<VERIFICATION_BURST_COMMITMENTS, VERIFICATION_COMMITMENTS_PER_S>,
@@ -129,13 +125,14 @@ impl CommitmentStore {
         );
         Self {
             chain: Chain::new(
-                restored.schedule,
-                restored.finalized_height,
+                ChainView {
+                    epoch: restored.epoch,
+                    turns: restored.schedule,
+                    finalized_height: restored.finalized_height,
+                    roster_version: restored.roster_version,
+                },
                 2 * commitment_count_max,
             ),
-            peer_finalized_heights: restored.peer_finalized_heights,
-            reporting_peers: BTreeSet::new(),
-            peer_schedule_versions: BTreeMap::new(),
             table,
             verification_budget: TokenBucket::default(),
             candidates: restored

@@ -44,6 +44,11 @@ impl Retention {
         self.next_scan_at.is_some()
     }
 
+    /// Only a commitment at a final height can be recalled. `height` is the first open one.
+    pub fn end_recalls_from(&mut self, height: u64) {
+        self.recalled_until.retain(|key, _| key.height < height);
+    }
+
     pub fn get_count_max(&self) -> usize {
         self.count_max
     }

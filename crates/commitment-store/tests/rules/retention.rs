@@ -131,7 +131,7 @@ fn full_schedule_drops_its_oldest_turns_without_commitments() {
     for next_block in [sign_edited(OTHER_PRODUCER, 10 + 32_768, |_| {}), sign_block(11 + 32_768)] {
         let result = network.call_store(0, |store, now| store.update_schedule(now, &next_turns));
         assert!(
-            matches!(result, Err(ScheduleError::TooManyTurns { .. })),
+            matches!(result, Err(ChainError::Schedule(ScheduleError::TooManyTurns { .. }))),
             "one early commitment does not show that the turns before it have passed"
         );
         network.publish_block(next_block);

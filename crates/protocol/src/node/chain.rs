@@ -1,5 +1,7 @@
 //! A sentry that follows a trusted private peer, and that peer's side of it.
 
+use std::cmp::Ordering;
+
 use witness_commitment::PublicKey;
 use witness_commitment_store::LookupService;
 use witness_primitives::{FrameClass, PeerKey};
@@ -9,9 +11,15 @@ use crate::chain_feed::CHAIN_REQUEST;
 use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
-    /// Returns the trusted peer whose latest schedule was refused, and why.
-    pub fn get_trusted_schedule_error(&self) -> Option<(PublicKey, ScheduleError)> {
-        self.trusted_schedule_error
+    /// Returns the trusted peers whose view is refused in whole or in part, and why.
+    pub fn list_trusted_view_errors(&self) -> Vec<(PublicKey, ChainError)> {
+        let own_view = self.get_chain_view();
+        let errors = self.chain_feed.list_peer_views().filter_map(|(peer, view)| {
+            let view = Some(view).filter(|view| view.epoch <= own_view.epoch)?;
+            let error = own_view.merge_view(&view.with_turns(Schedule::default())).err()?;
+            Some((self.peers.get_identity(peer), error))
+        });
+        errors.chain(self.trusted_turn_errors.clone()).collect()
     }
 
     fn has_chain_extension(&self, peer: PeerKey) -> bool {
@@ -57,52 +65,53 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn send_chain_updates(&mut self) {
-        for (peer, update) in self.chain_feed.take_updates(&self.store) {
+        for (peer, update) in self.chain_feed.take_updates(self.store.get_chain_view()) {
             self.send_message(peer, Message::ChainUpdate(Box::new(update)));
         }
     }
 
-    /// Merges `turns` at once. If that fails, only the offending turns are left out.
-    fn follow_turns(&mut self, now: Timestamp, identity: PublicKey, turns: &[VersionedTurn]) {
-        let find_turn =
-            |height| turns.iter().find(|it| (it.first_height..=it.last_height).contains(&height));
-        let is_resolved = |error: &ScheduleError| match *error {
-            ScheduleError::Conflict { height, .. } | ScheduleError::Overridden { height, .. } => {
-                find_turn(height).is_some() || Some(height) <= self.store.get_finalized_height()
-            }
-            _ => true,
-        };
-        self.trusted_schedule_error
-            .take_if(|(sender, error)| *sender == identity && is_resolved(error));
-        let results = match self.merge_turns(now, turns.to_vec()) {
-            Err(_) => turns.iter().map(|turn| self.merge_turns(now, vec![*turn])).collect(),
-            result => vec![result],
-        };
-        let describe_override = |overriding: Vec<VersionedTurn>| {
-            let VersionedTurn { first_height: height, version: prevailing_version, .. } =
-                *overriding.last()?;
-            Some(ScheduleError::Overridden {
-                version: find_turn(height)?.version,
-                height,
-                prevailing_version,
-            })
-        };
-        if let Some(error) =
-            results.into_iter().rev().find_map(|it| it.map_or_else(Some, describe_override))
-        {
-            self.trusted_schedule_error = Some((identity, error));
+    /// Merges a `view` of the current epoch. If that fails, only the offending parts are left out.
+    fn follow_view(&mut self, now: Timestamp, identity: PublicKey, view: &ChainView) {
+        let result = self.update_chain(now, view).or_else(|_| {
+            let schedule = self.get_schedule().clone();
+            let (conflicting, turns): (Vec<_>, Vec<_>) = view.turns.iter().partition(|turn| {
+                schedule.list_differing_turns(**turn).any(|own| own.version == turn.version)
+            });
+            let without_finality = ChainView { finalized_height: None, ..view.with_turns(turns) };
+            let result = self.update_chain(now, &without_finality);
+            // `list_trusted_view_errors` reports a refused finality, and the next update repeats it.
+            _ = self.update_chain(now, &view.with_turns(Vec::new()));
+            schedule.merge_schedule(&conflicting.try_into()?)?;
+            result
+        });
+        if !view.turns.is_empty() {
+            self.record_turn_error(identity, &view.turns, result);
         }
     }
 
-    /// Returns the producer and the version of the turn that causes `trusted_schedule_error`.
-    fn find_refusing_turn(&self) -> Option<(PublicKey, u64)> {
-        let (ScheduleError::Conflict { height, .. } | ScheduleError::Overridden { height, .. }) =
-            self.trusted_schedule_error?.1
-        else {
-            return None;
+    /// Records the `result` of merging `turns`. An earlier error stays until they cover its height, or
+    /// that height is final.
+    fn record_turn_error(
+        &mut self,
+        identity: PublicKey,
+        turns: &[VersionedTurn],
+        result: Result<Vec<VersionedTurn>, ChainError>,
+    ) {
+        let find_turn =
+            |height| turns.iter().find(|it| (it.first_height..=it.last_height).contains(&height));
+        let describe_override = |overriding: Vec<VersionedTurn>| {
+            let VersionedTurn { first_height: height, version: prevailing_version, .. } =
+                *overriding.last()?;
+            let version = find_turn(height)?.version;
+            Some(ScheduleError::Overridden { version, height, prevailing_version }.into())
         };
-        let turn = self.store.get_schedule().list_turns_from(height).next()?;
-        Some((turn.producer, turn.version))
+        let earlier_error = self.trusted_turn_errors.remove(&identity).filter(|error| {
+            matches!(*error, ChainError::Schedule(
+                ScheduleError::Conflict { height, .. } | ScheduleError::Overridden { height, .. }
+            ) if find_turn(height).is_none() && Some(height) > self.store.get_finalized_height())
+        });
+        let error = result.map_or_else(Some, describe_override).or(earlier_error);
+        self.trusted_turn_errors.extend(error.map(|error| (identity, error)));
     }
 
     /// Applies `update` as if this node's own validator had made the calls.
@@ -117,37 +126,21 @@ impl<S: ChunkScheme> Node<S> {
         }
         let identity = self.peers.get_identity(peer);
         self.request_chain_update(peer);
-        let refusing_turn = self.find_refusing_turn();
-        let was_reset = self.store.is_reset_below_peer(&identity);
-        let finalized_height =
-            update.finalized_height.filter(|it| self.store.record_peer_finality(identity, *it));
-        let mut turns = Vec::new();
-        if !update.turns.is_empty() || !update.reset_turns.is_empty() {
-            let source = self.chain_feed.get_source_mut(peer);
-            let own_finalized_height = self.store.get_finalized_height();
-            turns = source.record_update(&update.turns, &update.reset_turns, own_finalized_height);
-            self.store.record_repeated_turns(identity, source);
-        }
-        // A peer that has lost its store has no reset turns, but a fall of its finality revokes its turns.
-        if !update.reset_turns.is_empty() || (was_reset && finalized_height.is_some()) {
-            let sources = self.chain_feed.list_sources();
-            let result = self.store.merge_reset_turns(now, identity, &update.reset_turns, sources);
-            // After its reset turns, the peer sends all turns again, and so repeats an error of its own.
-            let is_repeated = !update.reset_turns.is_empty()
-                && self.trusted_schedule_error.is_some_and(|(sender, _)| sender == identity);
-            if result.is_err() || is_repeated || self.find_refusing_turn() != refusing_turn {
-                self.trusted_schedule_error = result.err().map(|error| (identity, error));
+        let Some(view) = self.chain_feed.assemble_view(peer, update) else {
+            return FrameClass::Useful;
+        };
+        match view.epoch.cmp(&self.get_chain_view().epoch) {
+            Ordering::Less => {}
+            Ordering::Equal => self.follow_view(now, identity, &view),
+            Ordering::Greater => {
+                if let Err(error) = self.update_chain(now, &view) {
+                    // Later updates have only changes, which must not become the whole new epoch.
+                    self.chain_feed.restore_turns(peer, view.turns);
+                    self.trusted_turn_errors.insert(identity, error);
+                }
             }
-            self.handle_schedule_change(now);
         }
-        if !turns.is_empty() {
-            self.store.record_peer_turns(identity, &turns);
-            self.follow_turns(now, identity, &turns);
-        }
-        if let Some(height) = finalized_height {
-            self.set_finalized_height(now, height);
-        }
-        if !self.store.is_reset_below_peer(&identity) {
+        if view.epoch == self.get_chain_view().epoch {
             update.headers.iter().for_each(|header| self.add_header(now, *header));
         }
         FrameClass::Useful

@@ -5,6 +5,7 @@ mod chain;
 mod outputs;
 mod rosters;
 mod validator;
+mod view;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
@@ -45,8 +46,8 @@ pub struct Node<S: ChunkScheme> {
     transfers: Transfers<S>,
     topology: Topology,
     chain_feed: ChainFeed,
-    /// Why the latest schedule of a trusted peer was refused.
-    trusted_schedule_error: Option<(PublicKey, ScheduleError)>,
+    /// Why turns of each trusted peer were refused in the current epoch.
+    trusted_turn_errors: BTreeMap<PublicKey, ChainError>,
     publish_watch: PublishWatch,
     forecast_ledger: ForecastLedger,
     timelines: Timelines,
@@ -106,7 +107,7 @@ impl<S: ChunkScheme> Node<S> {
             ),
             topology,
             chain_feed: ChainFeed::default(),
-            trusted_schedule_error: None,
+            trusted_turn_errors: BTreeMap::new(),
             publish_watch: PublishWatch::default(),
             forecast_ledger: ForecastLedger::default(),
             timelines: Timelines::default(),

@@ -66,11 +66,6 @@ impl<S: ChunkScheme> Node<S> {
         while let Some(output) = self.store.poll_output() {
             match output {
                 StoreOutput::Send(peer, message) => self.send_message(peer, message.into()),
-                StoreOutput::Persist(record @ StoreRecord::Schedule(_)) => {
-                    self.chain_feed.queue_schedule(self.store.get_schedule());
-                    self.send_chain_updates();
-                    self.actions.push_back(Action::Persist(Record::Store(record)));
-                }
                 StoreOutput::Persist(record) => {
                     self.actions.push_back(Action::Persist(Record::Store(record)))
                 }

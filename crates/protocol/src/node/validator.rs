@@ -7,39 +7,6 @@ use witness_peers::PeerSummary;
 use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
-    /// Merges `update` into the schedule. Returns the turns that stay in force against it.
-    pub fn update_schedule(
-        &mut self,
-        now: Timestamp,
-        update: &ScheduleUpdate,
-    ) -> Result<Vec<VersionedTurn>, ScheduleError> {
-        let turns = update.list_versioned_turns();
-        let overriding_turns = self.merge_turns(now, turns.clone())?;
-        if !self.config.trusted_peers.is_empty() {
-            self.chain_feed.own_source.record_update(
-                &turns,
-                &[],
-                self.store.get_finalized_height(),
-            );
-        }
-        Ok(overriding_turns)
-    }
-
-    pub(super) fn merge_turns(
-        &mut self,
-        now: Timestamp,
-        turns: Vec<VersionedTurn>,
-    ) -> Result<Vec<VersionedTurn>, ScheduleError> {
-        let result = self.store.merge_turns(now, turns);
-        self.handle_schedule_change(now);
-        result
-    }
-
-    pub(super) fn handle_schedule_change(&mut self, now: Timestamp) {
-        self.topology.set_producer(now, self.is_producing_soon(now));
-        self.route_outputs(now);
-    }
-
     pub fn add_header(&mut self, now: Timestamp, header: impl Into<PostedHeader>) {
         let posted = header.into();
         if !self.store.add_header(now, posted) {
@@ -57,14 +24,6 @@ impl<S: ChunkScheme> Node<S> {
             &self.store,
         );
         self.transfers.update_priorities(now, &self.store);
-        self.route_outputs(now);
-    }
-
-    /// A lower height is ignored.
-    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
-        self.store.set_finalized_height(now, height);
-        self.send_chain_updates();
-        self.peers.set_height(now, height);
         self.route_outputs(now);
     }
 

@@ -294,21 +294,24 @@ fn start_shared_sentry() -> Network {
 }
 
 #[test]
-fn reset_sentry_ignores_the_finality_of_a_peer_that_is_not_reset_yet() {
-    for (should_reset_peer, next_height) in [(true, 11), (false, 21)] {
+fn sentry_ignores_the_finality_of_a_peer_that_is_not_rolled_back_yet() {
+    for (is_peer_rolled_back, next_height, expected) in [(true, 11, 11), (false, 21, 10)] {
         let mut network = start_shared_sentry();
         finalize_height(&mut network, [2], 20);
         network.submit_header(2, &Block::new(PRODUCER, 30, KIB));
-        restart_with_finality(&mut network, 1, 10);
+        network.roll_back(1, 10);
+        network.advance_time(100);
+        network.restart_node(1);
         assert_eq!(network.get_node(1).get_status().header_height, None);
         network.restart_node(2);
-        if should_reset_peer {
-            restart_with_finality(&mut network, 2, 10);
+        if is_peer_rolled_back {
+            network.roll_back(2, 10);
+            network.advance_time(100);
         }
         assert_eq!(network.get_node(1).get_status().finalized_height, Some(10));
         network.assert_on_time(&Block::new(PRODUCER, next_height, MIB));
         finalize_height(&mut network, [2], next_height);
-        assert_eq!(network.get_node(1).get_status().finalized_height, Some(next_height));
+        assert_eq!(network.get_node(1).get_status().finalized_height, Some(expected));
     }
 }
 
@@ -327,11 +330,11 @@ fn sentry_reports_a_trusted_schedule_that_a_higher_version_overrides() {
     network.schedule_producer([3], 2, 5..=10, 3);
     network.advance_time(100);
     let error = ScheduleError::Overridden { version: 2, height: 5, prevailing_version: 100 };
-    assert_eq!(network.get_node(1).get_trusted_schedule_error(), Some((get_identity(3), error)));
+    assert_eq!(network.get_node(1).list_trusted_view_errors(), [(get_identity(3), error.into())]);
 }
 
 #[test]
-fn sentry_gets_only_changed_turns_and_stores_each_batch_once() {
+fn sentry_gets_only_changed_turns_and_stores_each_view_once() {
     let mut network = start_shared_sentry();
     network.crash_node(1);
     for index in 0..600 {
@@ -340,7 +343,7 @@ fn sentry_gets_only_changed_turns_and_stores_each_batch_once() {
     network.hosts[1].is_disk_full = true;
     network.restart_node(1);
     assert_eq!(network.get_node(1).get_schedule(), network.get_node(2).get_schedule());
-    let is_schedule = |record: &&Record| matches!(record, Record::Store(StoreRecord::Schedule(_)));
+    let is_schedule = |record: &&Record| matches!(record, Record::Store(StoreRecord::View(_)));
     let merge_count = network.hosts[1].unwritten_records.iter().filter(is_schedule).count();
 
     network.record_messages(2);
@@ -351,7 +354,7 @@ fn sentry_gets_only_changed_turns_and_stores_each_batch_once() {
         _ => 0,
     };
     let turn_count: usize = network.hosts[2].sent_messages.iter().flatten().map(count_turns).sum();
-    assert_eq!((merge_count, turn_count), (3, 1));
+    assert_eq!((merge_count, turn_count), (1, 1));
     assert_eq!(network.get_node(1).get_schedule(), network.get_node(2).get_schedule());
 }
 

@@ -696,17 +696,17 @@ fn network_that_starts_before_the_removal_of_most_nodes_passes_that_height_on_ti
     network.assert_on_time(&Block::new(PRODUCER, 10, KIB));
 }
 
-/// Finalizes height 600, stops all nodes, and starts those below `node_count` after a reset to 100.
+/// Finalizes height 600, rolls back to 100, stops all nodes, and starts those below `node_count`.
 fn roll_back_finality(network: &mut Network, node_count: usize) {
     for node in network.list_honest_nodes() {
         network.call_node(node, |core, now| core.set_finalized_height(now, 600));
     }
     network.advance_time(100);
     for node in network.list_honest_nodes() {
-        network.crash_node(node);
-        network.hosts[node].stored.store.finalized_height = Some(100);
-        assert!(network.hosts[node].stored.rosters.lower_height(100));
+        network.roll_back(node, 100);
     }
+    network.advance_time(100);
+    network.list_honest_nodes().into_iter().for_each(|node| network.crash_node(node));
     (0..node_count).for_each(|node| network.start_node(node));
     network.advance_time(2000);
     let waiting_for = network.get_node(0).get_status().waiting_for;

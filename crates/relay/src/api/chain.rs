@@ -1,41 +1,74 @@
-//! The calls through which the validator describes the chain: schedule, roster, headers and finality.
+//! The calls through which the validator describes the chain: its view, rosters and headers.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use witness_client::types::{FinalizedBody, RosterResult, ScheduleBody};
-use witness_protocol::{PostedHeader, Roster, RosterError, ScheduleError, ScheduleUpdate};
+use witness_client::types::{ChainBody, FinalizedBody, RosterResult, ScheduleBody};
+use witness_protocol::{ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate};
 
-use super::extract::{JsonBody, NoFields, parse_json};
+use super::extract::{JsonBody, NoFields, Query, parse_json};
 use super::{Api, ApiError, ApiState, Cause};
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
 
-pub(super) async fn get_schedule(State(api): ApiState) -> Json<ScheduleBody> {
-    let turns = api.relay.engine.query_node(|node| node.get_schedule().get_turns().to_vec());
-    Json(ScheduleBody {
-        version: turns.iter().map(|turn| turn.version).max().unwrap_or(0),
-        turns,
-        not_applied: Vec::new(),
-    })
+/// The query of a call that changes a part of the chain's state.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct EpochQuery {
+    epoch: u64,
+}
+
+impl Api {
+    /// Merges `update` into the relay's view, and returns the result once it is on disk.
+    async fn update_chain(
+        &self,
+        update: ChainView,
+        may_raise_epoch: bool,
+    ) -> Result<ChainBody, ApiError> {
+        let (not_applied, view) = self.relay.engine.update_node(|node, now| {
+            if !may_raise_epoch {
+                node.get_chain_view().check_epoch(update.epoch)?;
+            }
+            node.update_chain(now, &update).map(|turns| (turns, node.get_chain_view().clone()))
+        })?;
+        self.relay.waiters.wake_all();
+        self.sync_records().await?;
+        Ok(ChainBody { view: view.into(), not_applied })
+    }
+}
+
+pub(super) async fn get_chain(State(api): ApiState, _: Query<NoFields>) -> Json<ChainBody> {
+    let view = api.relay.engine.query_node(|node| node.get_chain_view().clone());
+    Json(ChainBody { view: view.into(), not_applied: Vec::new() })
+}
+
+pub(super) async fn put_chain(
+    State(api): ApiState,
+    JsonBody(view): JsonBody<ChainView>,
+) -> Result<Json<ChainBody>, ApiError> {
+    api.update_chain(view, true).await.map(Json)
+}
+
+fn describe_schedule(ChainBody { view, not_applied }: ChainBody) -> Json<ScheduleBody> {
+    let version = view.turns.iter().map(|turn| turn.version).max().unwrap_or(0);
+    Json(ScheduleBody { version, turns: view.turns, not_applied })
+}
+
+pub(super) async fn get_schedule(api: ApiState, query: Query<NoFields>) -> Json<ScheduleBody> {
+    describe_schedule(get_chain(api, query).await.0)
 }
 
 pub(super) async fn put_schedule(
     State(api): ApiState,
+    Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(update): JsonBody<ScheduleUpdate>,
 ) -> Result<Json<ScheduleBody>, ApiError> {
-    let result = api.relay.engine.update_node(|node, now| node.update_schedule(now, &update));
-    let not_applied = result.map_err(|error| match error {
-        ScheduleError::Conflict { .. } => ApiError::new(Cause::ScheduleConflict, error),
-        _ => ApiError::invalid_request(error),
-    })?;
-    api.relay.waiters.wake_all();
-    api.sync_records().await?;
-    Ok(Json(ScheduleBody { not_applied, ..get_schedule(State(api)).await.0 }))
+    api.update_chain(ChainView::from_schedule(epoch, &update), false).await.map(describe_schedule)
 }
 
 pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>, ApiError> {
@@ -74,15 +107,19 @@ pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<RosterResul
 
 pub(super) async fn post_headers(
     State(api): ApiState,
+    Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Json<Value>, ApiError> {
     let json = json.get().as_bytes();
     let headers: Vec<PostedHeader> =
         if json.starts_with(b"[") { parse_json(json)? } else { vec![parse_json(json)?] };
+    api.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
     for batch in headers.chunks(HEADERS_PER_UPDATE) {
         api.relay.engine.update_node(|node, now| {
-            batch.iter().for_each(|header| node.add_header(now, *header));
-        });
+            // A rollback may have intervened.
+            let result = node.get_chain_view().check_epoch(epoch);
+            result.map(|()| batch.iter().for_each(|header| node.add_header(now, *header)))
+        })?;
         tokio::task::yield_now().await;
     }
     Ok(Json(json!({ "header_count": headers.len() })))
@@ -90,15 +127,11 @@ pub(super) async fn post_headers(
 
 pub(super) async fn put_finalized(
     State(api): ApiState,
+    Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(FinalizedBody { height }): JsonBody<FinalizedBody>,
 ) -> Result<Json<FinalizedBody>, ApiError> {
-    let height = api.relay.engine.update_node(|node, now| {
-        node.set_finalized_height(now, height);
-        node.get_status().finalized_height.unwrap_or(height)
-    });
-    api.relay.waiters.wake_all();
-    api.sync_records().await?;
-    Ok(Json(FinalizedBody { height }))
+    let body = api.update_chain(ChainView::from_finality(epoch, height), false).await?;
+    Ok(Json(FinalizedBody { height: body.view.finalized_height.unwrap_or(height) }))
 }
 
 pub(super) async fn force_readiness(

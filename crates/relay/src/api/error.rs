@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use witness_client::types::ErrorBody;
-use witness_protocol::{WaitingFor, WitnessState};
+use witness_protocol::{ChainError, ScheduleError, WaitingFor, WitnessState};
 
 use super::Cause;
 
@@ -73,6 +73,29 @@ impl ApiError {
     pub(super) fn with_signed(mut self, signed: bool) -> Self {
         self.body.signed = Some(signed);
         self
+    }
+}
+
+impl From<ChainError> for ApiError {
+    fn from(error: ChainError) -> Self {
+        let (cause, advice, epoch) = match error {
+            ChainError::StaleEpoch { relay_epoch, .. } => {
+                (Cause::StaleEpoch, ": the chain was rolled back since", Some(relay_epoch))
+            }
+            ChainError::UnknownEpoch { relay_epoch, .. } => {
+                (Cause::UnknownEpoch, ": send PUT /v1/chain", Some(relay_epoch))
+            }
+            ChainError::FinalityAboveSchedule { .. } => {
+                (Cause::FinalityAboveSchedule, ": correct it, or send its turn first", None)
+            }
+            ChainError::Schedule(ScheduleError::Conflict { .. }) => {
+                (Cause::ScheduleConflict, "", None)
+            }
+            ChainError::Schedule(_) => (Cause::InvalidRequest, "", None),
+        };
+        let mut error = Self::new(cause, format_args!("{error}{advice}"));
+        error.body.epoch = epoch;
+        error
     }
 }
 

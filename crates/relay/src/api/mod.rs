@@ -34,7 +34,7 @@ use axum::routing::{get, post, put};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use witness_client::types::{
-    CommitmentBody, EXPECTED_INSTANCE_HEADER, FinalityReset, INSTANCE_HEADER, Timestamp,
+    CommitmentBody, EXPECTED_INSTANCE_HEADER, INSTANCE_HEADER, ROSTER_VERSION_HEADER, Timestamp,
 };
 use witness_commitment::{Announcement, PublicKey};
 use witness_protocol::{BlockId, Roster};
@@ -78,7 +78,6 @@ struct Api {
     /// the height of the block that the record lacks.
     unrecorded_publish: Mutex<Option<(PublicKey, u64, u64)>>,
     is_readiness_forced: AtomicBool,
-    resets: Vec<FinalityReset>,
     started_at: Timestamp,
 }
 
@@ -118,7 +117,6 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         stalled_write_count: AtomicUsize::default(),
         unrecorded_publish: Mutex::default(),
         is_readiness_forced: AtomicBool::default(),
-        resets: config.read_reset_marker(),
     });
     tokio::spawn(disk_stalls::detect_stalls(api.clone()));
     tokio::spawn(monitoring::sample_disk_space(api.clone()));
@@ -153,10 +151,8 @@ fn build_health_routes() -> Router<Arc<Api>> {
 
 fn build_api_routes() -> Router<Arc<Api>> {
     let routes_without_parameters = Router::new()
-        .route("/v1/schedule", get(chain::get_schedule).put(chain::put_schedule))
+        .route("/v1/chain", get(chain::get_chain).put(chain::put_chain))
         .route("/v1/roster", get(chain::get_roster).put(chain::put_roster))
-        .route("/v1/headers", post(chain::post_headers))
-        .route("/v1/finalized", put(chain::put_finalized))
         .route("/v1/ready", post(chain::force_readiness))
         .route("/v1/peers", get(monitoring::list_peers))
         .route("/v1/status", get(monitoring::get_status))
@@ -165,6 +161,9 @@ fn build_api_routes() -> Router<Arc<Api>> {
         .route_layer(from_extractor::<Query<NoFields>>());
     build_health_routes()
         .merge(routes_without_parameters)
+        .route("/v1/schedule", get(chain::get_schedule).put(chain::put_schedule))
+        .route("/v1/headers", post(chain::post_headers))
+        .route("/v1/finalized", put(chain::put_finalized))
         .route(
             "/v1/witnesses/{height}/{block_hash}",
             get(read::get_witness).put(publish::put_witness),
@@ -204,6 +203,9 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
     }
     let instance = HeaderValue::from_str(&api.instance).expect("the instance is hexadecimal");
     response.headers_mut().insert(INSTANCE_HEADER, instance);
+    if let Some(version) = api.relay.engine.query_node(|node| Some(node.get_roster()?.version)) {
+        response.headers_mut().insert(ROSTER_VERSION_HEADER, version.into());
+    }
     // nginx would otherwise hold events and streamed chunks until its buffer is full.
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     let route = route.as_ref().map_or("other", MatchedPath::as_str);

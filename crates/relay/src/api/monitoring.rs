@@ -11,9 +11,9 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use witness_client::types::{Hash, PublicKey, Status, TimelineBody};
-use witness_protocol::limits::COMMITMENTS_MAX;
+use witness_protocol::limits::{COMMITMENTS_MAX, FINALIZED_HEIGHTS_RETAINED};
 use witness_protocol::{
-    BlockId, Evidence, NodeStatus, PeerInfo, PublishError, RosterReport, WaitingFor,
+    BlockId, ChainError, Evidence, NodeStatus, PeerInfo, PublishError, RosterReport, WaitingFor,
 };
 
 use super::extract::{Path, Query};
@@ -114,6 +114,9 @@ fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
 
 /// Fails unless the relay is ready. `status` is the result of [`get_node_status`].
 fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
+    if let Some(message) = describe_invalid_finality(status) {
+        return Err(ApiError::new(Cause::NotReady, message));
+    }
     if let Some(waiting_for) = status.waiting_for {
         return Err(ApiError::not_ready(waiting_for));
     }
@@ -177,8 +180,9 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         ready: check_readiness(&api, &status).is_ok(),
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
-        last_reset: api.resets.last().copied(),
-        earlier_resets: api.resets[..api.resets.len().saturating_sub(1)].to_vec(),
+        epoch: api.relay.engine.query_node(|node| node.get_chain_view().epoch),
+        last_reset: None,
+        earlier_resets: Vec::new(),
         header_height: status.header_height,
         tip_height: status.tip_height,
         schedule_last_height: status.schedule_last_height,
@@ -229,6 +233,7 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
     if let (Some(tip_height), Some(last_height)) = (status.tip_height, status.schedule_last_height)
+        && status.finalized_height <= Some(last_height)
         && last_height < tip_height.saturating_add(SCHEDULE_LEAD_MIN)
     {
         warnings.push(format!(
@@ -237,6 +242,16 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
         ));
     }
     warnings
+}
+
+/// Only a store of an earlier release can have a finality above the schedule.
+fn describe_invalid_finality(status: &NodeStatus) -> Option<String> {
+    let height = status.finalized_height.filter(|it| Some(*it) > status.schedule_last_height)?;
+    Some(format!(
+        "the stored finalized_height {height} is above the schedule, so no witness is read or \
+         published: send the current turns and finality with PUT /v1/chain or `witness-relay chain \
+         apply`, and that finality replaces it"
+    ))
 }
 
 fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
@@ -252,9 +267,25 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
         "the witness that was published at height {height} has reached no peer: check that the \
          peers are connected and have the schedule; a sentry can take it through network.trusted_peers"
     )));
-    warnings.extend(node.get_trusted_schedule_error().map(|(identity, error)| {
-        format!("the schedule of the trusted peer {identity} is refused: {error}")
+    warnings.extend(node.list_trusted_view_errors().into_iter().map(|(identity, error)| {
+        let advice = match error {
+            ChainError::StaleEpoch { .. } => ": its validator must send the current epoch",
+            _ => "",
+        };
+        format!("the chain view of the trusted peer {identity} is refused: {error}{advice}")
     }));
+    warnings.extend(describe_invalid_finality(status));
+    if let Some((header_height, finalized_height)) =
+        status.header_height.zip(status.finalized_height)
+        && header_height.saturating_add(FINALIZED_HEIGHTS_RETAINED) < finalized_height
+        && node.has_fresh_header()
+        && Some(finalized_height) <= status.schedule_last_height
+    {
+        warnings.push(format!(
+            "finalized_height {finalized_height} is far above the latest header, at height \
+             {header_height}: if it is wrong, send the right one with a higher epoch in PUT /v1/chain"
+        ));
+    }
     let unfinalized_count =
         status.header_height.unwrap_or(0).saturating_sub(status.finalized_height.unwrap_or(0));
     if unfinalized_count.min(status.commitment_count as u64) >= COMMITMENTS_MAX as u64 / 4 {

@@ -21,23 +21,56 @@ use crate::storage::SignError;
 /// The longest delay that the question whether a block is signed adds to an error response.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy, Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct PublishQuery {
+    timeout_ms: u64,
+    /// No other key signs.
+    producer: Option<PublicKey>,
+    epoch: Option<u64>,
+}
+
+impl PublishQuery {
+    fn check_epoch(&self, node: &RelayNode) -> Result<(), ApiError> {
+        Ok(self.epoch.map_or(Ok(()), |epoch| node.get_chain_view().check_epoch(epoch))?)
+    }
+
+    fn check_producer(
+        &self,
+        api: &Api,
+        block: BlockId,
+        scheduled: PublicKey,
+    ) -> Result<(), ApiError> {
+        let Some(producer) = self.producer.filter(|it| *it != scheduled) else { return Ok(()) };
+        let message =
+            format!("the producer of height {} is {scheduled}, not {producer}", block.height);
+        let has_key = api.relay.signers.list_producers().contains(&producer);
+        Err(ApiError::new(if has_key { Cause::NotScheduled } else { Cause::MissingKey }, message))
+    }
+}
+
 pub(super) async fn put_witness(
     State(api): ApiState,
     block: Result<Path<BlockId>, ApiError>,
-    query: Result<Query<WaitQuery>, ApiError>,
+    query: Result<Query<PublishQuery>, ApiError>,
     body: Result<WitnessBody, ApiError>,
 ) -> Result<Json<CommitmentBody>, ApiError> {
     let started_at = Instant::now();
     let Path(block) = block.map_err(|error| error.with_signed(false))?;
+    let producer = query.as_ref().ok().and_then(|query| query.0.producer);
     let result = async {
-        let upload = receive_upload(&api, block, query?.0, body?.0).await?;
+        let Query(query) = query?;
+        let upload = receive_upload(&api, block, query, body?.0).await?;
         // A task of its own: once the block is signed, a client's disconnect must not stop the rest.
-        tokio::spawn(publish_upload(api.clone(), block, upload)).await.expect("publishing panicked")
+        tokio::spawn(publish_upload(api.clone(), block, query, upload))
+            .await
+            .expect("publishing panicked")
     };
     let announcement = match result.await {
         Ok(announcement) => announcement,
         Err(error) => {
-            let signed = tokio::time::timeout(QUERY_TIMEOUT, is_signed(&api, block)).await;
+            let signed =
+                tokio::time::timeout(QUERY_TIMEOUT, is_signed(&api, block, producer)).await;
             return Err(error.with_signed(signed.unwrap_or(true)));
         }
     };
@@ -49,27 +82,30 @@ pub(super) async fn put_witness(
 async fn receive_upload(
     api: &Api,
     block: BlockId,
-    query: WaitQuery,
+    query: PublishQuery,
     body: Body,
 ) -> Result<Upload, ApiError> {
     // A ready node catches up again on a height at which it had to drop a commitment.
     let get_waiting_for = |node: &RelayNode| {
-        let is_waiting = matches!(node.check_publish(block), Err(PublishError::NotReady));
+        let is_waiting = query.check_epoch(node).is_ok()
+            && matches!(node.check_publish(block), Err(PublishError::NotReady));
         is_waiting.then(|| node.get_waiting_for(block.height).unwrap_or(WaitingFor::Peers))
     };
-    api.wait_for_catch_up(block, query.compute_deadline(), get_waiting_for).await?;
+    let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
+    api.wait_for_catch_up(block, deadline, get_waiting_for).await?;
     // Until then, the peers may have a roster or a limit that this node lacks.
     let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len(block.height));
     if let Some(witness_len) = body.size_hint().exact() {
         check_witness_len(witness_len, len_max)?;
     }
-    find_signer(api, block)?;
+    find_signer(api, block, query)?;
     receive_witness(body, len_max, &api.upload_budget).await
 }
 
 async fn publish_upload(
     api: Arc<Api>,
     block: BlockId,
+    query: PublishQuery,
     upload: Upload,
 ) -> Result<VerifiedAnnouncement, ApiError> {
     // Without a durable commitment the relay could announce the witness, but not serve it.
@@ -77,7 +113,7 @@ async fn publish_upload(
         api.sync_records().await?;
     }
     // The schedule or the known commitments may have changed during the upload.
-    let (target, signer) = find_signer(&api, block)?;
+    let (target, signer) = find_signer(&api, block, query)?;
     let commitment = Commitment {
         height: block.height,
         block_hash: block.block_hash,
@@ -114,6 +150,7 @@ async fn publish_upload(
     // Finality, the schedule or another relay with this key may have overtaken the signature. The body
     // must then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
     let result = api.relay.engine.call_engine(|engine, now| {
+        query.check_epoch(engine.get_node())?;
         let target = engine.get_node().check_publish(block).map_err(describe_publish_error)?;
         check_target(&target, &commitment)?;
         api.relay.records.queue_published_record(commitment);
@@ -201,8 +238,15 @@ fn describe_publish_error(error: PublishError) -> ApiError {
     }
 }
 
-fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), ApiError> {
-    let target = api.relay.engine.query_node(|node| node.check_publish(block));
+fn find_signer(
+    api: &Api,
+    block: BlockId,
+    query: PublishQuery,
+) -> Result<(PublishTarget, Signer), ApiError> {
+    let target = api
+        .relay
+        .engine
+        .query_node(|node| query.check_epoch(node).map(|()| node.check_publish(block)))?;
     if matches!(target, Err(PublishError::StoreFull { .. })) {
         api.relay.metrics.record_storage_error();
     }
@@ -213,6 +257,7 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
         return Err(ApiError::new(Cause::MissingKey, message));
     }
     let target = target.map_err(describe_publish_error)?;
+    query.check_producer(api, block, target.producer)?;
     let signer = api.relay.signers.get_signer(target.producer).ok_or_else(|| {
         let message = format!(
             "the producer of height {} is {}, whose key is not in producer_key_files or \
@@ -225,8 +270,9 @@ fn find_signer(api: &Api, block: BlockId) -> Result<(PublishTarget, Signer), Api
 }
 
 /// Returns false only if the scheduled key is known to have signed no witness for `block`, here or
-/// elsewhere. If the relay lacks that key, each of its keys counts: a later schedule may name any.
-async fn is_signed(api: &Api, block: BlockId) -> bool {
+/// elsewhere. If the relay lacks that key, or the publish has `named` another, each of its keys counts:
+/// a later schedule may name any.
+async fn is_signed(api: &Api, block: BlockId, named: Option<PublicKey>) -> bool {
     let mut producers = api.relay.signers.list_producers();
     let (scheduled, is_known) = api.relay.engine.query_node(|node| {
         let is_known = match node.check_publish(block) {
@@ -248,7 +294,7 @@ async fn is_signed(api: &Api, block: BlockId) -> bool {
         if !matches!(check_record_coverage(api, scheduled, block).await, Ok(None)) {
             return true;
         }
-        producers = vec![scheduled];
+        producers.retain(|it| *it == scheduled || named.is_some_and(|named| named != scheduled));
     }
     let has_signature = api.relay.engine.query_node(|node| {
         producers.iter().any(|producer| node.has_signature(&CommitmentKey::new(block, *producer)))

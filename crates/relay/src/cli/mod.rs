@@ -1,8 +1,8 @@
 //! The command line: one subcommand per module, and the mapping from errors to exit codes.
 
+mod chain;
 mod connection;
 mod evidence;
-mod finality;
 mod init;
 mod key;
 mod node;
@@ -74,9 +74,9 @@ enum Command {
     /// Show or extend the producer schedule of a running relay
     #[command(subcommand)]
     Schedule(schedule::ScheduleCommand),
-    /// Undo finality after a rollback of the chain
+    /// Show the chain view of a running relay, or replace it after a rollback
     #[command(subcommand)]
-    Finality(finality::FinalityCommand),
+    Chain(chain::ChainCommand),
     /// Print a shell's completion script
     Completions {
         /// The shell
@@ -125,7 +125,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Evidence(command) => block_on(evidence::run_evidence_command(command)),
         Command::Roster(command) => block_on(roster::run_roster_command(command)),
         Command::Schedule(command) => block_on(schedule::run_schedule_command(command)),
-        Command::Finality(command) => finality::run_finality_command(command),
+        Command::Chain(command) => block_on(chain::run_chain_command(command)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "witness-relay", &mut script);

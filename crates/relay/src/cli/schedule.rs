@@ -17,6 +17,9 @@ pub enum ScheduleCommand {
     Apply {
         /// The JSON body of PUT /v1/schedule, or the output of `schedule show --json`
         file: PathBuf,
+        /// The epoch of the chain view that the schedule belongs to
+        #[arg(long, default_value_t = 0)]
+        epoch: u64,
         #[command(flatten)]
         connection: ConnectionArguments,
     },
@@ -26,15 +29,21 @@ pub async fn run_schedule_command(command: ScheduleCommand) -> Result<()> {
     let mut not_applied = Vec::new();
     let connection = match command {
         ScheduleCommand::Show(connection) => connection,
-        ScheduleCommand::Apply { file, connection } => {
-            let client = connection.create_client()?;
+        ScheduleCommand::Apply { file, epoch, connection } => {
+            let client = connection.create_client()?.with_epoch(epoch);
             for update in read_schedule_file(&file)? {
                 not_applied.extend(client.apply_schedule(&update).await?.not_applied);
             }
             connection
         }
     };
-    connection.print_result(&connection.create_client()?.get_schedule().await?, format_schedule)?;
+    let schedule = connection.create_client()?.get_schedule().await?;
+    connection.print_result(&schedule, |schedule| format_turns(&schedule.turns))?;
+    check_applied(&not_applied)
+}
+
+/// Fails if the relay has kept the turns `not_applied`.
+pub fn check_applied(not_applied: &[VersionedTurn]) -> Result<()> {
     let ranges: Vec<_> = not_applied.iter().map(describe_kept_turn).collect();
     ensure!(
         ranges.is_empty(),
@@ -60,8 +69,8 @@ fn read_schedule_file(path: &Path) -> Result<Vec<ScheduleUpdate>> {
     Ok(ScheduleUpdate::group_turns(merged.turns))
 }
 
-fn format_schedule(schedule: &ScheduleBody) -> String {
-    let rows = schedule.turns.iter().map(|turn| {
+pub fn format_turns(turns: &[VersionedTurn]) -> String {
+    let rows = turns.iter().map(|turn| {
         let heights = format!("{} to {}", turn.first_height, turn.last_height);
         [heights, turn.producer.to_string(), turn.version.to_string()]
     });

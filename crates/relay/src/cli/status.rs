@@ -65,6 +65,7 @@ fn format_status(status: &Status) -> String {
         ("ready", readiness),
         ("uptime", humantime::format_duration(Duration::from_secs(status.uptime_s)).to_string()),
         ("connected peers", status.connected_peer_count.to_string()),
+        ("epoch", status.epoch.to_string()),
         ("chain height", format_optional(status.tip_height)),
         ("header height", format_optional(status.header_height)),
         ("finalized height", format_optional(status.finalized_height)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tracing::{debug, info};
 use witness_client::types::{RelayEvent, StateChange, WitnessState};
 use witness_commitment::{Commitment, RawChunk};
-use witness_protocol::{Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Message};
+use witness_protocol::{Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Message, Record};
 use witness_transport::warn_about_peer;
 
 use super::{Driver, READ_BYTES_AFTER_PAUSE};
@@ -94,6 +94,9 @@ impl Driver {
             Action::PublishUnreached(height) => {
                 tracing::warn!(height, "the published witness has reached no peer")
             }
+            Action::RolledBack { previous_finalized_height, commitments } => {
+                self.apply_rollback(previous_finalized_height, &commitments);
+            }
             Action::EvidenceRecorded(evidence) => {
                 let (id, kind, offender) =
                     (evidence.id, evidence.offense.get_kind(), evidence.offender);
@@ -101,6 +104,20 @@ impl Driver {
                 relay.metrics.record_evidence(&evidence);
             }
         }
+    }
+
+    fn apply_rollback(&self, previous_finalized_height: Option<u64>, commitments: &[Commitment]) {
+        let relay = &self.relay;
+        let view = relay.engine.query_node(|node| node.get_chain_view().with_turns(()));
+        let (epoch, finalized_height) = (view.epoch, view.finalized_height);
+        info!(epoch, finalized_height, previous_finalized_height, "the chain view was replaced");
+        let producers = relay.signers.list_producers();
+        for (commitment, was_final) in
+            relay.body_queue.apply_rollback(previous_finalized_height, commitments, &producers)
+        {
+            relay.records.queue_record(Record::EarlierEpoch { commitment, was_final });
+        }
+        relay.waiters.wake_all();
     }
 
     fn send_message(&mut self, id: ConnectionId, message: &Message<RawChunk>) {

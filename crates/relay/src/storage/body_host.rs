@@ -19,13 +19,13 @@ pub(crate) struct RelayBodyHost {
 
 impl BodyHost for RelayBodyHost {
     fn get_finalized_height(&self) -> Option<u64> {
-        self.engine.query_node(|node| node.get_status().finalized_height)
+        self.engine.query_node(|node| node.get_chain_view().finalized_height)
     }
 
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
         self.engine.query_node(|node| {
             node.get_config().producers.contains(&commitment.producer)
-                && Some(commitment.height) > node.get_status().finalized_height
+                && Some(commitment.height) > node.get_chain_view().finalized_height
         })
     }
 

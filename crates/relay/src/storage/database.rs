@@ -792,7 +792,6 @@ mod tests {
         commit_range(&path, 0..1);
         fs::copy(&path, &earlier).unwrap();
         commit_range(&path, 1..5);
-        // `finality reset` uses an unguarded database.
         load_rows(&path).unwrap();
         fs::rename(earlier, &path).unwrap();
         let error = inspect_rows(&path).unwrap_err();

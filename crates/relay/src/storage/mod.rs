@@ -6,12 +6,11 @@
 
 mod body_host;
 mod database;
-mod finality_reset;
+mod migration;
 mod overwrite_guard;
 mod record_queue;
 mod record_store;
 mod recovery;
-mod reset_marker;
 mod signed_state;
 mod signing_record;
 mod signing_record_file;

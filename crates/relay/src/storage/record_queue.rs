@@ -5,10 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use witness_commitment::{Commitment, PublicKey};
+use witness_commitment::Commitment;
 use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
 
 pub(super) const CATCH_UP_KEY: &str = "caught_up";
+pub(super) const ROSTER_KEY: &str = "roster";
+/// Rows are loaded in the order of their keys, so `FINALIZED_KEY` overrides this one.
+pub(super) const VIEW_KEY: &str = "chain";
+const FINALIZED_KEY: &str = "finalized";
 
 /// Receives the result of the next commit.
 pub(crate) type SyncRequest = oneshot::Sender<Result<(), String>>;
@@ -53,6 +57,7 @@ impl RecordQueue {
     /// delay that of the commitment.
     pub(crate) fn queue_published_record(&self, commitment: Commitment) {
         self.insert_record(Record::Published(commitment));
+        self.state.lock().records.insert(format_earlier_key(&commitment), None);
     }
 
     pub(crate) fn queue_record(&self, record: Record) {
@@ -61,11 +66,9 @@ impl RecordQueue {
     }
 
     fn insert_record(&self, record: Record) {
-        let format_key = |kind: &str, CommitmentKey { height, block_hash, producer }| {
-            format!("{kind}/{height:020}/{block_hash}/{producer}")
-        };
         let keys = match &record {
-            Record::Roster(_) | Record::Rosters(_) => vec!["roster".to_owned()],
+            Record::Rosters(_) => vec![ROSTER_KEY.to_owned()],
+            Record::EarlierEpoch { commitment, .. } => vec![format_earlier_key(commitment)],
             Record::Published(commitment) => vec![format_key("published", commitment.into())],
             Record::Store(record) => match record {
                 StoreRecord::Commitment(announcement) => {
@@ -80,20 +83,18 @@ impl RecordQueue {
                         format_key("equivocation", key),
                         format_key("pin", key),
                         format_key("published", key),
+                        format_key("earlier", key),
                     ]
                 }
                 &StoreRecord::Pin { key, .. } => vec![format_key("pin", key)],
-                StoreRecord::Schedule(_) => vec!["schedule".to_owned()],
-                StoreRecord::Finalized(_) => vec!["finalized".to_owned()],
+                StoreRecord::View(_) => vec![VIEW_KEY.to_owned()],
+                StoreRecord::Finalized(_) => vec![FINALIZED_KEY.to_owned()],
                 StoreRecord::Evidence(Evidence { id, .. }) | StoreRecord::RemoveEvidence(id) => {
                     vec![format!("evidence/{id:020}")]
                 }
                 StoreRecord::Tombstones(TombstoneBatch { sequence, .. })
                 | StoreRecord::RemoveTombstones(sequence) => {
                     vec![format!("tombstones/{sequence:020}")]
-                }
-                StoreRecord::PeerFinalized { identity, .. } => {
-                    vec![format_peer_finalized_key(identity)]
                 }
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
                 StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
@@ -112,9 +113,12 @@ impl RecordQueue {
                     | StoreRecord::RemoveTombstones(_)
             )
         );
+        // One commit has both rows, so that no crash combines the view with an earlier finality.
+        let replaced_row = matches!(record, Record::Store(StoreRecord::View(_)))
+            .then(|| (FINALIZED_KEY.to_owned(), None));
         let value = (!is_removal).then_some(record);
         let rows = keys.into_iter().map(|key| (key, value.clone()));
-        merge_records(&mut self.state.lock().records, rows);
+        merge_records(&mut self.state.lock().records, rows.chain(replaced_row));
     }
 
     /// Answers `request` when every record queued so far is on disk, or has failed to get there.
@@ -154,8 +158,12 @@ impl RecordQueue {
     }
 }
 
-pub(super) fn format_peer_finalized_key(identity: &PublicKey) -> String {
-    format!("peer_finalized/{identity}")
+fn format_key(kind: &str, CommitmentKey { height, block_hash, producer }: CommitmentKey) -> String {
+    format!("{kind}/{height:020}/{block_hash}/{producer}")
+}
+
+pub(super) fn format_earlier_key(commitment: &Commitment) -> String {
+    format_key("earlier", commitment.into())
 }
 
 /// An evidence item is written once, so its removal cancels a write that has not happened. Peers could
@@ -177,6 +185,7 @@ pub(super) fn merge_records(
 
 #[cfg(test)]
 mod tests {
+    use witness_commitment::PublicKey;
     use witness_protocol::Offense;
 
     use super::*;

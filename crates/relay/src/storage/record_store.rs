@@ -1,4 +1,4 @@
-//! The core's durable records: commitments, proofs, schedule, roster, finality and evidence.
+//! The core's durable records: commitments, proofs, the chain view, rosters and evidence.
 //!
 //! The driver queues records without waiting. The store's thread commits all that are queued with
 //! one fsync, and after a failure keeps the latest record of each key and retries.
@@ -12,6 +12,7 @@ use witness_commitment::ChainId;
 use witness_protocol::{Record, StoreRecord, StoredState};
 
 use super::database::{Changes, Database, DatabaseError, Rows, check_lock_file, inspect_rows};
+use super::migration::migrate_rows;
 use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory, is_out_of_space};
@@ -63,7 +64,7 @@ impl RecordStore {
         check_writable_directory(data_directory)?;
         let path = data_directory.join(FILE_NAME);
         check_lock_file(&path)?;
-        match inspect_rows(&path).and_then(|rows| decode_rows(&rows)) {
+        match inspect_rows(&path).and_then(|mut rows| decode_rows(&mut rows)) {
             Err(error) if error.is_content_lost() => Ok(StoredState::default()),
             result => result.with_context(|| format!("cannot open {}", path.display())),
         }
@@ -125,6 +126,13 @@ impl RecordStore {
         }
     }
 
+    pub(super) fn write_records(&mut self, records: &Records) -> Result<(), DatabaseError> {
+        let changes: Changes = (records.iter())
+            .map(|(key, record)| (key.clone(), record.as_ref().map(encode_record)))
+            .collect();
+        self.database.commit_changes(&changes)
+    }
+
     fn commit_records(
         &mut self,
         records: &Records,
@@ -132,12 +140,8 @@ impl RecordStore {
     ) -> Result<(), DatabaseError> {
         let needs_rewrite = self.database.needs_rewrite();
         if !records.is_empty() || needs_rewrite {
-            let changes: Changes = records
-                .iter()
-                .map(|(key, record)| (key.clone(), record.as_ref().map(encode_record)))
-                .collect();
             let started_at = Instant::now();
-            self.database.commit_changes(&changes)?;
+            self.write_records(records)?;
             metrics.record_fsync(started_at.elapsed());
         }
         if needs_rewrite {
@@ -150,9 +154,9 @@ impl RecordStore {
     }
 }
 
-/// Locks the commitment store at `path`. Every writer must use it: a load replaces a copied file, and
-/// only [`StoreRecord::DataLost`] then shows that it was one.
-pub(super) fn lock_database(
+/// Locks the commitment store at `path`. A load replaces a copied file, and only
+/// [`StoreRecord::DataLost`] then shows that it was one.
+fn lock_database(
     path: PathBuf,
     has_existed: bool,
     start_marker: &Path,
@@ -161,7 +165,7 @@ pub(super) fn lock_database(
     Database::lock_with_loss_row(path, loss_row, has_existed, start_marker)
 }
 
-fn encode_record(record: &Record) -> String {
+pub(super) fn encode_record(record: &Record) -> String {
     serde_json::to_string(record).expect("a record is JSON")
 }
 
@@ -178,7 +182,9 @@ pub(super) fn decode_row<T: serde::de::DeserializeOwned>(
         .map_err(|source| DatabaseError::UnsupportedRecord { key: key.to_owned(), source })
 }
 
-pub(super) fn decode_rows(rows: &Rows) -> Result<StoredState, DatabaseError> {
+/// Converts the `rows` of an earlier format in place, and decodes them.
+fn decode_rows(rows: &mut Rows) -> Result<StoredState, DatabaseError> {
+    migrate_rows(rows)?;
     let mut stored = StoredState::default();
     for (key, value) in rows {
         stored.apply_record(decode_row(key, value)?);

@@ -6,10 +6,11 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use tracing::warn;
-use witness_body_store::{BodyCache, CacheLimits, count_bodies, record_reopened_bodies};
+use witness_body_store::{BodyCache, CacheLimits, count_bodies};
 use witness_protocol::{Roster, StoredState};
 
 use super::database::check_space;
+use super::migration::migrate_reset_files;
 use super::record_store::FILE_NAME;
 use super::recovery::{list_missing_own_ids, reconcile_published_bodies, restore_own_commitments};
 use super::signing_record::check_signing_records;
@@ -37,7 +38,7 @@ impl Storage {
         let body_directory = config.get_body_directory();
         let has_existed = start_marker.exists()
             || count_bodies(&body_directory).is_ok_and(|body_count| body_count > 0);
-        let (record_store, mut stored) =
+        let (mut record_store, mut stored) =
             config.write_with_eviction(&[&config.data_directory], || {
                 RecordStore::open(
                     &config.data_directory,
@@ -66,6 +67,11 @@ impl Storage {
             restore_own_commitments(&mut stored, &body_cache, &config.chain_id, &signing_records)
         {
             records.queue_record(record);
+        }
+        migrate_reset_files(&config.data_directory, &mut record_store, &mut stored)
+            .with_context(|| format!("cannot convert {}", config.data_directory.display()))?;
+        for (id, was_final) in std::mem::take(&mut stored.earlier_ids) {
+            body_cache.add_earlier_body(id, was_final);
         }
         for record in reconcile_published_bodies(&stored, &body_cache) {
             records.queue_record(record);
@@ -114,21 +120,6 @@ impl Config {
     pub(super) fn get_start_marker(&self) -> PathBuf {
         let extension = format!("started-{}", format_chain_digest(&self.chain_id));
         self.identity_key_file.with_added_extension(extension)
-    }
-
-    /// Calls [`record_reopened_bodies`] for a reset of `stored` to `height`.
-    pub(super) fn record_reopened_bodies(
-        &self,
-        StoredState { store, published_ids, .. }: &StoredState,
-        height: u64,
-    ) -> Result<Option<PathBuf>> {
-        Ok(record_reopened_bodies(
-            &self.get_body_directory(),
-            store.commitments.values().map(|announcement| announcement.commitment.compute_id()),
-            published_ids.iter().copied(),
-            store.finalized_height,
-            height,
-        )?)
     }
 
     pub(super) fn get_body_directory(&self) -> PathBuf {

@@ -21,7 +21,7 @@ pub fn create_with_sentry() -> Network {
     network
 }
 
-async fn has_warning(node: &TestNode, expected: &str) -> bool {
+pub async fn has_warning(node: &TestNode, expected: &str) -> bool {
     node.client
         .get_status()
         .await
@@ -61,30 +61,6 @@ async fn sentry_takes_the_schedule_headers_and_finality_from_its_trusted_peer() 
     wait_until("the sentry warns", async || has_warning(&network[1], "names two producers").await)
         .await;
     network.assert_no_blame().await;
-}
-
-#[tokio::test]
-async fn reset_sentry_ignores_an_abandoned_finality_that_it_has_never_received() {
-    let mut network = create_with_sentry();
-    network[1].config.network.trusted_peers = vec![network[0].identity];
-    network.start_all().await;
-    network[1].stop().await;
-    network[0].client.put_finalized(100).await.unwrap();
-    crate::durability::run_command(&network[1], "finality reset --height 50").unwrap();
-    // The sentry gets this schedule and the finality in one frame.
-    let update = ScheduleUpdate { version: 2, ..build_schedule() };
-    network[0].client.put_schedule(&update).await.unwrap();
-    network[1].start().await;
-    let sentry = network[1].client.clone();
-    let has_update = async || sentry.get_schedule().await.unwrap().turns[0].version == 2;
-    wait_until("the sentry has the update", has_update).await;
-    let get_finality = async || sentry.get_status().await.unwrap().finalized_height;
-    assert_eq!(get_finality().await, None);
-
-    network[0].stop().await;
-    crate::durability::run_command(&network[0], "finality reset --height 50").unwrap();
-    network[0].start().await;
-    wait_until("the sentry follows again", async || get_finality().await == Some(50)).await;
 }
 
 #[tokio::test]
@@ -160,8 +136,8 @@ async fn standby_signs_only_the_commitment_that_it_has_pruned() {
     standby.config.network.peers.clear();
     standby.start_ready().await;
     standby.client.put_finalized(2000).await.unwrap();
+    standby.roll_back(0).await;
     standby.stop().await;
-    assert_eq!(run_command(standby, "finality reset --height 0").0, 0);
 
     standby.config.producer_key_files.push("producer.key".into());
     standby.start_ready().await;

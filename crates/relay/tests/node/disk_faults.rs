@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use crate::durability::{check_config, run_command};
+use crate::durability::check_config;
 use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
@@ -235,7 +235,7 @@ async fn start_on_small_volume() -> Option<(SmallVolume, Network, Block)> {
 }
 
 #[tokio::test]
-async fn evicts_final_witnesses_for_a_start_or_a_reset_on_a_full_disk() {
+async fn evicts_final_witnesses_for_a_start_or_a_rollback_on_a_full_disk() {
     let Some((volume, mut network, block)) = start_on_small_volume().await else { return };
     let node = &mut network[0];
     node.stop().await;
@@ -243,9 +243,9 @@ async fn evicts_final_witnesses_for_a_start_or_a_reset_on_a_full_disk() {
     check_config(node).unwrap();
     node.start_ready().await;
     node.assert_delivers(&block).await;
-    node.stop().await;
     volume.fill_space();
-    run_command(node, "finality reset --height 15").unwrap();
+    let view = build_view(1, Some(15));
+    wait_until("the view is stored", async || node.client.put_chain(&view).await.is_ok()).await;
     node.wait_for_body_file(&block).await;
 }
 
@@ -275,11 +275,11 @@ async fn evicts_final_witnesses_for_a_damaged_or_lost_store_on_a_full_disk() {
 }
 
 #[tokio::test]
-async fn evicts_no_witness_above_a_reset_for_a_lost_store() {
+async fn evicts_no_witness_above_a_rollback_for_a_lost_store() {
     let Some((volume, mut network, _)) = start_on_small_volume().await else { return };
     let node = &mut network[0];
+    node.roll_back(0).await;
     node.stop().await;
-    run_command(node, "finality reset --height 0").unwrap();
     fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
     volume.fill_space();
     node.spawn_process();

@@ -1,7 +1,7 @@
 //! What a relay has confirmed survives damaged stores, stalled finality and unusual directories.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -339,7 +339,7 @@ async fn writes_its_stores_again_after_their_directories_are_removed() {
 }
 
 #[tokio::test]
-async fn publishes_below_an_earlier_finality_only_after_a_reset() {
+async fn publishes_below_an_earlier_finality_only_after_a_rollback() {
     let mut network = Network::start_line(2).await;
     let (old, new) = (Block::generate(101, 10), Block::generate(91, WITNESS_LEN));
     for node in &network.nodes {
@@ -352,11 +352,8 @@ async fn publishes_below_an_earlier_finality_only_after_a_reset() {
     network[0].stop().await;
     network[0].start_ready().await;
     for node in &mut network.nodes {
-        let reset = "finality reset --height 90";
-        assert!(run_command(node, reset).unwrap_err().contains("in use by another process"));
-        node.stop().await;
-        run_command(node, reset).unwrap();
-        run_command(node, "finality reset --height 95").unwrap();
+        node.roll_back(90).await;
+        node.kill().await;
     }
     network.start_all().await;
     assert_eq!(network[1].client.get_status().await.unwrap().finalized_height, Some(90));
@@ -387,37 +384,4 @@ async fn config_check_agrees_with_a_start_on_inaccessible_files() {
     }
     check_config(node).unwrap();
     node.start_ready().await;
-}
-
-#[tokio::test]
-async fn a_reset_without_a_store_leaves_a_lock_file_of_the_directory_owner() {
-    if !can_change_owner() {
-        return;
-    }
-    let mut network = Network::start_line(1).await;
-    let node = &mut network[0];
-    node.client.put_finalized(5).await.unwrap();
-    node.publish_witness(&Block::generate(6, 10)).await.unwrap();
-    node.stop().await;
-    let directory = node.get_data_directory();
-    for name in ["state.redb", "state.redb.lock"] {
-        fs::remove_file(directory.join(name)).unwrap();
-    }
-    chown(&directory, Some(1), Some(1)).unwrap();
-    run_command(node, "finality reset --height 2").unwrap();
-    assert_eq!(directory.join("state.redb.lock").metadata().unwrap().uid(), 1);
-}
-
-#[tokio::test]
-async fn a_reset_creates_a_removed_data_directory_for_the_user_of_the_relay() {
-    if !can_change_owner() {
-        return;
-    }
-    let mut network = Network::start_line(2).await;
-    let node = &mut network[1];
-    node.stop().await;
-    fs::remove_dir_all(node.get_data_directory()).unwrap();
-    list_files(&node.directory).iter().for_each(|path| chown(path, Some(1), Some(1)).unwrap());
-    run_command(node, "finality reset --height 2").unwrap();
-    assert_eq!(node.get_data_directory().metadata().unwrap().uid(), 1);
 }

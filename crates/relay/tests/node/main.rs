@@ -2,6 +2,7 @@
 
 mod api;
 mod chain;
+mod chain_view;
 mod commands;
 mod connections;
 mod diagnosis;
@@ -23,7 +24,6 @@ mod rollbacks;
 mod rosters;
 mod session;
 mod session_faults;
-mod session_resets;
 mod signer;
 mod signing_records;
 mod storage;

@@ -9,7 +9,7 @@ use witness_client::types::WitnessState;
 use witness_commitment::{Announcement, CHUNK_LEN, Hash};
 use witness_relay::keys::write_key_file;
 
-use crate::durability::{run_command, unpack_store_format_1};
+use crate::durability::unpack_store_format_1;
 use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
@@ -168,7 +168,7 @@ async fn the_file_of_an_accepted_publish_overrides_an_old_file_without_a_commitm
 }
 
 #[tokio::test]
-async fn witnesses_that_were_final_before_a_reset_give_way_to_the_new_branch() {
+async fn witnesses_that_were_final_before_a_rollback_stay_and_leave_room_for_the_new_branch() {
     let mut network = Network::create(1);
     let node = &mut network[0];
     node.config.storage.unfinalized_limit_mib = 1;
@@ -177,8 +177,8 @@ async fn witnesses_that_were_final_before_a_reset_give_way_to_the_new_branch() {
         node.publish_witness(&Block::generate(height, 400 << 10)).await.unwrap();
         node.client.put_finalized(height).await.unwrap();
     }
+    node.roll_back(0).await;
     node.stop().await;
-    run_command(node, "finality reset --height 0").unwrap();
     // The limit holds two witnesses, and those of the new branch never give way.
     for (height, expected_status) in [(1, 200), (2, 200), (3, 507)] {
         node.start_ready().await;
@@ -186,6 +186,7 @@ async fn witnesses_that_were_final_before_a_reset_give_way_to_the_new_branch() {
         assert_eq!(try_publish(node, &block).await.0, expected_status, "height {height}");
         node.stop().await;
     }
+    assert_eq!(list_files(&node.get_data_directory().join("bodies")).len(), 6);
 }
 
 #[tokio::test]
@@ -240,20 +241,17 @@ fn generate_sibling(height: u64) -> Block {
 }
 
 #[tokio::test]
-async fn keeps_reopened_witnesses_whose_branch_continues_or_that_are_published_again() {
+async fn witnesses_that_are_published_again_after_a_rollback_belong_to_the_new_epoch() {
     let mut network = Network::create(1);
     let node = &mut network[0];
     node.config.storage.unfinalized_limit_mib = 1;
     node.start_ready().await;
-    let [blocks @ .., next_block] = [1, 2, 3].map(|it| Block::generate(it, LARGE_WITNESS_LEN));
+    let blocks = [1, 2].map(|it| Block::generate(it, LARGE_WITNESS_LEN));
     for block in &blocks {
         node.publish_witness(block).await.unwrap();
     }
     node.client.put_finalized(2).await.unwrap();
-    node.stop().await;
-    run_command(node, "finality reset --height 0").unwrap();
-    node.start_ready().await;
-    assert_eq!(try_publish(node, &next_block).await.0, 507);
+    node.roll_back(0).await;
     for block in &blocks {
         node.publish_witness(block).await.unwrap();
     }
@@ -323,11 +321,13 @@ async fn a_rebuilt_commitment_store_lists_the_published_witnesses() {
 }
 
 #[tokio::test]
-async fn a_reset_exempts_published_witnesses_whose_files_are_missing() {
+async fn a_rollback_exempts_published_witnesses_whose_files_are_missing() {
     let (mut network, blocks) = fill_unfinalized_limit().await;
     let node = &mut network[0];
     blocks.iter().for_each(|block| fs::remove_file(&list_own_files(node, block)[0]).unwrap());
-    run_command(node, "finality reset --height 0").unwrap();
+    node.start().await;
+    node.roll_back(0).await;
+    node.kill().await;
     assert_eq!(publish_sibling_after_repair(node, &blocks).await, 200);
     let paths = list_files(&node.get_data_directory().join("bodies"));
     let is_published = |path: &&PathBuf| path.to_string_lossy().ends_with(".published.own");

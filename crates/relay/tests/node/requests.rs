@@ -220,7 +220,7 @@ async fn event_stream_starts_with_an_id_from_which_it_can_resume() {
 async fn stopping_relay_reports_no_storage_failure() {
     let mut network = Network::create(1);
     for _ in 0..10 {
-        network[0].start().await;
+        network[0].start_ready().await;
         let node = &network[0];
         let send_until_failure = async |client_index| {
             for height in 1.. {

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use crate::durability::{list_signing_records, run_command};
+use crate::durability::list_signing_records;
 use crate::signer::try_publish;
 use crate::support::*;
 
@@ -44,14 +44,6 @@ async fn recognizes_a_copied_removed_or_damaged_store_and_no_other() {
     assert!(is_loss_reported(node).await, "after damage");
     fs::remove_dir_all(node.get_data_directory()).unwrap();
     assert!(is_loss_reported(node).await, "after a removal");
-
-    node.start_ready().await;
-    node.client.put_finalized(5).await.unwrap();
-    node.stop().await;
-    create_backup(node);
-    restore_backup(node);
-    run_command(node, "finality reset --height 0").unwrap();
-    assert!(is_loss_reported(node).await, "after a reset has rewritten the copy");
 }
 
 #[tokio::test]
@@ -71,14 +63,11 @@ async fn recognizes_a_former_directory_after_a_start_with_another() {
     node.client.put_finalized(5).await.unwrap();
     node.stop().await;
     create_backup(node);
-    for is_reset in [false, true] {
+    for _ in 0..2 {
         swap_directories();
         assert!(is_loss_reported(node).await, "after the migration");
         swap_directories();
-        if is_reset {
-            run_command(node, "finality reset --height 0").unwrap();
-        }
-        assert!(is_loss_reported(node).await, "in the former directory: is_reset is {is_reset}");
+        assert!(is_loss_reported(node).await, "in the former directory");
         assert!(!is_loss_reported(node).await, "after catch-up");
     }
 }

@@ -296,13 +296,13 @@ async fn node_without_a_listener_dials_only_its_sentry_and_takes_its_limit() {
 }
 
 #[tokio::test]
-async fn roster_for_a_height_above_a_finality_reset_is_pending() {
+async fn roster_for_a_height_above_a_rollback_is_pending() {
     let mut network = create_network();
     network[0].start().await;
-    network[0].client.put_finalized(1000).await.unwrap();
+    network[0].client.put_chain(&build_view(0, Some(1000))).await.unwrap();
     network[0].client.put_roster(&build_roster(&network, 2, &[0, 1, 2])).await.unwrap();
-    network[0].stop().await;
-    assert_eq!(run_command(&network[0], "finality reset --height 100").0, 0);
+    network[0].roll_back(100).await;
+    network[0].kill().await;
     network[0].start().await;
     let pending = Roster { effective_height: 500, ..build_roster(&network, 3, &[0, 1]) };
     network[0].client.put_roster(&pending).await.unwrap();

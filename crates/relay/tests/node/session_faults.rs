@@ -1,7 +1,6 @@
 //! [`Session`] with cancelled calls, outages, gateways and disk faults.
 
 use std::pin::pin;
-use std::process::Command;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt};
@@ -16,7 +15,6 @@ use witness_client::{Client, Error, Session};
 use witness_commitment::{PublicKey, SecretKey};
 use witness_relay::keys::write_key_file;
 
-use crate::durability::run_command;
 use crate::support::*;
 
 /// Returns a session through a gateway that answers 502 while `node` is down. When the relay closes
@@ -172,20 +170,6 @@ async fn accepts_an_unlimited_timeout() {
     let (network, session, block) = start_with_block().await;
     session.wait_for_witness(block.height, block.hash, Duration::MAX).await.unwrap();
     network[0].read_witness(&block, Duration::MAX).await.unwrap();
-}
-
-#[tokio::test]
-async fn does_not_undo_a_finality_reset() {
-    let (mut network, session, _) = start_with_block().await;
-    session.put_finalized(20).await.unwrap();
-    network[0].stop().await;
-    let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
-    command.args("finality reset --height 10 --config relay.toml".split(' '));
-    assert!(command.current_dir(&network[0].directory).output().unwrap().status.success());
-    network[0].start().await;
-    session.synchronize_state().await.unwrap();
-    session.put_finalized(11).await.unwrap();
-    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(11));
 }
 
 #[tokio::test]
@@ -418,61 +402,6 @@ async fn sends_finality_and_reports_a_verdict_whose_commitment_never_arrives() {
     session.synchronize_state().await.unwrap();
 }
 
-/// Rolls the chain back to height 10 under a session that has sent a failover, headers and finality
-/// above that height.
-async fn reset_under_session(is_disk_emptied: bool) -> (Network, Session) {
-    let (mut network, session, _) = start_with_block().await;
-    let producer = get_successor_key().get_public_key();
-    let turns = vec![Turn { first_height: 22, last_height: 100, producer }];
-    session.put_schedule(&build_schedule()).await.unwrap();
-    session.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
-    session.put_finalized(20).await.unwrap();
-    let block = Block::generate(21, 1);
-    session.publish_witness(21, block.hash, block.witness.clone(), TIMEOUT).await.unwrap();
-    session.post_headers(&[block.get_header()]).await.unwrap();
-    let node = &mut network[0];
-    node.stop().await;
-    session.put_finalized(21).await.unwrap_err();
-    if is_disk_emptied {
-        std::fs::remove_dir_all(node.get_data_directory()).unwrap();
-    }
-    run_command(node, "finality reset --height 10").unwrap();
-    node.start().await;
-    (network, session)
-}
-
-#[tokio::test]
-async fn resends_no_failover_header_or_finality_above_a_reset() {
-    for is_disk_emptied in [false, true] {
-        let (_network, session) = reset_under_session(is_disk_emptied).await;
-        session.put_schedule(&build_schedule()).await.unwrap();
-        session.synchronize_state().await.unwrap();
-        let mut turns = session.client().get_schedule().await.unwrap().turns;
-        turns.retain(|turn| turn.producer != get_producer_key().get_public_key());
-        let status = session.client().get_status().await.unwrap();
-        assert_eq!(
-            (turns, status.header_height, status.finalized_height),
-            (Vec::new(), None, (!is_disk_emptied).then_some(10))
-        );
-    }
-}
-
-#[tokio::test]
-async fn resends_reset_turns_with_version_0_and_later_updates_unchanged() {
-    let (mut network, session) = reset_under_session(false).await;
-    session.synchronize_state().await.unwrap();
-    let expected = session.client().get_schedule().await.unwrap();
-    assert!(expected.turns.iter().all(|turn| turn.last_height <= 10 || turn.version == 0));
-    session.post_headers(&[Block::generate(12, 1).get_header()]).await.unwrap();
-    network[0].kill().await;
-    network[0].start().await;
-    session.synchronize_state().await.unwrap();
-    assert_eq!(session.client().get_status().await.unwrap().header_height, Some(12));
-    restart_with_empty_disk(&mut network[0]).await;
-    session.synchronize_state().await.unwrap();
-    assert_eq!(session.client().get_schedule().await.unwrap(), expected);
-}
-
 #[tokio::test]
 async fn resends_a_final_turn_to_a_producer_that_has_lost_its_store() {
     let mut network = Network::create(1);
@@ -497,94 +426,4 @@ async fn resends_a_final_turn_to_a_producer_that_has_lost_its_store() {
     session.post_headers(&[block.get_header()]).await.unwrap();
     let witness = session.wait_for_witness(5, block.hash, TIMEOUT).await.unwrap();
     assert_eq!(witness.bytes, block.witness);
-}
-
-#[tokio::test]
-async fn reads_a_block_of_the_new_branch_whose_header_preceded_the_reset() {
-    let (mut network, session, _) = start_with_block().await;
-    let (node, block) = (&mut network[0], Block::generate(11, 1000));
-    session.put_finalized(20).await.unwrap();
-    session.post_headers(&[block.get_header()]).await.unwrap();
-    node.stop().await;
-    run_command(node, "finality reset --height 10").unwrap();
-    node.start_ready().await;
-    node.publish_witness(&block).await.unwrap();
-    session.wait_for_witness(11, block.hash, TIMEOUT / 4).await.unwrap();
-}
-
-#[tokio::test]
-async fn ignores_the_earlier_reset_of_a_data_directory_that_returns() {
-    let mut network = Network::start_line(1).await;
-    let node = &mut network[0];
-    node.stop().await;
-    run_command(node, "finality reset --height 10").unwrap();
-    let (directory, backup) = (node.get_data_directory(), node.directory.join("backup"));
-    std::fs::rename(&directory, &backup).unwrap();
-    node.start().await;
-    let session = Session::new(node.client.clone());
-    let turn = Turn { first_height: 22, last_height: 100, producer: PublicKey([1; 32]) };
-    session.put_schedule(&ScheduleUpdate { version: 2, turns: vec![turn] }).await.unwrap();
-    session.post_headers(&[Block::generate(21, 1).get_header()]).await.unwrap();
-    node.kill().await;
-    std::fs::remove_dir_all(&directory).unwrap();
-    std::fs::rename(backup, directory).unwrap();
-    node.start().await;
-    session.synchronize_state().await.unwrap();
-    assert_eq!(session.client().get_schedule().await.unwrap().version, 2);
-    assert_eq!(session.client().get_status().await.unwrap().header_height, Some(21));
-}
-
-/// Sends a failover from height 11 and the header of block 12.
-async fn send_failover(session: &Session) {
-    let turn = Turn { first_height: 11, last_height: 100, producer: PublicKey([1; 32]) };
-    session.put_schedule(&ScheduleUpdate { version: 2, turns: vec![turn] }).await.unwrap();
-    session.post_headers(&[Block::generate(12, 1).get_header()]).await.unwrap();
-}
-
-/// Returns the highest schedule version and the header height that the relay gets from `session`.
-pub async fn get_delivered_state(session: &Session) -> (Option<u64>, Option<u64>) {
-    session.synchronize_state().await.unwrap();
-    let turns = session.client().get_schedule().await.unwrap().turns;
-    let header_height = session.client().get_status().await.unwrap().header_height;
-    (turns.iter().map(|turn| turn.version).max(), header_height)
-}
-
-#[tokio::test]
-async fn applies_the_lowest_of_the_resets_since_the_previous_instance() {
-    let mut network = Network::start_line(1).await;
-    let node = &mut network[0];
-    let session = Session::new(node.client.clone());
-    for (heights, expected) in [(&[10, 15][..], (Some(1), None)), (&[100], (Some(2), Some(12)))] {
-        send_failover(&session).await;
-        node.stop().await;
-        for height in heights {
-            run_command(node, &format!("finality reset --height {height}")).unwrap();
-        }
-        node.start().await;
-        assert_eq!(get_delivered_state(&session).await, expected, "resets to {heights:?}");
-    }
-}
-
-#[tokio::test]
-async fn ends_a_read_that_preceded_a_reset_without_resending_its_header() {
-    let (mut network, session, _) = start_with_block().await;
-    let (node, block) = (&mut network[0], Block::generate(21, 1));
-    session.post_headers(&[block.get_header()]).await.unwrap();
-    let mut read = pin!(session.wait_for_witness(21, block.hash, TIMEOUT));
-    tokio::select! {
-        biased;
-        result = &mut read => panic!("the read ended before the reset: {:?}", result.err()),
-        () = async {
-            // Deliveries are ordered, so the read has reached the relay when this one ends.
-            session.synchronize_state().await.unwrap();
-            node.stop().await;
-            run_command(node, "finality reset --height 10").unwrap();
-        } => {}
-    }
-    let (result, ()) = tokio::join!(read, node.start());
-    let error = result.map(drop).unwrap_err();
-    assert_eq!(node.client.get_status().await.unwrap().header_height, Some(5));
-    assert!(error.is_retryable() && error.to_string().contains("finality reset"), "{error}");
-    node.publish_witness(&block).await.unwrap();
-    session.wait_for_witness(21, block.hash, TIMEOUT).await.unwrap();
 }

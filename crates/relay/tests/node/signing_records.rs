@@ -1,7 +1,6 @@
 //! A producer key finds its record, and errors say truly whether it has signed.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -128,43 +127,28 @@ async fn refuses_to_start_with_a_missing_or_earlier_record() {
 }
 
 #[tokio::test]
-async fn refuses_other_bytes_for_a_formerly_final_block_after_a_reset() {
+async fn refuses_other_bytes_for_a_formerly_final_block_after_a_rollback() {
     let (mut node, block) = sign_block(None).await;
     node.start_ready().await;
     node.client.put_finalized(2000).await.unwrap();
     node.publish_witness(&Block::generate(2001, 10)).await.unwrap();
+    node.roll_back(0).await;
     node.stop().await;
-    run_command(&node, "finality reset --height 0").unwrap();
     assert_signing_record_has(&mut node, &block).await;
     node.start_ready().await;
     node.publish_witness(&block).await.unwrap();
 }
 
 #[tokio::test]
-async fn a_reset_does_not_reopen_the_heights_that_format_1_has_pruned() {
+async fn a_rollback_does_not_reopen_the_heights_that_format_1_has_pruned() {
     let mut node = Network::create(1).nodes.remove(0);
     let blocks = unpack_store_format_1(&node);
-    // The first reset precedes the conversion to format 2.
     for _ in 0..2 {
-        run_command(&node, "finality reset --height 0").unwrap();
+        node.start().await;
+        node.roll_back(0).await;
+        node.stop().await;
         assert_signing_record_has(&mut node, &blocks[0]).await;
     }
-}
-
-#[tokio::test]
-async fn a_reset_needs_a_store_and_keeps_its_owner() {
-    let node = Network::create(1).nodes.remove(0);
-    let reset = "finality reset --height 0";
-    assert!(run_command(&node, reset).unwrap_err().contains("state.redb does not exist"));
-    unpack_store_format_1(&node);
-    let path = node.get_data_directory().join("state.redb");
-    if can_change_owner() {
-        chown(&path, Some(1), Some(1)).unwrap();
-    }
-    let get_ownership = || path.metadata().map(|it| (it.uid(), it.gid())).unwrap();
-    let expected = get_ownership();
-    run_command(&node, reset).unwrap();
-    assert_eq!(get_ownership(), expected);
 }
 
 #[tokio::test]

@@ -316,7 +316,7 @@ impl Host {
                 self.recorder.record_completion(now, &commitment, relay)
             }
             Action::EvidenceRecorded(evidence) => self.recorder.record_evidence(now, &evidence),
-            Action::PublishUnreached(_) => {}
+            Action::PublishUnreached(_) | Action::RolledBack { .. } => {}
         }
     }
 

@@ -233,6 +233,13 @@ impl Network {
         }
     }
 
+    /// Starts the node's next epoch with the same turns, and the finality `height`.
+    pub fn roll_back(&mut self, node: usize, height: u64) {
+        let view = ChainView::from(self.get_node(node).get_chain_view().clone());
+        let view = ChainView { epoch: view.epoch + 1, finalized_height: Some(height), ..view };
+        self.call_node(node, |core, now| core.update_chain(now, &view)).unwrap();
+    }
+
     /// Publishes at the signer's node, without a header.
     pub fn publish_witness(&mut self, block: &Block) {
         self.get_node(block.signer).check_publish(block.get_block_id()).unwrap();

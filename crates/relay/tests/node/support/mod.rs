@@ -5,11 +5,10 @@
 pub mod http;
 pub mod peer;
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
-use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -23,7 +22,9 @@ use rustix::process::{
 };
 use tempfile::TempDir;
 use witness_client::Client;
-use witness_client::types::{CommitmentBody, Header, ScheduleUpdate, Turn, WitnessState};
+use witness_client::types::{
+    ChainView, CommitmentBody, Header, ScheduleUpdate, Turn, WitnessState,
+};
 use witness_commitment::{
     ChainId, Commitment, Hash, PublicKey, SecretKey, VerifiedAnnouncement, VerifiedChunk,
     split_witness,
@@ -42,20 +43,6 @@ pub fn report_skip(reason: &str) {
     std::io::stderr().write_all(line.as_bytes()).unwrap();
 }
 
-/// Returns true if this process may give a directory to user 1 and still use it, and otherwise
-/// reports a skip. Root in a container may lack the capabilities, or that user.
-pub fn can_change_owner() -> bool {
-    let directory = tempfile::tempdir().unwrap();
-    let result = chown(&directory, Some(1), Some(1))
-        .and_then(|()| fs::set_permissions(&directory, Permissions::from_mode(0o700)))
-        .and_then(|()| fs::write(directory.path().join("file"), ""));
-    let can_change = result.is_ok() && rustix::process::geteuid().is_root();
-    if !can_change {
-        report_skip("a change of owner needs root with CAP_CHOWN, CAP_FOWNER and CAP_DAC_OVERRIDE");
-    }
-    can_change
-}
-
 pub fn get_chain_id() -> ChainId {
     "test-1".parse().unwrap()
 }
@@ -71,6 +58,10 @@ pub fn build_schedule() -> ScheduleUpdate {
         version: 1,
         turns: vec![Turn { first_height: 1, last_height: 10_000, producer }],
     }
+}
+
+pub fn build_view(epoch: u64, finalized_height: Option<u64>) -> ChainView {
+    ChainView { finalized_height, ..ChainView::from_schedule(epoch, &build_schedule()) }
 }
 
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].
@@ -139,6 +130,8 @@ pub struct TestNode {
     pub directory: PathBuf,
     /// Replaces the log file as the standard error of the next process.
     pub stderr: Option<Stdio>,
+    /// The epoch of `client`, also after a restart.
+    epoch: u64,
     process: Option<Child>,
     _root: Arc<TempDir>,
 }
@@ -171,6 +164,9 @@ impl TestNode {
     pub async fn start(&mut self) {
         self.spawn_process();
         self.client = Client::new(self.config.api.listen_address.as_str(), TOKEN).unwrap();
+        if self.epoch > 0 {
+            self.client = self.client.with_epoch(self.epoch);
+        }
         wait_until("the API answers", async || {
             assert_eq!(self.process.as_mut().unwrap().try_wait().unwrap(), None, "the node exited");
             self.client.check_health().await.is_ok()
@@ -181,8 +177,18 @@ impl TestNode {
     /// Starts the process, supplies the schedule, and waits until the node has caught up.
     pub async fn start_ready(&mut self) {
         self.start().await;
+        if self.epoch > 0 {
+            self.client.put_chain(&build_view(self.epoch, None)).await.unwrap();
+        }
         self.client.put_schedule(&build_schedule()).await.unwrap();
         self.wait_until_ready().await;
+    }
+
+    /// Starts the next epoch with the schedule of [`build_schedule`], and the finality `height`.
+    pub async fn roll_back(&mut self, height: u64) {
+        self.epoch += 1;
+        self.client = self.client.with_epoch(self.epoch);
+        self.client.put_chain(&build_view(self.epoch, Some(height))).await.unwrap();
     }
 
     /// Waits until the node has caught up. Its signer may be unavailable.
@@ -363,6 +369,7 @@ impl Network {
                 client,
                 directory,
                 stderr: None,
+                epoch: 0,
                 process: None,
                 _root: root.clone(),
             }

@@ -1,0 +1,51 @@
+//! The own bodies of earlier epochs, which a rollback of the chain has left above finality.
+//!
+//! They are pinned until their heights are final, outside `unfinalized_limit_mib`. One that had been
+//! final is not fetched again, and gives way to a new block if the disk itself is full. A publish
+//! returns a body to the current epoch.
+
+use witness_commitment::{Commitment, CommitmentId, PublicKey};
+
+use crate::{BodyCache, BodyQueue};
+
+impl BodyCache {
+    /// Restores a result of [`BodyQueue::apply_rollback`] at the start.
+    pub fn add_earlier_body(&self, id: CommitmentId, was_final: bool) {
+        self.index.lock().add_earlier_id(id, was_final);
+    }
+}
+
+impl BodyQueue {
+    /// Pins the own bodies above the host's new finality. `commitments` are those above it. Returns the
+    /// own ones for the caller to store, each with whether it has ever been final. Does no I/O.
+    pub fn apply_rollback(
+        &self,
+        previous_finalized_height: Option<u64>,
+        commitments: &[Commitment],
+        producers: &[PublicKey],
+    ) -> Vec<(Commitment, bool)> {
+        let finalized_height = self.host.get_finalized_height();
+        let mut index = self.cache.index.lock();
+        index.reset_finality(finalized_height);
+        let mark_if_own = |commitment: &Commitment| {
+            let id = commitment.compute_id();
+            let is_own = producers.contains(&commitment.producer) || index.is_pinned(id);
+            let was_final = Some(id.height) <= previous_finalized_height;
+            is_own.then(|| (*commitment, index.add_earlier_id(id, was_final)))
+        };
+        let earlier_bodies = commitments.iter().filter_map(mark_if_own).collect();
+        drop(index);
+        self.request_file_check();
+        earlier_bodies
+    }
+
+    pub(crate) fn update_finality(&self) {
+        let rollback_count = self.cache.index.lock().get_rollback_count();
+        let finalized_height = self.host.get_finalized_height();
+        let mut index = self.cache.index.lock();
+        // Otherwise `finalized_height` may be that of the abandoned branch.
+        if index.get_rollback_count() == rollback_count {
+            index.advance_finality(finalized_height);
+        }
+    }
+}

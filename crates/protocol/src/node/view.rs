@@ -1,0 +1,73 @@
+//! What a change of the [`ChainView`] does in each component.
+
+use crate::*;
+
+impl<S: ChunkScheme> Node<S> {
+    pub fn get_chain_view(&self) -> &ChainView<Schedule> {
+        self.store.get_chain_view()
+    }
+
+    /// Returns true if a new header has arrived within the last 10 s.
+    pub fn has_fresh_header(&self) -> bool {
+        self.store.get_fresh_header_height().is_some()
+    }
+
+    /// Applies [`ChainView::merge_view`], or changes nothing. Returns the turns that stay in force
+    /// against `update`, because they have a higher version and another producer.
+    pub fn update_chain(
+        &mut self,
+        now: Timestamp,
+        update: &ChainView,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
+        let previous = self.get_chain_view().clone();
+        let overriding_turns = self.store.update_chain(now, update)?;
+        if *self.get_chain_view() == previous {
+            return Ok(overriding_turns);
+        }
+        let is_new_epoch = update.epoch != previous.epoch;
+        if is_new_epoch {
+            self.chain_feed.clear_headers();
+            self.trusted_turn_errors.clear();
+        }
+        if is_new_epoch || self.store.get_finalized_height() < previous.finalized_height {
+            self.apply_rollback(now, previous.finalized_height);
+        }
+        // The sentries get the turns before the announcements that need them.
+        self.send_chain_updates();
+        if let Some(height) = update.finalized_height {
+            self.peers.set_height(now, height);
+        }
+        self.topology.set_producer(now, self.is_producing_soon(now));
+        self.route_outputs(now);
+        Ok(overriding_turns)
+    }
+
+    /// Like [`Self::update_chain`], for turns of the current epoch.
+    pub fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
+        self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
+    }
+
+    /// Like [`Self::update_chain`], for a finality of the current epoch. It is ignored if that fails.
+    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
+        _ = self.update_chain(now, &ChainView::from_finality(self.get_chain_view().epoch, height));
+    }
+
+    /// Resets what depends on the chain's height. Call it before the store's outputs are routed: a crash
+    /// must not leave the new view with the former rosters, because the same view changes nothing again.
+    fn apply_rollback(&mut self, now: Timestamp, previous_finalized_height: Option<u64>) {
+        let commitments = self.store.list_open_commitments();
+        self.actions.push_back(Action::RolledBack { previous_finalized_height, commitments });
+        let first_turn = self.get_schedule().get_turns().first();
+        let height = (self.store.get_finalized_height().max(self.store.get_header_height()))
+            .unwrap_or(first_turn.map_or(0, |turn| turn.first_height.saturating_sub(1)));
+        self.witness_height = None;
+        self.reported_states.retain(|block, _| block.height <= height);
+        self.peers.lower_height(now, height);
+        self.route_peer_outputs(now);
+        self.transfers.update_priorities(now, &self.store);
+    }
+}

@@ -1,0 +1,50 @@
+//! `chain show` and `chain apply`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use witness_client::types::ChainView;
+use witness_relay::files::{parse_json_object, read_text};
+
+use super::connection::ConnectionArguments;
+use super::output::{format_optional, format_table};
+use super::schedule::{check_applied, format_turns};
+
+#[derive(clap::Subcommand)]
+pub enum ChainCommand {
+    /// Print the epoch, the finalized height and the schedule
+    Show(ConnectionArguments),
+    /// Send a chain view to the relay, as a validator does, and print the relay's view. A higher
+    /// epoch replaces the schedule and the finalized height
+    Apply {
+        /// The JSON body of PUT /v1/chain, as `chain show --json` prints it
+        file: PathBuf,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+pub async fn run_chain_command(command: ChainCommand) -> Result<()> {
+    let (body, connection) = match command {
+        ChainCommand::Show(connection) => {
+            (connection.create_client()?.get_chain().await?, connection)
+        }
+        ChainCommand::Apply { file, connection } => {
+            let view = parse_json_object(&read_text(&file)?)
+                .with_context(|| format!("{} is not a chain view", file.display()))?;
+            (connection.create_client()?.put_chain(&view).await?, connection)
+        }
+    };
+    connection.print_result(&body.view, format_view)?;
+    check_applied(&body.not_applied)
+}
+
+fn format_view(view: &ChainView) -> String {
+    let rows = [
+        ("epoch", view.epoch.to_string()),
+        ("finalized height", format_optional(view.finalized_height)),
+        ("roster version", format_optional(view.roster_version)),
+    ];
+    let summary = format_table(&[], rows.map(|(name, value)| [name.to_owned(), value]));
+    format!("{summary}\n\n{}", format_turns(&view.turns))
+}
