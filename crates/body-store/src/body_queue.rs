@@ -100,7 +100,7 @@ impl BodyQueue {
         self.limit_queued_bytes();
     }
 
-    /// Enforces [`QUEUED_BYTES_MAX`], but keeps one body of any size. Call it after each download,
+    /// Enforces `QUEUED_BYTES_MAX`, but keeps one body of any size. Call it after each download,
     /// which may have displaced waiting bodies from the memory cache.
     pub fn limit_queued_bytes(&self) {
         let is_over_limit = |commitments: &VecDeque<Commitment>| {

@@ -1,4 +1,28 @@
 //! The witness bodies on a relay's disk: files, index, eviction and repair.
+//!
+//! Each body is one file, whose name has all of its metadata. Nothing that is read back is trusted:
+//! the caller verifies each chunk against the commitment.
+//!
+//! A body is *own* if one of the relay's producer keys signed it, and *pinned* while it is own and
+//! its height is not final.
+//!
+//! | | Pinned body | Other body |
+//! |---|---|---|
+//! | After a write returns | durable | may be lost in a crash |
+//! | When [`CacheLimits::disk_cache_mib`] or the disk is full | kept | evicted, oldest write first |
+//! | When it is damaged or missing | restored from memory or from peers | removed |
+//! | Beyond [`CacheLimits::unfinalized_limit_mib`] | refused by [`BodyQueue::reserve_space`] | |
+//!
+//! # Use
+//!
+//! 1. Open a [`BodyCache`], give it the finalized height, and call [`BodyCache::remove_excess_bodies`].
+//! 2. Pass it and a [`BodyHost`] to [`BodyQueue::new`]. Run [`BodyQueue::run_writer`] and
+//!    [`BodyQueue::run_reader`] on one thread each.
+//! 3. For a publish, call [`BodyQueue::reserve_space`] before signing, and hold the reservation until
+//!    [`BodyQueue::store_body`] returns. Both block on the disk.
+//! 4. For peers, call [`BodyQueue::queue_write`] and [`BodyQueue::queue_read`], which do no I/O. The
+//!    host gets their results, and every eviction.
+//! 5. [`BodyQueue::close`] makes both threads finish their queues and return.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,32 @@
 //! The state of each connection that outlives a witness, and of this node's own link.
+//!
+//! It has no socket or clock: the caller passes the time in microseconds, which must not decrease.
+//!
+//! | Type | Holds |
+//! |---|---|
+//! | [`Link`] | One peer's round trip, queueing delays, push credit, padding and [`LinkPolicy`] |
+//! | [`Links`] | All of those, the estimated rates of the uplink and the downlink, and the [`Pacer`] |
+//! | [`Timing`] | The durations that follow from the deadline and the link rate |
+//!
+//! # Rules
+//!
+//! - **Delay.** Every offer, request and chunk carries a [`witness_wire::LinkReport`]. The two ends
+//!   derive the round trip and each direction's queueing delay from it, without agreeing on the time.
+//! - **Rate.** An estimate falls only if most peers see a standing queue, so a slow or faulty minority
+//!   cannot lower it. Unsolicited peers and those of [`ServiceClass::Spare`] have no vote. The uplink
+//!   never exceeds the rate of [`Links::configure_rate`].
+//! - **Pacing.** Chunks wait in the caller's queues, where they have priorities, until the uplink is free.
+//! - **Push credit.** A peer may push only as many chunks as this node's reports have granted.
+//! - **Padding.** A receiver requests doubling amounts of padding to open the congestion window of a
+//!   long path. The amount is capped for each connection, and for each identity across reconnects.
+//!
+//! # Use
+//!
+//! 1. Call [`Links::add_link`] and [`Links::remove_link`] for each connection.
+//! 2. Call [`Links::check_pacer`] before each chunk, and [`Links::record_send`] and
+//!    [`Links::record_receive`] for each frame.
+//! 3. Send [`Link::build_report`] with the frame, and pass the peer's to [`Link::receive_report`].
+//! 4. Call [`Links::adjust_rates`] on each tick.
 
 #![forbid(unsafe_code)]
 

@@ -1,7 +1,32 @@
 //! Authenticated peer connections: TCP, TLS 1.3 and the frames of [`witness_wire`].
 //!
-//! A tool speaks the wire protocol through an [`Endpoint`] and its [`Session`]s. The daemon does its
-//! handshakes the same way, and then moves each session to the driver's thread as a [`Connection`].
+//! Both ends prove an Ed25519 identity, and must have the same protocol version and chain ID. This
+//! crate neither decides which identities are admitted nor blames anyone: no [`HandshakeError`] is an
+//! offense. `docs/protocol.md` specifies the handshake.
+//!
+//! | Type | Runs on | Purpose |
+//! |---|---|---|
+//! | [`Endpoint`] | Tokio | One identity's TLS and socket settings. It dials or accepts one peer |
+//! | [`Session`] | Tokio | The result of a handshake. Tools exchange messages on it |
+//! | [`Connector`] | Tokio | The daemon's dials and accepts, which it hands to a [`ConnectorHost`] |
+//! | [`Connection`] | mio | A session in the daemon's event loop. It never blocks |
+//!
+//! # Limits before authentication
+//!
+//! A [`Connector`] rate-limits inbound handshakes. Each known peer has an allowance of its own, and
+//! all other clients are limited per [`Source`] and in total. Sockets that have not authenticated
+//! occupy a [`SocketPool`], which closes the oldest socket of the client that has the most.
+//!
+//! # Driving a connection
+//!
+//! 1. Call [`Connection::register_socket`] once, and [`Connection::record_readiness`] for each event.
+//! 2. Call [`Connection::read_frames`] while [`Connection::is_readable`] holds.
+//! 3. Call [`Connection::queue_message`], and then [`Connection::write_queued_frames`]. Control frames
+//!    overtake queued chunks. The queue has no bound, so the caller must observe
+//!    [`Connection::get_queued_len`] and [`Connection::is_congested`].
+//!
+//! Any error ends the connection. [`record`], [`FrameReader`] and [`DialHint`] are public for the
+//! fuzzers, and [`tls`] also for the signer's protocol.
 
 mod accept;
 mod admission;

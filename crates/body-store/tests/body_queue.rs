@@ -1,0 +1,280 @@
+//! A queue with its two threads on a temporary directory, and a host that records its reports.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use witness_body_store::{
+    BodyCache, BodyHost, BodyQueue, BodySource, CacheLimits, count_bodies, list_evictable_files,
+};
+use witness_commitment::{
+    Commitment, CommitmentId, Hash, RawChunk, SecretKey, VerifiedAnnouncement, VerifiedChunk,
+    split_witness, verify_chunk,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Two bodies fit into each of [`LIMITS`], and three do not.
+const WITNESS_LEN: usize = 400_000;
+const LIMITS: CacheLimits = CacheLimits { disk_cache_mib: 1, unfinalized_limit_mib: 1 };
+const OWN_KEY: [u8; 32] = [1; 32];
+const OTHER_KEY: [u8; 32] = [2; 32];
+
+struct Body {
+    id: CommitmentId,
+    announcement: VerifiedAnnouncement,
+    chunks: Vec<VerifiedChunk>,
+}
+
+impl Body {
+    fn build(height: u64, key: [u8; 32]) -> Self {
+        let (key, chain_id) = (SecretKey::from_bytes(key), "test".parse().unwrap());
+        let witness = (0..WITNESS_LEN).map(|index| (index % 251) as u8 ^ height as u8);
+        let (witness_root, chunks) = split_witness(witness.collect());
+        let commitment = Commitment {
+            height,
+            block_hash: Hash([0; 32]),
+            witness_len: WITNESS_LEN as u64,
+            witness_root,
+            producer: key.get_public_key(),
+        };
+        let announcement = commitment.sign(&chain_id, &key);
+        Self { id: commitment.compute_id(), announcement, chunks }
+    }
+}
+
+/// Bodies appear by their height.
+#[derive(Debug, PartialEq)]
+enum Report {
+    Stored(u64),
+    Lost(u64),
+    Demanded(u64),
+    Loaded(u64, Option<RawChunk>),
+    StorageError,
+}
+
+#[derive(Default)]
+struct CoreState {
+    finalized_height: Option<u64>,
+    announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
+    memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
+}
+
+struct Host {
+    core: Arc<Mutex<CoreState>>,
+    reports: mpsc::Sender<Report>,
+}
+
+impl BodyHost for Host {
+    fn get_finalized_height(&self) -> Option<u64> {
+        self.core.lock().finalized_height
+    }
+
+    fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
+        commitment.producer == SecretKey::from_bytes(OWN_KEY).get_public_key()
+            && Some(commitment.height) > self.get_finalized_height()
+    }
+
+    fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
+        self.core.lock().announcements.get(id).copied()
+    }
+
+    fn list_chunks_to_store(&self, id: &CommitmentId) -> Option<Vec<VerifiedChunk>> {
+        self.core.lock().memory_cache.get(id).cloned()
+    }
+
+    fn demand_witness(&self, commitment: &Commitment) {
+        self.reports.send(Report::Demanded(commitment.height)).unwrap();
+    }
+
+    fn report_stored_body(&self, id: CommitmentId) {
+        self.reports.send(Report::Stored(id.height)).unwrap();
+    }
+
+    fn report_lost_body(&self, id: CommitmentId) {
+        self.reports.send(Report::Lost(id.height)).unwrap();
+    }
+
+    fn report_loaded_chunk(&self, id: CommitmentId, _index: u32, chunk: Option<RawChunk>) {
+        self.reports.send(Report::Loaded(id.height, chunk)).unwrap();
+    }
+
+    fn record_storage_error(&self) {
+        self.reports.send(Report::StorageError).unwrap();
+    }
+}
+
+/// Dropping it closes the queue, and waits for the threads.
+struct Store {
+    queue: Arc<BodyQueue>,
+    directory: PathBuf,
+    core: Arc<Mutex<CoreState>>,
+    reports: mpsc::Receiver<Report>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Store {
+    fn open(root: &Path) -> Self {
+        let (directory, core) = (root.join("bodies"), Arc::<Mutex<CoreState>>::default());
+        let (sender, reports) = mpsc::channel();
+        let host = Box::new(Host { core: core.clone(), reports: sender });
+        let queue = Arc::new(BodyQueue::new(BodyCache::open(&directory, LIMITS).unwrap(), host));
+        let threads = [BodyQueue::run_writer, BodyQueue::run_reader].map(|run| {
+            let queue = queue.clone();
+            thread::spawn(move || run(&queue))
+        });
+        Self { queue, directory, core, reports, threads: threads.into() }
+    }
+
+    fn publish_body(&self, body: &Body) -> Result<(), String> {
+        let (announcement, source) = (&body.announcement, BodySource::Publish);
+        let _reservation = self.queue.reserve_space(&announcement.commitment, source)?;
+        self.core.lock().announcements.insert(body.id, *announcement);
+        (self.queue.store_body(&announcement.commitment, &body.chunks, Some(announcement), source))
+            .unwrap();
+        self.assert_reports([Report::Stored(body.id.height)]);
+        Ok(())
+    }
+
+    fn receive_body(&self, body: &Body) {
+        self.queue.queue_write(body.announcement.commitment, body.chunks.clone());
+    }
+
+    #[track_caller]
+    fn assert_reports(&self, expected: impl IntoIterator<Item = Report>) {
+        for report in expected {
+            assert_eq!(self.reports.recv_timeout(TIMEOUT), Ok(report));
+        }
+    }
+
+    #[track_caller]
+    fn assert_serves(&self, body: &Body) {
+        for chunk in &body.chunks {
+            self.queue.queue_read(body.id, chunk.get_index());
+            self.assert_reports([Report::Loaded(body.id.height, Some(chunk.to_raw()))]);
+        }
+    }
+
+    /// Changes the first byte of the only file.
+    fn damage_file(&self) {
+        let path = self.directory.read_dir().unwrap().next().unwrap().unwrap().path();
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[255], 0).unwrap();
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.queue.close();
+        self.threads.drain(..).for_each(|thread| thread.join().unwrap());
+    }
+}
+
+#[test]
+fn writes_queued_bodies_at_a_close_and_serves_them_after_reopening() {
+    let (root, body) = (tempfile::tempdir().unwrap(), Body::build(1, OTHER_KEY));
+    Store::open(root.path()).receive_body(&body);
+    let store = Store::open(root.path());
+    assert_eq!(store.queue.cache.list_ids(), [body.id].into());
+    store.assert_serves(&body);
+    store.queue.queue_read(Body::build(2, OTHER_KEY).id, 0);
+    store.assert_reports([Report::Loaded(2, None)]);
+}
+
+#[test]
+fn evicts_the_oldest_write_but_no_own_body_before_it_is_final() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, own) = (Store::open(root.path()), Body::build(1, OWN_KEY));
+    store.publish_body(&own).unwrap();
+    [9, 2].into_iter().for_each(|height| store.receive_body(&Body::build(height, OTHER_KEY)));
+    store.assert_reports([Report::Stored(9), Report::Lost(9), Report::Stored(2)]);
+    store.assert_serves(&own);
+
+    store.core.lock().finalized_height = Some(1);
+    store.receive_body(&Body::build(3, OTHER_KEY));
+    store.assert_reports([Report::Lost(1), Report::Stored(3)]);
+    assert_eq!(count_bodies(&store.directory).unwrap(), 2);
+}
+
+#[test]
+fn refuses_a_publish_beyond_the_unfinalized_limit_until_finality() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open(root.path());
+    let [first, second, third] = [1, 2, 3].map(|height| Body::build(height, OWN_KEY));
+    store.publish_body(&first).unwrap();
+    let reservation =
+        store.queue.reserve_space(&second.announcement.commitment, BodySource::Publish);
+    assert!(store.publish_body(&third).unwrap_err().contains("unfinalized_limit_mib"));
+    store.assert_reports([Report::StorageError]);
+    assert!(store.queue.lacks_space_for_publish(3));
+
+    drop(reservation.unwrap());
+    store.publish_body(&third).unwrap();
+    assert!(store.publish_body(&second).is_err());
+    assert!(store.queue.get_space_warning().is_some());
+
+    store.core.lock().finalized_height = Some(1);
+    assert!(!store.queue.lacks_space_for_publish(2));
+    assert!(
+        store.queue.reserve_space(&second.announcement.commitment, BodySource::Publish).is_ok()
+    );
+}
+
+#[test]
+fn repairs_a_damaged_own_body_from_memory() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, body) = (Store::open(root.path()), Body::build(1, OWN_KEY));
+    store.publish_body(&body).unwrap();
+    store.core.lock().memory_cache.insert(body.id, body.chunks.clone());
+    store.damage_file();
+    let chunk = store.queue.cache.open_body(body.id).unwrap().read_chunk(0).unwrap();
+    assert!(verify_chunk(&body.announcement.commitment, chunk).is_err());
+
+    store.queue.discard_body(body.id);
+    store.assert_reports([Report::Lost(1), Report::Stored(1)]);
+    store.assert_serves(&body);
+    assert!(store.queue.cache.is_pinned(body.id));
+}
+
+#[test]
+fn keeps_a_damaged_own_file_until_peers_have_replaced_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, body) = (Store::open(root.path()), Body::build(1, OWN_KEY));
+    store.publish_body(&body).unwrap();
+    store.damage_file();
+    store.queue.discard_body(body.id);
+    store.assert_reports([Report::Lost(1), Report::Demanded(1)]);
+    assert_eq!(count_bodies(&store.directory).unwrap(), 1);
+
+    store.receive_body(&body);
+    drop(store);
+    let store = Store::open(root.path());
+    store.assert_serves(&body);
+    assert!(store.queue.cache.is_published(body.id));
+    let reader = store.queue.cache.open_body(body.id).unwrap();
+    assert_eq!(reader.read_announcement().unwrap(), *body.announcement);
+}
+
+#[test]
+fn lists_an_own_file_as_evictable_only_once_it_is_final() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, bodies) =
+        (Store::open(root.path()), [Body::build(5, OWN_KEY), Body::build(1, OTHER_KEY)]);
+    store.publish_body(&bodies[0]).unwrap();
+    store.receive_body(&bodies[1]);
+    let directory = store.directory.clone();
+    drop(store);
+    for (finalized_height, expected) in
+        [(None, &bodies[1..]), (Some(4), &bodies[1..]), (Some(5), &bodies)]
+    {
+        let files = list_evictable_files(&directory, finalized_height);
+        assert_eq!(files.len(), expected.len(), "{finalized_height:?}");
+        for (file, body) in files.iter().zip(expected) {
+            assert!(file.path.to_str().unwrap().contains(&body.id.to_string()));
+            assert!(file.disk_len >= file.path.metadata().unwrap().len());
+        }
+    }
+}
