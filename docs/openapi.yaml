@@ -590,7 +590,7 @@ components:
         invalid_bytes_received: { $ref: "#/components/schemas/Unsigned" }
         useless_bytes_received: { $ref: "#/components/schemas/Unsigned" }
         address: { type: [string, "null"], description: The remote end of the connection. }
-        dial_error: { type: [string, "null"], description: Why the last dial of a disconnected peer failed. }
+        dial_error: { type: [string, "null"], description: Why and when the last dial of a disconnected peer failed. }
 
     Status:
       type: object

@@ -71,6 +71,11 @@ def running_services(tmp_path: Path) -> Iterator[None]:
     try:
         for command in commands:
             run_command("ip", *command.split())
+        for service in RELAYS:
+            for name, value in SERVICES[service]["sysctls"].items():
+                run_command(
+                    "ip", "netns", "exec", NAMESPACE_PREFIX + service, "sysctl", f"{name}={value}"
+                )
         # Every `up` runs the setup again.
         for _ in range(2):
             run_command(
@@ -99,7 +104,10 @@ def test_compose_network_relays_a_witness_with_read_only_keys(tmp_path: Path) ->
     health_commands = [build_command(tmp_path, service, *health_check) for service in RELAYS]
     wait_until(lambda: not any(map(subprocess.call, health_commands)), "all are healthy")
     for service in RELAYS:
-        run_cli(service, "config", "check", "--strict")
+        # A container cannot change these settings of its host.
+        for line in run_cli(service, "config", "check").splitlines():
+            host_settings = ("net.core.", "tcp_allowed_congestion_control", "open files")
+            assert not line.startswith("warning") or any(it in line for it in host_settings)
         run_cli(service, "schedule", "apply", "/etc/witness-relay/schedule.json")
     wait_until(lambda: json.loads(run_cli(RELAYS[0], "status", "--json"))["ready"], "it is ready")
 

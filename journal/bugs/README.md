@@ -290,3 +290,4 @@ The [known issues](../../docs/known-issues.md) are those that are still open. Nu
 | [286](bug-286-replaced-key-signs-between-schedules.md) | After `schedule_withheld`, the base schedule lets the replaced key sign |
 | [287](bug-287-rollback-needs-second-schedule.md) | After a rollback, publishes fail although the schedule was sent again |
 | [288](bug-288-ready-after-refusal-at-unrecorded-tip.md) | `/readyz` returns to 200 while the next height is still refused |
+| [289](bug-289-backlog-drops-writes.md) | A backlog dropped witnesses before an idle disk |

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -101,6 +101,8 @@ pub struct BodyCache {
     /// What all bodies together may occupy of the file system, as last measured.
     disk_limit_bytes: AtomicU64,
     pub(crate) quota: DiskQuota,
+    /// So many bodies are queued behind the current write that it must not pause for commits.
+    pub(crate) has_write_backlog: AtomicBool,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub missing_own_ids: Vec<CommitmentId>,
 }
@@ -121,6 +123,7 @@ impl BodyCache {
             space_probe: Box::new(probe_space),
             disk_limit_bytes: 0.into(),
             quota: DiskQuota::default(),
+            has_write_backlog: false.into(),
             missing_own_ids: Vec::new(),
         };
         let mut entries = Vec::new();
@@ -396,15 +399,17 @@ impl BodyCache {
         }
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
-        let yield_until = match source {
-            BodySource::Publish => Instant::now(),
-            BodySource::Peers => Instant::now() + YIELD_DURATION_MAX,
+        let yield_until = Instant::now() + YIELD_DURATION_MAX;
+        let can_wait = || {
+            source == BodySource::Peers
+                && Instant::now() < yield_until
+                && !self.has_write_backlog.load(Ordering::Relaxed)
         };
         if source == BodySource::Publish {
             self.index.lock().remove_earlier_id(id);
         }
         let write_file = || {
-            let file = write_body(&partial_path, chunks, yield_until)?;
+            let file = write_body(&partial_path, chunks, &can_wait)?;
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
                 file.sync_data()?;

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use witness_commitment::{
@@ -33,16 +33,20 @@ pub(crate) fn get_file_len(witness_len: u64) -> u64 {
 }
 
 /// Writes the whole witness `chunks` to a new file, and returns that file, not yet synced.
-/// Until `yield_until`, the write pauses for commits.
-pub fn write_body(path: &Path, chunks: &[VerifiedChunk], yield_until: Instant) -> io::Result<File> {
+/// While `can_wait`, the write pauses for commits.
+pub fn write_body(
+    path: &Path,
+    chunks: &[VerifiedChunk],
+    can_wait: &dyn Fn() -> bool,
+) -> io::Result<File> {
     let file = File::create(path)?;
     let full_count = chunks.partition_point(|chunk| chunk.get_bytes().len() == CHUNK_LEN);
     let (full_chunks, short_chunks) = chunks.split_at(full_count);
     // Direct I/O saves a copy into the page cache and the eviction of those pages. A file system
     // without it, or with a stricter alignment than the buffer pool's, answers EINVAL.
     let direct_file = File::options().write(true).custom_flags(libc::O_DIRECT).open(path);
-    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks, yield_until)) {
-        Err(error) if is_unsupported(&error) => write_chunks(&file, full_chunks, yield_until)?,
+    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks, can_wait)) {
+        Err(error) if is_unsupported(&error) => write_chunks(&file, full_chunks, can_wait)?,
         result => result?,
     }
     let mut tail = short_chunks.first().map_or(Vec::new(), |chunk| chunk.get_bytes().to_vec());
@@ -61,9 +65,13 @@ pub fn append_announcement(file: &File, announcement: &Announcement) -> io::Resu
     file.write_all_at(&announcement.encode(), get_file_len(announcement.commitment.witness_len))
 }
 
-fn write_chunks(mut file: &File, chunks: &[VerifiedChunk], yield_until: Instant) -> io::Result<()> {
+fn write_chunks(
+    mut file: &File,
+    chunks: &[VerifiedChunk],
+    can_wait: &dyn Fn() -> bool,
+) -> io::Result<()> {
     for batch in chunks.chunks(CHUNKS_PER_WRITE) {
-        yield_to_commits(yield_until);
+        yield_to_commits(can_wait);
         let mut slices: Vec<_> =
             batch.iter().map(|chunk| IoSlice::new(chunk.get_bytes())).collect();
         let mut remaining = &mut slices[..];
@@ -158,7 +166,7 @@ mod tests {
             // These bytes are not aligned, so the write also takes the buffered path.
             let witness: Bytes = (0..=witness_len).map(|index| (index % 251) as u8).collect();
             let (_, chunks) = split_witness(witness.slice(1..));
-            let file = write_body(&path, &chunks, Instant::now()).unwrap();
+            let file = write_body(&path, &chunks, &|| false).unwrap();
             assert_eq!(file.metadata().unwrap().len(), get_file_len(witness_len as u64));
             let reader = BodyReader::open(&path, witness_len as u64).unwrap();
             for chunk in &chunks {

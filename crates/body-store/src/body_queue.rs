@@ -22,6 +22,10 @@ const WRITE_DELAY: Duration = Duration::from_millis(400);
 /// The waiting bodies that have left the memory cache. Beyond this the oldest of them is not stored.
 const QUEUED_BYTES_MAX: u64 = 128 << 20;
 
+/// With more than this queued behind it, a write waits neither for `WRITE_DELAY` nor for commits.
+/// So only the disk's own speed can take the queue to `QUEUED_BYTES_MAX`.
+const BACKLOG_BYTES: u64 = QUEUED_BYTES_MAX / 4;
+
 /// How often the writer looks for pinned bodies whose files were removed or truncated.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -40,6 +44,10 @@ struct Jobs {
     reads: VecDeque<(CommitmentId, u32)>,
     is_check_requested: bool,
     is_closed: bool,
+}
+
+fn is_backlog<'a>(writes: impl Iterator<Item = &'a Write>) -> bool {
+    writes.map(|write| write.commitment.witness_len).sum::<u64>() > BACKLOG_BYTES
 }
 
 fn describe_write_error(error: &io::Error) -> String {
@@ -95,9 +103,14 @@ impl BodyQueue {
                 jobs.writes.push_back(Write { commitment, chunks, due_at });
             }
         }
+        self.update_backlog(&jobs);
         drop(jobs);
         self.writer_has_work.notify_one();
         self.limit_queued_bytes();
+    }
+
+    fn update_backlog(&self, jobs: &Jobs) {
+        self.cache.has_write_backlog.store(is_backlog(jobs.writes.iter()), Ordering::Relaxed);
     }
 
     /// Enforces `QUEUED_BYTES_MAX`, but keeps one body of any size. Call it after each download,
@@ -352,9 +365,12 @@ impl BodyQueue {
             if let Some(entry) = jobs.removals.pop() {
                 drop(jobs);
                 self.cache.remove_file(&entry);
-            } else if write_at.is_some_and(|at| jobs.is_closed || at <= now)
+            } else if (jobs.is_closed
+                || write_at.is_some_and(|at| at <= now)
+                || is_backlog(jobs.writes.iter().skip(1)))
                 && let Some(write) = jobs.writes.pop_front()
             {
+                self.update_backlog(&jobs);
                 drop(jobs);
                 if !self.write_body(&write.commitment, &write.chunks) {
                     let id = write.commitment.compute_id();

@@ -27,13 +27,13 @@ pub fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Sleeps while commits have the disk, but not beyond `deadline`, so that they cannot starve a write.
-pub fn yield_to_commits(deadline: Instant) {
+/// Sleeps while commits have the disk, but only while `can_wait`, so that they cannot starve a write.
+pub fn yield_to_commits(can_wait: impl Fn() -> bool) {
     let is_disk_reserved = || {
         let Commits { running_count, ended_at } = *COMMITS.lock();
         running_count > 0 || ended_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_COMMIT)
     };
-    while is_disk_reserved() && Instant::now() < deadline {
+    while is_disk_reserved() && can_wait() {
         std::thread::sleep(POLL_INTERVAL);
     }
 }

@@ -50,10 +50,10 @@ fn replaced_file_is_readable_by_all_and_leaves_no_temporary_file() {
 #[test]
 fn write_yields_to_a_running_commit_until_its_deadline() {
     let deadline = Instant::now() + Duration::from_millis(100);
-    run_commit(|| yield_to_commits(deadline));
+    run_commit(|| yield_to_commits(|| Instant::now() < deadline));
     assert!(Instant::now() >= deadline);
 
     let deadline = Instant::now() + Duration::from_secs(60);
-    yield_to_commits(deadline);
+    yield_to_commits(|| Instant::now() < deadline);
     assert!(Instant::now() < deadline);
 }

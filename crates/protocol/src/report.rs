@@ -52,8 +52,6 @@ pub struct RosterReport {
     /// The roster that applies to the next block. A higher version may be pending.
     pub active_version: Option<u64>,
     pub latest_hash: Option<Hash>,
-    /// The latest roster does not list this node, which has no configured peer either.
-    pub is_omitted: bool,
     pub agreement: crate::RosterAgreement,
 }
 

@@ -265,6 +265,10 @@ impl Config {
             self.signer.as_ref().is_none_or(|signer| !signer.producers.is_empty()),
             "signer.producers is empty"
         );
+        ensure!(
+            network.congestion_control.as_deref() != Some(""),
+            "network.congestion_control is empty: expected a name such as \"bbr\", or no key"
+        );
         if let Some(deadline_ms) = network.deadline_ms {
             let (min, max) = DEADLINE_MS_RANGE.into_inner();
             ensure!(

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use witness_commitment::PublicKey;
-use witness_protocol::{Event, Timestamp};
-use witness_transport::{Connection, ConnectorHost};
+use witness_protocol::wire::PROTOCOL_VERSION;
+use witness_protocol::{Event, Roster, Timestamp};
+use witness_transport::{Connection, ConnectorHost, Endpoint};
 
+use crate::config::{Config, ConfigFiles};
 use crate::driver::{Command, DriverHandle};
 use crate::engine_handle::EngineHandle;
 
@@ -38,4 +40,22 @@ impl ConnectorHost for RelayConnectorHost {
     fn report_failed_dial(&self, identity: PublicKey) {
         self.engine.submit_event(Event::DialFailed { identity });
     }
+}
+
+/// A node without `network.roster_file` is in a fixed mesh, unless it listens and `stored_roster` lists it.
+pub(crate) fn create_endpoint(
+    config: &Config,
+    files: &ConfigFiles,
+    stored_roster: Option<&Roster>,
+) -> std::io::Result<Endpoint> {
+    let (network, key) = (&config.network, &files.identity_key);
+    let congestion_control = network.congestion_control.clone();
+    let mut endpoint = Endpoint::new(key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
+    let is_member = network.listen_address.is_some()
+        && stored_roster.is_some_and(|roster| roster.find_node(&key.get_public_key()).is_some());
+    if files.roster.is_none() && !is_member {
+        endpoint.configure_for_mesh()?;
+    }
+    endpoint.set_private_peers(network.private_peers.clone());
+    Ok(endpoint)
 }

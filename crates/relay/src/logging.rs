@@ -99,8 +99,10 @@ impl Write for QueueWriter {
 
 /// Parses a level (`info`) or a list of directives (`warn,witness_relay=debug`).
 pub(crate) fn parse_filter(filter: &str) -> Result<Targets> {
-    // `Targets` reads an unknown word as a target, so a misspelled level would turn logging off.
-    let targets = filter.parse::<Targets>().ok();
+    // `Targets` reads an empty level as `error`, and an unknown word as a target. Either would hide
+    // the warnings.
+    let has_empty_level = filter.split(',').any(|it| it.is_empty() || it.ends_with('='));
+    let targets = filter.parse::<Targets>().ok().filter(|_| !has_empty_level);
     targets.filter(|targets| targets.default_level().is_some()).with_context(|| {
         format!(
             "log filter {filter:?} is invalid: expected error, warn, info, debug or trace, \

@@ -27,17 +27,16 @@ use witness_commitment::PublicKey;
 use witness_os::buffer_pool::grow_pool_ahead;
 use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
 use witness_protocol::wire::Extensions;
-use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_protocol::{
     Blake3Chunks, Engine, Event, ExchangeConfig, Node, NodeConfig, PeerAddress, Record,
     StoreRecord, WaitingFor,
 };
-use witness_transport::{Connector, Endpoint, check_file_limit};
+use witness_transport::Connector;
 
 use crate::api::{self, EventLog, Waiters};
-use crate::config::{Config, ConfigFiles};
-use crate::config_warnings::list_config_warnings;
-use crate::connector_host::RelayConnectorHost;
+use crate::config::{Config, ConfigFiles, NetworkConfig};
+use crate::config_warnings::list_start_warnings;
+use crate::connector_host::{RelayConnectorHost, create_endpoint};
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
 use crate::logging::flush_log;
@@ -72,6 +71,7 @@ pub(crate) struct Relay {
     pub(crate) waiters: Waiters,
     pub(crate) events: EventLog,
     pub(crate) metrics: Metrics,
+    pub(crate) network_config: NetworkConfig,
     /// The warnings that hold for the whole run.
     pub(crate) start_warnings: Vec<String>,
 }
@@ -246,12 +246,11 @@ fn open_relay(
         Storage::open(config, &files)?;
     let signers = Signers::start(config, &files.identity_key, signing_records)?;
 
-    let endpoint = create_endpoint(config, &files)?;
-    let mut start_warnings = endpoint.list_warnings().to_vec();
+    let endpoint = create_endpoint(config, &files, stored.rosters.get_latest().map(Arc::as_ref))?;
+    let mut start_warnings = list_start_warnings(config, &endpoint);
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())
     }));
-    start_warnings.extend(list_config_warnings(config).into_iter().chain(check_file_limit()));
     let identity = files.identity_key.get_public_key();
     info!(%identity, chain_id = %config.chain_id, version = crate::VERSION, commit = crate::COMMIT, "starting");
     start_warnings.iter().for_each(|warning| warn!("{warning}"));
@@ -287,20 +286,10 @@ fn open_relay(
         driver,
         signers,
         metrics,
+        network_config: config.network.clone(),
         start_warnings,
     });
     Ok((relay.clone(), Driver::new(relay, poll, commands), record_store))
-}
-
-fn create_endpoint(config: &Config, files: &ConfigFiles) -> Result<Endpoint> {
-    let congestion_control = config.network.congestion_control.clone();
-    let mut endpoint =
-        Endpoint::new(&files.identity_key, PROTOCOL_VERSION, &config.chain_id, congestion_control)?;
-    if files.roster.is_none() {
-        endpoint.configure_for_mesh()?;
-    }
-    endpoint.set_private_peers(config.network.private_peers.clone());
-    Ok(endpoint)
 }
 
 fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicKey>) -> NodeConfig {

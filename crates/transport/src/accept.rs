@@ -21,8 +21,9 @@ pub fn get_pool_capacity() -> usize {
 }
 
 /// Returns a warning if the other half of the descriptors cannot hold a large roster's connections.
+/// It checks the hard limit, to which a relay raises the soft one.
 pub fn check_file_limit() -> Option<String> {
-    let file_limit = get_file_limit();
+    let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     (file_limit < 2 * POOL_CAPACITY_MAX).then(|| {
         format!("the limit on open files is {file_limit}: raise its hard limit (nofile) to 65536")
     })

@@ -100,9 +100,9 @@ impl<Host: ConnectorHost> Connector<Host> {
         self.runtime.spawn(self.clone().refresh_names());
     }
 
-    /// Describes the last dial of `peer`, which must be disconnected.
-    pub fn describe_dial_failure(&self, peer: &PublicKey) -> Option<String> {
-        self.dial_results.describe_failure(peer)
+    /// The host adds what happens to a connection after its handshake.
+    pub fn get_dial_results(&self) -> &DialResults {
+        &self.dial_results
     }
 
     /// Starts a dial, which ends in the host's `add_connection` or `report_failed_dial`.

@@ -53,6 +53,7 @@ pub use accept::{accept_stream, check_file_limit, get_pool_capacity};
 pub use connection::Connection;
 pub use connector::{Connector, ConnectorHost};
 pub use dial_hint::DialHint;
+pub use dial_results::DialResults;
 pub use endpoint::{Endpoint, HandshakeError};
 pub use frame::{Frame, FrameReader};
 pub use limited_stream::{LimitedReader, LimitedStream};

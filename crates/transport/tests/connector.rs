@@ -115,10 +115,17 @@ async fn dial_gives_both_hosts_an_authenticated_connection() {
 async fn dial_of_another_identity_fails_and_names_both() {
     let (mut dialer, acceptor) = (Node::start(1), Node::start(2));
     let expected = get_identity(3);
-    assert_eq!(dialer.connector.describe_dial_failure(&expected), None);
+    assert_eq!(
+        dialer.connector.get_dial_results().describe_failure(std::time::Instant::now(), &expected),
+        None
+    );
     dialer.connector.start_dial(expected, acceptor.address.clone());
     assert!(matches!(dialer.receive_report().await, Report::DialFailed(it) if it == expected));
-    let description = dialer.connector.describe_dial_failure(&expected).unwrap();
+    let description = dialer
+        .connector
+        .get_dial_results()
+        .describe_failure(std::time::Instant::now(), &expected)
+        .unwrap();
     for part in [acceptor.address, expected.to_string(), get_identity(2).to_string()] {
         assert!(description.contains(&part), "{description}");
     }

@@ -45,11 +45,9 @@ impl<S: ChunkScheme> Node<S> {
 
     pub fn describe_rosters(&self) -> RosterReport {
         let latest = self.get_roster();
-        let is_omitted = latest.is_some_and(|it| it.find_node(&self.config.identity).is_none());
         RosterReport {
             active_version: self.peers.get_rosters().get_active().map(|roster| roster.version),
             latest_hash: latest.map(|roster| roster.get_hash()),
-            is_omitted: is_omitted && !self.peers.has_configured_peers(),
             agreement: self.roster_exchange.compare_rosters(&self.peers),
         }
     }

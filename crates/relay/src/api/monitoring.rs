@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
@@ -18,6 +18,7 @@ use witness_protocol::{
 
 use super::extract::{Path, Query};
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
+use crate::config_warnings::check_membership;
 use crate::driver::Command;
 use crate::engine_handle::RelayNode;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
@@ -199,6 +200,10 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
 
 fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
     let mut warnings = api.relay.start_warnings.clone();
+    warnings.extend(api.relay.engine.query_node(|node| {
+        let roster = node.get_roster().map(Arc::as_ref);
+        check_membership(&api.relay.network_config, &node.get_config().identity, roster)
+    }));
     warnings.extend(api.relay.records.get_error().map(|error| format!("{error}: {DISK_ADVICE}")));
     warnings.extend(api.get_stall_warning());
     warnings.extend(api.relay.body_queue.get_error());
@@ -298,11 +303,8 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
     warnings
 }
 
-fn list_roster_warnings(RosterReport { is_omitted, agreement, .. }: RosterReport) -> Vec<String> {
+fn list_roster_warnings(RosterReport { agreement, .. }: RosterReport) -> Vec<String> {
     let mut warnings = Vec::new();
-    if is_omitted {
-        warnings.push("the roster does not list this identity: apply one that does".to_owned());
-    }
     if agreement.newer_count > 0 {
         warnings.push(format!(
             "{} of {} peers report a newer roster: check network.roster_authorities, or apply it \
@@ -328,7 +330,8 @@ pub(super) async fn list_peers(State(api): ApiState) -> Json<Vec<PeerInfo>> {
         if peer.connected {
             peer.address = addresses.get(&peer.identity).copied();
         } else {
-            peer.dial_error = api.relay.connector.describe_dial_failure(&peer.identity);
+            let dial_results = api.relay.connector.get_dial_results();
+            peer.dial_error = dial_results.describe_failure(Instant::now(), &peer.identity);
         }
     }
     Json(peers)

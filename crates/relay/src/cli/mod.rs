@@ -18,13 +18,13 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 use witness_client::Error;
 
 use self::connection::{ConnectionArguments, block_on};
 
 const EXIT_CODES: &str = "\
-Flags override environment variables, which override the configuration file.
+Flags override environment variables, which override the configuration file. An empty variable is ignored.
 
 Exit codes:
   0  success
@@ -84,8 +84,20 @@ enum Command {
     },
 }
 
+/// Compose and systemd pass a variable that has no value as an empty one, which clap takes as a value.
+fn ignore_empty_variables(command: clap::Command) -> clap::Command {
+    let ignore_if_empty = |argument: clap::Arg| match argument.get_env().and_then(std::env::var_os)
+    {
+        Some(value) if value.is_empty() => argument.env(None),
+        _ => argument,
+    };
+    command.mut_args(ignore_if_empty).mut_subcommands(ignore_empty_variables)
+}
+
 pub fn run_command_line() -> ExitCode {
-    let Err(error) = run_command(Command::parse()) else { return ExitCode::SUCCESS };
+    let matches = ignore_empty_variables(Command::command()).get_matches();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let Err(error) = run_command(command) else { return ExitCode::SUCCESS };
     // A reader such as `head` has seen enough.
     if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;

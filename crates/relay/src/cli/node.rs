@@ -14,7 +14,7 @@ use super::output::{format_table, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
-    /// Validate the configuration and the files that it names
+    /// Validate the configuration, the files that it names, and the kernel's settings
     Check {
         #[command(flatten)]
         arguments: NodeArguments,
@@ -119,29 +119,13 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     rows.extend(network.peers.iter().map(|peer| ("peer", peer.clone().into())));
     rows.extend(network.private_peers.iter().map(|peer| ("private peer", peer.to_string())));
     let rosters = files.roster.iter().chain(stored_roster.as_deref());
-    if let Some(roster) = rosters.max_by_key(|roster| roster.version) {
-        rows.push(("roster", format!("version {}, {} nodes", roster.version, roster.nodes.len())));
-        let is_member = roster.nodes.iter().any(|node| node.identity == identity);
-        if !is_member && network.peers.is_empty() {
-            rows.push((
-                "warning",
-                "the roster does not list this identity: no peer admits it".into(),
-            ));
-        }
-        if is_member && network.listen_address.is_none() {
-            rows.push((
-                "warning",
-                "the roster lists this node, but it has no listen_address".into(),
-            ));
-        }
-    } else if network.peers.is_empty() && !network.standalone {
-        rows.push((
-            "warning",
-            "no peer is known: set network.roster_file, network.peers or network.standalone".into(),
-        ));
-    }
-    rows.extend(list_config_warnings(config).into_iter().map(|warning| ("warning", warning)));
-    let has_warnings = rows.iter().any(|(name, _)| *name == "warning");
+    let roster = rosters.max_by_key(|roster| roster.version);
+    rows.extend(
+        roster.map(|it| ("roster", format!("version {}, {} nodes", it.version, it.nodes.len()))),
+    );
+    let warnings = list_config_warnings(config, &files, roster)?;
+    let has_warnings = !warnings.is_empty();
+    rows.extend(warnings.into_iter().map(|warning| ("warning", warning)));
     print_line(format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value])))?;
     if !has_warnings {
         return print_line("The configuration is valid.");

@@ -88,6 +88,8 @@ struct Peer {
     identity: PublicKey,
     connection: Box<Connection>,
     connected_at: Instant,
+    is_outbound: bool,
+    has_sent_frame: bool,
     paused_until: Timestamp,
     read_len_max: usize,
     /// The core was sent `SendBlocked` and not yet `SendUnblocked`.
@@ -214,6 +216,8 @@ impl Driver {
             identity,
             connection,
             connected_at: Instant::now(),
+            is_outbound,
+            has_sent_frame: false,
             paused_until: 0,
             read_len_max: READ_BYTES_AFTER_PAUSE,
             is_send_blocked: false,
@@ -241,6 +245,9 @@ impl Driver {
             let engine = &self.relay.engine;
             let mut skipped_len = 0;
             let result = peer.connection.read_frames(peer.read_len_max, |frame| {
+                if !std::mem::replace(&mut peer.has_sent_frame, true) {
+                    self.relay.connector.get_dial_results().record_admission(&peer.identity);
+                }
                 let event = decode_frame(id, frame, &mut skipped_len);
                 engine.call_engine(|engine, now| engine.handle_event(now, event));
             });
@@ -285,6 +292,11 @@ impl Driver {
     fn drop_connection(&mut self, id: ConnectionId, error: &io::Error) {
         if let Some(peer) = self.peers.remove(&id) {
             debug!(identity = %peer.identity, %error, "connection lost");
+            // A peer also closes the second of two simultaneous connections without a frame.
+            let is_connected = || self.peers.values().any(|other| other.identity == peer.identity);
+            if peer.is_outbound && !peer.has_sent_frame && !is_connected() {
+                self.relay.connector.get_dial_results().record_refusal(&peer.identity);
+            }
             self.handle_event(Event::Disconnected { connection: id });
             self.report_unframed_bytes(&peer);
         }

@@ -83,6 +83,31 @@ fn flag_overrides_environment_which_overrides_file() {
 }
 
 #[test]
+fn empty_environment_variable_counts_as_unset() {
+    let directory = create_node(&format!("{REQUIRED_KEYS}[log]\nfilter = 'warn'"));
+    let expected = expect_success(&mut build_command(&directory, "config show"));
+    let help = expect_success(&mut build_command(&directory, "config show --help"));
+    let names = help.split("[env: ").skip(1).map(|rest| rest.split(['=', ']']).next().unwrap());
+    let names: Vec<_> = names.collect();
+    assert!(names.contains(&"WITNESS_RELAY_LOG_FILTER"), "{names:?}");
+    for name in names.into_iter().rev() {
+        let actual = expect_success(build_command(&directory, "config show").env(name, ""));
+        assert_eq!(actual, expected, "{name} is empty");
+    }
+}
+
+#[test]
+fn signer_refuses_an_empty_log_filter() {
+    let directory = create_node(&format!(
+        "chain_id = 'c'\nlisten_address = '127.0.0.1:0'\nidentity_key_file = 'identity.key'\n\
+         producer_key_files = ['missing.key']\nrelays = ['{}']\nlog.filter = ''",
+        "11".repeat(32)
+    ));
+    let mut command = build_command(&directory, "signer run --config config.toml");
+    expect_failure(&mut command, 1, "log filter \"\" is invalid");
+}
+
+#[test]
 fn reads_windows_files_relative_to_the_configuration() {
     let config_text = format!("\u{feff}{REQUIRED_KEYS}[network]\nroster_file = 'roster.toml'\n");
     let directory = create_node(&config_text.replace('\n', "\r\n"));
@@ -123,6 +148,9 @@ fn config_check_names_the_cause_of_each_error() {
         ("[api]\nlisten_address = '192.0.2.1:7401'", "cannot listen on api.listen_address"),
         ("[api]\ntoken_file = 'dangling.token'", "api.token_file: cannot read"),
         ("[log]\nfilter = 'verbose'", "log filter \"verbose\" is invalid"),
+        ("[log]\nfilter = ''", "log filter \"\" is invalid"),
+        ("[log]\nfilter = 'info,witness_relay='", "is invalid"),
+        ("[network]\ncongestion_control = ''", "network.congestion_control is empty"),
     ] {
         let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
         fs::write(directory.path().join("roster.toml"), format_roster(&peer).replace("1000", "0"))
@@ -137,7 +165,13 @@ fn config_check_names_each_likely_mistake_and_fails_only_if_strict() {
     let (peer, other) = ("11".repeat(32), "22".repeat(32));
     let with_peer = format!("[network]\npeers = ['{peer}@a:1']\n");
     let directory = create_node(&format!("{REQUIRED_KEYS}{with_peer}"));
-    expect_success(&mut build_command(&directory, "config check --strict"));
+    // The result depends on this machine's kernel settings and limits, and on nothing else.
+    let output = expect_success(&mut build_command(&directory, "config check"));
+    let warnings: Vec<_> = output.lines().filter(|line| line.starts_with("warning")).collect();
+    let is_about_host = |line: &&str| line.contains(" net.") || line.contains("open files");
+    assert!(warnings.iter().all(is_about_host), "{output}");
+    let strict = build_command(&directory, "config check --strict").output().unwrap();
+    assert_eq!(strict.status.success(), warnings.is_empty(), "{output}");
     for (added_text, expected_message) in [
         (with_peer.replace("a:1", "0.0.0.0:7400"), "has the address 0.0.0.0:7400"),
         (with_peer.replace("a:1'", &format!("a:1', '{other}@A:1'")), "the same address A:1"),

@@ -1,5 +1,6 @@
 //! What the command line, the metrics and the log tell an operator about a mistake or a late block.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::time::Duration;
@@ -43,6 +44,8 @@ async fn peers_names_the_cause_of_each_failed_dial() {
         wait_for_output(&network[0], "peers", &format!("{}: {cause}", peer.address)).await;
     }
 
+    wait_for_output(&network[0], "peers", "does not admit this node's identity").await;
+
     network[1].config.network.peers = vec![network[0].get_peer_address()];
     network[1].start().await;
     wait_until("the peer is connected and has no dial_error", async || {
@@ -51,6 +54,61 @@ async fn peers_names_the_cause_of_each_failed_dial() {
         info.connected && info.dial_error.is_none()
     })
     .await;
+}
+
+#[tokio::test]
+async fn peers_reports_no_refusal_by_a_node_that_admitted_this_one() {
+    let mut network = Network::create_managed(12, &["a", "b", "c"]);
+    network.start_all().await;
+    // New regions make the nodes release connections that they have dialed.
+    let mut roster = network[0].client.get_roster().await.unwrap();
+    roster.version += 1;
+    roster.nodes.iter_mut().for_each(|node| node.region = node.identity.to_string());
+    for node in &network.nodes {
+        node.client.put_roster(&roster).await.unwrap();
+    }
+    wait_until("a connection is released", async || {
+        let (mut disconnected_count, mut has_refusal) = (0, false);
+        for node in &network.nodes {
+            for peer in node.client.list_peers().await.unwrap() {
+                let error = peer.dial_error.as_deref().unwrap_or_default();
+                assert!(!error.contains("does not admit"), "{peer:?}");
+                // One of two simultaneous dials can be refused for a moment.
+                has_refusal |= error.contains("handshake");
+                disconnected_count += usize::from(!peer.connected);
+            }
+        }
+        disconnected_count > 0 && !has_refusal
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn config_check_and_status_give_the_same_warnings_about_configuration_and_host() {
+    for (has_roster_file, has_listener) in [(true, false), (false, true)] {
+        let mut network = Network::create_managed(1, &["eu"]);
+        let node = &mut network[0];
+        node.start().await;
+        node.stop().await;
+        // No kernel has this algorithm, so one warning does not depend on the machine.
+        node.config.network.congestion_control = Some("absent".to_owned());
+        node.config.network.roster_file.take_if(|_| !has_roster_file);
+        node.config.network.listen_address.take_if(|_| !has_listener);
+        node.start().await;
+        let list_warnings = |arguments| -> BTreeSet<String> {
+            let output = run_command(node, arguments).1;
+            let warnings = output.lines().filter_map(|line| line.strip_prefix("warning"));
+            let warnings = warnings.filter(|text| !text.contains("no peer is connected"));
+            warnings.map(|text| text.trim().to_owned()).collect()
+        };
+        let warnings = list_warnings("status");
+        assert_eq!(list_warnings("config check"), warnings);
+        let has_warning = |expected| warnings.iter().any(|text| text.contains(expected));
+        assert!(has_warning("congestion control \"absent\""), "{warnings:?}");
+        assert!(!has_warning("fixed mesh"), "{warnings:?}");
+        assert_eq!(has_warning("no listen_address"), !has_listener, "{warnings:?}");
+        assert_eq!(run_command(node, "config check --strict").0, 1);
+    }
 }
 
 #[tokio::test]

@@ -35,6 +35,34 @@ async fn writes_every_witness_that_is_in_memory_after_a_stall() {
 }
 
 #[tokio::test]
+async fn stores_every_witness_of_a_backlog_although_commits_never_pause() {
+    let mut network = Network::create_line(2);
+    network[1].config.storage.memory_cache_mib = 8;
+    network.start_all().await;
+    // Each publish waits for the same disk, so the receiver gets no more than that disk can write.
+    let blocks = Vec::from_iter((1..=48).map(|height| Block::generate(height, 4 << 20)));
+    let deliver_blocks = async {
+        for block in &blocks {
+            network[0].publish_witness(block).await.unwrap();
+            network[1].assert_delivers(block).await;
+        }
+    };
+    let commit_schedules = async {
+        for version in 2.. {
+            let update = witness_client::types::ScheduleUpdate { version, ..build_schedule() };
+            network[1].client.put_schedule(&update).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! { () = deliver_blocks => {}, () = commit_schedules => {} }
+    let metrics = network[1].client.get_metrics().await.unwrap();
+    assert!(metrics.contains("\nwitness_relay_storage_errors_total 0\n"), "a write was dropped");
+    for block in &blocks {
+        network[1].wait_for_body_file(block).await;
+    }
+}
+
+#[tokio::test]
 async fn signs_nothing_while_the_data_directory_rejects_writes() {
     let mut network = Network::create(1);
     let mut signer = TestSigner::create(&mut network, 1);
