@@ -71,7 +71,7 @@ paths:
     post:
       operationId: postHeaders
       summary: Supply headers that the validator has authenticated
-      description: Headers are not durable. Send them again when Relay-Instance changes.
+      description: A crash can lose the headers of its last 3 s. Send them again when Relay-Instance changes.
       requestBody:
         required: true
         content:

@@ -20,6 +20,14 @@ struct HeaderEntry {
     witness_root: Option<Hash>,
     /// A commitment of `producer` for the block that has another root.
     rejected: Option<Box<VerifiedAnnouncement>>,
+    /// Read from disk, and not posted since the start. It says nothing about the chain's height.
+    is_restored: bool,
+}
+
+impl HeaderEntry {
+    fn new(PostedHeader { producer, witness_root, .. }: PostedHeader, is_restored: bool) -> Self {
+        Self { producer, witness_root, rejected: None, is_restored }
+    }
 }
 
 #[derive(Debug)]
@@ -82,19 +90,28 @@ impl Chain {
         )
     }
 
-    /// Returns false for a repeat, which can only add or replace the root. Beyond `header_count_max`,
-    /// the lowest header is removed.
+    pub fn with_restored_headers(mut self, headers: BTreeMap<BlockId, PostedHeader>) -> Self {
+        let entries = headers.into_iter().map(|(block, it)| (block, HeaderEntry::new(it, true)));
+        self.headers = entries.collect();
+        self
+    }
+
+    /// Returns the lowest header, if another block's would exceed `header_count_max`.
+    pub fn find_header_to_evict(&self) -> Option<BlockId> {
+        self.headers.keys().next().copied().filter(|_| self.headers.len() >= self.header_count_max)
+    }
+
+    /// Returns false for a repeat since the start, which can only add or replace the root.
     pub fn add_header(&mut self, now: Timestamp, header: PostedHeader) -> bool {
-        let (key, witness_root) = (CommitmentKey::from(header.get_header()), header.witness_root);
+        let key = CommitmentKey::from(header.get_header());
         if let Some(entry) = self.get_header_entry_mut(&key) {
-            entry.witness_root = witness_root.or(entry.witness_root);
-            return false;
+            entry.witness_root = header.witness_root.or(entry.witness_root);
+            if !std::mem::take(&mut entry.is_restored) {
+                return false;
+            }
+        } else {
+            self.headers.insert(key.get_block(), HeaderEntry::new(header, false));
         }
-        if self.headers.len() >= self.header_count_max {
-            self.headers.pop_first();
-        }
-        let entry = HeaderEntry { producer: key.producer, witness_root, rejected: None };
-        self.headers.insert(key.get_block(), entry);
         self.recent_headers.push_front(key);
         self.recent_headers.truncate(RECENT_HEADER_COUNT);
         self.fresh_until = Some(now + HEADER_STALE_US);
@@ -121,6 +138,11 @@ impl Chain {
 
     pub fn get_header_producer(&self, block: BlockId) -> Option<PublicKey> {
         self.headers.get(&block).map(|entry| entry.producer)
+    }
+
+    pub fn get_header(&self, block: BlockId) -> Option<PostedHeader> {
+        let HeaderEntry { producer, witness_root, .. } = *self.headers.get(&block)?;
+        Some(PostedHeader::new(CommitmentKey::new(block, producer).into(), witness_root))
     }
 
     fn get_header_entry(&self, key: &CommitmentKey) -> Option<&HeaderEntry> {

@@ -1,7 +1,7 @@
 //! Every bound on the store's memory and traffic, with the behavior at the limit.
 
 use witness_commitment::Announcement;
-use witness_primitives::{KIB, MIB};
+use witness_primitives::{KIB, MIB, SECOND_US};
 use witness_wire::FRAME_LEN_MAX;
 
 /// Four months of three-minute turns. Beyond it, the oldest past turns without a commitment are
@@ -24,6 +24,9 @@ pub const VERIFICATION_BURST_COMMITMENTS: u64 = 32;
 pub const VERIFICATION_COMMITMENTS_PER_S: u64 = 640;
 /// Finalized commitments are kept for `FINALIZED_HEIGHTS_RETAINED` heights, and for as long as their bodies.
 pub const FINALIZED_HEIGHTS_RETAINED: u64 = 1024;
+/// The longest wait of a header for another record's write. It exceeds a block interval, so that a
+/// running chain has no fsync for headers.
+pub const DEFERRED_RECORD_DELAY_US: u64 = 3 * SECOND_US;
 /// Beyond it, the oldest item of the offender with the most items is removed. A proof is removed
 /// only while proofs fill more than half, and a verdict while verdicts fill more than a quarter.
 pub const EVIDENCE_ITEMS_MAX: usize = 1024;

@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
 
-use crate::{BlockId, ChainView, Equivocation, Evidence, Header, Pin, Schedule, TombstoneBatch};
+use crate::{
+    BlockId, ChainView, Equivocation, Evidence, Header, Pin, PostedHeader, Schedule, TombstoneBatch,
+};
 
 /// Two commitments conflict if they have the same key and differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,6 +72,9 @@ pub enum StoreRecord {
     View(ChainView<Schedule>),
     /// Replaces the `finalized_height` of the latest `View`.
     Finalized(u64),
+    /// Replaces the header of its block.
+    Header(PostedHeader),
+    RemoveHeader(BlockId),
     Evidence(Evidence),
     /// Removes the evidence with this ID.
     RemoveEvidence(u64),
@@ -96,6 +101,14 @@ pub enum StoreRecord {
     UnrecoveredHeights(Vec<RangeInclusive<u64>>),
 }
 
+impl StoreRecord {
+    /// Returns true if the record must start no write, whose fsync could delay that of a commitment.
+    /// It is written with the next other record, or after [`crate::limits::DEFERRED_RECORD_DELAY_US`].
+    pub fn is_deferred(&self) -> bool {
+        matches!(self, Self::Header(_) | Self::RemoveHeader(_))
+    }
+}
+
 /// What the store starts from. It verifies each signature again before it uses it.
 #[derive(Clone, Debug, Default)]
 pub struct Restored {
@@ -110,6 +123,7 @@ pub struct Restored {
     pub schedule: Schedule,
     pub finalized_height: Option<u64>,
     pub roster_version: Option<u64>,
+    pub headers: BTreeMap<BlockId, PostedHeader>,
     pub evidence: BTreeMap<u64, Evidence>,
     pub last_evidence_id: u64,
     pub tombstones: BTreeMap<u64, TombstoneBatch>,
@@ -156,6 +170,12 @@ impl Restored {
                 (self.finalized_height, self.roster_version) = (finalized_height, roster_version);
             }
             StoreRecord::Finalized(height) => self.finalized_height = Some(height),
+            StoreRecord::Header(header) => {
+                self.headers.insert(CommitmentKey::from(header.get_header()).get_block(), header);
+            }
+            StoreRecord::RemoveHeader(block) => {
+                self.headers.remove(&block);
+            }
             StoreRecord::Evidence(evidence) => {
                 self.evidence.insert(evidence.id, evidence);
             }

@@ -28,6 +28,16 @@ pub enum Record {
     Store(StoreRecord),
 }
 
+impl Record {
+    /// See [`StoreRecord::is_deferred`].
+    pub fn is_deferred(&self) -> bool {
+        match self {
+            Self::Store(record) => record.is_deferred(),
+            record => matches!(record, Self::Published(_)),
+        }
+    }
+}
+
 /// What a node starts from. The core verifies every signature again.
 #[derive(Clone, Debug, Default)]
 pub struct StoredState {

@@ -3,6 +3,7 @@
 mod admission;
 mod confirmation;
 mod header_roots;
+mod headers;
 mod lookup;
 mod query;
 mod retention;
@@ -132,7 +133,8 @@ impl CommitmentStore {
                     roster_version: restored.roster_version,
                 },
                 2 * commitment_count_max,
-            ),
+            )
+            .with_restored_headers(restored.headers),
             table,
             verification_budget: TokenBucket::default(),
             candidates: restored

@@ -103,7 +103,7 @@ impl CommitmentStore {
 
     /// Returns true if `key` replaces another header, and the latest header is not above it.
     fn is_reorg_tip(&self, key: &CommitmentKey) -> bool {
-        self.get_header_height() <= Some(key.height)
+        self.get_header_height().is_some_and(|height| height <= key.height)
             && self.chain.list_headers(Heights::from_height(key.height)).any(|it| it != *key)
     }
 

@@ -161,7 +161,7 @@ impl CommitmentStore {
         for key in keys {
             self.outputs.extend(self.table.remove_entry(key).map(Output::Discarded));
             if self.chain.has_header(&key) {
-                self.chain.remove_header(key.get_block());
+                self.remove_header(key.get_block());
             }
             self.persist_record(StoreRecord::Prune(key));
         }
@@ -186,7 +186,7 @@ impl CommitmentStore {
             self.prune_unused(self.table.list_keys(heights));
             for key in self.chain.list_headers(heights).collect::<Vec<_>>() {
                 if self.table.get_entry(&key).is_none() {
-                    self.chain.remove_header(key.get_block());
+                    self.remove_header(key.get_block());
                 }
             }
         }

@@ -8,18 +8,6 @@ use crate::limits::BLOCKS_PER_HEIGHT_MAX;
 use crate::*;
 
 impl CommitmentStore {
-    /// Returns false for a repeat, which can only add or replace the root.
-    pub fn add_header(&mut self, now: Timestamp, header: impl Into<PostedHeader>) -> bool {
-        let header = header.into();
-        let key = CommitmentKey::from(header.get_header());
-        let previous_root = self.chain.get_header_root(&key);
-        let is_new = self.chain.add_header(now, header);
-        if is_new || self.chain.get_header_root(&key) != previous_root {
-            self.query_block(now, key);
-        }
-        is_new
-    }
-
     /// Asks peers for the commitment that a header names, if it is missing.
     pub(super) fn query_block(&mut self, now: Timestamp, key: CommitmentKey) {
         self.apply_header_root(now, key);

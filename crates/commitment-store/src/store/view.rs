@@ -113,7 +113,7 @@ impl CommitmentStore {
     /// Removes the headers above finality, which may be those of an abandoned branch.
     fn remove_open_headers(&mut self) {
         for key in Vec::from_iter(self.chain.list_headers(self.chain.get_open_heights())) {
-            self.chain.remove_header(key.get_block());
+            self.remove_header(key.get_block());
             self.outputs.push_back(Output::BlockChanged(key.get_block()));
         }
         self.chain.remove_open_recent_headers();

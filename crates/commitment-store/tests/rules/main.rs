@@ -17,5 +17,6 @@ mod removed_choices;
 mod restored_disks;
 mod retention;
 mod start_duration;
+mod stored_headers;
 mod validator;
 mod verdicts;

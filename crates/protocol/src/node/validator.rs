@@ -44,6 +44,11 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_waiting_for().filter(|_| !self.store.is_caught_up(height))
     }
 
+    /// Returns true if the records of `add_header` must be on disk before `header` is confirmed.
+    pub fn is_header_correction(&self, header: &PostedHeader) -> bool {
+        self.store.is_header_correction(header)
+    }
+
     /// Returns true if the header of `block` states a root, so that its calls need no catch-up.
     pub fn has_header_root(&self, block: BlockId) -> bool {
         self.store.get_header_root(block).is_some()

@@ -114,13 +114,22 @@ pub(super) async fn post_headers(
     let headers: Vec<PostedHeader> =
         if json.starts_with(b"[") { parse_json(json)? } else { vec![parse_json(json)?] };
     api.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
+    let mut has_correction = false;
     for batch in headers.chunks(HEADERS_PER_UPDATE) {
         api.relay.engine.update_node(|node, now| {
             // A rollback may have intervened.
             let result = node.get_chain_view().check_epoch(epoch);
-            result.map(|()| batch.iter().for_each(|header| node.add_header(now, *header)))
+            result.map(|()| {
+                for header in batch {
+                    has_correction |= node.is_header_correction(header);
+                    node.add_header(now, *header);
+                }
+            })
         })?;
         tokio::task::yield_now().await;
+    }
+    if has_correction {
+        api.sync_records().await?;
     }
     Ok(Json(json!({ "header_count": headers.len() })))
 }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 use witness_commitment::Commitment;
+use witness_protocol::limits::DEFERRED_RECORD_DELAY_US;
 use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
 
 pub(super) const CATCH_UP_KEY: &str = "caught_up";
@@ -32,6 +34,8 @@ pub(crate) struct RecordQueue {
 #[derive(Default)]
 pub(super) struct Batch {
     pub records: Records,
+    /// When the earliest of `records` is due.
+    commit_at: Option<Instant>,
     pub sync_requests: Vec<SyncRequest>,
     pub is_closed: bool,
 }
@@ -53,19 +57,18 @@ impl RecordQueue {
         }
     }
 
-    /// Queues a [`Record::Published`] for the next commit. It starts no commit, whose fsync would
-    /// delay that of the commitment.
+    /// Queues a [`Record::Published`], which replaces a [`Record::EarlierEpoch`].
     pub(crate) fn queue_published_record(&self, commitment: Commitment) {
-        self.insert_record(Record::Published(commitment));
+        self.queue_record(Record::Published(commitment));
         self.state.lock().records.insert(format_earlier_key(&commitment), None);
     }
 
+    /// A deferred record starts no commit, whose fsync would delay that of a commitment.
     pub(crate) fn queue_record(&self, record: Record) {
-        self.insert_record(record);
-        self.changed.notify_one();
-    }
-
-    fn insert_record(&self, record: Record) {
+        let delay_us = if record.is_deferred() { DEFERRED_RECORD_DELAY_US } else { 0 };
+        let commit_at = Instant::now() + Duration::from_micros(delay_us);
+        let format_header_key =
+            |height: u64, block_hash| format!("header/{height:020}/{block_hash}");
         let keys = match &record {
             Record::Rosters(_) => vec![ROSTER_KEY.to_owned()],
             Record::EarlierEpoch { commitment, .. } => vec![format_earlier_key(commitment)],
@@ -88,6 +91,12 @@ impl RecordQueue {
                 }
                 &StoreRecord::Pin { key, .. } => vec![format_key("pin", key)],
                 StoreRecord::View(_) => vec![VIEW_KEY.to_owned()],
+                StoreRecord::Header(header) => {
+                    vec![format_header_key(header.height, header.block_hash)]
+                }
+                StoreRecord::RemoveHeader(block) => {
+                    vec![format_header_key(block.height, block.block_hash)]
+                }
                 StoreRecord::Finalized(_) => vec![FINALIZED_KEY.to_owned()],
                 StoreRecord::Evidence(Evidence { id, .. }) | StoreRecord::RemoveEvidence(id) => {
                     vec![format!("evidence/{id:020}")]
@@ -109,6 +118,7 @@ impl RecordQueue {
             record,
             Record::Store(
                 StoreRecord::Prune(_)
+                    | StoreRecord::RemoveHeader(_)
                     | StoreRecord::RemoveEvidence(_)
                     | StoreRecord::RemoveTombstones(_)
             )
@@ -118,7 +128,12 @@ impl RecordQueue {
             .then(|| (FINALIZED_KEY.to_owned(), None));
         let value = (!is_removal).then_some(record);
         let rows = keys.into_iter().map(|key| (key, value.clone()));
-        merge_records(&mut self.state.lock().records, rows.chain(replaced_row));
+        let mut state = self.state.lock();
+        merge_records(&mut state.records, rows.chain(replaced_row));
+        if state.commit_at.is_none_or(|at| commit_at < at) {
+            state.commit_at = Some(commit_at);
+            self.changed.notify_one();
+        }
     }
 
     /// Answers `request` when every record queued so far is on disk, or has failed to get there.
@@ -145,15 +160,16 @@ impl RecordQueue {
         self.changed.notify_one();
     }
 
-    /// Waits for a record, a request or the close, unless `is_retry`.
+    /// Waits for a record that is due, a request or the close, unless `is_retry`.
     pub(super) fn take_batch(&self, is_retry: bool) -> Batch {
         let mut state = self.state.lock();
-        self.changed.wait_while(&mut state, |state| {
-            !is_retry
-                && state.records.is_empty()
-                && state.sync_requests.is_empty()
-                && !state.is_closed
-        });
+        while !is_retry && state.sync_requests.is_empty() && !state.is_closed {
+            match state.commit_at {
+                Some(at) if at <= Instant::now() => break,
+                Some(at) => _ = self.changed.wait_until(&mut state, at),
+                None => self.changed.wait(&mut state),
+            }
+        }
         std::mem::take(&mut state)
     }
 }
@@ -202,5 +218,20 @@ mod tests {
             .for_each(|id| queue.queue_record(Record::Store(StoreRecord::RemoveEvidence(id))));
         let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
         assert_eq!(queue.take_batch(false).records, expected);
+    }
+
+    #[test]
+    fn header_waits_for_the_commit_of_another_record() {
+        let queue = RecordQueue::default();
+        let (block_hash, producer) =
+            (witness_commitment::Hash([1; 32]), witness_commitment::PublicKey([2; 32]));
+        let header = witness_protocol::Header { height: 1, block_hash, producer };
+        let queued_at = Instant::now();
+        queue.queue_record(Record::Store(StoreRecord::Header(header.into())));
+        let delay = queue.state.lock().commit_at.unwrap() - queued_at;
+        assert!(delay >= Duration::from_micros(DEFERRED_RECORD_DELAY_US));
+        queue.queue_record(Record::Store(StoreRecord::Finalized(0)));
+        assert!(queue.state.lock().commit_at.unwrap() <= Instant::now());
+        assert_eq!(queue.take_batch(false).records.len(), 2);
     }
 }

@@ -1,4 +1,4 @@
-//! A header's `witness_root`, through the API.
+//! A header's `witness_root`, and its storage, through the API.
 
 use std::fs;
 use std::time::Duration;
@@ -83,4 +83,56 @@ async fn producer_signs_only_the_root_of_the_header() {
     assert_eq!(refusal, (409, "witness_conflict".into(), Some(true)));
     network[0].publish_witness(&block).await.unwrap();
     network[0].assert_delivers(&block).await;
+}
+
+#[tokio::test]
+async fn read_needs_no_header_again_after_a_stop_or_after_a_later_write_and_a_crash() {
+    let mut network = Network::start_line(2).await;
+    for (height, is_crash) in [(2, false), (3, true)] {
+        let block = Block::generate(height, 10);
+        network[0].publish_witness(&block).await.unwrap();
+        let node = &mut network[1];
+        node.assert_delivers(&block).await;
+        if is_crash {
+            node.client.put_finalized(1).await.unwrap();
+            node.kill().await;
+        } else {
+            node.stop().await;
+        }
+        node.start().await;
+        assert_eq!(node.read_witness(&block, TIMEOUT).await.unwrap(), block.witness);
+        assert_eq!(node.client.get_status().await.unwrap().header_height, None);
+    }
+}
+
+#[tokio::test]
+async fn header_releases_a_witness_while_nothing_can_be_written_and_is_stored_later() {
+    let (mut network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    let node = &mut network[0];
+    node.publish_witness(&block).await.unwrap();
+    node.set_disk_full(true);
+    node.assert_delivers(&block).await;
+    // No other record follows, so only the header's own timeout starts this write.
+    let has_warning = async || {
+        let warnings = node.client.get_status().await.unwrap().warnings;
+        warnings.iter().any(|warning| warning.contains("cannot write"))
+    };
+    wait_until("the header's write has failed", has_warning).await;
+    node.set_disk_full(false);
+    wait_until("the header is written", async || !has_warning().await).await;
+    node.kill().await;
+    node.start().await;
+    assert_eq!(node.read_witness(&block, TIMEOUT).await.unwrap(), block.witness);
+}
+
+#[tokio::test]
+async fn crash_does_not_restore_a_header_whose_root_was_corrected() {
+    let (mut network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    let node = &mut network[0];
+    node.post_header(&block).await;
+    node.publish_witness(&block).await.unwrap();
+    post_root(node, &block.with_other_witness()).await;
+    node.kill().await;
+    node.start().await;
+    assert_read_conflicts(node, &block).await;
 }

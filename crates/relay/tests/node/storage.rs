@@ -64,7 +64,7 @@ async fn keeps_schedule_roster_finality_evidence_and_witness_after_sigkill() {
     let commitment = node.client.get_commitment(7, block.hash).await.unwrap();
     assert_eq!(
         (commitment.announcement, commitment.state),
-        (announcement, WitnessState::AwaitingHeader)
+        (announcement, WitnessState::Available)
     );
     node.assert_delivers(&block).await;
 }

@@ -166,8 +166,9 @@ impl Disk {
 impl Host {
     pub(super) fn persist_record(&mut self, record: Record, context: &mut Context) {
         let Some(relay) = &mut self.relay else { return };
+        let is_deferred = record.is_deferred();
         relay.writes.records.push_back(record);
-        if relay.writes.in_progress_count == 0 {
+        if relay.writes.in_progress_count == 0 && !is_deferred {
             self.start_record_write(FSYNC_LATENCY, context);
         }
     }
@@ -227,7 +228,9 @@ impl Host {
 
     fn start_record_write(&mut self, duration: Nanos, context: &mut Context) {
         let Some(relay) = &mut self.relay else { return };
-        relay.writes.in_progress_count = relay.writes.records.len();
+        // Deferred records wait for another one, without the daemon's timeout.
+        let is_due = relay.writes.records.iter().any(|record| !record.is_deferred());
+        relay.writes.in_progress_count = if is_due { relay.writes.records.len() } else { 0 };
         if relay.writes.in_progress_count > 0 {
             self.schedule_relay_event(context.now + duration, RelayEvent::RecordsWritten, context);
         }
