@@ -9,8 +9,9 @@ that was catching up, which recorded `invalid_signature` against the node and st
 
 **Fix.** The tombstone of an unverified choice is verified when it is first sent, like one that was read from disk.
 
-**Still open.** If the damage is in the root or the length, the tombstone excludes every commitment for that final block, because the choice is unknown. Admitting one could replace that choice, so the node
-does not pass the block on to a peer that is behind.
+**Second fix.** A tombstone with a damaged root or length excluded every commitment, so the node never passed that block on. A damaged choice that was
+still in the table had the opposite fault: it was dropped, and any other commitment could follow. One rule now covers both. Damage in the signature leaves the root and
+length, and damage in those leaves the signature, so a valid commitment with either is the original. Equal signatures count only if the stored one is invalid.
 
-**Tests.** `damaged_stored_commitment_is_not_sent_after_it_was_pruned_unverified` in `crates/commitment-store/tests/rules/start_duration.rs`, and there the
-expected failure `block_is_recalled_after_its_damaged_root_was_pruned_unverified`.
+**Tests.** `damaged_stored_commitment_is_not_sent_after_it_was_pruned_unverified` and `block_is_recalled_after_its_damaged_root_was_pruned_unverified` in
+`crates/commitment-store/tests/rules/start_duration.rs`, and `damaged_choices.rs` beside it.

@@ -88,6 +88,9 @@ pub enum StoreRecord {
         producer: PublicKey,
         height: u64,
     },
+    /// Up to this height, which is final, choices were removed without tombstones. Only the conversion
+    /// of an earlier store raises it.
+    UntrackedHeight(Option<u64>),
     /// Covers the heights of all announcements that the node has seen, and its schedule excluded.
     UnscheduledHeights(Vec<RangeInclusive<u64>>),
     /// The node has completed a catch-up with this store.
@@ -128,6 +131,7 @@ pub struct Restored {
     pub last_evidence_id: u64,
     pub tombstones: BTreeMap<u64, TombstoneBatch>,
     pub expired_heights: BTreeMap<PublicKey, u64>,
+    pub untracked_height: Option<u64>,
     pub unscheduled_heights: Vec<RangeInclusive<u64>>,
     pub has_caught_up: bool,
     /// Applies only with `has_caught_up`.
@@ -189,6 +193,7 @@ impl Restored {
             StoreRecord::RemoveTombstones(sequence) => {
                 self.tombstones.remove(&sequence);
             }
+            StoreRecord::UntrackedHeight(height) => self.untracked_height = height,
             StoreRecord::Expired { producer, height } => {
                 self.expired_heights.insert(producer, height);
             }

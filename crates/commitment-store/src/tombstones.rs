@@ -2,6 +2,9 @@
 //!
 //! A choice that was final at its removal keeps its signature, for a peer that has lost its own choice
 //! and is far behind. A digest has no proof, so that peer could not act on it.
+//!
+//! A stored choice whose signature is invalid is *damaged*. Either its signature or its root and length
+//! still identify the original, so it admits a commitment with one of them, and no other.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,7 +12,7 @@ use std::ops::RangeInclusive;
 
 use base64ct::{Base64, Encoding};
 use serde::{Deserialize, Serialize};
-use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
+use witness_commitment::{Announcement, ChainId, Hash, PublicKey};
 
 use crate::lazy_announcement::LazyAnnouncement;
 use crate::{BlockId, CommitmentKey, Equivocation, StoreRecord, verify_equivocation};
@@ -97,12 +100,8 @@ pub struct TombstoneBatch {
     tombstones: Vec<Tombstone>,
     #[serde(default)]
     removed_choices: Vec<RemovedChoice>,
-    /// The highest height that was final at its removal.
-    last_final_height: Option<u64>,
     /// Each signer's highest height, up to which it is closed once the batch is dropped.
     expired_heights: BTreeMap<PublicKey, u64>,
-    /// The highest `last_final_height` of all dropped batches.
-    forgotten_height: Option<u64>,
 }
 
 impl TombstoneBatch {
@@ -119,6 +118,8 @@ pub(crate) struct Tombstones {
     index: Index,
     /// The height of each [`RemovedChoice`], and the `sequence` of its batch.
     locations: BTreeSet<(u64, u64)>,
+    /// Not in any batch: their records stay on disk, so each start finds them again.
+    damaged: BTreeMap<CommitmentKey, Announcement>,
     /// The batches from this one have changed since `take_records`.
     first_unsaved_sequence: Option<u64>,
 }
@@ -136,27 +137,24 @@ fn split_tombstone(&(height, digests): &Tombstone) -> ((u64, [u8; KEY_DIGEST_LEN
 }
 
 impl Tombstones {
-    /// At least the latest `count_max` tombstones are kept. Without any batch, the choices up to
-    /// `pruned_height` were removed by a release that kept no tombstones.
-    pub fn new(
-        batches: BTreeMap<u64, TombstoneBatch>,
-        count_max: usize,
-        pruned_height: Option<u64>,
-    ) -> Self {
+    /// At least the latest `count_max` tombstones are kept.
+    pub fn new(batches: BTreeMap<u64, TombstoneBatch>, count_max: usize) -> Self {
         let mut batches: VecDeque<_> = batches.into_values().collect();
         let removed_choices = batches.iter_mut().flat_map(|batch| &mut batch.removed_choices);
         removed_choices.for_each(|choice| _ = choice.is_valid.take());
-        let first_unsaved_sequence = batches.is_empty().then_some(0);
-        if batches.is_empty() {
-            batches.push_back(TombstoneBatch {
-                forgotten_height: pruned_height,
-                ..Default::default()
-            });
-        }
         let index = batches.iter().flat_map(|it| &it.tombstones).map(split_tombstone).collect();
         let batch_count_max = count_max.div_ceil(BATCH_LEN) + 1;
         let locations = batches.iter().flat_map(TombstoneBatch::list_locations).collect();
-        Self { batches, batch_count_max, index, locations, first_unsaved_sequence }
+        let damaged = BTreeMap::new();
+        Self { batches, batch_count_max, index, locations, damaged, first_unsaved_sequence: None }
+    }
+
+    pub fn add_damaged(&mut self, announcement: Announcement) {
+        self.damaged.insert((&announcement.commitment).into(), announcement);
+    }
+
+    pub fn is_damaged(&self, key: &CommitmentKey) -> bool {
+        self.damaged.contains_key(key)
     }
 
     /// Returns the removed choices for `blocks`, which must not be empty.
@@ -195,29 +193,34 @@ impl Tombstones {
         })
     }
 
+    fn find_announcement(&self, key: &CommitmentKey) -> Option<&Announcement> {
+        let removed = self.find_removed(key).map(|(batch_index, index)| {
+            &self.batches[batch_index].removed_choices[index].announcement
+        });
+        removed.or(self.damaged.get(key))
+    }
+
     pub fn contains_key(&self, key: &CommitmentKey) -> bool {
-        self.find_removed(key).is_some()
+        self.find_announcement(key).is_some()
             || (!self.index.is_empty() && self.index.contains_key(&compute_index_key(key)))
     }
 
     /// Returns the digest in the ID of the removed choice for `key`.
     pub fn get_digest(&self, key: &CommitmentKey) -> Option<[u8; 24]> {
-        let Some((batch_index, index)) = self.find_removed(key) else {
-            return self.index.get(&compute_index_key(key)).copied();
+        match self.find_announcement(key) {
+            Some(announcement) => Some(announcement.commitment.compute_id().digest),
+            None => self.index.get(&compute_index_key(key)).copied(),
+        }
+    }
+
+    /// Returns true if the key of `announcement` had another choice.
+    pub fn excludes_announcement(&self, announcement: &Announcement, chain_id: &ChainId) -> bool {
+        let (key, commitment) = ((&announcement.commitment).into(), &announcement.commitment);
+        let is_damaged_copy = |stored: &Announcement| {
+            stored.signature == announcement.signature && stored.verify(chain_id).is_err()
         };
-        let announcement = &self.batches[batch_index].removed_choices[index].announcement;
-        Some(announcement.commitment.compute_id().digest)
-    }
-
-    /// Returns true if the key of `commitment` had another choice.
-    pub fn excludes_commitment(&self, commitment: &Commitment) -> bool {
-        let digest = self.get_digest(&commitment.into());
-        digest.is_some_and(|digest| digest != commitment.compute_id().digest)
-    }
-
-    /// Returns true if the tombstone of a final choice at `height` may have been dropped.
-    pub fn is_forgotten(&self, height: u64) -> bool {
-        Some(height) <= self.batches.back().and_then(|batch| batch.forgotten_height)
+        self.get_digest(&key).is_some_and(|digest| digest != commitment.compute_id().digest)
+            && !self.find_announcement(&key).is_some_and(is_damaged_copy)
     }
 
     /// Without a `choice`, every commitment for `key` is excluded. An existing tombstone stays.
@@ -229,6 +232,8 @@ impl Tombstones {
         proof: Option<Equivocation>,
         is_final: bool,
     ) {
+        let damaged = self.damaged.remove(key);
+        let choice = choice.or(damaged.map(LazyAnnouncement::Unverified));
         if self.contains_key(key) {
             return;
         }
@@ -237,19 +242,12 @@ impl Tombstones {
             .back()
             .is_none_or(|it| it.tombstones.len() + it.removed_choices.len() >= BATCH_LEN)
         {
-            let (sequence, forgotten_height) =
-                self.batches.back().map_or((0, None), |it| (it.sequence + 1, it.forgotten_height));
-            self.batches.push_back(TombstoneBatch {
-                sequence,
-                forgotten_height,
-                ..Default::default()
-            });
+            let sequence = self.batches.back().map_or(0, |it| it.sequence + 1);
+            self.batches.push_back(TombstoneBatch { sequence, ..Default::default() });
         }
         let batch = self.batches.back_mut().expect("a batch has room");
-        if is_final {
-            batch.last_final_height = batch.last_final_height.max(Some(key.height));
-        }
-        if let Some(choice) = choice.filter(|_| is_final) {
+        // The digest of a damaged choice would exclude the original.
+        if let Some(choice) = choice.filter(|it| is_final || !it.is_verified()) {
             let is_valid = if choice.is_verified() { true.into() } else { OnceCell::new() };
             let (announcement, proof) = (*choice, proof.map(Box::new));
             batch.removed_choices.push(RemovedChoice { announcement, proof, is_valid });
@@ -263,7 +261,7 @@ impl Tombstones {
             digests.0[KEY_DIGEST_LEN..].copy_from_slice(&id_digest);
             batch.tombstones.push((key.height, digests));
         }
-        // A reset can reopen a final height.
+        // A rollback can reopen a final height.
         let height = batch.expired_heights.entry(key.producer).or_default();
         *height = key.height.max(*height);
         self.first_unsaved_sequence.get_or_insert(batch.sequence);
@@ -271,6 +269,7 @@ impl Tombstones {
 
     /// Returns the record of the changed batch, if `key` had a tombstone.
     pub fn remove_tombstone(&mut self, key: &CommitmentKey) -> Option<StoreRecord> {
+        self.damaged.remove(key);
         if let Some((batch_index, index)) = self.find_removed(key) {
             let batch = &mut self.batches[batch_index];
             batch.removed_choices.remove(index);
@@ -294,10 +293,6 @@ impl Tombstones {
         let Some(first_sequence) = self.first_unsaved_sequence.take() else { return Vec::new() };
         let excess_count = self.batches.len().saturating_sub(self.batch_count_max);
         let dropped: Vec<_> = self.batches.drain(..excess_count).collect();
-        if let Some(last) = self.batches.back_mut() {
-            let heights = dropped.iter().map(|batch| batch.last_final_height);
-            last.forgotten_height = heights.fold(last.forgotten_height, Option::max);
-        }
         let unsaved = self.batches.iter().rev().take_while(|it| it.sequence >= first_sequence);
         let mut records: Vec<_> = unsaved.cloned().map(StoreRecord::Tombstones).collect();
         for batch in dropped {

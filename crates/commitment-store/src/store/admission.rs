@@ -234,7 +234,7 @@ impl CommitmentStore {
         if chosen.is_some_and(|chosen| chosen.commitment == *commitment) {
             return Ok(FrameClass::Control);
         }
-        if entry.is_none() && self.tombstones.excludes_commitment(commitment) {
+        if entry.is_none() && self.is_excluded(announcement) {
             return Ok(FrameClass::Surplus);
         }
         let pin = entry.and_then(|entry| entry.get_pin());
@@ -334,6 +334,9 @@ impl CommitmentStore {
 
     /// Makes the side that the validator pinned the final choice.
     pub(super) fn choose_pinned(&mut self, announcement: VerifiedAnnouncement) {
+        if self.conflicts_with_damaged_choice(&announcement) {
+            return;
+        }
         let replaced = self.table.remove_choice((&announcement.commitment).into());
         self.outputs.extend(replaced.map(Output::Discarded));
         self.add_choice(announcement, None, true, true);

@@ -140,7 +140,7 @@ impl CommitmentStore {
                 let (key, now) =
                     (CommitmentKey::from(&candidate.commitment), self.catch_up.get_time());
                 match self.table.get_entry(&key).map(|entry| entry.choice) {
-                    _ if self.tombstones.excludes_commitment(&candidate.commitment) => {}
+                    _ if self.is_excluded(&candidate) => {}
                     None if !self.chain.is_finalized(key.height) => {
                         let should_forward = self.chain.is_scheduled(&key)
                             && self.quota.try_charge_forward(now, &self.chain, &key)

@@ -184,8 +184,7 @@ impl CommitmentStore {
     fn is_missing(&self, key: &CommitmentKey) -> bool {
         match self.table.get_entry(key) {
             Some(entry) => entry.get_pin().is_some(),
-            None if self.tombstones.contains_key(key) => true,
-            None => !self.tombstones.is_forgotten(key.height) && !self.quota.is_expired(key),
+            None => !self.has_lost_tombstone(key),
         }
     }
 
@@ -213,7 +212,7 @@ impl CommitmentStore {
     ) -> Result<(), Box<Offense>> {
         let is_candidate = CommitmentKey::from(&side.commitment) == key
             && self.has_valid_len(&side.commitment)
-            && !self.tombstones.excludes_commitment(&side.commitment);
+            && !self.is_excluded(side);
         if let Some(sides) =
             self.lookups.get_lookup_mut(&key).filter(|_| is_candidate).map(get_sides)
             && sides.len() < 2

@@ -76,17 +76,18 @@ pub struct CommitmentStore {
 }
 
 impl CommitmentStore {
-    /// Emits no output for the restored commitments. One with an invalid signature is ignored.
+    /// Emits no output for the restored commitments. One with an invalid signature admits only its original.
     pub fn new(now: Timestamp, config: StoreConfig, restored: Restored) -> Self {
         let StoreConfig { chain_id, witness_limits, private_peers, commitment_count_max } = config;
         let (mut table, mut quota) = (Table::default(), Quota::default());
+        let mut tombstones = Tombstones::new(restored.tombstones, commitment_count_max);
         let deferred_count = restored.commitments.len().saturating_sub(START_VERIFICATIONS_MAX);
         for (index, announcement) in restored.commitments.into_values().enumerate() {
             let key = CommitmentKey::from(&announcement.commitment);
             let mut announcement = LazyAnnouncement::Unverified(announcement);
-            if (index < deferred_count || announcement.verify_once(&chain_id).is_some())
-                && table.get_choice(&key).is_none()
-            {
+            if index >= deferred_count && announcement.verify_once(&chain_id).is_none() {
+                tombstones.add_damaged(*announcement);
+            } else if table.get_choice(&key).is_none() {
                 quota.observe_key(&key);
                 table.insert_choice(announcement, Acceptance::Accepted);
             }
@@ -145,7 +146,7 @@ impl CommitmentStore {
             quota,
             unscheduled: Unscheduled::new(restored.unscheduled_heights),
             is_sentry: !private_peers.is_empty(),
-            retention: retention::Retention::new(commitment_count_max),
+            retention: retention::Retention::new(commitment_count_max, restored.untracked_height),
             observers: PeerMap::new(),
             catch_up,
             has_caught_up: restored.has_caught_up,
@@ -156,13 +157,7 @@ impl CommitmentStore {
             server: SyncServer::default(),
             queries,
             lookups: Lookups::default(),
-            tombstones: Tombstones::new(
-                restored.tombstones,
-                commitment_count_max,
-                restored
-                    .finalized_height
-                    .and_then(|it| it.checked_sub(limits::FINALIZED_HEIGHTS_RETAINED)),
-            ),
+            tombstones,
             evidence: EvidenceLog::new(
                 chain_id.clone(),
                 restored.evidence,

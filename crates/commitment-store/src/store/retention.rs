@@ -2,7 +2,7 @@
 //!
 //! Only the validator's finality removes a commitment that has a header or a body.
 
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use witness_commitment::{CommitmentId, PublicKey};
 use witness_primitives::{SECOND_US, Timestamp};
@@ -27,15 +27,18 @@ pub(super) struct Retention {
     recalled_until: BTreeMap<CommitmentKey, Timestamp>,
     /// Set while the store is full and refuses commitments.
     next_scan_at: Option<Timestamp>,
+    /// See [`StoreRecord::UntrackedHeight`].
+    untracked_height: Option<u64>,
 }
 
 impl Retention {
-    pub fn new(count_max: usize) -> Self {
+    pub fn new(count_max: usize, untracked_height: Option<u64>) -> Self {
         Self {
             count_max,
             first_unpruned_height: 0,
             recalled_until: BTreeMap::new(),
             next_scan_at: None,
+            untracked_height,
         }
     }
 
@@ -74,8 +77,30 @@ impl CommitmentStore {
         }
     }
 
-    fn has_lost_tombstone(&self, key: &CommitmentKey) -> bool {
-        self.quota.is_expired(key) && !self.tombstones.contains_key(key)
+    /// Returns true if `key` may have had a choice of which no tombstone is left.
+    pub(super) fn has_lost_tombstone(&self, key: &CommitmentKey) -> bool {
+        (self.quota.is_expired(key) || Some(key.height) <= self.retention.untracked_height)
+            && !self.tombstones.contains_key(key)
+    }
+
+    /// Call it when the view has replaced one with `previous_turns`. If that reopens untracked heights,
+    /// they stay closed to the producers of those turns, so that only another key can sign them. No
+    /// block was accepted far above the highest header, whatever the finality was.
+    pub(super) fn close_untracked_heights(&mut self, previous_turns: &Schedule) {
+        let finalized_height = self.get_finalized_height();
+        let untracked_height = self.retention.untracked_height;
+        let Some(height) = untracked_height.filter(|it| Some(*it) > finalized_height) else {
+            return;
+        };
+        let highest_header = self.chain.list_headers(Heights::ALL).next_back();
+        let height = highest_header.map_or(height, |header| header.height.min(height));
+        for producer in BTreeSet::from_iter(previous_turns.get_turns().iter().map(|it| it.producer))
+        {
+            let height = self.quota.expire_heights(producer, height);
+            self.persist_record(StoreRecord::Expired { producer, height });
+        }
+        self.retention.untracked_height = finalized_height;
+        self.persist_record(StoreRecord::UntrackedHeight(finalized_height));
     }
 
     /// Returns true if the unfinalized `key` can get no new entry. While the store is over half full,
@@ -141,7 +166,7 @@ impl CommitmentStore {
         self.persist_tombstones();
     }
 
-    pub(super) fn persist_tombstones(&mut self) {
+    fn persist_tombstones(&mut self) {
         for mut record in self.tombstones.take_records() {
             if let StoreRecord::Expired { producer, height } = &mut record {
                 *height = self.quota.expire_heights(*producer, *height);

@@ -188,9 +188,7 @@ impl CommitmentStore {
     ) -> Option<CommitmentId> {
         let key = CommitmentKey::from(&announcement.commitment);
         self.verify_choice(now, key);
-        if self.table.get_entry(&key).is_none()
-            && !self.tombstones.excludes_commitment(&announcement.commitment)
-        {
+        if self.table.get_entry(&key).is_none() && !self.is_excluded(&announcement) {
             self.make_room(now);
             self.client.set_announced_height(key.height);
             self.add_choice(announcement, None, true, true);

@@ -41,9 +41,7 @@ impl CommitmentStore {
                 state = WitnessState::AwaitingCommitment;
             } else if !self.chain.is_finalized(block.height) {
                 self.lookups.add_retained_demand(now, key);
-            } else if !self.tombstones.contains_key(&key)
-                && !self.tombstones.is_forgotten(key.height)
-            {
+            } else if !self.tombstones.contains_key(&key) && !self.has_lost_tombstone(&key) {
                 self.lookups.add_retained_demand(now, key);
                 state = WitnessState::AwaitingCommitment;
             }

@@ -3,6 +3,7 @@
 //! Until it is verified, a restored choice excludes others for its key and counts in the digests.
 //! Each use that shows it to a peer or to the validator verifies it first.
 
+use witness_commitment::Announcement;
 use witness_primitives::Timestamp;
 
 use crate::heights::Heights;
@@ -18,12 +19,25 @@ impl CommitmentStore {
         }
     }
 
-    /// Removes the choice of `key` if its signature is invalid. Catch-up has to return the lost choice.
+    /// Returns true if the key of `announcement` had another choice, which is removed or damaged.
+    pub(super) fn is_excluded(&self, announcement: &Announcement) -> bool {
+        self.tombstones.excludes_announcement(announcement, &self.chain_id)
+    }
+
+    /// An entry keeps its proof when its choice is found damaged. A pin must not select the other side.
+    pub(super) fn conflicts_with_damaged_choice(&self, announcement: &Announcement) -> bool {
+        self.tombstones.is_damaged(&(&announcement.commitment).into())
+            && self.is_excluded(announcement)
+    }
+
+    /// Removes the choice of `key` if its signature is invalid. Catch-up has to return the original,
+    /// and no other commitment is admitted.
     pub(super) fn verify_choice(&mut self, now: Timestamp, key: CommitmentKey) {
         let Some(choice) = self.table.get_choice_mut(&key) else { return };
         if choice.announcement.verify_once(&self.chain_id).is_some() {
             return;
         }
+        self.tombstones.add_damaged(*choice.announcement);
         match self.table.get_entry(&key).is_some_and(|entry| entry.conflict.is_some()) {
             true => self.table.remove_choice(key),
             false => self.table.remove_entry(key),

@@ -68,14 +68,11 @@ impl CommitmentStore {
 
     fn apply_view(&mut self, now: Timestamp, view: ChainView<Schedule>) {
         let previous = self.chain.replace_view(view.clone());
+        self.close_untracked_heights(&previous.turns);
         let is_new_epoch = view.epoch != previous.epoch;
         if is_new_epoch {
             // This precedes the view's record, so that no crash leaves these headers in the new epoch.
             self.remove_open_headers();
-        }
-        if view.finalized_height > previous.finalized_height {
-            // A stored finality without a batch of tombstones would look like store format 1.
-            self.persist_tombstones();
         }
         // Each block raises finality, so that has a record without the turns.
         let has_only_finality_changed =

@@ -3,6 +3,7 @@
 mod catch_up;
 mod catch_up_delays;
 mod choices;
+mod damaged_choices;
 mod dropped_siblings;
 mod harness;
 mod header_roots;

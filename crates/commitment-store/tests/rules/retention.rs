@@ -211,18 +211,69 @@ fn reset_below_the_oldest_tombstone_permits_no_second_witness() {
     assert!(network.is_accepted(1, &sibling), "heights with tombstones stay open");
 }
 
-#[test]
-#[should_panic(expected = "store format 1 has no trace of the first witness")]
-fn reset_below_the_retention_of_store_format_1_permits_no_second_witness() {
+/// Node 1 has accepted height 1 and finalized height 2,000, and its disk is as the conversion of store
+/// format 1 leaves it.
+fn start_with_untracked_heights() -> Network {
     let mut network = Network::configure_line(2).start();
     network.inject_announcement(0, 1, sign_block(1));
     network.call_store(1, |store, now| store.set_finalized_height(now, 2000));
     network.hosts[1].disk.tombstones.clear();
-    network.hosts[1].disk.apply_record(StoreRecord::Finalized(0));
+    network.hosts[1].disk.apply_record(StoreRecord::UntrackedHeight(Some(976)));
     network.restart_node(1);
-    network.inject_announcement(0, 1, sign_conflict(1));
-    let is_accepted = network.is_accepted(1, &sign_conflict(1));
-    assert!(!is_accepted, "store format 1 has no trace of the first witness");
+    network
+}
+
+/// Rolls node 1 back to height 0 in `epoch`, with all turns for `signer`, and restarts it.
+fn roll_back(network: &mut Network, epoch: u64, signer: u8) {
+    let view = ChainView::from_schedule(epoch, &build_update(1, 1, 1_000_000, signer));
+    let view = ChainView { finalized_height: Some(0), ..view };
+    for node in 0..2 {
+        network.call_store(node, |store, now| store.update_chain(now, &view)).unwrap();
+    }
+    network.restart_node(1);
+}
+
+fn try_accept(network: &mut Network, block: VerifiedAnnouncement) -> bool {
+    network.inject_announcement(0, 1, block);
+    network.is_accepted(1, &block)
+}
+
+#[test]
+fn reset_below_the_retention_of_store_format_1_permits_no_second_witness() {
+    let mut network = start_with_untracked_heights();
+    roll_back(&mut network, 1, PRODUCER);
+    assert!(!try_accept(&mut network, sign_conflict(1)), "a second witness is accepted");
+    assert!(!try_accept(&mut network, sign_block(976)));
+    assert!(try_accept(&mut network, sign_block(977)), "format 1 has removed nothing here");
+
+    for epoch in [2, 3] {
+        roll_back(&mut network, epoch, OTHER_PRODUCER);
+        let block = sign_edited(OTHER_PRODUCER, epoch, |_| {});
+        assert!(try_accept(&mut network, block), "another key can continue the chain");
+    }
+}
+
+#[test]
+fn wrong_finality_in_store_format_1_closes_no_height_above_the_headers() {
+    let mut network = start_with_untracked_heights();
+    network.add_header(1, &sign_block(1));
+    roll_back(&mut network, 1, PRODUCER);
+    assert!(!try_accept(&mut network, sign_conflict(1)));
+    assert!(try_accept(&mut network, sign_block(2)));
+}
+
+#[test]
+fn dropped_tombstones_do_not_stop_the_recall_of_another_key() {
+    let mut network = start_small_line(2);
+    for height in 1..=3 * COUNT_MAX as u64 {
+        network.inject_announcement(0, 1, sign_block(height));
+        network.call_store(1, |store, now| store.set_finalized_height(now, height));
+    }
+    roll_back(&mut network, 1, OTHER_PRODUCER);
+    network.call_store(1, |store, now| store.set_finalized_height(now, 1));
+    let block = sign_edited(OTHER_PRODUCER, 1, |_| {});
+    network.publish_block(block);
+    assert!(crate::damaged_choices::try_recall(&mut network, &block));
 }
 
 #[test]

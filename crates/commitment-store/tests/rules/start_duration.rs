@@ -129,9 +129,8 @@ fn node_with_a_damaged_signature_permits_no_second_signature_by_a_wiped_peer() {
     assert_eq!(target.existing, Some(sign_block(1)), "node 1 signs a second witness");
 }
 
-/// Node 1 has the block. Node 0 cannot tell which root it had chosen, so its tombstone excludes every one.
+/// Node 1 has the block. The tombstone of node 0 identifies it by its signature.
 #[test]
-#[should_panic(expected = "node 0 does not recall the block")]
 fn block_is_recalled_after_its_damaged_root_was_pruned_unverified() {
     let (mut network, block) = (start_with_damaged_record(DAMAGES[1]), sign_block(1));
     network.call_store(0, |store, now| store.set_finalized_height(now, 10_000));

@@ -121,6 +121,7 @@ fn node_recalls_no_other_commitment_than_it_had_accepted() {
         (0..2).for_each(|node| network.crash_node(node));
         network.hosts[0].wipe_disk();
         network.hosts[1].stored.store.tombstones.retain(|_, _| has_tombstones);
+        network.hosts[1].stored.store.untracked_height = (!has_tombstones).then_some(1);
         // A snapshot: with an empty disk, the producer would not sign at its peer's final heights.
         network.hosts[0].stored.store.has_caught_up = true;
         // The tombstone returns later, because catch-up would pass its commitment to both ends.

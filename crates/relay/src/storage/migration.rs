@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use serde::Deserialize;
+use witness_protocol::limits::FINALIZED_HEIGHTS_RETAINED;
 use witness_protocol::{ChainView, Record, Roster, Schedule, StoreRecord, StoredState};
 
 use super::RecordStore;
 use super::database::{DatabaseError, Rows};
-use super::record_queue::{ROSTER_KEY, VIEW_KEY, format_earlier_key};
+use super::record_queue::{ROSTER_KEY, UNTRACKED_KEY, VIEW_KEY, format_earlier_key};
 use super::record_store::{decode_row, encode_record};
 use crate::files::sync_parent_directory;
 
@@ -18,6 +19,7 @@ use crate::files::sync_parent_directory;
 const FORMERLY_FINAL_LIST: &str = "reopened";
 const NEVER_FINAL_LIST: &str = "exempt";
 const RESET_MARKER: &str = "last-reset";
+const FIRST_TOMBSTONES_KEY: &str = "tombstones/00000000000000000000";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -43,6 +45,34 @@ pub(super) fn migrate_rows(rows: &mut Rows) -> Result<(), DatabaseError> {
             }
         };
         rows.insert(key.to_owned(), encode_record(&record));
+    }
+    Ok(())
+}
+
+/// Records up to which height format 1 has removed choices, for which it kept no tombstones.
+pub(super) fn migrate_untracked_height(
+    rows: &mut Rows,
+    stored: &mut StoredState,
+) -> Result<(), DatabaseError> {
+    // A finality above the schedule is a mistake, and shows nothing about the chain's height.
+    let last_height = stored.store.schedule.get_last_height();
+    let finalized_height = stored.store.finalized_height.filter(|it| Some(*it) <= last_height);
+    let height = match rows.get(FIRST_TOMBSTONES_KEY) {
+        // Format 2 wrote the height into its first batch, and a reset may have reopened it since.
+        Some(value) => {
+            let batch: serde_json::Value = decode_row(FIRST_TOMBSTONES_KEY, value)?;
+            batch["tombstones"]["forgotten_height"].as_u64().min(finalized_height)
+        }
+        None if stored.store.tombstones.is_empty() => {
+            finalized_height.and_then(|it| it.checked_sub(FINALIZED_HEIGHTS_RETAINED))
+        }
+        // Dropping that batch has closed higher heights to its producers.
+        None => None,
+    };
+    if height.is_some() {
+        let record = Record::Store(StoreRecord::UntrackedHeight(height));
+        rows.insert(UNTRACKED_KEY.to_owned(), encode_record(&record));
+        stored.apply_record(record);
     }
     Ok(())
 }

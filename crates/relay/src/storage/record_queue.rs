@@ -10,6 +10,7 @@ use witness_commitment::Commitment;
 use witness_protocol::limits::DEFERRED_RECORD_DELAY_US;
 use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
 
+pub(super) const UNTRACKED_KEY: &str = "untracked_height";
 pub(super) const CATCH_UP_KEY: &str = "caught_up";
 pub(super) const ROSTER_KEY: &str = "roster";
 /// Rows are loaded in the order of their keys, so `FINALIZED_KEY` overrides this one.
@@ -111,6 +112,7 @@ impl RecordQueue {
                 StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty | StoreRecord::DataLost => {
                     vec![CATCH_UP_KEY.to_owned()]
                 }
+                StoreRecord::UntrackedHeight(_) => vec![UNTRACKED_KEY.to_owned()],
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },
         };

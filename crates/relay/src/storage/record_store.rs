@@ -11,8 +11,8 @@ use tracing::{error, info};
 use witness_commitment::ChainId;
 use witness_protocol::{Record, StoreRecord, StoredState};
 
-use super::database::{Changes, Database, DatabaseError, Rows, check_lock_file, inspect_rows};
-use super::migration::migrate_rows;
+use super::database::{Changes, Database, DatabaseError, Rows, check_lock_file, inspect_file};
+use super::migration::{migrate_rows, migrate_untracked_height};
 use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory, is_out_of_space};
@@ -64,7 +64,7 @@ impl RecordStore {
         check_writable_directory(data_directory)?;
         let path = data_directory.join(FILE_NAME);
         check_lock_file(&path)?;
-        match inspect_rows(&path).and_then(|mut rows| decode_rows(&mut rows)) {
+        match inspect_file(&path).and_then(|mut it| decode_rows(&mut it.rows, it.format_version)) {
             Err(error) if error.is_content_lost() => Ok(StoredState::default()),
             result => result.with_context(|| format!("cannot open {}", path.display())),
         }
@@ -170,7 +170,7 @@ pub(super) fn encode_record(record: &Record) -> String {
 }
 
 fn load_state(database: &mut Database) -> Result<StoredState, DatabaseError> {
-    database.load_decoded(|rows, _| decode_rows(rows))
+    database.load_decoded(decode_rows)
 }
 
 /// Parses the JSON `value` of the row `key`.
@@ -183,11 +183,14 @@ pub(super) fn decode_row<T: serde::de::DeserializeOwned>(
 }
 
 /// Converts the `rows` of an earlier format in place, and decodes them.
-fn decode_rows(rows: &mut Rows) -> Result<StoredState, DatabaseError> {
+fn decode_rows(rows: &mut Rows, format_version: u64) -> Result<StoredState, DatabaseError> {
     migrate_rows(rows)?;
     let mut stored = StoredState::default();
-    for (key, value) in rows {
+    for (key, value) in rows.iter() {
         stored.apply_record(decode_row(key, value)?);
+    }
+    if format_version < 3 {
+        migrate_untracked_height(rows, &mut stored)?;
     }
     Ok(stored)
 }
