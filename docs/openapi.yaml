@@ -603,24 +603,6 @@ components:
         producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
         ready: { type: boolean }
         waiting_for: { enum: [schedule, peers, null] }
-        last_reset:
-          description: >-
-            The latest run of finality reset. Its id is its Unix time in microseconds. A client must not send the
-            abandoned headers, schedules and finality above that height again.
-          type: [object, "null"]
-          required: [id, height]
-          properties:
-            id: { $ref: "#/components/schemas/Unsigned" }
-            height: { $ref: "#/components/schemas/Unsigned" }
-        earlier_resets:
-          description: The runs before last_reset whose height is below that of every later one, oldest first. The same rule applies to each.
-          type: array
-          items:
-            type: object
-            required: [id, height]
-            properties:
-              id: { $ref: "#/components/schemas/Unsigned" }
-              height: { $ref: "#/components/schemas/Unsigned" }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         header_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         tip_height: { $ref: "#/components/schemas/OptionalUnsigned" }

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A minimal validator that needs only the standard library.
 
-Standard input stands in for the chain: one JSON header per line.
+Standard input stands in for the chain: one JSON header per line. CHAIN_FILE has the body of
+PUT /v1/chain, or of PUT /v1/schedule. A real validator persists its view and the roots that it reads.
 
-Usage: validator.py API_ADDRESS TOKEN_FILE SCHEDULE_FILE < HEADERS
+Usage: validator.py API_ADDRESS TOKEN_FILE CHAIN_FILE < HEADERS
 """
 
 import json
@@ -29,12 +30,10 @@ class RetryableError(Exception):
 
 
 class Relay:
-    def __init__(self, api_address: str, token: str, schedule: dict[str, Any]) -> None:
+    def __init__(self, api_address: str, token: str, view: dict[str, Any]) -> None:
         self.api_address = api_address
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self.schedule = schedule
-        # The Relay-Instance of the process that has received the schedule.
-        self.instance: str | None = None
+        self.view = view
 
     def send_request(self, method: str, path: str, body: object = None) -> tuple[bytes, Any]:
         """Return the body and the headers of a successful response."""
@@ -47,26 +46,41 @@ class Relay:
                 content = response.read()
         except (OSError, HTTPException) as error:
             raise RetryableError(error) from error
+        if version := response.headers["Relay-Roster-Version"]:
+            self.view["roster_version"] = max(int(version), self.view.get("roster_version") or 0)
         if response.status < 400:
             return content, response.headers
         if "Relay-Instance" not in response.headers:
             is_retryable = response.status in PROXY_RETRY_STATUSES
             raise (RetryableError if is_retryable else RuntimeError)(f"HTTP {response.status}")
         failure = json.loads(content)
+        if failure["code"] == "instance_changed":
+            del self.headers["If-Relay-Instance"]
         raise (RetryableError if failure["retryable"] else RuntimeError)(failure["message"])
+
+    def send_view(self) -> None:
+        """Give a new relay process the view. Later requests apply only to that process."""
+        if "If-Relay-Instance" not in self.headers:
+            _, headers = self.send_request("PUT", "/v1/chain", self.view)
+            self.headers["If-Relay-Instance"] = headers["Relay-Instance"]
 
     def validate_block(self, header: dict[str, Any]) -> str:
         """Run the steps for one block. All of them can be repeated until it is final."""
-        instance = self.send_request("POST", "/v1/headers", header)[1]["Relay-Instance"]
-        if instance != self.instance:
-            self.send_request("PUT", "/v1/schedule", self.schedule)
-            self.instance = instance
+        self.send_view()
+        self.send_request("POST", f"/v1/headers?epoch={self.view['epoch']}", header)
         path = f"/v1/witnesses/{header['height']}/{header['block_hash']}"
         query = f"?timeout_ms={WAIT_TIMEOUT_MS}&stream=true"
         witness, headers = self.send_request("GET", path + query)
-        result, root = execute_block(witness), headers["Witness-Root"]
+        # If these steps are repeated, the relay delivers no other root.
+        root = header["witness_root"] = headers["Witness-Root"]
+        result = execute_block(witness)
         self.send_request("POST", f"{path}/verdict", {"result": result, "witness_root": root})
         return f'{len(witness)} bytes, root {root}, verdict "{result}"'
+
+    def finalize_height(self, height: int) -> None:
+        self.view["finalized_height"] = max(height, self.view.get("finalized_height") or 0)
+        self.send_view()
+        self.send_request("PUT", f"/v1/finalized?epoch={self.view['epoch']}", {"height": height})
 
 
 def execute_block(witness: bytes) -> str:
@@ -88,14 +102,16 @@ def retry_call(call: Callable[..., Any], *arguments: object) -> Any:
 def main() -> None:
     if len(sys.argv) != 4:
         sys.exit(__doc__)
-    api_address, token_file, schedule_file = sys.argv[1:]
-    schedule = json.loads(Path(schedule_file).read_bytes())
-    relay = Relay(api_address, Path(token_file).read_text().strip(), schedule)
+    api_address, token_file, chain_file = sys.argv[1:]
+    view = json.loads(Path(chain_file).read_bytes())
+    if "version" in view:
+        view = {"epoch": 0, "turns": [it | {"version": view["version"]} for it in view["turns"]]}
+    relay = Relay(api_address, Path(token_file).read_text().strip(), view)
     for header in map(json.loads, sys.stdin):
         summary = retry_call(relay.validate_block, header)
         # This is retried alone, because the witness may be gone once the relay has applied it. Each
-        # block sends it, so a restarted relay needs no earlier finality or header.
-        retry_call(relay.send_request, "PUT", "/v1/finalized", {"height": header["height"]})
+        # block is final before the next, so a restarted relay needs no earlier header.
+        retry_call(relay.finalize_height, header["height"])
         print(f"block {header['height']}: {summary}", flush=True)
 
 

@@ -25,26 +25,18 @@ EXAMPLES = {
     "rust": [str(RELEASE_DIRECTORY / "examples/validator")],
     "python": [sys.executable, str(REPOSITORY / "examples/validator.py")],
 }
-MOCK_STATUS = {
-    "version": "0",
-    "chain_id": "test",
-    "identity": "22" * 32,
-    "producers": [],
-    "ready": True,
-    "connected_peer_count": 0,
-    "uptime_s": 0,
-    "warnings": [],
-    "counters": {},
-}
 
 
 @pytest.mark.parametrize("language", EXAMPLES)
+@pytest.mark.parametrize("epoch", [0, 2])
 def test_example_validator_survives_a_relay_that_loses_its_disk(
-    network: Network, language: str
+    network: Network, language: str, epoch: int
 ) -> None:
     producer, relay = network.add_relays(2)
     network.start()
-    (relay.directory / "schedule.json").write_text(json.dumps(build_schedule(producer.producer)))
+    schedule = build_schedule(producer.producer)
+    view = {"epoch": epoch, "turns": [turn | {"version": 1} for turn in schedule["turns"]]}
+    (relay.directory / "schedule.json").write_text(json.dumps(view if epoch else schedule))
     command = [*EXAMPLES[language], relay.api_address, "api.token", "schedule.json"]
     pipe = subprocess.PIPE
     with subprocess.Popen(
@@ -69,6 +61,7 @@ def test_example_validator_survives_a_relay_that_loses_its_disk(
             expected = f'block {height}: {len(witness)} bytes, root {root}, verdict "{verdict}"\n'
             assert example.stdout.readline() == expected
     assert example.returncode == 0
+    assert relay.get_json("/v1/chain") == view | {"finalized_height": 3, "roster_version": 1}
     assert f"invalid_witness  {producer.producer}" in relay.run_cli("evidence", "list")
 
 
@@ -94,7 +87,7 @@ def test_example_validator_survives_the_first_failure_of_each_call(
             bodies[path] = body
             is_pruned = "/v1/finalized" in failed_paths and path.endswith(format_block(1))
             error = {"code": "witness_not_available", "message": "pruned", "retryable": False}
-            result = MOCK_STATUS if path == "/v1/status" else {}
+            result = json.loads(body) if path == "/v1/chain" else {}
             content = json.dumps(error if is_pruned else result).encode()
             self.send_response(404 if is_pruned else 200)
             self.send_header("Relay-Instance", "1")
@@ -160,3 +153,13 @@ def test_commands_publish_read_and_diagnose_a_witness(network: Network) -> None:
     producer.run_cli("publish", *block, "-", input="from a pipe")
     relay.call("POST", "/v1/headers", build_header(2, producer.producer))
     assert relay.run_cli("get", *block, "--timeout-ms", TIMEOUT_S * 1000) == "from a pipe"
+
+    output_file.unlink()
+    with pytest.raises(subprocess.CalledProcessError):
+        relay.run_cli("get", *block, "--output", output_file, "--witness-root", "ab" * 32)
+    assert not output_file.exists()
+    arguments = ["publish", *format_block(3).split("/"), "-"]
+    for options in (["--producer", relay.producer], ["--epoch", 1]):
+        with pytest.raises(subprocess.CalledProcessError):
+            producer.run_cli(*arguments, *options, input="refused")
+    producer.run_cli(*arguments, "--producer", producer.producer, "--epoch", 0, input="signed")

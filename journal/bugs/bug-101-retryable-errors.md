@@ -13,3 +13,9 @@ validator, which must not wait for itself. The manual now defines the flag that 
 **Cost.** `Session::publish_witness` at a relay that is not scheduled fails only at its timeout.
 
 **Test.** `error_that_a_peer_can_resolve_is_retryable` in `crates/relay/tests/node/requests.rs`.
+
+**Second fix.** "Can succeed with no other call by that client" was of no use to a client, whose schedules, headers and reads run concurrently: a read
+failed for good when a failover's header overtook its schedule, while a publish at a relay without the key was retried until its timeout. The flag now says
+whether the relay lacks something that can still arrive, or the request contradicts its keys, limits or records. One table in `api/error_cause.rs`
+derives it from the cause, and `tests/test_openapi.py` compares that table with the manual. The cost is that `Session::wait_for_witness` for a block that a
+failover has abandoned ends only at its timeout.

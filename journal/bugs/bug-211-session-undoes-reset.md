@@ -24,3 +24,5 @@ stopped follow the rule of [bug 235](bug-235-reset-of-a-standby.md).
 `resends_no_failover_header_or_finality_above_a_reset` and `resends_reset_turns_with_version_0_and_later_updates_unchanged` in
 `crates/relay/tests/node/session_faults.rs`. `a_reset_creates_a_removed_data_directory_for_the_user_of_the_relay` in
 `crates/relay/tests/node/durability.rs` covers the marker of a reset that runs as root.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

@@ -15,3 +15,5 @@ applies the lowest one since the start of the previous instance.
 **Cost.** One more field in `status`.
 
 **Test.** `applies_the_lowest_of_the_resets_since_the_previous_instance` in `crates/relay/tests/node/session_faults.rs`.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

@@ -26,3 +26,5 @@ the reset, if it changes a producer. The order of a call and a reset comes from 
 
 **Tests.** `crates/relay/tests/node/session_resets.rs` takes each history of the primary to both branches: no reset, a reset to the same or another height,
 an emptied directory, a restart, new state or repeated calls after the standby's reset, and no `started_at`, as in release `9b6254a`.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

@@ -16,3 +16,5 @@ retryable error that names the reset.
 read while the relay is stopped, still sends its header.
 
 **Test.** `ends_a_read_that_preceded_a_reset_without_resending_its_header` in `crates/relay/tests/node/session_faults.rs`.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

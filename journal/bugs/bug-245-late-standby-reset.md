@@ -16,3 +16,5 @@ so it refuses retryably and asks for the schedule.
 
 **Tests.** In `crates/relay/tests/node/session_resets.rs`: `delivers_what_the_validator_sent_after_the_reset_of_a_standby`,
 `withholds_a_failover_of_a_primary_that_was_emptied` and `withholds_a_failover_of_a_primary_that_was_reset_to_another_height`.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

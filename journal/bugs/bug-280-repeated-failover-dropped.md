@@ -13,3 +13,5 @@ may have been on the abandoned branch, so it is withheld, and [bug 281](bug-281-
 An unchanged repeat of a header or of finality is still withdrawn: a read or the next finality restores it.
 
 **Test.** `delivers_the_calls_between_the_reset_and_the_start_of_the_relay` in `crates/relay/tests/node/session_resets.rs`.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

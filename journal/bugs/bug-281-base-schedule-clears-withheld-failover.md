@@ -14,3 +14,5 @@ The session's own retries do not count.
 The session cannot tell that call from a routine one.
 
 **Tests.** `check_both_branches` in `crates/relay/tests/node/session_resets.rs` sends the base schedule first, and expects the publish to be refused, for each history of the primary.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

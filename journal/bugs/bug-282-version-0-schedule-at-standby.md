@@ -10,3 +10,5 @@ A conflict with any other turn would have made the relay refuse the whole update
 **Fix.** The session sends only the heights that the relay lacks.
 
 **Test.** `sends_a_reset_standby_only_the_turns_that_it_lacks` in `crates/relay/tests/node/session_resets.rs`.
+
+**Since replaced.** An [epoch](../client-session.md) took the place of this fix, and `session_rollbacks.rs` that of its tests.

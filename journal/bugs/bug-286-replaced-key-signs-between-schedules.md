@@ -8,5 +8,6 @@
   `18cacbe` (0 of 6). `71ae4ab` fails too.
 - **Cause:** after one error to any clone, `WithheldTurns::record_schedule` lets any lower version replace the withheld turn, and the
   publish retries every 50 ms.
-- **Fix:** open; there was no time for one. `docs/integration.md` says to send the highest version first.
-- **Test:** `withholds_a_failover_between_the_base_schedule_and_its_repetition` in `crates/relay/tests/node/session_resets.rs`, an expected failure.
+- **Fix:** A `Session` has one view, in which a lower version never replaces a failover, and a publish names that view's producer
+  ([the session](../client-session.md)).
+- **Test:** `replaced_key_does_not_sign_between_the_base_schedule_and_the_failover` in `crates/relay/tests/node/session_rollbacks.rs`.

@@ -7,6 +7,6 @@
   regression against `71ae4ab`; the client of `18cacbe` signs with the abandoned key.
 - **Cause:** `WithheldTurns::record_schedule` lets a lower version replace a withheld turn only after a call has returned the error.
   Bug 281 records that cost, but it needs no standby. A repeat also discards `is_confirmed` in `ValidatorState::add_update`.
-- **Fix:** open; there was no time for one. `docs/storage.md` names the second call.
-- **Test:** `one_schedule_after_a_reset_replaces_an_undelivered_failover` in `crates/relay/tests/node/session_resets.rs`, an expected
-  failure. It does not cover the repeat.
+- **Fix:** A rollback is one `put_chain` with a higher epoch, which also discards the undelivered updates
+  ([the session](../client-session.md)).
+- **Test:** `one_view_after_a_rollback_replaces_an_undelivered_branch`, which covers the repeat too, in `crates/relay/tests/node/session_rollbacks.rs`.

@@ -1,13 +1,14 @@
 //! A minimal validator. Standard input stands in for the chain: one JSON header per line.
+//! `CHAIN_FILE` has the body of `PUT /v1/chain`, or of `PUT /v1/schedule`.
 //!
-//! Usage: `validator API_ADDRESS TOKEN_FILE SCHEDULE_FILE < HEADERS`
+//! Usage: `validator API_ADDRESS TOKEN_FILE CHAIN_FILE < HEADERS`
 
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
 use tokio::time::{Instant, sleep};
-use witness_client::types::{Header, Verdict};
+use witness_client::types::{ChainView, PostedHeader, Verdict};
 use witness_client::{Client, Session};
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,17 +27,21 @@ fn ignore_retryable(result: witness_client::Result<()>) -> witness_client::Resul
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [api_address, token_file, schedule_file] = &arguments[..] else {
-        bail!("usage: validator API_ADDRESS TOKEN_FILE SCHEDULE_FILE < HEADERS");
+    let [api_address, token_file, chain_file] = &arguments[..] else {
+        bail!("usage: validator API_ADDRESS TOKEN_FILE CHAIN_FILE < HEADERS");
     };
     let session = Session::new(Client::new(api_address, &std::fs::read_to_string(token_file)?)?);
-    let schedule = serde_json::from_slice(&std::fs::read(schedule_file)?)?;
-    ignore_retryable(session.put_schedule(&schedule).await)?;
+    let json = std::fs::read(chain_file)?;
+    let view = match serde_json::from_slice(&json) {
+        Ok(schedule) => ChainView::from_schedule(0, &schedule),
+        Err(_) => serde_json::from_slice(&json)?,
+    };
+    ignore_retryable(session.put_chain(&view).await)?;
 
     let mut lines = BufReader::new(stdin()).lines();
     while let Some(line) = lines.next_line().await? {
-        let header @ Header { height, block_hash, .. } = serde_json::from_str(&line)?;
-        ignore_retryable(session.post_headers(&[header]).await)?;
+        let header @ PostedHeader { height, block_hash, .. } = serde_json::from_str(&line)?;
+        ignore_retryable(session.post_headers_with_roots(&[header]).await)?;
         let witness = session.wait_for_witness(height, block_hash, WITNESS_TIMEOUT).await?;
         let verdict = execute_block(&witness.bytes);
         ignore_retryable(session.post_verdict(height, block_hash, verdict).await)?;

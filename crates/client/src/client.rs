@@ -70,6 +70,11 @@ impl Client {
         self.connection.get_instance()
     }
 
+    /// Returns the highest `Relay-Roster-Version` of all responses, which a view can state.
+    pub fn get_roster_version(&self) -> Option<u64> {
+        self.connection.get_roster_version()
+    }
+
     /// Merges `view` into the relay's view, or replaces that if `view.epoch` is higher.
     pub async fn put_chain(&self, view: &ChainView) -> Result<ChainBody> {
         read_json(self.send_body(Method::PUT, "/v1/chain", view).await?).await

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tower::util::BoxCloneSyncService;
 
-use crate::types::INSTANCE_HEADER;
+use crate::types::{INSTANCE_HEADER, ROSTER_VERSION_HEADER};
 use crate::{Error, Result};
 
 /// How long the relay may be silent, beyond any wait that the call itself asks for.
@@ -54,6 +54,7 @@ pub(crate) struct Connection {
     authority: Authority,
     authorization: HeaderValue,
     instance: Mutex<Option<String>>,
+    roster_version: Mutex<Option<u64>>,
 }
 
 impl Connection {
@@ -67,11 +68,16 @@ impl Connection {
         authorization.set_sensitive(true);
         let connector = BoxCloneSyncService::new(tower::service_fn(connect_socket));
         let pool = Client::builder(TokioExecutor::new()).build(connector);
-        Ok(Self { pool, authority, authorization, instance: Mutex::new(None) })
+        let (instance, roster_version) = Default::default();
+        Ok(Self { pool, authority, authorization, instance, roster_version })
     }
 
     pub fn get_instance(&self) -> Option<String> {
         self.instance.lock().expect("no holder panics").clone()
+    }
+
+    pub fn get_roster_version(&self) -> Option<u64> {
+        *self.roster_version.lock().expect("no holder panics")
     }
 
     pub fn build_request(&self, method: Method, path: &str) -> Builder {
@@ -116,6 +122,10 @@ impl Connection {
             return Err(Error::Connection(message.into()));
         }
         let instance = get_header(&response, INSTANCE_HEADER)?.to_owned();
+        if let Ok(version) = get_header(&response, ROSTER_VERSION_HEADER) {
+            let mut highest = self.roster_version.lock().expect("no holder panics");
+            *highest = version.parse().ok().max(*highest);
+        }
         *self.instance.lock().expect("no holder panics") = Some(instance);
         if response.status().is_success() {
             return Ok(response);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use witness_protocol::{ChainError, ScheduleError};
+
 use crate::types::{ErrorBody, WitnessState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -44,6 +46,14 @@ impl Error {
         }
     }
 
+    /// Returns the stable `code`, if the relay answered with an error.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Api { body, .. } => Some(&body.code),
+            _ => None,
+        }
+    }
+
     /// Returns why the witness or commitment is not available, if that is the error.
     pub fn state(&self) -> Option<WitnessState> {
         match self {
@@ -54,6 +64,48 @@ impl Error {
 
     pub(crate) fn connection(source: impl std::error::Error + Send + Sync + 'static) -> Self {
         Self::Connection(Box::new(source))
+    }
+
+    /// Returns the error that a relay would give, for a session that knows the answer itself. Like the
+    /// relay's, only a 412 is retryable.
+    pub(crate) fn create_api(status: u16, code: &str, message: impl ToString) -> Self {
+        let (code, message, retryable) = (code.to_owned(), message.to_string(), status == 412);
+        let (state, signed, waiting_for, epoch) = Default::default();
+        let body = ErrorBody { code, message, retryable, state, signed, waiting_for, epoch };
+        Self::Api { status, body }
+    }
+
+    /// Returns an error after which a session repeats its attempt at once.
+    pub(crate) fn create_retry(message: &str) -> Self {
+        Self::create_api(412, "instance_changed", message)
+    }
+}
+
+/// A clone keeps only the text of a connection's error.
+impl Clone for Error {
+    fn clone(&self) -> Self {
+        match self {
+            Self::InvalidArgument(message) => Self::InvalidArgument(message.clone()),
+            Self::Connection(source) => Self::Connection(source.to_string().into()),
+            Self::Timeout(timeout) => Self::Timeout(*timeout),
+            Self::Api { status, body } => Self::Api { status: *status, body: body.clone() },
+            Self::InvalidResponse(message) => Self::InvalidResponse(message.clone()),
+        }
+    }
+}
+
+impl From<ChainError> for Error {
+    fn from(error: ChainError) -> Self {
+        let (status, code) = match error {
+            ChainError::StaleEpoch { epoch, relay_epoch: session_epoch } => {
+                let message = format!("epoch {epoch} is below the session's epoch {session_epoch}");
+                return Self::create_api(409, "stale_epoch", message);
+            }
+            ChainError::FinalityAboveSchedule { .. } => (409, "finality_above_schedule"),
+            ChainError::Schedule(ScheduleError::Conflict { .. }) => (409, "schedule_conflict"),
+            _ => (400, "invalid_request"),
+        };
+        Self::create_api(status, code, error)
     }
 }
 

@@ -5,13 +5,13 @@
 //!
 //! ```no_run
 //! use std::time::Duration;
-//! use witness_client::types::{Header, ScheduleUpdate, Verdict};
+//! use witness_client::types::{ChainView, Header, Verdict};
 //! use witness_client::{Client, Session};
 //!
-//! # async fn validate(token: &str, schedule: ScheduleUpdate, header: Header) -> witness_client::Result<()> {
+//! # async fn validate(token: &str, view: ChainView, header: Header) -> witness_client::Result<()> {
 //! # let execute_block = |_: &[u8]| true;
 //! let session = Session::new(Client::new("http://127.0.0.1:7401", token)?);
-//! session.put_schedule(&schedule).await?;
+//! session.put_chain(&view).await?;
 //! session.post_headers(&[header]).await?;
 //! let timeout = Duration::from_secs(5);
 //! let witness = session.wait_for_witness(header.height, header.block_hash, timeout).await?;
@@ -23,16 +23,10 @@
 
 mod client;
 mod connection;
-mod delivery;
 mod error;
-mod event_follower;
-mod final_turns;
 mod session;
-mod turns;
 pub mod types;
 mod upload;
-mod validator_state;
-mod withheld_turns;
 mod witness;
 
 pub use client::{Client, EventStream};

@@ -153,11 +153,6 @@ pub struct Status {
     /// The epoch of the chain view.
     #[serde(default)]
     pub epoch: u64,
-    #[serde(default)]
-    pub last_reset: Option<FinalityReset>,
-    /// The resets before `last_reset` whose height is below that of every later one, oldest first.
-    #[serde(default)]
-    pub earlier_resets: Vec<FinalityReset>,
     /// The height of the latest new header. It decreases after a reorg.
     pub header_height: Option<u64>,
     /// The chain's height, from headers or, after 10 s without one, from the latest live witness.
@@ -176,14 +171,6 @@ pub struct Status {
     /// Conditions that cost latency or availability, each with its fix.
     pub warnings: Vec<String>,
     pub counters: Counters,
-}
-
-/// One run of `witness-relay finality reset`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FinalityReset {
-    /// The Unix time of the reset in microseconds, or one more than the previous ID if that is greater.
-    pub id: u64,
-    pub height: u64,
 }
 
 /// The data of a `state` event.

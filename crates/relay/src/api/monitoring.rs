@@ -182,8 +182,6 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
         epoch: api.relay.engine.query_node(|node| node.get_chain_view().epoch),
-        last_reset: None,
-        earlier_resets: Vec::new(),
         header_height: status.header_height,
         tip_height: status.tip_height,
         schedule_last_height: status.schedule_last_height,

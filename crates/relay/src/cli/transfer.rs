@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use witness_client::WitnessStream;
-use witness_client::types::{CommitmentBody, Hash};
+use witness_client::types::{CommitmentBody, Hash, PublicKey};
 use witness_relay::files::get_parent_directory;
 
 use super::connection::ConnectionArguments;
@@ -28,6 +28,12 @@ pub struct PublishArguments {
     block_hash: Hash,
     /// The witness, or - for standard input
     file: PathBuf,
+    /// Sign with this public key, or refuse. Default: whichever of the relay's keys is scheduled
+    #[arg(long, value_name = "KEY")]
+    producer: Option<PublicKey>,
+    /// Refuse if the relay's chain view has another epoch
+    #[arg(long)]
+    epoch: Option<u64>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -44,13 +50,18 @@ pub struct GetArguments {
     /// How long to wait for the witness
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 5000)]
     timeout_ms: u64,
+    /// Fail without writing if the witness has another root, such as that of an earlier read
+    #[arg(long, value_name = "HASH")]
+    witness_root: Option<Hash>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
-    let PublishArguments { height, block_hash, file, connection } = arguments;
+    let PublishArguments { height, block_hash, file, producer, epoch, connection } = arguments;
     let client = connection.create_client()?;
+    let client = producer.map(|key| client.with_producer(key)).unwrap_or(client);
+    let client = epoch.map(|epoch| client.with_epoch(epoch)).unwrap_or(client);
     let (witness_len, reader) =
         open_witness(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let mut reader = create_progress_bar(witness_len).wrap_read(reader);
@@ -62,27 +73,38 @@ pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
 }
 
 pub async fn get_witness(arguments: GetArguments) -> Result<()> {
-    let GetArguments { height, block_hash, output, timeout_ms, connection } = arguments;
+    let GetArguments { height, block_hash, output, timeout_ms, witness_root, connection } =
+        arguments;
     let (client, timeout) = (connection.create_client()?, Duration::from_millis(timeout_ms));
+    let check_root = |witness: WitnessStream| {
+        let (actual, expected) =
+            (witness.witness_root, witness_root.unwrap_or(witness.witness_root));
+        ensure!(
+            actual == expected,
+            "the witness has root {actual}, but --witness-root is {expected}"
+        );
+        Ok(witness)
+    };
     let Some(path) = output else {
         ensure!(
             !io::stdout().is_terminal(),
             "a witness is binary: pass --output FILE or use a pipe"
         );
-        return copy_witness(client.get_witness(height, block_hash, timeout).await?, io::stdout())
-            .await;
+        let witness = check_root(client.get_witness(height, block_hash, timeout).await?)?;
+        return copy_witness(witness, io::stdout()).await;
     };
     let describe_failure = || format!("cannot write {}", path.display());
     if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
         // A rename would replace the device, pipe or symbolic link itself.
-        let witness = client.get_witness(height, block_hash, timeout).await?;
+        let witness = check_root(client.get_witness(height, block_hash, timeout).await?)?;
         copy_witness(witness, File::create(&path).with_context(describe_failure)?).await?;
     } else {
         // The file gets its name only when it is complete.
         let file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o666)))
             .tempfile_in(get_parent_directory(&path))
             .with_context(describe_failure)?;
-        copy_witness(client.stream_witness(height, block_hash, timeout).await?, &file).await?;
+        let witness = check_root(client.stream_witness(height, block_hash, timeout).await?)?;
+        copy_witness(witness, &file).await?;
         file.persist(&path).with_context(describe_failure)?;
     }
     connection.print_result(&client.get_commitment(height, block_hash).await?, format_commitment)

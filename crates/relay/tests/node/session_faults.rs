@@ -58,7 +58,15 @@ async fn start_with_block() -> (Network, Session, Block) {
     (network, session, block)
 }
 
-fn build_roster(node: &TestNode, version: u64, uplink_mbit: u32) -> Roster {
+/// Counts the successful requests to `route` since the relay's start.
+pub async fn count_requests(node: &TestNode, route: &str) -> u64 {
+    let metrics = node.client.get_metrics().await.unwrap();
+    let mut lines = metrics.lines().filter(|line| line.contains(&format!("\"{route}\"")));
+    let line = lines.find(|line| line.contains("\"200\""));
+    line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+}
+
+pub fn build_roster(node: &TestNode, version: u64, uplink_mbit: u32) -> Roster {
     let node = json!({
         "identity": node.identity, "address": node.get_peer_address().address, "region": "eu",
         "uplink_mbit": uplink_mbit,
@@ -66,7 +74,7 @@ fn build_roster(node: &TestNode, version: u64, uplink_mbit: u32) -> Roster {
     serde_json::from_value(json!({ "version": version, "nodes": [node] })).unwrap()
 }
 
-async fn restart_with_empty_disk(node: &mut TestNode) {
+pub async fn restart_with_empty_disk(node: &mut TestNode) {
     node.kill().await;
     std::fs::remove_dir_all(node.get_data_directory()).unwrap();
     node.start().await;
@@ -335,7 +343,7 @@ async fn request_that_an_absent_host_never_answers_does_not_block_the_session() 
 }
 
 #[tokio::test]
-async fn resends_no_schedule_that_a_restarted_relay_has_stored() {
+async fn resends_all_schedules_in_one_request() {
     let (mut network, session, _) = start_with_block().await;
     for version in 10..20 {
         let turn =
@@ -345,9 +353,8 @@ async fn resends_no_schedule_that_a_restarted_relay_has_stored() {
     network[0].kill().await;
     network[0].start().await;
     session.synchronize_state().await.unwrap();
-    let metrics = session.client().get_metrics().await.unwrap();
-    let line = metrics.lines().find(|line| line.contains("\"/v1/schedule\"")).unwrap();
-    assert!(line.ends_with(" 1"), "expected one GET: {line}");
+    assert_eq!(count_requests(&network[0], "/v1/chain").await, 1);
+    assert_eq!(count_requests(&network[0], "/v1/schedule").await, 0);
 }
 
 #[tokio::test]
@@ -360,9 +367,7 @@ async fn resends_no_roster_that_finality_has_made_obsolete() {
     session.put_finalized(3).await.unwrap();
     restart_with_empty_disk(&mut network[0]).await;
     session.synchronize_state().await.unwrap();
-    let metrics = session.client().get_metrics().await.unwrap();
-    let line = metrics.lines().find(|line| line.contains("\"/v1/roster\"")).unwrap();
-    assert!(line.ends_with(" 1"), "expected one PUT: {line}");
+    assert_eq!(count_requests(&network[0], "/v1/roster").await, 1);
     assert_eq!(session.client().get_roster().await.unwrap().version, 2);
 }
 
@@ -388,6 +393,17 @@ async fn withholds_finality_until_the_relay_has_the_commitment_of_an_invalid_ver
     let expected = [("invalid_witness", block.get_header().producer)];
     assert_eq!(network[0].list_offenses().await, expected);
     assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(1));
+}
+
+#[tokio::test]
+async fn withholds_the_finality_of_a_view_too() {
+    let (network, session, block) = start_with_refused_verdict().await;
+    session.put_chain(&build_view(0, Some(2))).await.unwrap();
+    assert!(session.client().get_status().await.unwrap().finalized_height < Some(1));
+    network[0].publish_witness(&block).await.unwrap();
+    wait_until("the state is sent", async || session.synchronize_state().await.is_ok()).await;
+    assert_eq!(network[0].list_offenses().await.len(), 1);
+    assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(2));
 }
 
 #[tokio::test]

@@ -1,14 +1,14 @@
-//! What the validator knows of the chain, and how much of that its relay has been given.
+//! The validator's calls about the chain, which go through the shipped [`Session`], and their records.
 //!
-//! [`witness_client::Session`] does the same for a real validator. The mock validator makes each call
-//! itself, because the history must have the time of every call, the repeated ones included.
+//! Reads bypass the session. It would buffer each witness, and its resent roots would hide the faults
+//! of catch-up from the checker.
 
-use std::collections::BTreeSet;
-use std::sync::MutexGuard;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::time::{Instant, sleep};
+use anyhow::{Context, Result};
+use tokio::time::sleep;
 use witness_checker::Event;
-use witness_client::types::Header;
+use witness_client::Session;
 use witness_scenario::{Block, ScheduleUpdate};
 
 use super::RETRY_DELAY;
@@ -18,107 +18,68 @@ use crate::real::run::Run;
 pub struct ChainState<'a> {
     run: &'a Run,
     relay: &'a Relay,
-    known: std::sync::Mutex<Items>,
-    /// What the process with this start count has accepted. Held during the calls.
-    submitted: tokio::sync::Mutex<(u32, Items)>,
-}
-
-#[derive(Default)]
-struct Items {
-    schedule_versions: BTreeSet<u64>,
-    roster_indexes: BTreeSet<usize>,
-    /// Block sequences above the finalized height.
-    headers: BTreeSet<usize>,
-    finalized_height: u64,
+    session: Session,
+    finalized_height: AtomicU64,
 }
 
 impl<'a> ChainState<'a> {
     pub fn new(run: &'a Run, relay: &'a Relay) -> Self {
-        Self { run, relay, known: Default::default(), submitted: Default::default() }
+        let session = Session::new(relay.client.clone());
+        Self { run, relay, session, finalized_height: AtomicU64::new(0) }
     }
 
-    pub fn add_schedule_update(&self, update: &ScheduleUpdate) {
-        self.lock_known().schedule_versions.insert(update.version);
+    pub async fn submit_schedule(&self, update: &ScheduleUpdate) -> Result<()> {
+        let update = self.run.testnet.keys.build_schedule_update(update);
+        self.record_call(Event::ScheduleSubmitted { version: update.version }).await;
+        self.retry_call(|| self.session.put_schedule(&update)).await.context("PUT /v1/chain")
     }
 
-    pub fn add_roster(&self, roster_index: usize) {
-        self.lock_known().roster_indexes.insert(roster_index);
-    }
-
-    pub fn add_header(&self, block: &Block) {
-        self.lock_known().headers.insert(block.sequence);
-    }
-
-    /// Returns when the relay is running and has accepted everything that the validator knows.
-    pub async fn submit_with_retries(&self) {
-        loop {
-            self.relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
-            if self.submit_missing_items().await.is_ok() {
-                return;
-            }
-            sleep(RETRY_DELAY).await;
-        }
-    }
-
-    async fn submit_missing_items(&self) -> witness_client::Result<()> {
-        let Self { run, relay, .. } = self;
-        let (plan, keys) = (&run.testnet.plan, &run.testnet.keys);
-        let (start_count, submitted) = &mut *self.submitted.lock().await;
-        if *start_count != relay.get_incarnation().start_count {
-            (*start_count, *submitted) = (relay.get_incarnation().start_count, Items::default());
-        }
-        let missing = self.list_missing_items(submitted);
-        let record_at = |time, event| run.testnet.recorder.record_at(time, relay.index, event);
-
-        // Headers go first: they are not durable, so a full disk does not refuse them.
-        if !missing.headers.is_empty() {
-            let build_header = |&sequence: &usize| keys.build_header(&plan.blocks[sequence]);
-            let headers: Vec<Header> = missing.headers.iter().map(build_header).collect();
-            let call_time = Instant::now();
-            relay.client.post_headers(&headers).await?;
-            for &block in &missing.headers {
-                record_at(call_time, Event::HeaderSubmitted { block });
-            }
-            submitted.headers.extend(missing.headers);
-        }
-        for version in missing.schedule_versions {
-            let update = keys.build_schedule_update(&plan.schedule_updates[version as usize - 1]);
-            let call_time = Instant::now();
-            relay.client.put_schedule(&update).await?;
-            record_at(call_time, Event::ScheduleSubmitted { version });
-            submitted.schedule_versions.insert(version);
-        }
-        for index in missing.roster_indexes {
-            relay.client.put_roster(&run.testnet.build_roster(index)).await?;
-            relay.record_event(Event::RosterSubmitted { version: index as u64 + 1 });
-            submitted.roster_indexes.insert(index);
-        }
-        if missing.finalized_height > submitted.finalized_height {
-            relay.client.put_finalized(missing.finalized_height).await?;
-            submitted.finalized_height = missing.finalized_height;
-        }
+    pub async fn submit_roster(&self, index: usize) -> Result<()> {
+        let roster = self.run.testnet.build_roster(index);
+        self.retry_call(|| self.session.put_roster(&roster)).await.context("PUT /v1/roster")?;
+        self.relay.record_event(Event::RosterSubmitted { version: index as u64 + 1 });
         Ok(())
     }
 
-    /// Also advances finality.
-    fn list_missing_items(&self, submitted: &mut Items) -> Items {
-        let plan = &self.run.testnet.plan;
-        let final_height = self.run.get_finalized_height(self.relay);
-        let mut known = self.lock_known();
-        let finalized_height = known.finalized_height.max(final_height);
-        known.finalized_height = finalized_height;
-        for headers in [&mut known.headers, &mut submitted.headers] {
-            headers.retain(|&sequence| plan.blocks[sequence].height > finalized_height);
+    /// Skips a block that the validator has finalized, as a run that continues does.
+    pub async fn submit_header(&self, block: &Block) -> Result<()> {
+        if block.height <= self.run.get_finalized_height(self.relay) {
+            return Ok(());
         }
-        Items {
-            schedule_versions: &known.schedule_versions - &submitted.schedule_versions,
-            roster_indexes: &known.roster_indexes - &submitted.roster_indexes,
-            headers: &known.headers - &submitted.headers,
-            finalized_height,
+        let headers = [self.run.testnet.keys.build_header(block)];
+        self.record_call(Event::HeaderSubmitted { block: block.sequence }).await;
+        self.retry_call(|| self.session.post_headers(&headers)).await.context("POST /v1/headers")
+    }
+
+    pub async fn advance_finality(&self) {
+        let height = self.run.get_finalized_height(self.relay);
+        if self.finalized_height.fetch_max(height, Ordering::Relaxed) < height {
+            // It is above the schedule if that is delayed. A later block then supplies finality.
+            let _ = self.retry_call(|| self.session.put_finalized(height)).await;
         }
     }
 
-    fn lock_known(&self) -> MutexGuard<'_, Items> {
-        self.known.lock().expect("no holder panics")
+    /// Returns when the running process has everything that the validator has said.
+    pub async fn synchronize_state(&self) -> Result<()> {
+        self.retry_call(|| self.session.synchronize_state()).await.context("the replay")
+    }
+
+    /// Records `event` before its call, because any later call of the session may deliver it.
+    async fn record_call(&self, event: Event) {
+        self.relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
+        self.relay.record_event(event);
+    }
+
+    async fn retry_call<F>(&self, call: impl Fn() -> F) -> witness_client::Result<()>
+    where
+        F: Future<Output = witness_client::Result<()>>,
+    {
+        loop {
+            self.relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
+            match call().await {
+                Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
+                result => return result,
+            }
+        }
     }
 }

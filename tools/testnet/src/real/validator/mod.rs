@@ -12,7 +12,8 @@ mod witness;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::FutureExt;
+use futures_util::future::try_join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use witness_checker::{Client, Content, Event};
@@ -51,17 +52,10 @@ pub async fn run_validator(run: &Run, relay: &Relay) -> Result<()> {
         Validator { run, relay, chain, catch_up_slots: Semaphore::new(CATCH_UP_READ_COUNT) };
     let updates = plan.schedule_updates.iter().map(|update| validator.follow_schedule(update));
     let blocks = plan.blocks.iter().map(|block| validator.follow_block(block));
-    let readers = readers::run_readers(run, relay);
-    let infallible_tasks = async {
-        tokio::join!(
-            join_all(updates),
-            validator.follow_rosters(),
-            readers,
-            validator.follow_restarts()
-        );
-        Ok(())
-    };
-    tokio::try_join!(try_join_all(blocks), infallible_tasks).map(drop)
+    let readers = readers::run_readers(run, relay).map(Ok);
+    let (rosters, restarts) = (validator.follow_rosters(), validator.follow_restarts());
+    tokio::try_join!(try_join_all(updates), rosters, try_join_all(blocks), readers, restarts)
+        .map(drop)
 }
 
 /// Returns the relay's `state`, or else the error.
@@ -70,7 +64,7 @@ fn describe_failure(error: &witness_client::Error) -> String {
 }
 
 impl Validator<'_> {
-    async fn follow_schedule(&self, update: &ScheduleUpdate) {
+    async fn follow_schedule(&self, update: &ScheduleUpdate) -> Result<()> {
         let Self { run, relay, .. } = self;
         if update.version > 1 {
             run.wait_for_selections(update.at_ms).await;
@@ -78,34 +72,32 @@ impl Validator<'_> {
                 run.testnet.plan.get_schedule_ms(relay.index, update, &run.selections.borrow());
             run.clock.sleep_until(time_ms).await;
         }
-        self.chain.add_schedule_update(update);
-        self.chain.submit_with_retries().await;
+        self.chain.submit_schedule(update).await
     }
 
-    async fn follow_rosters(&self) {
+    async fn follow_rosters(&self) -> Result<()> {
         for (roster_index, at_ms) in self.run.testnet.plan.list_roster_updates(self.relay.index) {
             self.run.clock.sleep_until(at_ms).await;
-            self.chain.add_roster(roster_index);
-            self.chain.submit_with_retries().await;
+            self.chain.submit_roster(roster_index).await?;
         }
+        Ok(())
     }
 
     async fn follow_block(&self, block: &Block) -> Result<()> {
         let Self { run, relay, .. } = self;
         let plan = &run.testnet.plan;
         if !plan.has_header(relay.index, block) {
-            return publisher::publish_if_producer(run, relay, &self.chain, block).await;
+            return publisher::publish_if_producer(run, relay, block).await;
         }
         let receive_header = async {
             run.wait_for_selections(plan.get_header_ms(relay.index, block, &[])).await;
             let time_ms = plan.get_header_ms(relay.index, block, &run.selections.borrow());
             run.clock.sleep_until(time_ms).await;
             let header_time = Instant::now();
-            self.chain.add_header(block);
-            self.chain.submit_with_retries().await;
+            self.chain.submit_header(block).await?;
             Ok(header_time)
         };
-        let publish = publisher::publish_if_producer(run, relay, &self.chain, block);
+        let publish = publisher::publish_if_producer(run, relay, block);
         let (header_time, ()) = tokio::try_join!(receive_header, publish)?;
 
         let state = run.get_node_state(relay);
@@ -118,7 +110,7 @@ impl Validator<'_> {
             self.execute_block(block, witness_root, content, is_valid).await;
         }
         state.lock_unfinished_blocks().remove(&block.sequence);
-        self.chain.submit_with_retries().await;
+        self.chain.advance_finality().await;
         Ok(())
     }
 
@@ -131,7 +123,7 @@ impl Validator<'_> {
         let timeout = if block.is_deliverable() { READ_TIMEOUT } else { FAULTY_BLOCK_TIMEOUT };
         let mut last_reason = String::new();
         loop {
-            self.chain.submit_with_retries().await;
+            self.relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
             let _slot = match header_time.elapsed() > LIVE_READ_AGE_MAX {
                 true => self.catch_up_slots.acquire().await.ok(),
                 false => None,
@@ -205,7 +197,7 @@ impl Validator<'_> {
     }
 
     /// Gives each new process the chain's state, and asks it again for what it had delivered.
-    async fn follow_restarts(&self) {
+    async fn follow_restarts(&self) -> Result<()> {
         let Self { run, relay, .. } = self;
         let mut seen_count = u32::from(run.previous_records.is_empty());
         loop {
@@ -218,7 +210,8 @@ impl Validator<'_> {
                 let blocks = blocks.filter(|block| !unfinished.contains(&block.sequence));
                 blocks.take(REREAD_BLOCK_COUNT).collect()
             };
-            self.chain.submit_with_retries().await;
+            self.chain.synchronize_state().await?;
+            self.chain.advance_finality().await;
             for block in executed {
                 readers::read_witness_once(relay, block).await;
                 self.read_commitment(block).await;

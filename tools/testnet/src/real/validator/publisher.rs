@@ -10,7 +10,6 @@ use witness_client::types::Hash;
 use witness_scenario::{Block, PRODUCER_RESTART_DELAY_MS, ProducerFault};
 
 use super::RETRY_DELAY;
-use super::chain_state::ChainState;
 use super::witness::generate_witness;
 use crate::real::clock::to_duration;
 use crate::real::relay::Relay;
@@ -26,12 +25,7 @@ const OWN_READ_DELAY_MS: i64 = 1200;
 /// A refused call is repeated for this long: the relay may lack the schedule or be catching up.
 const RETRY_PERIOD_MS: i64 = 10_000;
 
-pub async fn publish_if_producer(
-    run: &Run,
-    relay: &Relay,
-    chain: &ChainState<'_>,
-    block: &Block,
-) -> Result<()> {
+pub async fn publish_if_producer(run: &Run, relay: &Relay, block: &Block) -> Result<()> {
     let acknowledgment = Event::PublishFinished { block: block.sequence, error: None };
     if block.producer != relay.index
         || !block.is_published()
@@ -54,18 +48,17 @@ pub async fn publish_if_producer(
     // The future owns the witness, so its buffer returns to the pool when the call succeeds.
     let publish = async move {
         let retry_deadline = start_time + to_duration(RETRY_PERIOD_MS);
+        let client = relay.client.with_producer(run.testnet.keys.producers[relay.index]);
         let result = loop {
-            let call =
-                relay.client.publish_witness(block.height, Hash(block.block_hash), witness.clone());
-            match call.await {
-                // 403: the schedule that names this producer is due at the same moment.
-                Err(error)
-                    if (error.is_retryable() || error.status() == Some(403))
-                        && Instant::now() < retry_deadline => {}
+            match client
+                .publish_witness(block.height, Hash(block.block_hash), witness.clone())
+                .await
+            {
+                Err(error) if error.is_retryable() && Instant::now() < retry_deadline => {}
                 result => break result,
             }
             sleep(RETRY_DELAY).await;
-            chain.submit_with_retries().await;
+            relay.wait_for_incarnation(|incarnation| incarnation.is_running).await;
         };
         let error = result.err().map(|error| error.to_string());
         relay.record_event(Event::PublishFinished { block: block.sequence, error });

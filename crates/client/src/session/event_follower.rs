@@ -1,26 +1,28 @@
 //! A session's event stream, which reconnects and resumes after its last event.
 
+use std::sync::Arc;
+
 use futures_util::StreamExt;
 use tokio::time::sleep;
 
-use crate::delivery::Stage;
-use crate::session::RETRY_INTERVAL;
+use super::RETRY_INTERVAL;
+use super::delivery::{Delivery, Stage};
 use crate::types::RelayEvent;
-use crate::{EventStream, Result, Session};
+use crate::{EventStream, Result};
 
 /// No relay has issued this ID, so a stream that resumes after it starts with `gap`.
 const UNKNOWN_EVENT_ID: &str = "unknown";
 
 pub(crate) struct EventFollower {
-    session: Session,
+    delivery: Arc<Delivery>,
     events: Option<EventStream>,
     /// `None` only before the first attempt to connect.
     last_event_id: Option<String>,
 }
 
 impl EventFollower {
-    pub fn new(session: Session) -> Self {
-        Self { session, events: None, last_event_id: None }
+    pub fn new(delivery: Arc<Delivery>) -> Self {
+        Self { delivery, events: None, last_event_id: None }
     }
 
     pub async fn read_event(&mut self) -> Result<RelayEvent> {
@@ -52,8 +54,8 @@ impl EventFollower {
             Some(_) => sleep(RETRY_INTERVAL).await,
             None => self.last_event_id = Some(UNKNOWN_EVENT_ID.to_owned()),
         }
-        let events = self.session.client().open_events(last_event_id.as_deref()).await?;
-        self.session.deliver_state(Stage::Inputs).await?;
+        let events = self.delivery.client.open_events(last_event_id.as_deref()).await?;
+        self.delivery.deliver_state(Stage::Inputs).await?;
         Ok(events)
     }
 }

@@ -1,0 +1,89 @@
+//! What [`Session`] adds to catch-up, where no peer can tell a relay what it has lost.
+
+use std::fs;
+
+use witness_client::Session;
+use witness_client::types::PostedHeader;
+use witness_commitment::Hash;
+
+use crate::support::peer::{PeerConnection, TestPeer};
+use crate::support::*;
+
+/// Kills `node`, and removes every sign that it has ever run.
+async fn replace_disk(node: &mut TestNode) {
+    node.kill().await;
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    let markers = list_files(&node.directory).into_iter();
+    for path in markers.filter(|path| path.to_string_lossy().contains(".started-")) {
+        fs::remove_file(path).unwrap();
+    }
+}
+
+async fn serve_block(connection: &mut PeerConnection, block: &Block) {
+    let (announcement, chunks) = block.sign(&get_producer_key());
+    connection.send_announcement(&announcement).await;
+    connection.serve_chunks(&announcement, vec![chunks[0].to_raw()]).await;
+}
+
+/// Returns a session that has read the block from node 1. Both nodes have since got new disks, and have
+/// caught up from each other. The peer, which has a witness of either side, is disconnected.
+async fn lose_all_disks_after_a_read() -> (Network, TestPeer, Session, Block) {
+    let (mut network, block) = (Network::create_line(2), Block::generate(1, 10));
+    let peer = TestPeer::admitted_by(&mut network[1]);
+    network.start_all().await;
+    let session = Session::new(network[1].client.clone());
+    session.put_schedule(&build_schedule()).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    let mut connection = peer.join_node(&network[1]).await;
+    let read = session.wait_for_witness(1, block.hash, TIMEOUT);
+    assert_eq!(
+        tokio::join!(read, serve_block(&mut connection, &block)).0.unwrap().bytes,
+        block.witness
+    );
+    for node in &mut network.nodes {
+        replace_disk(node).await;
+    }
+    network.start_all().await;
+    (network, peer, session, block)
+}
+
+#[tokio::test]
+async fn resent_root_keeps_a_relay_on_the_side_that_was_read() {
+    for is_validator_restarted in [false, true] {
+        let (network, peer, mut session, block) = lose_all_disks_after_a_read().await;
+        if is_validator_restarted {
+            session = Session::new(network[1].client.clone());
+            let headers = [PostedHeader::new(block.get_header(), Some(compute_root(&block)))];
+            session.post_headers_with_roots(&headers).await.unwrap();
+        }
+        session.synchronize_state().await.unwrap();
+        let mut connection = peer.join_node(&network[1]).await;
+        connection.send_announcement(&block.with_other_witness().sign(&get_producer_key()).0).await;
+        let read = session.wait_for_witness(1, block.hash, TIMEOUT);
+        let (witness, ()) = tokio::join!(read, serve_block(&mut connection, &block));
+        assert_eq!(witness.unwrap().bytes, block.witness);
+    }
+}
+
+#[tokio::test]
+async fn returns_no_second_root_that_the_relay_has_accepted_before_the_replay() {
+    for is_final in [false, true] {
+        let (network, peer, session, block) = lose_all_disks_after_a_read().await;
+        let (node, other_side) = (&network[1], block.with_other_witness());
+        let mut connection = peer.join_node(node).await;
+        tokio::join!(node.assert_delivers(&other_side), serve_block(&mut connection, &other_side));
+        if is_final {
+            // The session then has no header to send, and the relay gets one with the other root.
+            session.put_finalized(1).await.unwrap();
+            let header = PostedHeader::new(block.get_header(), Some(compute_root(&other_side)));
+            node.client.post_headers_with_roots(&[header]).await.unwrap();
+            node.assert_delivers(&other_side).await;
+        }
+        let error = session.wait_for_witness(1, block.hash, TIMEOUT).await.map(drop).unwrap_err();
+        assert_eq!((error.code(), error.is_retryable()), (Some("witness_conflict"), false));
+    }
+}
+
+fn compute_root(block: &Block) -> Hash {
+    Hash(blake3::hash(&block.witness).into())
+}
