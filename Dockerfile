@@ -13,5 +13,6 @@ USER 10001:10001
 ENV WITNESS_RELAY_CONFIG=/etc/witness-relay/config.toml
 EXPOSE 7400
 HEALTHCHECK --interval=10s CMD ["witness-relay", "status"]
+# Never run `key import` from here: after the loss of a volume, the key could sign a block twice.
 ENTRYPOINT ["witness-relay"]
 CMD ["run"]

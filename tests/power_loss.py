@@ -107,7 +107,9 @@ class Host:
         self.call_api("POST", "/v1/headers", header | {"producer": self.get_producer(height)})
 
     @contextlib.contextmanager
-    def run_relay(self, directory: Path, *, has_peers: bool) -> Iterator[None]:
+    def run_relay(
+        self, directory: Path, *, has_peers: bool, needs_import: bool = False
+    ) -> Iterator[None]:
         """Ends the relay with SIGKILL, so that it gets no chance to write anything."""
         directory.mkdir(parents=True, exist_ok=True)
         for role in ("identity", "producer"):
@@ -130,8 +132,10 @@ class Host:
             log.filter = "error"
             [network]
             {network if has_peers else "standalone = true"}""")
-        command = [self.arguments.relay_binary, "run", "--config", directory / "config.toml"]
-        process = subprocess.Popen(command)
+        binary, options = self.arguments.relay_binary, ["--config", str(directory / "config.toml")]
+        if needs_import:
+            subprocess.check_output([binary, "key", "import", "--min-height", "0", *options])
+        process = subprocess.Popen([binary, "run", *options])
         try:
             while not self.is_api_up():
                 if process.poll() is not None:
@@ -159,6 +163,7 @@ class Host:
 
         status = self.call_api("GET", "/v1/status")[1]
         record_check("store", not any("damaged" in warning for warning in status["warnings"]))
+        record_check("record", not any("key import" in warning for warning in status["warnings"]))
         if any(event["kind"] == "scheduled" for event in events):
             record_check("schedule", status["schedule_last_height"] == HEIGHT_COUNT - 1)
         finalized_height = status["finalized_height"] or 0
@@ -189,7 +194,7 @@ class Host:
         with tempfile.TemporaryDirectory() as copy:
             for record_file in self.directory.glob("producer.key.signed-*"):
                 shutil.copy(record_file, copy)
-            with self.run_relay(Path(copy), has_peers=False):
+            with self.run_relay(Path(copy), has_peers=False, needs_import=True):
                 self.put_schedule()
                 for height in heights[-20:]:
                     path = f"/v1/witnesses/{format_block(height)}?timeout_ms=5000"
@@ -235,7 +240,9 @@ class Host:
         if self.is_producer:
             self.probe_signing_record(events)
         counts: collections.Counter[str] = collections.Counter()
-        with self.run_relay(self.directory, has_peers=False):
+        # A power loss may have interrupted the first import. No later one may need another.
+        is_new = self.is_producer and not any(event["kind"] == "verified" for event in events)
+        with self.run_relay(self.directory, has_peers=False, needs_import=is_new):
             self.verify_store(events, counts)
         self.record_event("verified", counts=counts)
         self.record_event("scheduled")
@@ -250,7 +257,7 @@ class Host:
         """Creates new stores in a loop, so that a power loss interrupts their creation."""
         self.record_event("started")
         while self.get_current_height() < HEIGHT_COUNT:
-            with self.run_relay(self.directory, has_peers=False):
+            with self.run_relay(self.directory, has_peers=False, needs_import=self.is_producer):
                 self.verify_store([], collections.Counter())
             retired = self.directory.with_name(f"retired-{time.time_ns()}")
             self.directory.rename(retired)

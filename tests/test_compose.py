@@ -103,6 +103,8 @@ def test_compose_network_relays_a_witness_with_read_only_keys(tmp_path: Path) ->
     health_check = json.loads(IMAGE["HEALTHCHECK"].partition("CMD")[2])
     health_commands = [build_command(tmp_path, service, *health_check) for service in RELAYS]
     wait_until(lambda: not any(map(subprocess.call, health_commands)), "all are healthy")
+    assert "key import" in run_cli(RELAYS[0], "config", "check")
+    run_cli(RELAYS[0], "key", "import", "--min-height", 0)
     for service in RELAYS:
         # A container cannot change these settings of its host.
         for line in run_cli(service, "config", "check").splitlines():

@@ -4,8 +4,6 @@
 
 #[path = "../../crates/relay/src/storage/database.rs"]
 mod database;
-#[path = "../../crates/relay/src/storage/overwrite_guard.rs"]
-mod overwrite_guard;
 
 use std::fs;
 use std::sync::LazyLock;

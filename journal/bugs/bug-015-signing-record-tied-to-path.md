@@ -45,3 +45,5 @@ A key that has lost its record cannot publish late the blocks that precede its n
 `a_renamed_key_keeps_its_entries_and_its_successor_gets_none` and `refuses_to_start_with_a_missing_or_earlier_record`.
 `a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_has_passed` and `a_new_key_signs_blocks_that_the_chain_has_passed`.
 `a_bare_copy_of_a_key_refuses_other_bytes` and `an_incomplete_record_refuses_other_bytes_for_the_tip` are expected to fail, and show the cases that remain.
+
+**Closed in 0.5.0.** [No record, no signature](../signing-record.md) replaced the search, the generations and the `.location` file. A bare key is refused, and `key import` supplies the missing fact. The marker that was rejected above works because it names its own inode. The tests are in `crates/relay/tests/node/signing_imports.rs`.

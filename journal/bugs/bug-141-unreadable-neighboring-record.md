@@ -20,3 +20,5 @@ another key's record, and ignoring the file would permit a second signature. So 
 
 **Tests.** In `crates/relay/tests/node/signing_records.rs`: `a_key_in_use_keeps_signing_beside_an_unreadable_record_and_merges_it_after_a_repair`,
 `a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy`, and the expected failure `signs_beside_an_unreadable_record_of_an_absent_key`.
+
+**Closed in 0.5.0.** With [No record, no signature](../signing-record.md), a key reads no other record, except once in the conversion to store format 3. `signs_beside_an_unreadable_record_of_an_absent_key` passes.

@@ -33,3 +33,5 @@ chain's tip does not either, because that is the block that an intact producer m
 **Tests.** `lagging_peers_without_a_report_outvote_an_uninformed_peer`, `lagging_peers_keep_a_node_with_a_backup_from_signing_again`,
 `lagging_peers_do_not_keep_a_node_with_an_intact_disk_from_signing` and the expected failure
 `lagging_peers_keep_a_node_with_a_snapshot_from_signing_again` in `crates/commitment-store/tests/rules/lost_choices.rs`.
+
+**Closed in 0.5.0.** With [No record, no signature](../signing-record.md), the documented restore deletes the record, and the key then signs nothing until an import. A snapshot that is restored without that step, while no reachable peer holds the block, is part of the fault model.

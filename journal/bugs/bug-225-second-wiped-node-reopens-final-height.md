@@ -26,3 +26,5 @@ lets one peer keep a new network from signing in A. The signing record still ref
 **Tests.** `wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers` and
 `false_finality_of_one_peer_does_not_keep_a_new_network_from_signing` in `crates/commitment-store/tests/rules/recovery.rs`.
 `node_with_a_new_disk_permits_no_signature_at_a_height_that_is_final_at_its_other_peers` is expected to fail, and shows run B.
+
+**Closed in 0.5.0.** With [No record, no signature](../signing-record.md), the producer on a new disk has no record, and signs nothing in run B. Test: `a_producer_and_its_standby_with_new_disks_sign_no_block_that_their_gateway_has_missed` in `crates/relay/tests/node/signing_imports.rs`.

@@ -1,4 +1,5 @@
 # Three relays on one host. relay1 is the producer. See "Containers" in docs/operation.md.
+# After the first start only: docker compose exec relay1 witness-relay key import --min-height 0
 name: witness-relay
 
 x-relay: &relay

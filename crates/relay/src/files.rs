@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::fs::{Access, access};
@@ -67,6 +68,14 @@ pub fn check_writable_directory(path: &Path) -> Result<()> {
     ensure!(existing.is_dir(), "{} is not a directory", existing.display());
     access(existing, Access::WRITE_OK | Access::EXEC_OK)
         .with_context(|| format!("the directory {} is not writable", existing.display()))
+}
+
+/// Returns the inode number of `file`, and its birth time in nanoseconds, or 0 if the file system has
+/// none. No program that copies files can set them. The device number can change at a reboot.
+pub fn read_inode_identity(file: &File) -> io::Result<(u64, u128)> {
+    let metadata = file.metadata()?;
+    let created_at = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok((metadata.ino(), created_at.unwrap_or_default().as_nanos()))
 }
 
 /// Takes a read lock on `len` bytes of `file` from `offset`, until the file is closed.

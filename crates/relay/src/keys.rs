@@ -10,10 +10,19 @@ use anyhow::{Context, Result, ensure};
 use witness_commitment::SecretKey;
 
 use crate::files::{check_writable_directory, create_file, get_parent_directory, read_text};
+pub use crate::storage::{Interchange, KeyConfig, RecordSummary};
+use crate::unused_marker::UnusedMarker;
 
 const SECRET_FILE_MODE: u32 = 0o600;
 
-/// Writes a new random Ed25519 key to `path`, with mode 0600. Never overwrites a file.
+/// Like [`generate_key_file`], for a key that will not be a producer's, and so needs no marker.
+pub fn generate_identity_key_file(path: &Path) -> Result<SecretKey> {
+    let key = SecretKey::from_bytes(generate_secret());
+    create_secret_file(path, &key.format_secret())?;
+    Ok(key)
+}
+
+/// Calls [`write_key_file`] with a new random Ed25519 key.
 pub fn generate_key_file(path: &Path) -> Result<SecretKey> {
     let key = SecretKey::from_bytes(generate_secret());
     write_key_file(path, &key)?;
@@ -28,9 +37,12 @@ pub fn generate_secp256k1_key_file(path: &Path) -> Result<SecretKey> {
     Ok(key)
 }
 
-/// Writes `key` to `path`, with mode 0600. Never overwrites a file.
+/// Writes `key` to `path`, with mode 0600, and marks it as unused. Never overwrites a key file.
+///
+/// `key` must have signed nothing, because its first start as a producer creates an empty signing record.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
-    create_secret_file(path, &key.format_secret())
+    create_secret_file(path, &key.format_secret())?;
+    UnusedMarker::new(path, key.get_public_key()).create()
 }
 
 /// Reads the key at `path`. An error never quotes the file's content.
@@ -116,7 +128,7 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert!(generate_key_file(&path).is_err());
         assert_eq!(read_key_file(&path).unwrap().get_public_key(), public_key);
-        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 2, "the key and its marker");
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod runtime;
 pub mod signer;
 mod sockets;
 mod storage;
+mod unused_marker;
 
 pub use config::Config;
 pub use runtime::{EngineWrapper, run, run_with_loader};

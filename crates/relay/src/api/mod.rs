@@ -17,6 +17,7 @@ mod read_priority;
 mod read_times;
 mod response_slots;
 mod server;
+mod signing_status;
 mod upload;
 mod waiters;
 mod witness_body;
@@ -36,7 +37,7 @@ use tokio::sync::{Semaphore, watch};
 use witness_client::types::{
     CommitmentBody, EXPECTED_INSTANCE_HEADER, INSTANCE_HEADER, ROSTER_VERSION_HEADER, Timestamp,
 };
-use witness_commitment::{Announcement, PublicKey};
+use witness_commitment::Announcement;
 use witness_protocol::{BlockId, Roster};
 
 use self::error::ApiError;
@@ -74,9 +75,6 @@ struct Api {
     pauses: Pauses,
     disk_available_bytes: Mutex<Option<u64>>,
     stalled_write_count: AtomicUsize,
-    /// The key and the height of the latest publish that an incomplete signing record has refused, and
-    /// the height of the block that the record lacks.
-    unrecorded_publish: Mutex<Option<(PublicKey, u64, u64)>>,
     is_readiness_forced: AtomicBool,
     started_at: Timestamp,
 }
@@ -115,7 +113,6 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         pauses: Pauses::default(),
         disk_available_bytes: Mutex::default(),
         stalled_write_count: AtomicUsize::default(),
-        unrecorded_publish: Mutex::default(),
         is_readiness_forced: AtomicBool::default(),
     });
     tokio::spawn(disk_stalls::detect_stalls(api.clone()));

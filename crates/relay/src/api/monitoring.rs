@@ -17,6 +17,7 @@ use witness_protocol::{
 };
 
 use super::extract::{Path, Query};
+use super::signing_status::find_record_refusal;
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::config_warnings::check_membership;
 use crate::driver::Command;
@@ -69,27 +70,11 @@ fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> Option<(u64,
     matches!(node.check_publish(block), Err(PublishError::NotReady)).then_some((height, is_next))
 }
 
-/// Returns the key that produces the next block and the height up to which its signing record refuses
-/// new blocks, if that includes the next one.
-fn find_closed_height(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)> {
-    // Without a tip, the next height is unknown.
-    status.tip_height?;
-    let (height, producer, is_next) =
-        api.relay.engine.query_node(|node| find_own_height(node, status))?;
-    let closed_height = api.relay.signers.get_closed_height(producer)?;
-    (is_next && height <= closed_height).then_some((producer, closed_height))
-}
-
-/// Returns the key of the next block and the height of its latest publish that an incomplete signing
-/// record has refused, unless the chain has passed that height. Only another publish notices a remedy.
-fn find_unrecorded_publish(api: &Api, status: &NodeStatus) -> Option<(PublicKey, u64)> {
-    let (producer, height, unrecorded_height) = (*api.unrecorded_publish.lock())?;
-    let (own_height, own_producer, is_next) =
-        api.relay.engine.query_node(|node| find_own_height(node, status))?;
-    // A refusal at the tip applies to the next height only if the record lacks a block above the tip.
-    let last_refused_height = unrecorded_height.clamp(height, height.saturating_add(1));
-    (is_next && own_producer == producer && last_refused_height >= own_height)
-        .then_some((producer, height))
+/// Returns why the next block's producer, if it is a key of this relay, would refuse that block.
+async fn find_next_refusal(api: &Api, status: &NodeStatus) -> Option<String> {
+    let own_height = api.relay.engine.query_node(|node| find_own_height(node, status));
+    let (height, producer, _) = own_height.filter(|(.., is_next)| *is_next)?;
+    find_record_refusal(api, producer, height, status.tip_height.is_some()).await
 }
 
 /// Returns true if a publish at `height` gets 507 before its signature.
@@ -113,8 +98,9 @@ fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
     status
 }
 
-/// Fails unless the relay is ready. `status` is the result of [`get_node_status`].
-fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
+/// Fails unless the relay is ready. `status` is the result of [`get_node_status`], and `refusal` that
+/// of [`find_next_refusal`].
+fn check_readiness(api: &Api, status: &NodeStatus, refusal: Option<&str>) -> Result<(), ApiError> {
     if let Some(message) = describe_invalid_finality(status) {
         return Err(ApiError::new(Cause::NotReady, message));
     }
@@ -125,13 +111,13 @@ fn check_readiness(api: &Api, status: &NodeStatus) -> Result<(), ApiError> {
         // This needs no token, so the message has no address or path.
         Some((height, producer, true))
             if !api.is_readiness_forced.load(Ordering::Relaxed)
-                && (!api.relay.signers.can_sign(producer)
-                    || find_unrecorded_publish(api, status).is_some()
-                    || is_storage_refusing(api, height)
-                    || find_closed_height(api, status).is_some()) =>
+                && (api.relay.signers.get_closed_height(producer).is_none()
+                    || refusal.is_some()
+                    || is_storage_refusing(api, height)) =>
         {
             let message = format!(
-                "the relay cannot sign at height {height}: see the warnings of `witness-relay status`"
+                "the relay cannot sign at height {height}: see the warnings of `witness-relay status`; a \
+                 key without a signing record needs `witness-relay key import`"
             );
             Err(ApiError::new(Cause::SignerUnavailable, message))
         }
@@ -148,16 +134,18 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, A
         return Err(ApiError::stopping());
     }
     let status = api.relay.engine.query_node(|node| get_node_status(&api, node));
-    check_readiness(&api, &status).map(|()| Json(json!({ "ready": true })))
+    let refusal = find_next_refusal(&api, &status).await;
+    check_readiness(&api, &status, refusal.as_deref()).map(|()| Json(json!({ "ready": true })))
 }
 
 pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
     let (status, counters) =
         api.relay.engine.query_node(|node| (get_node_status(&api, node), node.get_counters()));
+    let refusal = find_next_refusal(&api, &status).await;
     let cache = &api.relay.body_queue.cache;
     let snapshot = Snapshot {
-        is_ready: check_readiness(&api, &status).is_ok(),
-        warning_count: list_warnings(&api, &status).len(),
+        is_ready: check_readiness(&api, &status, refusal.as_deref()).is_ok(),
+        warning_count: list_warnings(&api, &status, refusal).len(),
         disk_cache_bytes: cache.get_used_bytes(),
         disk_available_bytes: *api.disk_available_bytes.lock(),
         status,
@@ -171,6 +159,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         let config = node.get_config();
         (get_node_status(&api, node), node.get_counters(), config.chain_id.clone(), config.identity)
     });
+    let refusal = find_next_refusal(&api, &status).await;
     let rosters = api.relay.engine.query_node(|node| node.describe_rosters());
     Json(Status {
         version: crate::VERSION.to_owned(),
@@ -178,7 +167,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         chain_id,
         identity,
         producers: api.relay.signers.list_producers(),
-        ready: check_readiness(&api, &status).is_ok(),
+        ready: check_readiness(&api, &status, refusal.as_deref()).is_ok(),
         waiting_for: status.waiting_for,
         finalized_height: status.finalized_height,
         epoch: api.relay.engine.query_node(|node| node.get_chain_view().epoch),
@@ -191,12 +180,12 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         connected_peer_count: status.connected_peer_count,
         uptime_s: api.relay.engine.clock.get_uptime_s(),
         started_at: api.started_at,
-        warnings: list_warnings(&api, &status),
+        warnings: list_warnings(&api, &status, refusal),
         counters,
     })
 }
 
-fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
+fn list_warnings(api: &Api, status: &NodeStatus, refusal: Option<String>) -> Vec<String> {
     let mut warnings = api.relay.start_warnings.clone();
     warnings.extend(api.relay.engine.query_node(|node| {
         let roster = node.get_roster().map(Arc::as_ref);
@@ -213,22 +202,7 @@ fn list_warnings(api: &Api, status: &NodeStatus) -> Vec<String> {
                 .to_owned()
         })
     }));
-    warnings.extend(api.relay.signers.get_warning());
-    warnings.extend(find_closed_height(api, status).map(|(producer, closed_height)| {
-        format!(
-            "the signing record of the key {producer} refuses new blocks up to height \
-             {closed_height}, which includes the next one: send the current headers, or after a \
-             rollback of the chain, run `witness-relay finality reset`; if it warns of this key, \
-             schedule another"
-        )
-    }));
-    warnings.extend(find_unrecorded_publish(api, status).map(|(producer, height)| {
-        format!(
-            "the key {producer} was refused at height {height}, because its signing record lacks a \
-             block that it has signed: move the former record here and publish again, or schedule \
-             another key"
-        )
-    }));
+    warnings.extend(api.relay.signers.list_warnings().into_iter().chain(refusal));
     warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));
     warnings
         .extend(list_roster_warnings(api.relay.engine.query_node(|node| node.describe_rosters())));

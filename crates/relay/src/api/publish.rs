@@ -1,7 +1,7 @@
 //! `PUT /v1/witnesses/{block}`: hash, record, sign, announce, and store, in that order.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -12,14 +12,12 @@ use witness_commitment::{Commitment, Hash, PublicKey, VerifiedAnnouncement};
 use witness_protocol::{BlockId, CommitmentKey, Event, PublishError, PublishTarget, WaitingFor};
 
 use super::extract::{Path, Query, WaitQuery};
+use super::signing_status::{QUERY_TIMEOUT, describe_unrecorded_block};
 use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
 use crate::storage::SignError;
-
-/// The longest delay that the question whether a block is signed adds to an error response.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -122,13 +120,7 @@ async fn publish_upload(
         producer: target.producer,
     };
     check_target(&target, &commitment)?;
-    if let Some((unrecorded_height, error)) =
-        check_record_coverage(&api, target.producer, block).await?
-    {
-        *api.unrecorded_publish.lock() = Some((target.producer, block.height, unrecorded_height));
-        return Err(error);
-    }
-    api.unrecorded_publish.lock().take_if(|(_, height, _)| *height <= block.height);
+    check_record_coverage(&api, target.producer, block).await?;
 
     let relay = api.relay.clone();
     let reservation =
@@ -137,10 +129,14 @@ async fn publish_upload(
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
     let is_repeat = target.existing.is_some() || target.tombstone_digest.is_some();
-    let announcement = signer.sign_commitment(commitment, finalized_height, is_repeat);
-    let announcement = announcement.await.map_err(|error| match error {
+    let announcement = match signer.sign_commitment(commitment, finalized_height, is_repeat).await {
+        Err(error @ SignError::Conflict(_)) => Err(error),
+        // A known signature needs no signing record.
+        result => result.or_else(|error| target.existing.ok_or(error)),
+    };
+    let announcement = announcement.map_err(|error| match error {
         SignError::Conflict(signed_root) => describe_conflict(signed_root),
-        SignError::Finalized(_) => ApiError::new(Cause::Finalized, error),
+        SignError::Closed(_) => ApiError::new(Cause::HeightClosed, error),
         SignError::Storage(_) => {
             api.relay.metrics.record_storage_error();
             ApiError::storage_failed(error)
@@ -182,26 +178,22 @@ async fn publish_upload(
     Ok(announcement)
 }
 
-/// Returns a refusal if `producer` may have signed `block` with another signing record than its present
-/// one, and the height of the block that shows it. Fails if its signer is unavailable.
+/// Fails if `producer`, a key of this relay, may have signed `block` with another signing record than
+/// its present one, or if its record or signer cannot tell.
 async fn check_record_coverage(
     api: &Api,
     producer: PublicKey,
     block: BlockId,
-) -> Result<Option<(u64, ApiError)>, ApiError> {
+) -> Result<(), ApiError> {
     let signed_blocks = api.relay.engine.query_node(|node| node.list_adjacent_signed_blocks(block));
-    let unrecorded = api.relay.signers.find_unrecorded_block(producer, block, signed_blocks).await;
-    let Some(unrecorded) = unrecorded.map_err(describe_unavailable_signer)? else {
-        return Ok(None);
-    };
-    let message = format!(
-        "the key {producer} has signed height {} without its present signing record, and may have \
-         signed height {} too: move the former record here, start a peer that has the commitment, \
-         or schedule another key; if the block is the chain's tip, post its header",
-        unrecorded.height, block.height
-    );
-    let error = ApiError::new(Cause::NotReady, message);
-    Ok(Some((unrecorded.height, error)))
+    let signer = api.relay.signers.get_signer(producer).expect("the relay has this key");
+    let unrecorded = signer.find_unrecorded_block(producer, block, signed_blocks).await;
+    unrecorded.map_err(describe_unavailable_signer)?.map_or(Ok(()), |unrecorded| {
+        Err(ApiError::new(
+            Cause::NotReady,
+            describe_unrecorded_block(producer, unrecorded, block.height),
+        ))
+    })
 }
 
 fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), ApiError> {
@@ -291,7 +283,7 @@ async fn is_signed(api: &Api, block: BlockId, named: Option<PublicKey>) -> bool 
         return true;
     }
     if let Some(scheduled) = scheduled.filter(|producer| producers.contains(producer)) {
-        if !matches!(check_record_coverage(api, scheduled, block).await, Ok(None)) {
+        if check_record_coverage(api, scheduled, block).await.is_err() {
             return true;
         }
         producers.retain(|it| *it == scheduled || named.is_some_and(|named| named != scheduled));

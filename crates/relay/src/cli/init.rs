@@ -8,7 +8,9 @@ use serde::Serialize;
 use witness_commitment::{ChainId, PublicKey};
 use witness_relay::config::{Address, PeerAddress};
 use witness_relay::files::create_file;
-use witness_relay::keys::{generate_key_file, read_key_file, read_or_create_token_file};
+use witness_relay::keys::{
+    generate_identity_key_file, generate_key_file, read_key_file, read_or_create_token_file,
+};
 
 use super::connection::DEFAULT_CONFIG_FILE;
 use super::output::{format_table, print_line};
@@ -60,7 +62,11 @@ pub fn create_node_directory(arguments: InitArguments) -> Result<()> {
     let mut rows = vec![["configuration".to_owned(), config_file.display().to_string()]];
     for name in std::iter::once("identity").chain(arguments.producer.then_some("producer")) {
         let path = directory.join(format!("{name}.key"));
-        let key = if path.exists() { read_key_file(&path) } else { generate_key_file(&path) }?;
+        let key = match name {
+            _ if path.exists() => read_key_file(&path),
+            "producer" => generate_key_file(&path),
+            _ => generate_identity_key_file(&path),
+        }?;
         rows.push([name.to_owned(), key.get_public_key().to_string()]);
     }
     read_or_create_token_file(&directory.join("api.token"))?;

@@ -1,17 +1,24 @@
-//! `key generate` and `key show`.
+//! `key generate`, `key show`, `key import` and `key export`.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use witness_relay::keys::{generate_key_file, generate_secp256k1_key_file, read_key_file};
+use witness_commitment::PublicKey;
+use witness_relay::Config;
+use witness_relay::keys::{
+    KeyConfig, RecordSummary, generate_key_file, generate_secp256k1_key_file, read_key_file,
+};
+use witness_relay::signer::SignerConfig;
 
-use super::output::print_line;
+use super::connection::DEFAULT_CONFIG_FILE;
+use super::output::{format_table, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum KeyCommand {
     /// Write a new key and print its public key
     Generate {
-        /// The file to create, with mode 0600. It is never overwritten
+        /// The file to create, with mode 0600. It is never overwritten. FILE.unused lets a producer
+        /// key's first start create its signing record
         file: PathBuf,
         /// Create a secp256k1 producer key instead of an Ed25519 key, and print its address
         #[arg(long)]
@@ -22,6 +29,47 @@ pub enum KeyCommand {
         /// An identity or producer key file
         file: PathBuf,
     },
+    /// Create or update a producer key's signing record. The key must not be in use anywhere else
+    Import {
+        /// The file from `key export`. It is marked as imported
+        #[arg(required_unless_present = "min_height")]
+        file: Option<PathBuf>,
+        /// The lowest height at which the key may sign a new block. It must be above every block
+        /// that the key may have signed
+        #[arg(long, value_name = "HEIGHT")]
+        min_height: Option<u64>,
+        #[command(flatten)]
+        key: KeyArguments,
+    },
+    /// Move the signing record of a stopped relay or signer into a file. The key then signs nothing here
+    Export {
+        /// The file to create. It contains no secret
+        file: PathBuf,
+        #[command(flatten)]
+        key: KeyArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct KeyArguments {
+    /// The public key, if producer_key_files has several
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    producer: Option<PublicKey>,
+    /// The relay's configuration file
+    #[arg(long, value_name = "FILE", env = "WITNESS_RELAY_CONFIG", default_value = DEFAULT_CONFIG_FILE)]
+    config: PathBuf,
+    /// Use the signer with this configuration file, instead of a relay
+    #[arg(long, value_name = "FILE")]
+    signer_config: Option<PathBuf>,
+}
+
+impl KeyArguments {
+    fn load_config(&self) -> Result<KeyConfig> {
+        Ok(match &self.signer_config {
+            Some(path) => SignerConfig::load(path)?.get_key_config(),
+            None => Config::load(&self.config)?.get_key_config(),
+        })
+    }
 }
 
 pub fn run_key_command(command: KeyCommand) -> Result<()> {
@@ -29,6 +77,35 @@ pub fn run_key_command(command: KeyCommand) -> Result<()> {
         KeyCommand::Generate { file, secp256k1: false } => generate_key_file(&file)?,
         KeyCommand::Generate { file, secp256k1: true } => generate_secp256k1_key_file(&file)?,
         KeyCommand::Show { file } => read_key_file(&file)?,
+        KeyCommand::Import { file, min_height, key } => {
+            let config = key.load_config()?;
+            return print_summary(config.import_record(
+                key.producer,
+                file.as_deref(),
+                min_height,
+            )?);
+        }
+        KeyCommand::Export { file, key } => {
+            print_summary(key.load_config()?.export_record(key.producer, &file)?)?;
+            let file = file.display();
+            return print_line(format!(
+                "The key signs nothing here. Move {file} to its new host, and import it there."
+            ));
+        }
     };
     print_line(key.get_public_key())
+}
+
+fn print_summary(summary: RecordSummary) -> Result<()> {
+    let heights = match summary.closed_height {
+        Some(closed_height) => format!("above height {closed_height}"),
+        None => "at any height".to_owned(),
+    };
+    let rows = [
+        ("producer", summary.producer.to_string()),
+        ("signing record", summary.path.display().to_string()),
+        ("signed blocks", summary.block_count.to_string()),
+        ("new blocks", heights),
+    ];
+    print_line(format_table(&[], rows.map(|(name, value)| [name.to_owned(), value])))
 }

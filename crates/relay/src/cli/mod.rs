@@ -45,7 +45,7 @@ enum Command {
     /// Check or print the configuration
     #[command(subcommand)]
     Config(node::ConfigCommand),
-    /// Create or show a key
+    /// Create or show a key, or move its signing record
     #[command(subcommand)]
     Key(key::KeyCommand),
     /// Hold producer keys in a separate process

@@ -123,7 +123,8 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     rows.extend(
         roster.map(|it| ("roster", format!("version {}, {} nodes", it.version, it.nodes.len()))),
     );
-    let warnings = list_config_warnings(config, &files, roster)?;
+    let mut warnings = list_config_warnings(config, &files, roster)?;
+    warnings.extend(config.get_key_config().list_missing_records()?);
     let has_warnings = !warnings.is_empty();
     rows.extend(warnings.into_iter().map(|warning| ("warning", warning)));
     print_line(format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value])))?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{Either, select, select_ok};
@@ -48,6 +48,14 @@ pub(crate) struct SignerClient {
     /// The keys with which the signer could sign at the latest probe, each with its closed height.
     closed_heights: Mutex<BTreeMap<PublicKey, Option<u64>>>,
     last_error: Mutex<Option<String>>,
+    /// Held during the call, so that requests without a token cannot multiply the signer's load.
+    sample: tokio::sync::Mutex<Option<Sample>>,
+}
+
+struct Sample {
+    query: (PublicKey, BlockId, Vec<BlockId>),
+    result: Result<Option<BlockId>, String>,
+    received_at: Instant,
 }
 
 impl SignerClient {
@@ -65,6 +73,7 @@ impl SignerClient {
             signed_blocks: Mutex::default(),
             closed_heights: Mutex::default(),
             last_error: Mutex::new(Some("the signer has not replied yet".to_owned())),
+            sample: Default::default(),
         })
     }
 
@@ -73,12 +82,9 @@ impl SignerClient {
         self.last_error.lock().clone()
     }
 
-    pub(super) fn can_sign(&self, producer: PublicKey) -> bool {
-        self.closed_heights.lock().contains_key(&producer)
-    }
-
-    pub(super) fn get_closed_height(&self, producer: PublicKey) -> Option<u64> {
-        *self.closed_heights.lock().get(&producer)?
+    /// Returns `None` if the signer could not sign with `producer` at the latest probe.
+    pub(super) fn get_closed_height(&self, producer: PublicKey) -> Option<Option<u64>> {
+        self.closed_heights.lock().get(&producer).copied()
     }
 
     /// Returns false only if the signer confirms that `producer` has signed nothing for `block`.
@@ -117,6 +123,25 @@ impl SignerClient {
         result.map_err(|error| SignError::Unavailable(self.describe_error(&error)))
     }
 
+    /// Like [`Self::find_unrecorded_block`], but repeats an equal call only after [`PROBE_INTERVAL`].
+    pub(super) async fn sample_unrecorded_block(
+        &self,
+        producer: PublicKey,
+        block: BlockId,
+        signed_blocks: Vec<BlockId>,
+    ) -> Result<Option<BlockId>, String> {
+        let (mut sample, query) = (self.sample.lock().await, (producer, block, signed_blocks));
+        if let Some(sample) = &*sample
+            && sample.query == query
+            && sample.received_at.elapsed() < PROBE_INTERVAL
+        {
+            return sample.result.clone();
+        }
+        let result = self.find_unrecorded_block(producer, block, query.2.clone()).await;
+        let result = result.map_err(|error| error.to_string());
+        sample.insert(Sample { query, result, received_at: Instant::now() }).result.clone()
+    }
+
     pub(super) async fn sign_commitment(
         &self,
         commitment: Commitment,
@@ -140,7 +165,7 @@ impl SignerClient {
                 Announcement { commitment, signature }.verify(&self.chain_id).map_err(Into::into)
             }
             Ok(Reply::Conflict(signed_root)) => return Err(SignError::Conflict(signed_root)),
-            Ok(Reply::Finalized(height)) => return Err(SignError::Finalized(height)),
+            Ok(Reply::Finalized(height)) => return Err(SignError::Closed(height)),
             reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
         };
         result.map_err(|error| SignError::Unavailable(self.describe_error(&error)))

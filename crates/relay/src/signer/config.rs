@@ -8,6 +8,7 @@ use witness_commitment::{ChainId, PublicKey};
 
 use crate::config::{Address, LogConfig, resolve_paths};
 use crate::files::read_toml;
+use crate::keys::KeyConfig;
 
 /// The keys that a relay's configuration also has mean the same there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,5 +42,15 @@ impl SignerConfig {
             .chain(record_directory.map(|path| ("signing_record_directory", path)));
         resolve_paths(path, named_paths)?;
         Ok(config)
+    }
+
+    /// Like [`crate::Config::get_key_config`].
+    pub fn get_key_config(&self) -> KeyConfig {
+        KeyConfig {
+            chain_id: self.chain_id.clone(),
+            key_files: self.producer_key_files.clone(),
+            record_directory: self.signing_record_directory.clone(),
+            is_signer: true,
+        }
     }
 }

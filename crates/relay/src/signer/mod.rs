@@ -36,10 +36,10 @@ fn start_record_refresh(records: &SigningRecords) {
     }
 }
 
-/// Call it at a stop: if a record was just replaced, only memory has its former entries.
+/// Call it at a stop: if a record was just removed, only memory has its entries.
 async fn flush_records(records: &SigningRecords) {
     let flushes = (records.values().cloned())
-        .map(|record| tokio::task::spawn_blocking(move || record.flush_state()));
+        .map(|record| tokio::task::spawn_blocking(move || record.refresh_state()));
     if tokio::time::timeout(FLUSH_TIMEOUT, join_all(flushes)).await.is_err() {
         tracing::warn!("a signing record was not flushed within {FLUSH_TIMEOUT:?}");
     }
@@ -68,6 +68,23 @@ impl Signer {
             }
             Self::Remote(client) => {
                 client.sign_commitment(commitment, finalized_height, is_repeat).await
+            }
+        }
+    }
+
+    /// Returns one of `signed_blocks` that `producer` signed with another record, unless its present
+    /// record decides on `block` anyway. Fails without a record, which an import may supply at any time.
+    pub(crate) async fn find_unrecorded_block(
+        self,
+        producer: PublicKey,
+        block: BlockId,
+        signed_blocks: Vec<BlockId>,
+    ) -> Result<Option<BlockId>, SignError> {
+        match self {
+            _ if signed_blocks.is_empty() => Ok(None),
+            Self::Local(record) => record.find_unrecorded_block(block, &signed_blocks),
+            Self::Remote(client) => {
+                client.find_unrecorded_block(producer, block, signed_blocks).await
             }
         }
     }
@@ -126,46 +143,34 @@ impl Signers {
         Ok(try_join_all(queries).await?.contains(&true))
     }
 
-    /// Returns one of `signed_blocks` that `producer`, a key of this relay, signed with another record,
-    /// unless its present record decides on `block` anyway.
-    pub(crate) async fn find_unrecorded_block(
+    /// Like [`Signer::find_unrecorded_block`], but a signer process's reply may be a second old.
+    pub(crate) async fn sample_unrecorded_block(
         &self,
         producer: PublicKey,
         block: BlockId,
         signed_blocks: Vec<BlockId>,
-    ) -> Result<Option<BlockId>, SignError> {
-        match &self.by_producer[&producer] {
-            _ if signed_blocks.is_empty() => Ok(None),
-            Signer::Local(record) => Ok(record.find_unrecorded_block(block, &signed_blocks)),
-            Signer::Remote(client) => {
-                client.find_unrecorded_block(producer, block, signed_blocks).await
+    ) -> Result<Option<BlockId>, String> {
+        match self.by_producer[&producer].clone() {
+            Signer::Remote(client) if !signed_blocks.is_empty() => {
+                client.sample_unrecorded_block(producer, block, signed_blocks).await
             }
+            signer => (signer.find_unrecorded_block(producer, block, signed_blocks).await)
+                .map_err(|error| error.to_string()),
         }
     }
 
-    /// Returns false if the record of `producer` has failed, or its signer is down or lacks that key.
-    pub(crate) fn can_sign(&self, producer: PublicKey) -> bool {
-        self.by_producer.get(&producer).is_none_or(|signer| match signer {
-            Signer::Local(record) => record.get_error().is_none(),
-            Signer::Remote(client) => client.can_sign(producer),
-        })
-    }
-
-    /// Returns the height up to which the record of `producer` refuses new blocks. For a signer
-    /// process, that is the result of the latest probe.
-    pub(crate) fn get_closed_height(&self, producer: PublicKey) -> Option<u64> {
+    /// Returns the height up to which the record of `producer` refuses new blocks, or `None` if that
+    /// key cannot sign at all. For a signer process, that is the result of the latest probe.
+    pub(crate) fn get_closed_height(&self, producer: PublicKey) -> Option<Option<u64>> {
         match self.by_producer.get(&producer)? {
-            Signer::Local(record) => record.get_closed_height(),
+            Signer::Local(record) => record.get_closed_height().ok(),
             Signer::Remote(client) => client.get_closed_height(producer),
         }
     }
 
-    /// Returns why a signing record or the signer process cannot be used, if one cannot.
-    pub(crate) fn get_warning(&self) -> Option<String> {
-        let local_error = self.by_producer.values().find_map(|signer| match signer {
-            Signer::Local(record) => record.get_error(),
-            Signer::Remote(_) => None,
-        });
-        local_error.or_else(|| self.client.as_ref()?.get_error())
+    /// Returns why each signing record, or the signer process, cannot be used.
+    pub(crate) fn list_warnings(&self) -> Vec<String> {
+        let local_errors = self.records.values().filter_map(|it| it.get_closed_height().err());
+        local_errors.chain(self.client.as_ref().and_then(|client| client.get_error())).collect()
     }
 }

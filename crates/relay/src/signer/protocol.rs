@@ -31,6 +31,7 @@ pub(super) enum Call {
     ListProducers,
     Sign {
         commitment: Commitment,
+        /// The record may prune entries up to this height.
         finalized_height: Option<u64>,
         /// The relay knows an earlier signature of `commitment`.
         #[serde(default)]
@@ -61,7 +62,7 @@ pub(super) enum Reply {
     Signed(Signature),
     /// The block is signed with this `witness_root`.
     Conflict(Hash),
-    /// The height is at or below this finalized height.
+    /// The record refuses new blocks up to this height. In store format 2, that includes finality.
     Finalized(u64),
     /// False only if the key has signed nothing for the block.
     MayHaveSigned(bool),

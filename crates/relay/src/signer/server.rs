@@ -17,10 +17,10 @@ use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity, wa
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use super::{Signer, SignerConfig, flush_records, start_record_refresh};
-use crate::keys::{read_identity_key_file, read_producer_key_files};
+use crate::keys::read_identity_key_file;
 use crate::logging::flush_log;
 use crate::sockets::listen_on;
-use crate::storage::{SignError, SigningRecords, open_signing_records};
+use crate::storage::{SignError, SigningRecords};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,14 +53,10 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
         drop(signal(SignalKind::from_raw(ignored))?);
     }
     let identity_key = read_identity_key_file(&config.identity_key_file)?;
-    let keys = read_producer_key_files(&config.producer_key_files)?;
-    let opened_config = config.clone();
+    let key_config = config.get_key_config();
     let opening = tokio::task::spawn_blocking(move || {
-        open_signing_records(
-            opened_config.producer_key_files.iter().zip(&keys),
-            opened_config.signing_record_directory.as_deref(),
-            &opened_config.chain_id,
-        )
+        key_config.check_records()?;
+        key_config.open_records()
     });
     let records = tokio::select! {
         records = opening => records??,
@@ -135,17 +131,14 @@ impl Server {
                 )),
                 // Relays probe with this call, and show an error as a warning.
                 Call::ListProducers if accepts_closed_heights => Reply::ClosedHeights(
-                    Vec::from_iter(self.records.iter().map(|(key, record)| {
-                        (
-                            *key,
-                            record.get_error().map_or_else(|| Ok(record.get_closed_height()), Err),
-                        )
-                    })),
+                    self.records.iter().map(|(key, it)| (*key, it.get_closed_height())).collect(),
                 ),
-                Call::ListProducers => match self.records.values().find_map(|it| it.get_error()) {
-                    Some(error) => Reply::Refused(error),
-                    None => Reply::Producers(self.records.keys().copied().collect()),
-                },
+                Call::ListProducers => {
+                    match self.records.values().find_map(|it| it.get_closed_height().err()) {
+                        Some(error) => Reply::Refused(error),
+                        None => Reply::Producers(self.records.keys().copied().collect()),
+                    }
+                }
                 Call::QuerySigned { producer, height, block_hash } => {
                     let (record, block) =
                         (self.records.get(&producer), BlockId { height, block_hash });
@@ -153,9 +146,10 @@ impl Server {
                 }
                 Call::FindUnrecorded { producer, block, signed_blocks } => {
                     match self.records.get(&producer) {
-                        Some(record) => {
-                            Reply::Unrecorded(record.find_unrecorded_block(block, &signed_blocks))
-                        }
+                        Some(record) => (Signer::Local(record.clone()))
+                            .find_unrecorded_block(producer, block, signed_blocks)
+                            .await
+                            .map_or_else(|it| Reply::Refused(it.to_string()), Reply::Unrecorded),
                         None => describe_missing_key(producer),
                     }
                 }
@@ -188,7 +182,7 @@ impl Server {
         match result {
             Ok(announcement) => Reply::Signed(announcement.signature),
             Err(SignError::Conflict(signed_root)) => Reply::Conflict(signed_root),
-            Err(SignError::Finalized(finalized_height)) => Reply::Finalized(finalized_height),
+            Err(SignError::Closed(closed_height)) => Reply::Finalized(closed_height),
             Err(error) => Reply::Refused(error.to_string()),
         }
     }

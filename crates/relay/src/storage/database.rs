@@ -22,15 +22,16 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use witness_os::commit_priority::run_commit;
 
-use super::overwrite_guard::{GuardedBackend, OverwriteGuard};
-use crate::files::{create_directory, get_parent_directory, has_other_lock, sync_parent_directory};
+use crate::files::{
+    create_directory, get_parent_directory, has_other_lock, read_inode_identity,
+    sync_parent_directory,
+};
 
 /// Covers the tables, the encoding of records and the body files. Raise it for every new kind or
 /// field of a record, so that earlier releases refuse the store.
@@ -145,9 +146,8 @@ pub(crate) struct Database {
     row_checksum: u64,
     /// The stamp of `source_file` after this process last wrote to it.
     written_stamp: Option<FileStamp>,
-    /// Whether each new file gets an `overwrite_guard`.
+    /// See [`Self::lock_guarded`].
     is_guarded: bool,
-    overwrite_guard: Option<Arc<OverwriteGuard>>,
     /// A load adds this row if the file is a copy, or is missing although it `has_existed`.
     loss_row: Option<(String, String)>,
     has_existed: bool,
@@ -158,9 +158,15 @@ pub(crate) struct Database {
 /// Changes if a file is replaced or written.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct FileStamp {
-    pub inode: (u64, u64),
+    inode: (u64, u64),
     len: u64,
-    pub modified_at: Option<SystemTime>,
+    modified_at: Option<SystemTime>,
+}
+
+impl FileStamp {
+    pub(super) fn read(path: &Path) -> Option<Self> {
+        fs::metadata(path).ok().map(Self::from)
+    }
 }
 
 impl From<fs::Metadata> for FileStamp {
@@ -186,14 +192,14 @@ impl Database {
             row_checksum: 0,
             written_stamp: None,
             is_guarded: false,
-            overwrite_guard: None,
             loss_row: None,
             has_existed: false,
             start_sequence: 0,
         })
     }
 
-    /// Like [`Self::lock`], but nothing is written to a file that another program has overwritten.
+    /// Like [`Self::lock`], but the database gets a `database_id`, and each new file empties the hard
+    /// links of the former one, which would pass for the original.
     pub(super) fn lock_guarded(path: PathBuf) -> Result<Self, DatabaseError> {
         Ok(Self { is_guarded: true, ..Self::lock(path)? })
     }
@@ -238,6 +244,8 @@ impl Database {
         &mut self,
         decode: impl FnOnce(&mut Rows, u64) -> Result<T, DatabaseError>,
     ) -> Result<T, DatabaseError> {
+        // After an earlier load, the handle's lock would look like that of another process.
+        self.handle = None;
         let FileContent { format_version, sequence, database_id, mut rows, may_be_outdated } =
             match open_if_exists(&self.path)? {
                 // redb's own lock reveals a process whose lock file was removed.
@@ -296,16 +304,28 @@ impl Database {
     /// Returns whether another program has removed, replaced or written the file or its lock file
     /// since the latest load, [`Self::commit_in_place`] or [`Self::replace_rows`].
     pub(super) fn is_changed_externally(&self) -> bool {
-        fs::metadata(&self.path).ok().map(FileStamp::from) != self.written_stamp
-            || self.overwrite_guard.as_ref().is_some_and(|guard| guard.is_overwritten())
+        FileStamp::read(&self.path) != self.written_stamp
             || !is_file_at(&self.lock_file, &get_lock_path(&self.path)).unwrap_or(false)
             || read_confirmed_sequence(&self.lock_file) != self.sequence
     }
 
-    /// Returns the rows of whatever file is now at the path. Its sequence number may be lower.
-    pub(super) fn read_external_rows(&self) -> Result<Rows, DatabaseError> {
-        open_if_exists(&self.path)?
-            .map_or(Ok(Rows::new()), |file| Ok(read_file(&file, Confirmation::default())?.rows))
+    /// Fails if a new file would destroy other rows, or leave an outdated original elsewhere.
+    pub(super) fn check_replaceable(&self) -> io::Result<()> {
+        let link_count = self.source_file.as_ref().map(|file| file.metadata().map(|it| it.nlink()));
+        if !self.is_linked()? && link_count.transpose()? > Some(0) {
+            return Err(io::Error::other("it was moved while in use: move it back"));
+        }
+        let has_own_rows = |file| {
+            read_file(&file, Confirmation::default())
+                .is_ok_and(|content| compute_row_checksum(&content.rows) == self.row_checksum)
+        };
+        let is_unchanged = FileStamp::read(&self.path) == self.written_stamp;
+        match is_unchanged || open_if_exists(&self.path)?.is_none_or(has_own_rows) {
+            true => Ok(()),
+            false => Err(io::Error::other(
+                "another program has overwritten it: delete it, and it is rewritten from memory",
+            )),
+        }
     }
 
     /// Continues in a new file with exactly these `rows`.
@@ -383,16 +403,21 @@ impl Database {
             // A file that a crash has left may belong to another user.
             let _ = fs::remove_file(&partial_path);
             let file = create_file_like(&partial_path, &self.path)?;
-            let guard = self.is_guarded.then(|| OverwriteGuard::open(&partial_path)).transpose()?;
             let (handle, row_checksum) =
-                write_database(file, guard.clone(), self.sequence + 1, self.database_id, rows)?;
+                write_database(file, self.sequence + 1, self.database_id, rows)?;
+            let former_file = self.is_guarded.then(|| File::options().write(true).open(&self.path));
             let source_file = File::open(&partial_path)?;
             fs::rename(&partial_path, &self.path)?;
             (self.source_file, self.handle) = (Some(source_file), None);
-            (self.row_checksum, self.overwrite_guard) = (row_checksum, guard);
+            self.row_checksum = row_checksum;
             self.update_stamp();
             self.undo_changes.clear();
             sync_parent_directory(&self.path)?;
+            if let Some(Ok(file)) = former_file
+                && file.metadata()?.nlink() > 0
+            {
+                file.set_len(0).and_then(|()| file.sync_all())?;
+            }
             self.confirm_commit(handle)
         };
         // The space of an incomplete copy is freed. It is already gone if the rename succeeded.
@@ -439,33 +464,28 @@ pub(super) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
 pub(super) fn check_space(path: &Path) -> Result<(), DatabaseError> {
     let directory = path.ancestors().find(|path| path.is_dir()).unwrap_or(Path::new("."));
     let rows = inspect_rows(path).unwrap_or_default();
-    write_database(tempfile::tempfile_in(directory)?, None, 1, 0, &rows).map(drop)
+    write_database(tempfile::tempfile_in(directory)?, 1, 0, &rows).map(drop)
 }
 
 /// Writes `rows` to the empty `file`. Returns the database and the checksum of its rows.
 fn write_database(
     file: File,
-    guard: Option<Arc<OverwriteGuard>>,
     sequence: u64,
     database_id: u64,
     rows: &Rows,
 ) -> Result<(redb::Database, u64), DatabaseError> {
+    let inode_hash = hash_inode(read_inode_identity(&file)?);
     let metadata =
-        [("sequence", sequence), ("database_id", database_id), ("inode_hash", hash_inode(&file)?)];
-    let backend = FileBackend::new(file);
-    let mut builder = redb::Builder::new();
-    builder.set_cache_size(CACHE_BYTES);
-    let handle = match guard {
-        Some(guard) => builder.create_with_backend(GuardedBackend { backend, guard }),
-        None => builder.create_with_backend(backend),
-    };
-    let handle = handle.map_err(redb::Error::from)?;
+        [("sequence", sequence), ("database_id", database_id), ("inode_hash", inode_hash)];
+    let handle = (redb::Builder::new().set_cache_size(CACHE_BYTES))
+        .create_with_backend(FileBackend::new(file))
+        .map_err(redb::Error::from)?;
     let changes = rows.iter().map(|(key, value)| (key, Some(value)));
     let row_checksum = write_changes(&handle, &metadata, 0, changes, &mut Changes::new())?;
     Ok((handle, row_checksum))
 }
 
-fn get_lock_path(path: &Path) -> PathBuf {
+pub(super) fn get_lock_path(path: &Path) -> PathBuf {
     path.with_added_extension("lock")
 }
 
@@ -589,15 +609,8 @@ fn read_checked_value(file: &File, offset: u64) -> u64 {
     if is_read && value == !complement { value } else { 0 }
 }
 
-/// Hashes the inode number and, if the file system has one, the birth time. Neither can be set by a
-/// program that copies files. The device number is left out, because a reboot can change it.
-fn hash_inode(file: &File) -> io::Result<u64> {
-    let metadata = file.metadata()?;
-    let created_at = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(hash_row(
-        &metadata.ino().to_string(),
-        &created_at.unwrap_or_default().as_nanos().to_string(),
-    ))
+fn hash_inode((inode, created_at_ns): (u64, u128)) -> u64 {
+    hash_row(&inode.to_string(), &created_at_ns.to_string())
 }
 
 pub(super) struct FileContent {
@@ -650,7 +663,10 @@ fn read_file(file: &File, confirmation: Confirmation) -> Result<FileContent, Dat
     if format_version != FIRST_FORMAT_VERSION {
         verify_row_checksum(&rows, row_checksum)?;
     }
-    let may_be_outdated = inode_hash != 0 && inode_hash != hash_inode(file)?;
+    // Format 1 has no hash. The kernel that wrote the file may have reported no birth time.
+    let identity = read_inode_identity(file)?;
+    let may_be_outdated =
+        ![0, hash_inode(identity), hash_inode((identity.0, 0))].contains(&inode_hash);
     Ok(FileContent { format_version, sequence, database_id, rows, may_be_outdated })
 }
 
@@ -822,16 +838,21 @@ mod tests {
     }
 
     #[test]
-    fn a_commit_neither_damages_nor_hides_a_copy_over_a_guarded_file() {
+    fn a_commit_after_a_copy_over_the_file_leaves_every_row_or_damage() {
         let directory = tempfile::tempdir().unwrap();
         let (source, target) = (directory.path().join("source"), directory.path().join("target"));
         commit_rows(&mut Database::lock(source.clone()).unwrap(), &build_rows(0..3));
         let mut database = Database::lock_guarded(target.clone()).unwrap();
-        commit_rows(&mut database, &build_rows(3..6));
-        fs::copy(source, target).unwrap();
-        assert!(database.commit_in_place(&[("3".to_owned(), None)].into()).is_err());
-        assert!(database.is_changed_externally());
-        assert_eq!(database.read_external_rows().unwrap(), build_rows(0..3));
+        commit_rows(&mut database, &build_rows(3..60));
+        fs::copy(source, &target).unwrap();
+        assert!(database.is_changed_externally() && database.check_replaceable().is_err());
+        // The copy may also fall between that check and the commit.
+        let result = database.commit_in_place(&[("3".to_owned(), None)].into());
+        match inspect_file(&target) {
+            Ok(content) if content.may_be_outdated => {}
+            Ok(content) => assert!(result.is_ok() && content.rows == build_rows(4..60)),
+            Err(error) => assert!(error.is_content_lost(), "{error}"),
+        }
     }
 
     #[test]

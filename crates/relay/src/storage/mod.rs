@@ -7,22 +7,17 @@
 mod body_host;
 mod database;
 mod migration;
-mod overwrite_guard;
 mod record_queue;
 mod record_store;
 mod recovery;
-mod signed_state;
-mod signing_record;
-mod signing_record_file;
-mod signing_record_location;
-mod signing_record_paths;
+mod signing;
 mod startup;
 mod store_space;
 
 pub(crate) use body_host::RelayBodyHost;
 pub(crate) use record_queue::{RecordQueue, SyncRequest};
 pub(crate) use record_store::RecordStore;
-pub(crate) use signing_record::{SignError, SigningRecord, SigningRecords, open_signing_records};
-pub(crate) use signing_record_paths::RecordPaths;
+pub use signing::{Interchange, KeyConfig, RecordSummary};
+pub(crate) use signing::{SignError, SigningRecord, SigningRecords};
 pub(crate) use startup::Storage;
 pub(crate) use witness_os::files::DISK_ADVICE;

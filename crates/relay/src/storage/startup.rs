@@ -13,8 +13,7 @@ use super::database::check_space;
 use super::migration::migrate_reset_files;
 use super::record_store::FILE_NAME;
 use super::recovery::{list_missing_own_ids, reconcile_published_bodies, restore_own_commitments};
-use super::signing_record::check_signing_records;
-use super::{RecordQueue, RecordStore, SigningRecords, open_signing_records};
+use super::{KeyConfig, RecordQueue, RecordStore, SigningRecords};
 use crate::config::{Config, ConfigFiles, StorageConfig};
 use crate::data_directory::{format_chain_digest, write_chain_marker};
 use crate::files::check_writable_directory;
@@ -29,11 +28,9 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn open(config: &Config, files: &ConfigFiles) -> Result<Self> {
-        let keys = config.producer_key_files.iter().zip(&files.producer_keys);
-        let record_directory = config.signing_record_directory.as_deref();
+        let key_config = config.get_key_config();
         // A refusal must precede the conversion of any store, so that the earlier release still starts.
-        let record_paths = check_signing_records(keys.clone(), record_directory, &config.chain_id)?;
-        let record_paths = Vec::from_iter(record_paths.into_iter().map(|(paths, _)| paths.record));
+        let record_paths = Vec::from_iter(key_config.check_records()?.into_iter().map(|it| it.0));
         let start_marker = config.get_start_marker();
         let body_directory = config.get_body_directory();
         let has_existed = start_marker.exists()
@@ -49,9 +46,8 @@ impl Storage {
             })?;
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
-        let signing_records = config.write_with_eviction(&record_paths, || {
-            open_signing_records(keys.clone(), record_directory, &config.chain_id)
-        })?;
+        let signing_records =
+            config.write_with_eviction(&record_paths, || key_config.open_records())?;
         let StorageConfig { disk_cache_mib, unfinalized_limit_mib, .. } = config.storage;
         let limits = CacheLimits { disk_cache_mib, unfinalized_limit_mib };
         let mut body_cache = BodyCache::open(&body_directory, limits)
@@ -108,12 +104,20 @@ impl Config {
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         files.check_roster(&stored.rosters)?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
-        let directory = self.signing_record_directory.as_deref();
-        let keys = self.producer_key_files.iter().zip(&files.producer_keys);
-        for (paths, _) in check_signing_records(keys, directory, &self.chain_id)? {
-            check_copy(&paths.record)?;
+        for (path, _) in self.get_key_config().check_records()? {
+            check_copy(&path)?;
         }
         Ok(stored.rosters.get_latest().cloned())
+    }
+
+    /// Returns the settings that locate the producer keys and their signing records.
+    pub fn get_key_config(&self) -> KeyConfig {
+        KeyConfig {
+            chain_id: self.chain_id.clone(),
+            key_files: self.producer_key_files.clone(),
+            record_directory: self.signing_record_directory.clone(),
+            is_signer: false,
+        }
     }
 
     /// Returns the file that reveals an emptied or former `data_directory`.

@@ -28,6 +28,8 @@ mod session_lost_disks;
 mod session_model;
 mod session_rollbacks;
 mod signer;
+mod signing_imports;
+mod signing_migration;
 mod signing_records;
 mod storage;
 mod store_formats;

@@ -24,8 +24,7 @@ impl TestSigner {
     pub fn create(network: &mut Network, relay_count: usize) -> Self {
         let directory = network[0].directory.with_file_name("signer");
         fs::create_dir(&directory).unwrap();
-        fs::rename(network[0].directory.join("producer.key"), directory.join("producer.key"))
-            .unwrap();
+        move_unused_key(&network[0].directory, &directory);
         let identity_key = SecretKey::from_bytes(rand::random());
         write_key_file(&directory.join("identity.key"), &identity_key).unwrap();
         let (host, _) = network[0].config.api.listen_address.as_str().split_once(':').unwrap();
@@ -73,6 +72,14 @@ impl TestSigner {
             log.contains("listening")
         })
         .await;
+    }
+
+    /// Runs a command with the configuration of the latest process, and returns its error if it fails.
+    pub fn run_command(&self, arguments: &str) -> Result<(), String> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+        command.args(arguments.split(' ')).arg("--signer-config");
+        let output = command.arg(self.directory.join("signer.toml")).output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
     }
 
     pub fn send_signal(&self, signal: Signal) {

@@ -1,10 +1,9 @@
-//! A producer key finds its record, and errors say truly whether it has signed.
+//! A producer key signs one witness for a block, and errors say truly whether it has signed.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{XattrFlags, setxattr};
 use rustix::process::Signal;
 use witness_client::types::{Header, ScheduleUpdate, Turn};
 use witness_commitment::{Hash, SecretKey};
@@ -15,7 +14,7 @@ use crate::signer::{TestSigner, try_publish};
 use crate::support::*;
 
 /// Returns a stopped producer that has signed the returned block.
-async fn sign_block(record_directory: Option<&str>) -> (TestNode, Block) {
+pub async fn sign_block(record_directory: Option<&str>) -> (TestNode, Block) {
     let (mut node, block) = (Network::create(1).nodes.remove(0), Block::generate(1, 10));
     node.config.signing_record_directory = record_directory.map(Into::into);
     node.start_ready().await;
@@ -24,16 +23,17 @@ async fn sign_block(record_directory: Option<&str>) -> (TestNode, Block) {
     (node, block)
 }
 
-fn move_records(source: &Path, target: &Path) {
-    fs::create_dir_all(target).unwrap();
-    for path in list_signing_records(source) {
-        if path.to_string_lossy().contains(".redb") {
-            fs::rename(&path, target.join(path.file_name().unwrap())).unwrap();
-        }
-    }
+pub fn remove_records(directory: &Path) {
+    list_signing_records(directory).iter().for_each(|path| fs::remove_file(path).unwrap());
 }
 
-fn find_record(directory: &Path) -> PathBuf {
+/// An operator who has lost the record states a `--min-height` that is too low.
+fn replace_with_empty_record(node: &TestNode) {
+    remove_records(&node.directory);
+    run_command(node, "key import --min-height 0").unwrap();
+}
+
+pub fn find_record(directory: &Path) -> PathBuf {
     list_files(directory)
         .into_iter()
         .find(|path| path.extension() == Some("redb".as_ref()))
@@ -51,34 +51,6 @@ async fn query_signed(node: &TestNode, block: &Block) -> bool {
 }
 
 #[tokio::test]
-async fn finds_a_record_that_moved_between_the_key_and_a_record_directory() {
-    for (source, target) in [(None, Some("signed")), (Some("signed"), None)] {
-        let (old_node, block) = sign_block(source).await;
-        let mut new_node = Network::create(1).nodes.remove(0);
-        new_node.config.signing_record_directory = target.map(Into::into);
-        move_records(
-            &old_node.directory.join(source.unwrap_or_default()),
-            &new_node.directory.join(target.unwrap_or_default()),
-        );
-        fs::create_dir(new_node.get_data_directory()).unwrap();
-        assert_signing_record_has(&mut new_node, &block).await;
-    }
-}
-
-#[tokio::test]
-async fn finds_its_record_after_the_record_directory_changes() {
-    let (mut node, mut block) = sign_block(Some("first")).await;
-    for directory in [Some("second"), None, Some("first")] {
-        node.config.signing_record_directory = directory.map(Into::into);
-        assert_signing_record_has(&mut node, &block).await;
-        block = Block::generate(block.height + 1, 10);
-        node.start_ready().await;
-        node.publish_witness(&block).await.unwrap();
-        node.kill().await;
-    }
-}
-
-#[tokio::test]
 async fn a_renamed_key_keeps_its_entries_and_its_successor_gets_none() {
     let (mut node, block) = sign_block(None).await;
     let (key_path, new_key) = (node.directory.join("producer.key"), SecretKey::from_bytes([1; 32]));
@@ -89,6 +61,8 @@ async fn a_renamed_key_keeps_its_entries_and_its_successor_gets_none() {
     node.publish_witness(&block.with_other_witness()).await.unwrap();
     node.kill().await;
     node.config.producer_key_files.push("old.key".into());
+    let producer = get_producer_key().get_public_key();
+    run_command(&node, &format!("key import --min-height 0 --producer {producer}")).unwrap();
     assert_signing_record_has(&mut node, &block).await;
 }
 
@@ -106,23 +80,6 @@ async fn a_key_and_its_record_take_the_file_names_of_a_retired_key() {
     }
     fs::rename(old_node.directory.join("producer.key"), key_path).unwrap();
     fs::rename(find_record(&old_node.directory), find_record(&node.directory)).unwrap();
-    assert_signing_record_has(&mut node, &block).await;
-}
-
-#[tokio::test]
-async fn refuses_to_start_with_a_missing_or_earlier_record() {
-    let (mut node, block) = sign_block(None).await;
-    let (directory, elsewhere) = (node.directory.clone(), node.directory.join("elsewhere"));
-    move_records(&directory, &elsewhere);
-    assert_refuses_to_start(&mut node, "is now missing or an earlier copy").await;
-    move_records(&elsewhere, &directory);
-    node.config.signing_record_directory = Some("signed".into());
-    assert_signing_record_has(&mut node, &block).await;
-
-    // The record beside the key remains, but it is not the latest.
-    fs::remove_dir_all(directory.join("signed")).unwrap();
-    let error = check_config(&node).unwrap_err();
-    fs::remove_file(error.rsplit_once("delete ").unwrap().1.trim()).unwrap();
     assert_signing_record_has(&mut node, &block).await;
 }
 
@@ -209,32 +166,6 @@ async fn warns_while_a_local_or_remote_signing_record_cannot_be_written() {
 }
 
 #[tokio::test]
-async fn merges_a_record_that_is_moved_or_copied_to_a_running_signer() {
-    for (record_directory, is_copied) in [(None, false), (None, true), (Some("signed"), false)] {
-        let (old_node, block) = sign_block(record_directory).await;
-        let mut network = Network::create(1);
-        let mut signer = TestSigner::create(&mut network, 1);
-        signer.restart().await;
-        network.start_all().await;
-        // The signer stops listing a directory that has not changed for some time.
-        fs::File::open(&signer.directory).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        let new_block = Block::generate(2, 10);
-        network[0].publish_witness(&new_block).await.unwrap();
-        let source = old_node.directory.join(record_directory.unwrap_or_default());
-        match is_copied {
-            true => _ = fs::copy(find_record(&source), find_record(&signer.directory)).unwrap(),
-            false => move_records(&source, &signer.directory),
-        }
-        assert_eq!(try_publish(&network[0], &block.with_other_witness()).await.0, 409);
-        signer.restart().await;
-        network[0].kill().await;
-        for block in [&block, &new_block] {
-            assert_signing_record_has(&mut network[0], block).await;
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_repeated_signature_writes_nothing() {
     let (mut node, block) = sign_block(None).await;
     let path = find_record(&node.directory);
@@ -247,16 +178,6 @@ async fn a_repeated_signature_writes_nothing() {
     assert!(fs::read(&path).unwrap() == expected_content);
 }
 
-/// The copy has no record, no reference to one and no peer, so it equals a key that has never signed.
-#[tokio::test]
-#[should_panic(expected = "the key signed a second witness")]
-async fn a_bare_copy_of_a_key_refuses_other_bytes() {
-    let (_, block) = sign_block(None).await;
-    let network = Network::start_line(1).await;
-    let (status, ..) = try_publish(&network[0], &block.with_other_witness()).await;
-    assert_ne!(status, 200, "the key signed a second witness");
-}
-
 #[tokio::test]
 async fn a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_has_passed() {
     let mut network = Network::start_line(2).await;
@@ -267,7 +188,7 @@ async fn a_key_that_has_signed_without_its_record_refuses_blocks_that_the_chain_
     network[0].publish_witness(&blocks[1]).await.unwrap();
     network[0].kill().await;
     fs::remove_dir_all(network[0].get_data_directory()).unwrap();
-    list_signing_records(&network[0].directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    replace_with_empty_record(&network[0]);
     network.start_all().await;
     let node = &network[0];
     node.client.post_headers(&[1, 2].map(|index| blocks[index].get_header())).await.unwrap();
@@ -288,14 +209,15 @@ async fn start_with_incomplete_record() -> (Network, TestSigner) {
     network.start_all().await;
     network[0].publish_witness(&Block::generate(1, 10)).await.unwrap();
     network[0].stop().await;
-    restart_without_record(&mut signer).await;
+    restart_with_empty_record(&mut signer).await;
     network.start_all().await;
     (network, signer)
 }
 
-async fn restart_without_record(signer: &mut TestSigner) {
+async fn restart_with_empty_record(signer: &mut TestSigner) {
     signer.kill_process();
-    list_signing_records(&signer.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    remove_records(&signer.directory);
+    signer.run_command("key import --min-height 0").unwrap();
     signer.restart().await;
 }
 
@@ -397,17 +319,19 @@ async fn a_repeated_publish_does_not_complete_a_record() {
 #[tokio::test]
 async fn the_former_record_completes_one_with_a_repeated_publish() {
     let (mut node, block) = sign_block(None).await;
-    let (directory, elsewhere) = (node.directory.clone(), node.directory.join("elsewhere"));
-    move_records(&directory, &elsewhere);
-    list_signing_records(&directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    let export_file = node.directory.join("record.json");
+    run_command(&node, &format!("key export {}", export_file.display())).unwrap();
+    replace_with_empty_record(&node);
     node.start_ready().await;
     node.publish_witness(&block).await.unwrap();
     let blocks = [2, 3].map(|height| Block::generate(height, 10));
     node.client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
     assert_refuses_as_unrecorded(&node, &blocks[0]).await;
-    move_records(&elsewhere, &directory);
-    wait_until("the record is merged", async || try_publish(&node, &blocks[0]).await.0 == 200)
-        .await;
+    node.stop().await;
+    run_command(&node, &format!("key import {}", export_file.display())).unwrap();
+    node.start_ready().await;
+    node.client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
+    node.publish_witness(&blocks[0]).await.unwrap();
 }
 
 #[tokio::test]
@@ -415,7 +339,7 @@ async fn a_running_relay_notices_that_its_signer_has_lost_the_record() {
     let (network, mut signer) = start_with_incomplete_record().await;
     let blocks = [2, 3, 4].map(|height| Block::generate(height, 10));
     network[0].publish_witness(&blocks[0]).await.unwrap();
-    restart_without_record(&mut signer).await;
+    restart_with_empty_record(&mut signer).await;
     network[0].client.post_headers(&blocks.each_ref().map(Block::get_header)).await.unwrap();
     assert_refuses_as_unrecorded(&network[0], &blocks[1]).await;
 }
@@ -429,6 +353,8 @@ async fn an_earlier_copy_of_a_record_refuses_the_heights_up_to_a_block_that_it_l
     node.publish_witness(&Block::generate(3, 10)).await.unwrap();
     node.stop().await;
     paths.iter().zip(contents).for_each(|(path, content)| fs::write(path, content).unwrap());
+    // This makes the copy look like a snapshot of the disk.
+    run_command(&node, "key import --min-height 0").unwrap();
     node.start_ready().await;
     for height in [2, 3] {
         let block = Block { hash: Hash([9; 32]), ..Block::generate(height, 10) };
@@ -442,7 +368,7 @@ async fn an_earlier_copy_of_a_record_refuses_the_heights_up_to_a_block_that_it_l
 #[tokio::test]
 async fn producer_is_not_ready_while_its_incomplete_record_refuses_the_next_block() {
     let (mut node, block) = sign_block(None).await;
-    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    replace_with_empty_record(&node);
     node.start_ready().await;
     let sibling = Block { hash: Hash([9; 32]), ..block };
     // The record lacks block 1, so it refuses that height and accepts the next one.
@@ -468,7 +394,7 @@ async fn producer_is_not_ready_after_a_refusal_at_a_tip_below_an_unrecorded_bloc
     node.start_ready().await;
     node.publish_witness(&Block::generate(3, 10)).await.unwrap();
     node.kill().await;
-    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    replace_with_empty_record(&node);
     node.start_ready().await;
     let tip = Block::generate(block.height + 1, 10);
     node.post_header(&tip).await;
@@ -477,13 +403,12 @@ async fn producer_is_not_ready_after_a_refusal_at_a_tip_below_an_unrecorded_bloc
 }
 
 #[tokio::test]
-#[should_panic(expected = "/readyz is 200 while height 2 is refused")]
 async fn producer_is_not_ready_after_refusals_at_the_next_height_and_at_an_unrecorded_tip() {
     let (mut node, _) = sign_block(None).await;
     node.start_ready().await;
     node.publish_witness(&Block::generate(2, 10)).await.unwrap();
     node.kill().await;
-    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    replace_with_empty_record(&node);
     node.start_ready().await;
     let [tip, next_block] =
         [1, 2].map(|height| Block { hash: Hash([9; 32]), ..Block::generate(height, 10) });
@@ -497,9 +422,31 @@ async fn producer_is_not_ready_after_refusals_at_the_next_height_and_at_an_unrec
 }
 
 #[tokio::test]
+async fn readiness_follows_the_record_of_a_signer_without_any_publish() {
+    let (network, mut signer) = start_with_incomplete_record().await;
+    let node = &network[0];
+    node.post_header(&Block::generate(0, 10)).await;
+    let wait_for_warning = async |expected: &str| {
+        wait_until(expected, async || {
+            let status = node.client.get_status().await.unwrap();
+            !status.ready && status.warnings.iter().any(|warning| warning.contains(expected))
+        })
+        .await;
+        assert_eq!(node.send_request("GET /readyz", b"").await.status, 503);
+    };
+    wait_for_warning("signing record lacks").await;
+    signer.kill_process();
+    signer.run_command("key import --min-height 2").unwrap();
+    signer.restart().await;
+    wait_for_warning("up to height 1").await;
+    node.post_header(&Block::generate(1, 10)).await;
+    node.client.check_readiness().await.unwrap();
+}
+
+#[tokio::test]
 async fn signed_is_true_for_a_descheduled_commitment_that_the_record_lacks() {
     let (mut node, block) = sign_block(None).await;
-    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    replace_with_empty_record(&node);
     node.start_ready().await;
     schedule_key(&node, &SecretKey::from_bytes([1; 32])).await;
     node.wait_until_ready().await;
@@ -516,7 +463,7 @@ async fn signed_is_true_for_a_descheduled_commitment_that_the_record_lacks() {
 async fn before_any_header_an_incomplete_record_refuses_a_block_below_the_next_turn() {
     let (mut node, _) = sign_block(None).await;
     let next_key = SecretKey::from_bytes([1; 32]);
-    list_signing_records(&node.directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+    replace_with_empty_record(&node);
     write_key_file(&node.directory.join("next.key"), &next_key).unwrap();
     node.config.producer_key_files.push("next.key".into());
     node.start_ready().await;
@@ -524,20 +471,6 @@ async fn before_any_header_an_incomplete_record_refuses_a_block_below_the_next_t
     node.client.put_schedule(&ScheduleUpdate { version: 2, turns }).await.unwrap();
     node.publish_witness(&Block::generate(3, 10)).await.unwrap();
     assert_refuses_as_unrecorded(&node, &Block::generate(2, 10)).await;
-}
-
-/// The node's inputs equal those of a key that lost its record before it signed block 2.
-#[tokio::test]
-#[should_panic(expected = "the key signed a second witness")]
-async fn an_incomplete_record_refuses_other_bytes_for_the_tip() {
-    let (mut old_node, block) = sign_block(None).await;
-    let tip = Block::generate(2, 10);
-    old_node.start_ready().await;
-    old_node.publish_witness(&tip).await.unwrap();
-    let (network, _signer) = start_with_incomplete_record().await;
-    network[0].client.post_headers(&[block.get_header(), tip.get_header()]).await.unwrap();
-    let (status, ..) = try_publish(&network[0], &tip.with_other_witness()).await;
-    assert_ne!(status, 200, "the key signed a second witness");
 }
 
 #[tokio::test]
@@ -548,19 +481,6 @@ async fn a_new_key_signs_blocks_that_the_chain_has_passed() {
     for index in [1, 0, 2] {
         network[0].publish_witness(&blocks[index]).await.unwrap();
     }
-}
-
-#[tokio::test]
-async fn a_hard_link_to_the_key_finds_its_record() {
-    let (mut node, block) = sign_block(None).await;
-    let key_path = node.directory.join("producer.key");
-    // Without extended attributes, only a link in the key's directory can find it.
-    let has_attributes = setxattr(&key_path, "user.test", b"", XattrFlags::empty()).is_ok();
-    let link_path = node.directory.join(if has_attributes { "other/link.key" } else { "link.key" });
-    fs::create_dir_all(link_path.parent().unwrap()).unwrap();
-    fs::hard_link(key_path, &link_path).unwrap();
-    node.config.producer_key_files = vec![link_path];
-    assert_signing_record_has(&mut node, &block).await;
 }
 
 #[tokio::test]
@@ -595,31 +515,6 @@ async fn a_start_reads_each_record_a_few_times_however_many_keys_share_the_direc
 }
 
 #[tokio::test]
-async fn a_stop_directly_after_a_copy_keeps_the_entries_of_both_records() {
-    let (old_node, block) = sign_block(None).await;
-    let (mut network, new_block) = (Network::start_line(1).await, Block::generate(2, 10));
-    let node = &mut network[0];
-    node.publish_witness(&new_block).await.unwrap();
-    fs::copy(find_record(&old_node.directory), find_record(&node.directory)).unwrap();
-    node.stop().await;
-    for block in [&block, &new_block] {
-        assert_signing_record_has(node, block).await;
-    }
-}
-
-#[tokio::test]
-async fn a_moved_record_may_replace_one_without_entries() {
-    let (old_node, block) = sign_block(None).await;
-    let mut node = Network::create(1).nodes.remove(0);
-    for _ in 0..2 {
-        node.start().await;
-        node.stop().await;
-    }
-    move_records(&old_node.directory, &node.directory);
-    assert_signing_record_has(&mut node, &block).await;
-}
-
-#[tokio::test]
 async fn a_new_key_does_not_inherit_the_pruned_height_of_a_converted_record() {
     let mut node = Network::create(1).nodes.remove(0);
     let [block, ..] = unpack_store_format_1(&node);
@@ -636,6 +531,8 @@ async fn a_new_key_does_not_inherit_the_pruned_height_of_a_converted_record() {
         fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
     }
     node.config.producer_key_files.push("old.key".into());
+    let producer = get_producer_key().get_public_key();
+    run_command(&node, &format!("key import --min-height 0 --producer {producer}")).unwrap();
     assert_signing_record_has(&mut node, &block).await;
 }
 
@@ -656,30 +553,15 @@ async fn a_start_that_a_record_prevents_converts_no_store_and_names_the_remedy()
 }
 
 #[tokio::test]
-async fn a_key_in_use_keeps_signing_beside_an_unreadable_record_and_merges_it_after_a_repair() {
-    let (old_node, old_block) = sign_block(None).await;
-    let network = Network::start_line(1).await;
-    let node = &network[0];
-    node.publish_witness(&Block::generate(2, 10)).await.unwrap();
-    let path = find_record(&node.directory).to_string_lossy().replace("producer.key", "second.key");
-    fs::write(&path, "unreadable").unwrap();
-    node.publish_witness(&Block::generate(3, 10)).await.unwrap();
-    assert_eq!(try_publish(node, &old_block.with_other_witness()).await.0, 507);
-    fs::rename(find_record(&old_node.directory), path).unwrap();
-    assert_eq!(try_publish(node, &old_block.with_other_witness()).await.0, 409);
-}
-
-/// Without its content or its key file, that record may be this key's under a former name.
-#[tokio::test]
-#[should_panic(expected = "the record of another key stopped signing")]
 async fn signs_beside_an_unreadable_record_of_an_absent_key() {
-    let network = Network::start_line(1).await;
-    let (node, block) = (&network[0], Block::generate(1, 10));
-    let path = find_record(&node.directory).to_string_lossy().replace("producer.key", "second.key");
-    fs::write(&path, "unreadable").unwrap();
-    let (status, ..) = try_publish(node, &block).await;
-    assert!(matches!(status, 200 | 507), "status {status}");
-    fs::remove_file(path).unwrap();
-    node.publish_witness(&block).await.unwrap();
-    assert_eq!(status, 200, "the record of another key stopped signing");
+    let mut network = Network::create(1);
+    let node = &mut network[0];
+    let extension = format!("signed-{:.8}.redb", blake3::hash(b"test-1").to_hex());
+    fs::write(node.directory.join("second.key").with_added_extension(extension), "unreadable")
+        .unwrap();
+    for height in [1, 2] {
+        node.start_ready().await;
+        node.publish_witness(&Block::generate(height, 10)).await.unwrap();
+        node.stop().await;
+    }
 }

@@ -88,20 +88,6 @@ async fn producer_refuses_other_bytes_after_losing_its_data_directory() {
     node.assert_delivers(&block).await;
 }
 
-#[tokio::test]
-async fn producer_does_not_start_with_a_damaged_signing_record() {
-    let mut network = Network::start_line(1).await;
-    let node = &mut network[0];
-    node.publish_witness(&Block::generate(1, 10)).await.unwrap();
-    node.kill().await;
-    let files = list_files(&node.directory);
-    fs::write(files.iter().find(|path| path.extension() == Some("redb".as_ref())).unwrap(), "")
-        .unwrap();
-    node.spawn_process();
-    assert!(!node.wait_for_exit().await.success());
-    assert!(node.read_log().contains("cannot open the signing record"));
-}
-
 /// P4, toward the validator.
 #[tokio::test]
 async fn fetches_a_flipped_truncated_or_swapped_body_again() {

@@ -322,6 +322,13 @@ pub fn remove_directory_atomically(directory: &Path) {
     fs::remove_dir_all(removed_directory).unwrap();
 }
 
+/// Moves `producer.key`, which no process has used, and its marker to another directory.
+pub fn move_unused_key(source: &Path, target: &Path) {
+    for name in ["producer.key", "producer.key.unused"] {
+        fs::rename(source.join(name), target.join(name)).unwrap();
+    }
+}
+
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
 }

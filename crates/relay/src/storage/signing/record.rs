@@ -1,0 +1,219 @@
+//! A producer key in use. Each signature is durable in the key's record before it is returned.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tracing::{error, info};
+use witness_commitment::{
+    Announcement, Commitment, Hash, PublicKey, SecretKey, VerifiedAnnouncement,
+};
+use witness_protocol::BlockId;
+
+use super::file::{Plan, RecordFile};
+use super::paths::{KeyConfig, RecordPaths};
+use super::state::{Entry, SignedState};
+use crate::storage::DISK_ADVICE;
+use crate::storage::database::FileStamp;
+
+/// A commit that takes longer than this is reported as a stalled disk.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SignError {
+    #[error("this block is already signed with witness_root {0}")]
+    Conflict(Hash),
+    #[error(
+        "the signing record refuses new blocks up to height {0}: schedule another key, or if the key \
+         has not signed there, run `witness-relay key import` with a lower --min-height"
+    )]
+    Closed(u64),
+    #[error("cannot write the signing record: {0}")]
+    Storage(String),
+    /// The key has no record, or its signer process does not respond.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+pub(crate) type SigningRecords = BTreeMap<PublicKey, Arc<SigningRecord>>;
+
+impl KeyConfig {
+    /// Returns each record's path, and why its key would not sign. Fails if a start would.
+    pub(crate) fn check_records(&self) -> Result<Vec<(PathBuf, Option<String>)>> {
+        let check_record = |(paths, _): (RecordPaths, _)| match paths.plan_start()? {
+            Plan::Refuse(reason) => Ok((paths.record, Some(reason))),
+            _ => Ok((paths.record, None)),
+        };
+        self.resolve_keys()?.into_iter().map(check_record).collect()
+    }
+
+    /// Call [`Self::check_records`] first, so that an error does not follow the conversion of a record.
+    pub(crate) fn open_records(&self) -> Result<SigningRecords> {
+        let open_record = |(paths, secret_key)| {
+            let (file, health) = (Mutex::new(Err(None)), Mutex::default());
+            let state = Mutex::new(Err(String::new()));
+            let record = SigningRecord { secret_key, paths, file, state, health };
+            record.open_file(&mut record.file.lock())?;
+            Ok((record.paths.producer, Arc::new(record)))
+        };
+        self.resolve_keys()?.into_iter().map(open_record).collect()
+    }
+}
+
+/// The active record, or else the stamp of whatever was at its path. No lock is held without a
+/// record, so that `key import` needs no restart.
+type FileState = Result<RecordFile, Option<FileStamp>>;
+
+pub(crate) struct SigningRecord {
+    secret_key: SecretKey,
+    paths: RecordPaths,
+    /// Held from the check to the end of the commit.
+    file: Mutex<FileState>,
+    /// Or why the key has no record. Locked only briefly, so that a lookup does not wait for an fsync.
+    state: Mutex<Result<SignedState, String>>,
+    health: Mutex<WriteHealth>,
+}
+
+#[derive(Default)]
+struct WriteHealth {
+    /// The block whose entry is being committed, and since when.
+    pending: Option<(BlockId, Instant)>,
+    last_error: Option<String>,
+}
+
+impl SigningRecord {
+    fn open_file(&self, file: &mut FileState) -> Result<()> {
+        let stamp = FileStamp::read(&self.paths.record);
+        match RecordFile::open(&self.paths)? {
+            Ok((opened, state)) => {
+                let (producer, closed_height) = (state.producer, state.header.get_closed_height());
+                info!(%producer, closed_height, "opened the signing record");
+                (*file, *self.state.lock()) = (Ok(opened), Ok(state));
+            }
+            Err(reason) => {
+                error!("{reason}");
+                (*file, *self.state.lock()) = (Err(stamp), Err(reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_state<T>(&self, read: impl FnOnce(&SignedState) -> T) -> Result<T, SignError> {
+        self.state.lock().as_ref().map(read).map_err(|it| SignError::Unavailable(it.clone()))
+    }
+
+    /// Returns the recorded commitments for which `is_selected` holds, each signed again.
+    pub(crate) fn list_announcements(
+        &self,
+        is_selected: impl Fn(&Commitment) -> bool,
+    ) -> Vec<Announcement> {
+        let announcements = self.read_state(|state| {
+            let selected = state.entries.values().filter(|entry| is_selected(&entry.commitment));
+            selected.map(|entry| *self.sign(entry.commitment)).collect()
+        });
+        announcements.unwrap_or_default()
+    }
+
+    /// Returns false only if the key has signed nothing for `block`, and is not about to.
+    pub(crate) fn may_have_signed(&self, block: BlockId) -> bool {
+        let is_pending = || self.health.lock().pending.is_some_and(|(pending, _)| pending == block);
+        self.read_state(|state| state.may_have_signed(block) || is_pending()).unwrap_or(true)
+    }
+
+    /// See [`SignedState::find_unrecorded_block`].
+    pub(crate) fn find_unrecorded_block(
+        &self,
+        block: BlockId,
+        signed_blocks: &[BlockId],
+    ) -> Result<Option<BlockId>, SignError> {
+        self.read_state(|state| state.find_unrecorded_block(block, signed_blocks))
+    }
+
+    /// Returns the height up to which the record refuses new blocks, or why the key cannot sign.
+    pub(crate) fn get_closed_height(&self) -> Result<Option<u64>, String> {
+        let closed_height = self.read_state(|state| state.header.get_closed_height());
+        let health = self.health.lock();
+        let cause = match (health.pending, &health.last_error) {
+            (Some((_, at)), _) if at.elapsed() > STALL_TIMEOUT => "the disk has stalled",
+            (_, Some(error)) => error,
+            _ => return closed_height.map_err(|error| error.to_string()),
+        };
+        let path = self.paths.record.display();
+        Err(format!("cannot write the signing record {path}: {cause}: {DISK_ADVICE}"))
+    }
+
+    /// Opens a record that was imported, and clears the error of a failed write if it can.
+    pub(crate) fn refresh_state(&self) {
+        _ = self.refresh_file(&mut self.file.lock());
+    }
+
+    fn refresh_file(&self, file: &mut FileState) -> Result<(), SignError> {
+        let read_rows = || self.read_state(|it| it.encode_rows().collect()).expect("it is open");
+        self.record_result(match file {
+            Ok(file) => file.repair_file(read_rows),
+            Err(stamp) if *stamp == FileStamp::read(&self.paths.record) => Ok(()),
+            Err(_) => self.open_file(file),
+        })
+    }
+
+    fn record_result(&self, result: Result<()>) -> Result<(), SignError> {
+        let result = result.map_err(|error| format!("{error:#}"));
+        let last_error = result.clone().err();
+        let previous_error = std::mem::replace(&mut self.health.lock().last_error, last_error);
+        let path = self.paths.record.display();
+        match (&result, previous_error) {
+            (Err(error), None) => error!(%path, %error, "cannot write the signing record"),
+            (Ok(()), Some(_)) => info!(%path, "the signing record is writable again"),
+            _ => {}
+        }
+        result.map_err(SignError::Storage)
+    }
+
+    /// Records `commitment` durably and then signs it. Signing the same one again is allowed.
+    /// `finalized_height` only permits pruning. `is_repeat` says that the caller knows an earlier
+    /// signature of `commitment`.
+    pub(crate) fn sign_commitment(
+        &self,
+        commitment: Commitment,
+        finalized_height: Option<u64>,
+        is_repeat: bool,
+    ) -> Result<VerifiedAnnouncement, SignError> {
+        let block = BlockId::from(&commitment);
+        let mut file = self.file.lock();
+        self.refresh_file(&mut file)?;
+        let planned = self.read_state(|state| match state.entries.get(&block) {
+            // A repeat needs no commit, so a retry succeeds however slow the disk is.
+            Some(entry) if entry.commitment == commitment => Ok(None),
+            Some(entry) => Err(SignError::Conflict(entry.commitment.witness_root)),
+            None => match state.header.get_closed_height().filter(|it| block.height <= *it) {
+                Some(closed_height) => Err(SignError::Closed(closed_height)),
+                None => {
+                    let update =
+                        state.plan_update(Entry { commitment, is_repeat }, finalized_height);
+                    Ok(Some((state.encode_update(&update), update)))
+                }
+            },
+        });
+        if let Some((changes, update)) = planned?? {
+            let Ok(file) = &mut *file else { unreachable!("a state has a file") };
+            self.health.lock().pending = Some((block, Instant::now()));
+            let result = self.record_result(file.commit_changes(&changes));
+            let mut state = self.state.lock();
+            self.health.lock().pending = None;
+            result?;
+            state.as_mut().expect("a record stays open").apply_update(update);
+        }
+        Ok(self.sign(commitment))
+    }
+
+    fn sign(&self, commitment: Commitment) -> VerifiedAnnouncement {
+        commitment.sign(&self.paths.config.chain_id, &self.secret_key)
+    }
+}
+
+#[cfg(test)]
+#[path = "record_tests.rs"]
+mod tests;

@@ -1,0 +1,85 @@
+use std::path::Path;
+
+use super::*;
+use crate::keys::write_key_file;
+use crate::storage::signing::state::RETAINED_ENTRY_COUNT;
+
+fn build_config(directory: &Path, chain_id: &str) -> KeyConfig {
+    let key_file = directory.join("producer.key");
+    if !key_file.exists() {
+        write_key_file(&key_file, &SecretKey::from_bytes([1; 32])).unwrap();
+    }
+    let (chain_id, key_files) = (chain_id.parse().unwrap(), vec![key_file]);
+    KeyConfig { chain_id, key_files, record_directory: None, is_signer: false }
+}
+
+fn open_record(directory: &Path, chain_id: &str) -> Arc<SigningRecord> {
+    build_config(directory, chain_id).open_records().unwrap().pop_first().unwrap().1
+}
+
+fn build_commitment(height: u64, root_byte: u8) -> Commitment {
+    Commitment {
+        height,
+        block_hash: Hash([2; 32]),
+        witness_len: 1,
+        witness_root: Hash([root_byte; 32]),
+        producer: SecretKey::from_bytes([1; 32]).get_public_key(),
+    }
+}
+
+#[test]
+fn refuses_a_second_root_after_reopening() {
+    let directory = tempfile::tempdir().unwrap();
+    let sign = |chain_id, root_byte| {
+        let record = open_record(directory.path(), chain_id);
+        record.sign_commitment(build_commitment(5, root_byte), None, false)
+    };
+    let first = sign("a", 1).unwrap();
+    assert!(matches!(sign("a", 2), Err(SignError::Conflict(Hash([1, ..])))));
+    assert_eq!(sign("a", 1).unwrap(), first);
+    let _other_chain = open_record(directory.path(), "a");
+    assert!(matches!(sign("b", 2), Err(SignError::Unavailable(_))));
+    build_config(directory.path(), "b").import_record(None, None, Some(0)).unwrap();
+    assert!(sign("b", 2).is_ok());
+}
+
+#[test]
+fn refuses_a_second_root_at_a_final_height_although_the_node_has_lost_its_finality() {
+    let directory = tempfile::tempdir().unwrap();
+    let record = open_record(directory.path(), "a");
+    record.sign_commitment(build_commitment(5, 1), None, false).unwrap();
+    record.sign_commitment(build_commitment(6, 1), Some(5), false).unwrap();
+    drop(record);
+    let record = open_record(directory.path(), "a");
+    let result = record.sign_commitment(build_commitment(5, 2), None, false);
+    assert!(matches!(result, Err(SignError::Conflict(_))));
+    record.sign_commitment(build_commitment(4, 2), None, false).unwrap();
+}
+
+#[test]
+fn bounds_final_entries_and_refuses_their_heights_also_after_an_import_and_a_move() {
+    let [directory, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let config = build_config(directory.path(), "a");
+    let (paths, _) = config.resolve_keys().unwrap().remove(0);
+    let (mut file, mut state) = RecordFile::open(&paths).unwrap().unwrap();
+    let last_height = RETAINED_ENTRY_COUNT as u64 + 10;
+    for height in 1..last_height {
+        state.add_entry(Entry { commitment: build_commitment(height, 1), is_repeat: height == 3 });
+    }
+    file.store_state(&state, true).unwrap();
+    drop(file);
+    let record = open_record(directory.path(), "a");
+    record.sign_commitment(build_commitment(last_height, 1), Some(last_height - 1), false).unwrap();
+    drop(record);
+
+    config.import_record(None, None, Some(0)).unwrap();
+    let export_file = directory.path().join("record.json");
+    config.export_record(None, &export_file).unwrap();
+    let summary = build_config(target.path(), "a").import_record(None, Some(&export_file), None);
+    assert_eq!(summary.unwrap().block_count, RETAINED_ENTRY_COUNT);
+    let record = open_record(target.path(), "a");
+    let sign_other_root = |height| record.sign_commitment(build_commitment(height, 2), None, false);
+    assert!(matches!(sign_other_root(10), Err(SignError::Closed(10))));
+    assert!(matches!(sign_other_root(11), Err(SignError::Conflict(_))));
+    assert!(record.may_have_signed((&build_commitment(10, 1)).into()));
+}

@@ -1,0 +1,72 @@
+//! The proof that a key has signed nothing, with which its first start creates a signing record.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use witness_commitment::PublicKey;
+
+use crate::files::{read_inode_identity, sync_parent_directory};
+
+/// The file `KEYFILE.unused`. It names the key and its own inode, so a copy of it is invalid.
+pub(crate) struct UnusedMarker {
+    path: PathBuf,
+    producer: PublicKey,
+}
+
+impl UnusedMarker {
+    pub(crate) fn new(key_file: &Path, producer: PublicKey) -> Self {
+        Self { path: key_file.with_added_extension("unused"), producer }
+    }
+
+    pub(crate) fn create(&self) -> Result<()> {
+        let create = || {
+            // It belongs to an earlier key of this name.
+            _ = fs::remove_file(&self.path);
+            let mut file = File::create_new(&self.path)?;
+            file.write_all(self.format_text(&file)?.as_bytes())?;
+            file.sync_all()?;
+            sync_parent_directory(&self.path)
+        };
+        create().with_context(|| format!("cannot create {}", self.path.display()))
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        let compare_text = || {
+            // Every container of an image has the inode of a lower overlayfs layer. This copies it up.
+            _ = File::options().write(true).open(&self.path);
+            let file = File::open(&self.path)?;
+            io::Result::Ok(io::read_to_string((&file).take(1024))? == self.format_text(&file)?)
+        };
+        compare_text().unwrap_or(false)
+    }
+
+    /// Durably removes a valid marker, and empties its hard links.
+    pub(crate) fn remove(&self) -> Result<()> {
+        if !self.is_valid() {
+            return Ok(());
+        }
+        let remove = || {
+            if fs::symlink_metadata(&self.path)?.nlink() > 1 || self.path.is_symlink() {
+                File::create(&self.path)?.sync_all()?;
+            }
+            fs::remove_file(&self.path)?;
+            sync_parent_directory(&self.path.with_extension(""))
+        };
+        remove().with_context(|| {
+            let path = self.path.display();
+            format!("cannot remove {path}: delete it from where its directory is writable")
+        })
+    }
+
+    fn format_text(&self, file: &File) -> io::Result<String> {
+        let (inode, created_at_ns) = read_inode_identity(file)?;
+        Ok(format!(
+            "The key {} has signed nothing. Its first start as a producer removes this file.\n\
+             inode {inode}, created at {created_at_ns}\n",
+            self.producer
+        ))
+    }
+}
