@@ -27,4 +27,4 @@ The same height used to rise with every dropped tombstone, and stopped recalls f
 the schedule, or a reset by a release before 0.5.0, leaves no bound at all. Those heights pass catch-up, as after a lost disk.
 
 **Tests.** In `crates/commitment-store/tests/rules/retention.rs`: the two tests `reset_below_`, `wrong_finality_in_store_format_1_closes_no_height_above_the_headers`
-and `dropped_tombstones_do_not_stop_the_recall_of_another_key`. With the stores of real releases: `crates/relay/tests/node/store_formats.rs`.
+and `dropped_tombstones_do_not_stop_the_recall_of_another_key`. With the stores of real releases: `crates/relay/tests/node/releases.rs`.

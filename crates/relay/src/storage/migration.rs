@@ -114,3 +114,41 @@ pub(super) fn migrate_reset_files(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::record_store::decode_rows;
+
+    /// `batch` is the `sequence` and the `forgotten_height` of a batch of tombstones of format 2.
+    fn convert_untracked_height(finalized_height: u64, batch: Option<(u64, u64)>) -> Option<u64> {
+        let turn = format!(
+            r#"{{"first_height":1,"last_height":9000,"producer":"{}","version":1}}"#,
+            "aa".repeat(32)
+        );
+        let mut rows = Rows::from([
+            ("schedule".into(), format!(r#"{{"schedule":{{"turns":[{turn}]}}}}"#)),
+            ("finalized".into(), format!(r#"{{"finalized":{finalized_height}}}"#)),
+        ]);
+        rows.extend(batch.map(|(sequence, height)| {
+            let batch = serde_json::json!({"tombstones": {
+                "sequence": sequence, "tombstones": [], "removed_choices": [],
+                "last_final_height": null, "expired_heights": {}, "forgotten_height": height,
+            }});
+            (format!("tombstones/{sequence:020}"), batch.to_string())
+        }));
+        let height = decode_rows(&mut rows, 2).unwrap().store.untracked_height;
+        assert_eq!(decode_rows(&mut rows, 3).unwrap().store.untracked_height, height);
+        height
+    }
+
+    #[test]
+    fn only_final_heights_that_format_1_has_pruned_are_untracked() {
+        assert_eq!(convert_untracked_height(2000, None), Some(976));
+        assert_eq!(convert_untracked_height(1000, None), None);
+        assert_eq!(convert_untracked_height(9001, None), None, "finality above the schedule");
+        assert_eq!(convert_untracked_height(5000, Some((0, 976))), Some(976));
+        assert_eq!(convert_untracked_height(500, Some((0, 976))), Some(500), "after a reset");
+        assert_eq!(convert_untracked_height(5000, Some((1, 976))), None, "a dropped batch");
+    }
+}

@@ -183,7 +183,10 @@ pub(super) fn decode_row<T: serde::de::DeserializeOwned>(
 }
 
 /// Converts the `rows` of an earlier format in place, and decodes them.
-fn decode_rows(rows: &mut Rows, format_version: u64) -> Result<StoredState, DatabaseError> {
+pub(super) fn decode_rows(
+    rows: &mut Rows,
+    format_version: u64,
+) -> Result<StoredState, DatabaseError> {
     migrate_rows(rows)?;
     let mut stored = StoredState::default();
     for (key, value) in rows.iter() {

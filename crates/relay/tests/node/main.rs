@@ -17,6 +17,7 @@ mod own_bodies;
 mod panics;
 mod promises;
 mod readers;
+mod releases;
 mod reports;
 mod requests;
 mod restored_stores;
