@@ -5,7 +5,7 @@ info:
   description: >-
     The API between a validator and its own relay. Every response but a 431 has a Relay-Instance header,
     which is new at each start of the relay. A request whose If-Relay-Instance header has another value gets
-    412, and has no effect. Responses may gain fields; requests with unknown
+    412, and has no effect. While the relay has a roster, Relay-Roster-Version is its highest version. Responses may gain fields; requests with unknown
     fields or parameters under /v1 are rejected.
   license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
 servers:
@@ -14,6 +14,29 @@ security:
   - token: []
 
 paths:
+  /v1/chain:
+    get:
+      operationId: getChain
+      summary: Return the relay's chain view
+      responses:
+        "200": { $ref: "#/components/responses/Chain" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putChain
+      summary: Durably merge a whole chain view, or nothing of it
+      description: >-
+        Within an epoch, the highest version of each height, the highest finalized_height and the highest
+        roster_version apply. A higher epoch replaces the view, and removes the headers above its finalized_height.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ChainView" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Chain" }
+        "409":
+          $ref: "#/components/responses/Error"
+          description: The epoch is below the relay's, a version names two producers, or finalized_height is above the schedule.
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/schedule:
     get:
       operationId: getSchedule
@@ -25,6 +48,7 @@ paths:
       operationId: putSchedule
       summary: Durably merge turns into the schedule
       description: Each height keeps the highest version that covers it.
+      parameters: [{ $ref: "#/components/parameters/Epoch" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/ScheduleUpdate" } } }
@@ -32,7 +56,7 @@ paths:
         "200": { $ref: "#/components/responses/Schedule" }
         "409":
           $ref: "#/components/responses/Error"
-          description: The same version names another producer for a height.
+          description: The same version names another producer for a height, or the epoch is not the relay's.
         default: { $ref: "#/components/responses/Error" }
 
   /v1/roster:
@@ -70,6 +94,7 @@ paths:
   /v1/headers:
     post:
       operationId: postHeaders
+      parameters: [{ $ref: "#/components/parameters/Epoch" }]
       summary: Supply headers that the validator has authenticated
       description: A crash can lose the headers of its last 3 s. Send them again when Relay-Instance changes.
       requestBody:
@@ -89,12 +114,14 @@ paths:
                 type: object
                 required: [header_count]
                 properties: { header_count: { $ref: "#/components/schemas/Unsigned" } }
+        "409": { $ref: "#/components/responses/Error", description: The epoch is not the relay's. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/finalized:
     put:
       operationId: putFinalized
       summary: Declare a height final and no longer needed; a lower height is ignored
+      parameters: [{ $ref: "#/components/parameters/Epoch" }]
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Finalized" } } }
@@ -102,6 +129,9 @@ paths:
         "200":
           description: The finalized height that the relay now has.
           content: { application/json: { schema: { $ref: "#/components/schemas/Finalized" } } }
+        "409":
+          $ref: "#/components/responses/Error"
+          description: The height is above the schedule, or the epoch is not the relay's.
         default: { $ref: "#/components/responses/Error" }
 
   /v1/ready:
@@ -157,6 +187,15 @@ paths:
       description: >-
         Needs no header. The same bytes can be published again. Every error but a 401, 412 or 431 says
         whether the block may be signed.
+      parameters:
+        - name: producer
+          in: query
+          description: The key that must sign. By default, whichever key the relay's schedule names.
+          schema: { $ref: "#/components/schemas/Producer" }
+        - name: epoch
+          in: query
+          description: If present, the relay must have this epoch.
+          schema: { $ref: "#/components/schemas/Unsigned" }
       requestBody:
         required: true
         content: { application/octet-stream: {} }
@@ -165,10 +204,10 @@ paths:
         "400": { $ref: "#/components/responses/Error", description: The witness is empty or incomplete or has a Content-Range. }
         "403":
           $ref: "#/components/responses/Error"
-          description: None of the relay's producer keys is scheduled at this height.
+          description: None of the relay's producer keys is scheduled at this height, or another one than producer.
         "409":
           $ref: "#/components/responses/Error"
-          description: Other bytes are signed for this block, or the height is final.
+          description: Other bytes are signed for this block, the height is final, or the epoch is not the relay's.
         "413": { $ref: "#/components/responses/Error", description: The witness exceeds the limit. }
         "415": { $ref: "#/components/responses/Error", description: The body is compressed or multipart. }
         default: { $ref: "#/components/responses/Error" }
@@ -340,6 +379,11 @@ components:
   parameters:
     Height: { name: height, in: path, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }
     BlockHash: { name: block_hash, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+    Epoch:
+      name: epoch
+      in: query
+      description: The relay must have this epoch. Only PUT /v1/chain raises it.
+      schema: { type: integer, minimum: 0, maximum: 18446744073709551615, default: 0 }
     TimeoutMs:
       name: timeout_ms
       in: query
@@ -350,6 +394,9 @@ components:
     Error:
       description: An error, such as 400 (invalid request), 401 (no valid token) or 507 (disk failure).
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Chain:
+      description: The relay's chain view.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Chain" } } }
     Schedule:
       description: The merged schedule.
       content: { application/json: { schema: { $ref: "#/components/schemas/Schedule" } } }
@@ -401,6 +448,7 @@ components:
             False only if the relay has caught up, and knows of no signature for the block. If true,
             publish only the same bytes.
         waiting_for: { enum: [schedule, peers] }
+        epoch: { $ref: "#/components/schemas/Unsigned", description: "The relay's epoch, with stale_epoch and unknown_epoch." }
 
     ScheduleUpdate:
       type: object
@@ -434,12 +482,32 @@ components:
               last_height: { $ref: "#/components/schemas/Unsigned" }
               producer: { $ref: "#/components/schemas/Producer" }
               version: { $ref: "#/components/schemas/Unsigned" }
-        not_applied:
+        not_applied: &not-applied
           description: >-
             After a PUT, the turns that it did not change because they have a higher version and
             another producer. Absent if there are none.
           type: array
           items: *versioned-turn
+
+    ChainView:
+      type: object
+      additionalProperties: false
+      required: [epoch, turns]
+      properties:
+        epoch: { $ref: "#/components/schemas/Unsigned", description: Rises with each rollback of the chain. }
+        turns: { type: array, items: *versioned-turn, description: "Where turns overlap, the highest version applies." }
+        finalized_height: { $ref: "#/components/schemas/OptionalUnsigned", description: The validator needs no witness up to this height. }
+        roster_version: { $ref: "#/components/schemas/OptionalUnsigned", description: The highest roster version that the validator knows of. }
+
+    Chain:
+      type: object
+      required: [epoch, turns, finalized_height, roster_version]
+      properties:
+        epoch: { $ref: "#/components/schemas/Unsigned" }
+        turns: { type: array, items: *versioned-turn }
+        finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
+        roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
+        not_applied: *not-applied
 
     Roster:
       type: object
@@ -604,6 +672,7 @@ components:
         ready: { type: boolean }
         waiting_for: { enum: [schedule, peers, null] }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
+        epoch: { $ref: "#/components/schemas/Unsigned" }
         header_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         tip_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         schedule_last_height: { $ref: "#/components/schemas/OptionalUnsigned" }

@@ -195,6 +195,11 @@ def test_server_follows_the_document(network: Network) -> None:
     assert api.call(observer, "listTimelines", 200)[0]["sources"]
     assert api.call(observer, "listPeers", 200)
     api.call(observer, "putFinalized", 200, {"height": 1})
+    view = {**api.call(observer, "getChain", 200), "epoch": 1, "finalized_height": 0}
+    assert api.call(observer, "putChain", 200, view) == view
+    assert api.call(observer, "putChain", 409, {**view, "epoch": 0})["epoch"] == 1
+    api.call(observer, "postHeaders", 409, [], epoch=2)
+    api.call(observer, "putFinalized", 409, {"height": 9_500_000}, epoch=1)
     api.call(observer, "forceReadiness", 200)
     api.call(observer, "getStatus", 200)
     api.call(observer, "getMetrics", 200)

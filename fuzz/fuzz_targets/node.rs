@@ -28,6 +28,7 @@ enum Step {
     SubmitVerdict(u8, bool),
     Finalize(Height),
     Schedule { version: u8, first: Height, last: Height, is_second_producer: bool },
+    UpdateChain(ViewFields),
     UpdateRoster { version: u8, node_count: u8, effective: Height },
     Restart { has_roster: bool },
 }
@@ -76,6 +77,38 @@ enum PeerMessage {
     RosterStatus(Option<u8>),
     RosterRequest(u8, u32),
     RosterPage(Vec<Edit>),
+    ChainRequest(u16),
+    ChainUpdate {
+        view: ViewFields,
+        header_witnesses: Vec<u8>,
+        has_more_turns: bool,
+    },
+}
+
+#[derive(Arbitrary, Debug)]
+struct ViewFields {
+    epoch: u8,
+    /// The first and the last height, the version, and whether the second producer signs.
+    turns: Vec<(Height, Height, u8, bool)>,
+    finalized_height: Option<Height>,
+    roster_version: Option<u8>,
+}
+
+impl ViewFields {
+    fn build_view(self) -> ChainView {
+        let turns = self.turns.into_iter().map(|(first, last, version, is_second)| VersionedTurn {
+            first_height: first.get_value(),
+            last_height: last.get_value(),
+            producer: FIXTURE.producers[usize::from(is_second)],
+            version: version.into(),
+        });
+        ChainView {
+            epoch: (self.epoch % 4).into(),
+            turns: turns.take(256).collect(),
+            finalized_height: self.finalized_height.map(Height::get_value),
+            roster_version: self.roster_version.map(u64::from),
+        }
+    }
 }
 
 /// `sent_at_us` if it is not the present, `delay_us` and `push_limit`.
@@ -212,6 +245,21 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
                 vec![RosterOffer { digest, signatures: FIXTURE.signed_roster.signatures.clone() }];
             wrap(RosterMessage::Status(RosterStatus { offers, address_digest: content_hash }))
         }
+        PeerMessage::ChainRequest(item_count_max) => {
+            Message::ChainRequest(ChainRequest { item_count_max })
+        }
+        PeerMessage::ChainUpdate { view, header_witnesses, has_more_turns } => {
+            let ChainView { epoch, turns, finalized_height, roster_version } = view.build_view();
+            let get_header = |it| CommitmentKey::from(&get_announcement(it).commitment).into();
+            Message::ChainUpdate(Box::new(ChainUpdate {
+                turns,
+                headers: header_witnesses.into_iter().take(256).map(get_header).collect(),
+                finalized_height,
+                epoch,
+                roster_version,
+                has_more_turns,
+            }))
+        }
         PeerMessage::RosterRequest(version, offset) => {
             wrap(RosterMessage::Request(RosterRequest { version: version.into(), offset }))
         }
@@ -328,6 +376,12 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
                 .node
                 .update_schedule(now, &ScheduleUpdate { version: version.into(), turns });
         }
+        Step::UpdateChain(fields) => {
+            let previous = driver.node.get_chain_view().clone();
+            if driver.node.update_chain(now, &fields.build_view()).is_err() {
+                assert_eq!(*driver.node.get_chain_view(), previous, "a refused view had an effect");
+            }
+        }
         Step::UpdateRoster { version, node_count, effective } => {
             let nodes = FIXTURE
                 .roster
@@ -351,6 +405,12 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
         }
     }
     driver.check_actions();
+    let (view, stored) = (driver.node.get_chain_view(), &driver.stored.store);
+    assert_eq!(view.finalized_height, view.get_valid_finalized_height());
+    assert_eq!(
+        (view.epoch, &view.turns, view.finalized_height, view.roster_version),
+        (stored.epoch, &stored.schedule, stored.finalized_height, stored.roster_version),
+    );
 }
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {

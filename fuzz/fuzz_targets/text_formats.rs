@@ -2,7 +2,7 @@
 #![no_main]
 
 use witness_commitment::{ChainId, Hash, PublicKey};
-use witness_protocol::{Evidence, Roster, Schedule, ScheduleUpdate, is_valid_address};
+use witness_protocol::{ChainView, Evidence, Roster, Schedule, ScheduleUpdate, is_valid_address};
 use witness_relay::config::{Address, Config, PeerAddress};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
@@ -28,6 +28,13 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         && let Ok(schedule) = Schedule::default().merge_update(&update, 0)
     {
         assert_eq!(schedule.merge_update(&update, 0), Ok(schedule));
+    }
+    if let Ok(view) = serde_json::from_str::<ChainView<Schedule>>(text)
+        && let Ok(merged) = ChainView::default().merge_view(&view)
+    {
+        assert_eq!(merged.merge_view(&view), Ok(view));
+        let json = serde_json::to_string(&merged).unwrap();
+        assert_eq!(serde_json::from_str::<ChainView>(&json).unwrap(), merged.into());
     }
     if let Ok(evidence) = serde_json::from_str::<Evidence>(text) {
         assert!(evidence.verify().is_err(), "no seed has a valid signature");

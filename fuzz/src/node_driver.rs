@@ -29,7 +29,8 @@ fn find_chunk(id: CommitmentId, index: u32) -> Option<RawChunk> {
 }
 
 impl NodeDriver {
-    /// The node has identity 0. Identity 16 is a configured peer; 3, 4 and 17 are private ones. 18 is an observer.
+    /// The node has identity 0. Identity 16 is a configured peer; 3, 4 and 17 are private ones, and 3 and 4 are trusted.
+    /// 18 is an observer.
     pub fn start(now: Timestamp, stored: StoredState, has_roster: bool) -> Self {
         let config = NodeConfig {
             chain_id: FIXTURE.chain_id.clone(),
@@ -37,7 +38,7 @@ impl NodeDriver {
             producers: vec![FIXTURE.producers[1]],
             roster: has_roster.then(|| FIXTURE.roster.clone()),
             peers: vec![PeerAddress { identity: PublicKey([16; 32]), address: "peer:1".into() }],
-            trusted_peers: Vec::new(),
+            trusted_peers: [3, 4].map(|peer| PublicKey([peer; 32])).to_vec(),
             private_peers: [3, 4, 17].map(|peer| PublicKey([peer; 32])).to_vec(),
             uplink_mbit: None,
             memory_cache_bytes: MEMORY_CACHE_BYTES,

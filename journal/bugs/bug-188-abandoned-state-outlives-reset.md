@@ -25,7 +25,7 @@ lowered the signing record (409).
 
 **Cost.** Each reset can add `unfinalized_limit_mib` to the disk usage until finality passes. If the disk itself is full, the operator must free space.
 
-**Still open.** A sentry that is reset first takes the abandoned schedule from a trusted peer that still runs. If that peer is then retired,
+**Open in 0.4.0.** A sentry that is reset first takes the abandoned schedule from a trusted peer that still runs. If that peer is then retired,
 or is wiped and the sentry sees no fall of its finality, nothing revokes those turns. The sentry got the same frames as from a peer with a failover
 of the new branch, which must prevail over an older schedule ([bug 110](bug-110-overridden-trusted-schedule.md)). It warns, and a higher version or another reset ends it.
 
@@ -33,5 +33,7 @@ of the new branch, which must prevail over an older schedule ([bug 110](bug-110-
 expected failures passed. But a sentry that is reset last gets the same frames from a wiped peer on the new branch, and it then lost that branch's failover to a
 peer that had missed it. `sentry_that_is_reset_last_keeps_the_new_failover_of_a_wiped_peer` shows that. The attempt was undone: it harmed an operator who had followed the manual.
 
-**Tests.** `crates/relay/tests/node/rollbacks.rs`, and the two expected failures `sentry_drops_the_abandoned_failover_of_a_peer_` in
+**Final fix.** An [epoch](../chain-view.md) replaces the reset. The sentry ignores a peer with a lower one, so it no longer has to tell the two failovers apart.
+
+**Tests.** `crates/relay/tests/node/rollbacks.rs`, and the two former expected failures `sentry_drops_the_abandoned_failover_of_a_peer_` in
 `crates/protocol/tests/rules/rollbacks.rs`.

@@ -13,7 +13,7 @@ revoke the latter; that peer's next reset or the sentry's own does. A reset turn
 
 **Cost.** Two lists for each trusted peer in the stored schedule, after a rollback only.
 
-**Still open.** A failover of the first abandoned branch that only the sentry had returns in a second rollback, if the sentry is reset after all of its
+**Open in 0.4.0.** A failover of the first abandoned branch that only the sentry had returns in a second rollback, if the sentry is reset after all of its
 trusted peers. It ends when a validator sends its schedule, as the manual requires. This was reproduced in the protocol harness, not on real processes.
 The sentry's own reset turn has the highest former version, and nothing says which rollback it belongs to. A fix needs an identifier of the rollback that all nodes share.
 
@@ -21,6 +21,7 @@ The sentry's own reset turn has the highest former version, and nothing says whi
 before. The expected failure passed both times. But a sentry that is reset first in the second rollback gets the same frames, and the second version, the narrower one,
 made it lose that branch's failover, which must [survive](bug-202-reset-undoes-failover.md). `sentry_that_is_reset_first_keeps_a_failover_that_no_trusted_peer_had` shows that.
 
-**Tests.** `reconnect_of_a_standby_keeps_a_failover_that_the_new_branch_has_repeated` and `second_rollback_does_not_restore_the_producer_of_the_first`
-in `crates/protocol/tests/rules/rollbacks.rs`. `second_rollback_revokes_a_repeated_failover` guards against the opposite mistake.
-`second_rollback_does_not_restore_a_failover_that_no_trusted_peer_had` is the expected failure.
+**Final fix.** The [epoch](../chain-view.md) is that identifier. A higher one replaces all turns, so no reset turns exist.
+
+**Tests.** `reconnect_of_a_standby_keeps_a_failover_that_the_new_branch_has_repeated`, `second_rollback_restores_no_failover_of_either_abandoned_branch`, which
+includes the former expected failure, and `sentry_keeps_a_failover_of_the_new_epoch_that_no_trusted_peer_has` in `crates/protocol/tests/rules/rollbacks.rs`.

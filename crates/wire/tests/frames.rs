@@ -382,3 +382,21 @@ fn each_supported_extension_bit_has_one_name() {
         assert_eq!(Extensions(1 << bit).list_names().count(), 1, "bit {bit}");
     }
 }
+
+/// Release 0.4.0 reads a list of turns after `finalized_height`, and skips what follows that list.
+#[test]
+fn epoch_of_a_chain_update_follows_the_last_field_of_release_0_4() {
+    let wrap = |update| Message::ChainUpdate(Box::new(update));
+    let base = ChainUpdate { finalized_height: Some(9), ..ChainUpdate::default() };
+    let base_body = [81, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 9];
+    assert_eq!(encode_body(&wrap(base.clone())), base_body);
+    let with_revoked_turn = [&base_body[..], &[0, 1], &[7; 56]].concat();
+    assert_eq!(decode_message(with_revoked_turn.into()), Ok(wrap(base.clone())));
+
+    let update =
+        wrap(ChainUpdate { epoch: 3, roster_version: Some(4), has_more_turns: true, ..base });
+    let body =
+        [&base_body[..], &[0, 0], &3_u64.to_be_bytes(), &[1], &4_u64.to_be_bytes(), &[1]].concat();
+    assert_eq!(encode_body(&update), body);
+    assert_eq!(decode_message(body.into()), Ok(update));
+}

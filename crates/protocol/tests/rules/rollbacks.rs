@@ -354,3 +354,39 @@ fn node_that_has_lost_a_final_choice_accepts_no_other_after_a_rollback() {
     assert_ne!(network.get_accepted(0, &block), Some(other.get_commitment()));
     assert_eq!(network.list_offenses(0), [("equivocation", 2)]);
 }
+
+/// A peer of release 0.4.0 sends its finality with its first turns, and does not mark the rest.
+#[test]
+fn sentry_applies_a_finality_above_its_schedule_only_once_that_turn_arrives() {
+    let mut network = start_network(20);
+    let (first_height, finalized_height) = (LAST_SCHEDULED_HEIGHT + 1, LAST_SCHEDULED_HEIGHT + 15);
+    let turn = build_view(0, 1, 7).turns[1];
+    let mut inject_update = |last_height, finalized_height| {
+        let turns = vec![VersionedTurn { first_height, last_height, ..turn }];
+        let update = wire::ChainUpdate { turns, finalized_height, ..Default::default() };
+        network.inject_message(PRIMARY, SENTRY, &Message::ChainUpdate(Box::new(update)));
+        network.advance_time(100);
+        let sentry = network.get_node(SENTRY);
+        (sentry.get_chain_view().finalized_height, sentry.list_trusted_view_errors())
+    };
+    let error =
+        ChainError::FinalityAboveSchedule { finalized_height, last_height: Some(first_height) };
+    let expected = (Some(20), vec![(get_identity(PRIMARY), error)]);
+    assert_eq!(inject_update(first_height, Some(finalized_height)), expected);
+    assert_eq!(inject_update(finalized_height, None), (Some(finalized_height), Vec::new()));
+}
+
+#[test]
+fn conflicting_turn_of_a_trusted_peer_excludes_nothing_else() {
+    let mut network = start_network(5);
+    network.schedule_producer([SENTRY], 2, 100..=100, 7);
+    let mut view = ChainView { roster_version: Some(1), ..build_view(0, 2, 8) };
+    view.turns.push(VersionedTurn { first_height: 6000, last_height: 6000, ..view.turns[1] });
+    send_view(&mut network, &[PRIMARY], &view);
+    let sentry = network.get_node(SENTRY);
+    let producers = [100, 6000].map(|height| sentry.get_schedule().get_producer(height));
+    assert_eq!(producers, [7, 8].map(|signer| Some(get_producer_key(signer).get_public_key())));
+    assert_eq!(sentry.get_chain_view().with_turns(()), view.with_turns(()));
+    let error = ScheduleError::Conflict { version: 2, height: 100 };
+    assert_eq!(sentry.list_trusted_view_errors(), [(get_identity(PRIMARY), error.into())]);
+}

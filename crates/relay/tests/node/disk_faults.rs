@@ -315,3 +315,21 @@ async fn evicts_no_witness_above_a_rollback_for_a_lost_store() {
     assert!(node.read_log().contains("No space left on device"));
     assert_eq!(list_files(&node.get_data_directory().join("bodies")).len(), 17);
 }
+
+#[tokio::test]
+async fn full_disk_displaces_only_formerly_final_witnesses_and_only_for_another_branch() {
+    let Some((volume, mut network, never_final)) = start_on_small_volume().await else { return };
+    let node = &mut network[0];
+    node.roll_back(0).await;
+    node.kill().await;
+    node.start_ready().await;
+    volume.fill_space();
+    assert_eq!(try_publish(node, &Block::generate(18, 1 << 20)).await.0, 507);
+    assert_eq!(list_files(&node.get_data_directory().join("bodies")).len(), 17);
+    let sibling = Block { hash: witness_commitment::Hash([7; 32]), ..Block::generate(1, 1 << 20) };
+    node.publish_witness(&sibling).await.unwrap();
+    for block in [&sibling, &never_final] {
+        node.wait_for_body_file(block).await;
+        node.assert_delivers(block).await;
+    }
+}

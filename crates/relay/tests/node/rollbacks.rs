@@ -88,6 +88,30 @@ async fn running_relay_keeps_own_witnesses_below_its_former_finality() {
     }
 }
 
+/// Repairs go by ascending height, so that of `formerly_final` would come first.
+#[tokio::test]
+async fn missing_witness_of_an_earlier_epoch_is_fetched_only_if_it_was_never_final() {
+    let mut network = Network::start_line(2).await;
+    let [formerly_final, never_final] = [1, 2].map(|height| Block::generate(height, 1000));
+    for block in [&formerly_final, &never_final] {
+        network[0].publish_witness(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+    }
+    let node = &mut network[0];
+    node.client.put_finalized(1).await.unwrap();
+    // The second rollback finds neither of them final.
+    node.roll_back(0).await;
+    node.roll_back(0).await;
+    node.kill().await;
+    let directory = node.get_data_directory().join("bodies");
+    fs::remove_dir_all(&directory).unwrap();
+    node.start_ready().await;
+    node.wait_for_body_file(&never_final).await;
+    let mut paths = list_files(&directory);
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "own"));
+    assert_eq!(paths.len(), 1, "{paths:?}");
+}
+
 #[tokio::test]
 async fn emptied_relay_signs_below_its_former_finality_but_no_second_witness() {
     let node = &mut Network::create(1).nodes.remove(0);
