@@ -364,7 +364,11 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
             driver.node.record_read(get_block(witness));
             let _ = driver.node.submit_verdict(now, get_block(witness), None, verdict);
         }
-        Step::Finalize(height) => driver.node.set_finalized_height(now, height.get_value()),
+        Step::Finalize(height) => {
+            let view =
+                ChainView::from_finality(driver.node.get_chain_view().epoch, height.get_value());
+            let _ = driver.node.update_chain(now, &view);
+        }
         Step::Schedule { version, first, last, is_second_producer } => {
             let producer = FIXTURE.producers[usize::from(is_second_producer)];
             let turns = vec![Turn {

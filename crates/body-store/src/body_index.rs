@@ -220,6 +220,12 @@ impl Index {
         self.earlier_ids.get(&id) == Some(&true)
     }
 
+    /// Unpins the highest body that was final before a rollback. Returns false if there is none.
+    pub fn unpin_formerly_final_entry(&mut self) -> bool {
+        let id = self.pinned.iter().copied().rfind(|id| self.was_final(*id));
+        id.map(|id| self.unpin_entry(id)).is_some()
+    }
+
     /// Returns the size of the pinned bodies of earlier epochs.
     pub fn sum_earlier_bytes(&self) -> u64 {
         let pinned_ids = self.earlier_ids.keys().filter(|id| self.is_pinned(**id));

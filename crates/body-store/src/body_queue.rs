@@ -288,7 +288,12 @@ impl BodyQueue {
         if self.cache.is_on_parent_device() {
             self.update_finality();
             let report_loss = |id| self.host.report_lost_body(id);
-            self.cache.lower_observed_limit(None, report_loss);
+            // Without the store, not even the rollback that has pinned them becomes durable.
+            if !self.cache.lower_observed_limit(None, report_loss)
+                && self.cache.index.lock().unpin_formerly_final_entry()
+            {
+                self.cache.lower_observed_limit(None, report_loss);
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! The own bodies of earlier epochs, which a rollback of the chain has left above finality.
 //!
 //! They are pinned until their heights are final, outside `unfinalized_limit_mib`. One that had been
-//! final is not fetched again, and gives way to a new block if the disk itself is full. A publish
-//! returns a body to the current epoch.
+//! final is not fetched again, and a full disk evicts it for a new block or for the commitment store. A
+//! publish returns a body to the current epoch.
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 

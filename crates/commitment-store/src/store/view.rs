@@ -37,11 +37,6 @@ impl CommitmentStore {
         self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
     }
 
-    /// Like [`Self::update_chain`], for a finality of the current epoch. It is ignored if that fails.
-    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
-        _ = self.update_chain(now, &ChainView::from_finality(self.get_chain_view().epoch, height));
-    }
-
     fn remove_old_turns(&self, view: &mut ChainView<Schedule>) -> Result<(), ScheduleError> {
         let finalized_height = view.get_valid_finalized_height();
         let list_entries = || self.table.list_entries(Heights::ALL.to_blocks());

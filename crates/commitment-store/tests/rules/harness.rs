@@ -16,6 +16,18 @@ pub const WITNESS_LEN_MAX: u64 = 1000;
 const TICK_MS: u64 = 50;
 const DELAY_MS: u64 = 10;
 
+pub trait Finalize {
+    /// Sends the finality `height` in the current epoch. The schedule must reach it.
+    fn set_finalized_height(&mut self, now: Timestamp, height: u64);
+}
+
+impl Finalize for CommitmentStore {
+    fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
+        let view = ChainView::from_finality(self.get_chain_view().epoch, height);
+        self.update_chain(now, &view).unwrap();
+    }
+}
+
 fn get_chain_id() -> ChainId {
     "test-1".parse().unwrap()
 }

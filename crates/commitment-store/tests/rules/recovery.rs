@@ -38,7 +38,9 @@ fn check_random_recovery(seed: u64) {
             1 => _ = network.update_schedule(node, &update),
             2 => {
                 let height = random.random_range(HEIGHT - 2..=HEIGHT + 2);
-                network.call_store(node, |store, now| store.set_finalized_height(now, height));
+                // It is refused if the node's schedule ends below `height`.
+                let view = ChainView::from_finality(0, height);
+                _ = network.call_store(node, |store, now| store.update_chain(now, &view));
             }
             action => {
                 network.crash_node(node);

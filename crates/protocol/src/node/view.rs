@@ -51,11 +51,6 @@ impl<S: ChunkScheme> Node<S> {
         self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
     }
 
-    /// Like [`Self::update_chain`], for a finality of the current epoch. It is ignored if that fails.
-    pub fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
-        _ = self.update_chain(now, &ChainView::from_finality(self.get_chain_view().epoch, height));
-    }
-
     /// Resets what depends on the chain's height. Call it before the store's outputs are routed: a crash
     /// must not leave the new view with the former rosters, because the same view changes nothing again.
     fn apply_rollback(&mut self, now: Timestamp, previous_finalized_height: Option<u64>) {

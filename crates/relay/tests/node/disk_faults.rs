@@ -8,6 +8,7 @@ use std::process::Command;
 use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use witness_client::types::VersionedTurn;
 
 use crate::durability::check_config;
 use crate::signer::{TestSigner, try_publish};
@@ -316,6 +317,20 @@ async fn evicts_no_witness_above_a_rollback_for_a_lost_store() {
     assert_eq!(list_files(&node.get_data_directory().join("bodies")).len(), 17);
 }
 
+/// The rollback pins every body, and its view is larger than the free pages of the store.
+#[tokio::test]
+async fn full_disk_evicts_a_formerly_final_witness_for_the_view_of_a_rollback() {
+    let Some((volume, mut network, never_final)) = start_on_small_volume().await else { return };
+    let node = &mut network[0];
+    volume.fill_space();
+    let mut view = build_view(1, Some(0));
+    let turn = view.turns[0];
+    let add_version = |version| VersionedTurn { first_height: version, version, ..turn };
+    view.turns.extend((2..5000).map(add_version));
+    wait_until("the view is stored", async || node.client.put_chain(&view).await.is_ok()).await;
+    node.wait_for_body_file(&never_final).await;
+}
+
 #[tokio::test]
 async fn full_disk_displaces_only_formerly_final_witnesses_and_only_for_another_branch() {
     let Some((volume, mut network, never_final)) = start_on_small_volume().await else { return };
@@ -323,7 +338,11 @@ async fn full_disk_displaces_only_formerly_final_witnesses_and_only_for_another_
     node.roll_back(0).await;
     node.kill().await;
     node.start_ready().await;
+    // The commitment store keeps room to grow.
+    let reserve_path = node.get_data_directory().join("reserve");
+    fs::write(&reserve_path, vec![1; 512 << 10]).unwrap();
     volume.fill_space();
+    fs::remove_file(reserve_path).unwrap();
     assert_eq!(try_publish(node, &Block::generate(18, 1 << 20)).await.0, 507);
     assert_eq!(list_files(&node.get_data_directory().join("bodies")).len(), 17);
     let sibling = Block { hash: witness_commitment::Hash([7; 32]), ..Block::generate(1, 1 << 20) };

@@ -231,7 +231,9 @@ impl Host {
                 }
             }
             Input::Finality(height) => {
-                relay.call_node(now, |node, now| node.set_finalized_height(now, height));
+                // A finality above a late schedule is refused, and the next one includes it.
+                let view = witness_protocol::ChainView::from_finality(0, height);
+                _ = relay.call_node(now, |node, now| node.update_chain(now, &view));
                 self.advance_reads(None, context);
             }
         }

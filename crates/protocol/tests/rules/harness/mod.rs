@@ -31,3 +31,15 @@ pub const DEADLINE_MS: u64 = 1500;
 pub const HEADER_DEADLINE_MS: u64 = 250;
 /// The node that the initial schedule names for every height.
 pub const PRODUCER: usize = 0;
+
+pub trait Finalize {
+    /// Sends the finality `height` in the current epoch. The schedule must reach it.
+    fn set_finalized_height(&mut self, now: Timestamp, height: u64);
+}
+
+impl Finalize for Node<Blake3Chunks> {
+    fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
+        let view = ChainView::from_finality(self.get_chain_view().epoch, height);
+        self.update_chain(now, &view).unwrap();
+    }
+}

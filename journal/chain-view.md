@@ -1,0 +1,78 @@
+# One chain view, and a rollback in a running relay
+
+## Problem
+
+Release 0.4.0 had no name for a rollback. `finality reset` edited a stopped relay's files, and everybody else guessed that it had happened: a
+`Session` from clocks and schedule versions, and a sentry from a fall of its peers' finality and from lists of revoked turns. Each guess
+repaired one order of events and broke another: bugs [188](bugs/bug-188-abandoned-state-outlives-reset.md), [202](bugs/bug-202-reset-undoes-failover.md),
+[229](bugs/bug-229-stale-reset-turns.md), [235](bugs/bug-235-reset-of-a-standby.md), [245](bugs/bug-245-late-standby-reset.md),
+[286](bugs/bug-286-replaced-key-signs-between-schedules.md) and [287](bugs/bug-287-rollback-needs-second-schedule.md). The failed attempts for 188 and 229
+show two histories with the same frames and opposite right answers, so no better guess exists.
+
+Separately, `PUT /v1/finalized` took any height. With 9,500,000 at height 95, every read and publish failed, `/readyz` stayed 200, and `status` advised a longer schedule.
+
+## Decision
+
+The validator states an `epoch`. A view is the epoch, the versioned turns, finality and a roster version. A higher epoch replaces the view, and within an
+epoch each part keeps its maximum. That merge is associative, commutative and idempotent, so a retry, a restored disk and a stale peer need no rule of
+their own. API calls and trusted peers both go through `ChainView::merge_view`. Only two producers in one version depend on the order, and that is an error.
+
+| Code | Lines in 0.4.0 | Lines now |
+|---|---|---|
+| Reset turns and their combination in the schedule | 213 | 0 |
+| The offline reset, its command and its marker files | 387 | 51 in the body store, and 50 for `chain show` and `chain apply` |
+| The conversion of earlier stores | 0 | about 80 of `migration.rs` |
+
+## What assumed that finality never falls within a process
+
+The offline reset had a restart do all of this implicitly.
+
+| State | Now |
+|---|---|
+| Headers above finality, also stored ones and those queued for a sentry | Removed with a new epoch |
+| Catch-up, which had counted final heights as confirmed | Repeated for them. A node that had lost a final choice would otherwise accept another |
+| Recalled commitments | Become ordinary choices |
+| The rosters' height, and its estimate from witnesses | Lowered |
+| `tip_height`, the last reported states, waiting reads | Reset, and woken |
+| The body index, which took the maximum of all finalities | Pins own bodies again. Without that, a confirmed publish of the new branch was evictable |
+| A thread that had read the old finality just before the rollback | Its update is discarded, by a count of rollbacks |
+| `last-final` | Rewritten or removed at once. Until then it covers only bodies that had been final |
+| The retention of turns | Uses the new finality. The old one, if it was 9,500,000, would have removed the new view's turns |
+| An upload in progress | Its `epoch` and `producer` are checked again before the signature |
+
+Choices, proofs, pins and tombstones stay, so a block keeps its witness.
+
+**Crashes.** The view's record comes after those of the removed headers, the rosters and the own bodies. A crash before it leaves the old epoch, and
+the validator's repeat does everything again. In the opposite order that repeat would change nothing, and the rosters would stay wrong.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Storage of the view | One row, and a second one for finality that the same commit removes | One row alone: each block would rewrite three days of turns, about 200 KB |
+| A view of several frames | `has_more_turns`. The sender completes a snapshot, and then sends differences | The whole view for each change: a failover would take six round trips. Applying each frame: half of a new epoch deschedules the other half |
+| Wire compatibility | Trailing fields, after an empty list where 0.4.0 has its revoked turns | An extension bit: both sides would do the same with and without it |
+| Own bodies of earlier epochs | One row each, which a publish or pruning removes | The epoch in the file name, or a first sequence number: neither describes a body without a file, so a deep rollback would fetch all evicted ones again |
+| Bodies that had been final | Kept outside the limit, but evicted by a full disk | Kept unconditionally: a producer whose cache fills its disk could never publish again |
+| A stored finality above the schedule | Any valid finality replaces it, and the relay is not ready until then | Requiring a new epoch: a client without epochs could never continue. Dropping it in the migration: a finality just past a late schedule is right, and dropping it reopens every height |
+| The epoch of a store that was reset | 0 | 1: every call of an unchanged client would get 409 |
+| Turns that overlap in one view | The highest version applies | Refusing them: each client would need the merge, to cut a failover out of its base schedule |
+
+## Wrong guesses
+
+- Pinning every own body at the rollback looked harmless, because a publish could still displace those that had been final. On a disk without a free block,
+  the commitment store then had nothing to evict. The view itself was never stored, and a publish failed before it reached the displacement. A test found it.
+- Refusing a trusted peer's finality above the schedule looked sufficient. But 0.4.0 sends its finality with its first 256 turns, and not again until it
+  changes. A sentry now keeps each peer's finality, and applies it when that turn arrives.
+
+## Costs and limits
+
+- A trusted peer of 0.4.0 is always in epoch 0. After a rollback its sentry ignores it, and warns, until it is upgraded. A sentry of 0.4.0 still needs its own `finality reset`.
+- A sentry that is upgraded between its own reset and that of a trusted peer takes the abandoned branch again. A new epoch removes it.
+- An epoch cannot be lowered, except by deleting `state.redb`.
+
+## Checks
+
+A seeded property test merges 2,000 sets of views in two orders and through two relays, and compares the result with a model of each height.
+`crates/protocol/tests/rules/rollbacks.rs` has every order of three nodes, and a crash after each record of a rollback. With real processes on one machine:
+a sentry and a private node with the 0.4.0 binary on either side, and 30 rollbacks of six nodes with a SIGKILL during each. All views converged, and the slowest 1 MiB block took 0.44 s.
