@@ -11,6 +11,13 @@ from relay import Network, Relay
 def pytest_addoption(parser: pytest.Parser) -> None:
     description = "run the operations tests with 20 to 60 MiB every 2 s, and check the deadline"
     parser.addoption("--full-size", action="store_true", help=description)
+    description = "run test_upgrade.py, from this witness-relay binary of the previous release"
+    parser.addoption("--previous-binary", type=Path, help=description)
+
+
+def pytest_ignore_collect(collection_path: Path, config: pytest.Config) -> bool | None:
+    is_upgrade = collection_path.name == "test_upgrade.py"
+    return True if is_upgrade and config.getoption("--previous-binary") is None else None
 
 
 @pytest.fixture
