@@ -688,6 +688,21 @@ components:
           type: object
           additionalProperties: { $ref: "#/components/schemas/Unsigned" }
 
+    Flow:
+      description: One direction of a block's transfer. Every value of a producer's download is 0.
+      type: object
+      required: [byte_count, estimate_min_mbit, estimate_max_mbit, waits]
+      properties:
+        byte_count: { $ref: "#/components/schemas/Unsigned", description: "This witness's bytes, without received duplicates." }
+        estimate_min_mbit: { $ref: "#/components/schemas/Unsigned", description: The relay's lowest estimate of its link. }
+        estimate_max_mbit: { $ref: "#/components/schemas/Unsigned" }
+        waits:
+          description: >-
+            Microseconds by cause, which add up to duration_us: pacer_us, socket_us, offers_us, peers_us, core_us, disk_us and memory_us.
+            See Diagnose in operation.md. The causes may change between releases.
+          type: object
+          additionalProperties: { $ref: "#/components/schemas/Unsigned" }
+
     Timeline:
       description: A field that ends in _at is in microseconds since the Unix epoch, or null if the step has not happened.
       type: object
@@ -703,6 +718,27 @@ components:
         persisted_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         first_chunk_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
+        first_copy_sent_at: { $ref: "#/components/schemas/OptionalUnsigned", description: When the producer had sent every chunk once. }
+        activity:
+          description: What the relay did while the transfer was open, until its last chunk or, at the producer, the end of the first copy.
+          type: [object, "null"]
+          required: [duration_us, frame_count, upload, download]
+          properties:
+            duration_us: { $ref: "#/components/schemas/Unsigned" }
+            frame_count: { $ref: "#/components/schemas/Unsigned", description: Frames of every kind that were received in that time. }
+            upload: { $ref: "#/components/schemas/Flow" }
+            download: { $ref: "#/components/schemas/Flow" }
+        host:
+          description: The kernel's figures for a period that encloses the activity, sampled every 100 ms. Null without /proc, or before the next sample.
+          type: [object, "null"]
+          required: [duration_us, cpu_us, steal_us]
+          properties:
+            duration_us: { $ref: "#/components/schemas/Unsigned" }
+            cpu_us: { $ref: "#/components/schemas/Unsigned", description: All of the relay's threads. }
+            loop_cpu_us: { $ref: "#/components/schemas/OptionalUnsigned", description: The event loop's thread. }
+            run_queue_us: { $ref: "#/components/schemas/OptionalUnsigned", description: That thread was runnable and had no core. }
+            steal_us: { $ref: "#/components/schemas/Unsigned", description: The mean over the host's cores. }
+            throttled_us: { $ref: "#/components/schemas/OptionalUnsigned", description: "The sum over the cores, or null if no cgroup had a CPU quota at the start." }
         read_started_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         read_completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         pauses:

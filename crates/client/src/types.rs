@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 pub use witness_protocol::{
-    ChainView, Counters, Evidence, Header, Offense, PeerInfo, PostedHeader, Roster, RosterNode,
-    ScheduleUpdate, Timeline, Timestamp, Turn, Verdict, VersionedTurn, WaitingFor, WitnessState,
+    Activity, ChainView, Counters, Evidence, Flow, Header, HostUsage, Offense, PeerInfo,
+    PostedHeader, Roster, RosterNode, ScheduleUpdate, Timeline, Timestamp, Turn, Verdict,
+    VersionedTurn, WaitingFor, Waits, WitnessState,
 };
 
 /// The response header that identifies one run of a relay process.
@@ -105,6 +106,9 @@ pub struct TimelineBody {
     /// The relay's own pauses while it waited for this block.
     #[serde(default)]
     pub pauses: Vec<Pause>,
+    /// `None` without `/proc`, or if no sample has been taken since the announcement.
+    #[serde(default)]
+    pub host: Option<HostUsage>,
 }
 
 /// A time during which the relay's process did not run.

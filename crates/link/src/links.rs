@@ -164,6 +164,10 @@ impl Links {
         Some(send_at)
     }
 
+    pub fn get_pacer(&self) -> &Pacer {
+        &self.pacer
+    }
+
     pub fn get_window_factor(&self) -> f64 {
         self.window_factor
     }

@@ -8,12 +8,15 @@ pub struct Pacer {
     idle_at: f64,
     /// The rate of the latest charge.
     bytes_per_us: f64,
+    /// The time before `idle_at` for which nothing was charged.
+    unused_us: f64,
 }
 
 impl Pacer {
     /// Idle time of up to `credit_us` is made up for, so that a late event loop keeps the link full.
     pub fn record_send(&mut self, now: Timestamp, len: usize, bytes_per_us: f64, credit_us: u64) {
         let started_at = self.idle_at.max(now.saturating_sub(credit_us) as f64);
+        self.unused_us += started_at - self.idle_at;
         self.idle_at = started_at + len as f64 / bytes_per_us;
         self.bytes_per_us = bytes_per_us;
     }
@@ -25,6 +28,11 @@ impl Pacer {
             self.idle_at = now as f64 + remaining_us * self.bytes_per_us / bytes_per_us;
             self.bytes_per_us = bytes_per_us;
         }
+    }
+
+    /// Returns the total time up to `now` that the recorded frames have taken.
+    pub fn get_busy_us(&self, now: Timestamp) -> u64 {
+        (self.idle_at.min(now as f64) - self.unused_us) as u64
     }
 
     pub fn get_idle_time(&self) -> Timestamp {

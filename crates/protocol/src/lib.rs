@@ -24,6 +24,7 @@ mod record;
 mod report;
 mod timelines;
 mod topology;
+mod wait_meter;
 
 pub use interface::*;
 pub use node::Node;

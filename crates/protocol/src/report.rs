@@ -18,6 +18,7 @@ pub struct Counters {
     pub useless_bytes_received: u64,
     pub invalid_bytes_received: u64,
     pub control_messages_sent: u64,
+    pub frames_received: u64,
     pub chunks_requested: u64,
     /// How often a peer let a request become overdue. That is no penalty.
     pub requests_expired: u64,
@@ -92,7 +93,7 @@ pub struct Timeline {
     pub producer: PublicKey,
     pub witness_len: u64,
     pub announced_at: Timestamp,
-    /// `None` if this node published it.
+    /// `None` if this node published it, or kept the announcement until its schedule came.
     pub announced_by: Option<PublicKey>,
     pub header_at: Option<Timestamp>,
     pub persisted_at: Option<Timestamp>,
@@ -100,6 +101,84 @@ pub struct Timeline {
     pub completed_at: Option<Timestamp>,
     pub sources: Vec<ChunkSource>,
     pub stalls: Vec<Stall>,
+    /// When the producer had sent every chunk once. `None` at any other node.
+    #[serde(default)]
+    pub first_copy_sent_at: Option<Timestamp>,
+    /// `None` until the transfer opens.
+    #[serde(default)]
+    pub activity: Option<Activity>,
+}
+
+impl Timeline {
+    pub fn is_published_here(&self) -> bool {
+        self.announced_by.is_none() && self.first_chunk_at.is_none() && self.completed_at.is_some()
+    }
+
+    /// Returns when the producer had sent its first copy, or another node had its last chunk.
+    pub fn get_end_time(&self) -> Option<Timestamp> {
+        if self.is_published_here() { self.first_copy_sent_at } else { self.completed_at }
+    }
+}
+
+/// What a node did while the transfer of one block was open, up to [`Timeline::get_end_time`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Activity {
+    pub duration_us: u64,
+    /// The frames of every kind that the node received in that time.
+    pub frame_count: u64,
+    pub upload: Flow,
+    /// Empty at the producer.
+    pub download: Flow,
+}
+
+/// One direction of an [`Activity`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Flow {
+    /// The bytes of this witness. Received duplicates do not count.
+    pub byte_count: u64,
+    /// The node's estimate of its link's rate.
+    pub estimate_min_mbit: u64,
+    pub estimate_max_mbit: u64,
+    pub waits: Waits,
+}
+
+/// A division of [`Activity::duration_us`] by what kept one direction from going faster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Waits {
+    /// The event loop's timer was overdue: the loop was busy, or did not run.
+    pub core_us: u64,
+    /// The link was carrying bytes, of any witness, at the estimated rate.
+    pub pacer_us: u64,
+    /// Upload: the commitment was not on disk.
+    pub disk_us: u64,
+    /// Upload: TCP took no more bytes for the recipients.
+    pub socket_us: u64,
+    /// Download: other witnesses occupied the memory cache.
+    pub memory_us: u64,
+    /// Download: no peer offered the missing chunks.
+    pub offers_us: u64,
+    /// Upload: no peer requested or accepted a chunk. Download: offered chunks had not arrived.
+    pub peers_us: u64,
+}
+
+/// What the kernel reports for a period that encloses a block's transfer. Only a driver knows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HostUsage {
+    pub duration_us: u64,
+    /// The user and system time of all of the relay's threads.
+    pub cpu_us: u64,
+    /// The time for which the event loop ran, and for which it was runnable without a core.
+    pub loop_cpu_us: Option<u64>,
+    pub run_queue_us: Option<u64>,
+    /// The time that the hypervisor withheld, as a mean over the host's cores.
+    pub steal_us: u64,
+    /// The time for which a cgroup's CPU quota stopped the relay, as a sum over the cores. `None`
+    /// without a quota.
+    pub throttled_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use witness_commitment::{Commitment, CommitmentId, PublicKey};
-use witness_primitives::SECOND_US;
+use witness_commitment::{CHUNK_LEN, Commitment, CommitmentId, PublicKey};
+use witness_primitives::{MILLISECOND_US, SECOND_US};
+use witness_transfer::Transfers;
+use witness_wire::ChunkSet;
 
-use crate::{BlockId, ChunkSource, Header, Stall, Timeline, Timestamp};
+use crate::wait_meter::{NodeSample, WaitMeter};
+use crate::{BlockId, ChunkScheme, ChunkSource, Counters, Header, Stall, Timeline, Timestamp};
 
 /// Beyond it, an expired timeline is removed, or else the oldest of the signer with the most.
 const TIMELINES_MAX: usize = 512;
@@ -13,12 +16,19 @@ const TIMELINES_MAX: usize = 512;
 const EXPIRY_HEIGHT_COUNT: u64 = 256;
 const EXPIRY_AGE_US: u64 = EXPIRY_HEIGHT_COUNT * 2 * SECOND_US;
 const STALLS_MAX: usize = 32;
+/// The shortest time between two periodic samples of the waits.
+const SAMPLE_INTERVAL_US: u64 = 4 * MILLISECOND_US;
+/// A driver's timer may be this late on an idle host: it has a resolution of 1 ms.
+const TIMER_TOLERANCE_US: u64 = 2 * MILLISECOND_US;
 
 #[derive(Debug, Default)]
 pub(crate) struct Timelines {
     timelines: BTreeMap<CommitmentId, Timeline>,
     /// The latest headers with their arrival times, for commitments that come after them.
     headers: VecDeque<(Header, Timestamp)>,
+    /// One for each open transfer whose timeline has no end time, with the chunks that it has sent.
+    meters: BTreeMap<CommitmentId, (WaitMeter, ChunkSet)>,
+    sampled_at: Timestamp,
 }
 
 impl Timelines {
@@ -52,6 +62,8 @@ impl Timelines {
             completed_at: None,
             sources: Vec::new(),
             stalls: Vec::new(),
+            first_copy_sent_at: None,
+            activity: None,
         };
         self.timelines.insert(id, timeline);
     }
@@ -108,6 +120,7 @@ impl Timelines {
     ) {
         let Some(timeline) = self.find_unfinished(id) else { return };
         timeline.first_chunk_at.get_or_insert(now);
+        timeline.activity.get_or_insert_default().download.byte_count += byte_count;
         match timeline.sources.iter_mut().find(|source| source.peer == peer) {
             Some(source) => source.byte_count += byte_count,
             None => timeline.sources.push(ChunkSource { peer, byte_count }),
@@ -125,6 +138,69 @@ impl Timelines {
         let Some(timeline) = self.find_unfinished(id) else { return };
         timeline.completed_at = Some(now);
         end_stalls(now, timeline.stalls.iter_mut());
+    }
+
+    /// Returns true if this chunk completes the producer's first copy.
+    pub fn record_sent_chunk(
+        &mut self,
+        now: Timestamp,
+        (id, index): (&CommitmentId, u32),
+        byte_count: u64,
+    ) -> bool {
+        let Some((_, sent_indexes)) = self.meters.get_mut(id) else { return false };
+        let Some(timeline) = self.timelines.get_mut(id) else { return false };
+        timeline.activity.get_or_insert_default().upload.byte_count += byte_count;
+        let is_last = timeline.is_published_here()
+            && sent_indexes.insert(index)
+            && u64::from(sent_indexes.count_indexes())
+                == timeline.witness_len.div_ceil(CHUNK_LEN as u64);
+        if is_last {
+            timeline.first_copy_sent_at = Some(now);
+        }
+        is_last
+    }
+
+    /// Returns true if the event loop is late for `timeout_at`, or the next periodic sample is due.
+    pub fn is_sample_due(&self, now: Timestamp, timeout_at: Timestamp) -> bool {
+        now >= self.sampled_at + SAMPLE_INTERVAL_US || now > timeout_at + TIMER_TOLERANCE_US
+    }
+
+    /// Samples the waits of each open transfer. Also call it when a timeline starts or ends.
+    /// `timeout_at` is the time for which the node has asked to be woken.
+    pub fn sample_waits<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        timeout_at: Timestamp,
+        transfers: &Transfers<S>,
+        counters: Counters,
+    ) {
+        self.sampled_at = now;
+        let overdue_us = now.saturating_sub(timeout_at + TIMER_TOLERANCE_US);
+        let node = NodeSample { time: now, overdue_us, link: transfers.probe_link(now), counters };
+        self.meters.retain(|id, (meter, _)| {
+            let Some(timeline) = self.timelines.get_mut(id) else { return false };
+            let transfer = transfers.probe_transfer(id);
+            let has_download = !timeline.is_published_here();
+            meter.add_sample(
+                node,
+                transfer,
+                has_download,
+                timeline.activity.get_or_insert_default(),
+            );
+            transfer.is_some() && timeline.get_end_time().is_none()
+        });
+        for id in transfers.list_open_ids() {
+            // A producer's transfer opens again for each later request, which is no first copy.
+            let is_measured = |it: &Timeline| {
+                it.completed_at.is_none() || it.activity.is_none() && it.is_published_here()
+            };
+            if !self.meters.contains_key(&id)
+                && self.timelines.get(&id).is_some_and(is_measured)
+                && let Some(transfer) = transfers.probe_transfer(&id)
+            {
+                self.meters.insert(id, (WaitMeter::new(node, transfer), ChunkSet::default()));
+            }
+        }
     }
 
     pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {

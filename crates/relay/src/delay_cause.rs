@@ -1,6 +1,6 @@
 //! Why a block was late, for `timeline` and for the warning about a slow read.
 
-use witness_client::types::{Timeline, TimelineBody, Timestamp};
+use witness_client::types::{Flow, Timeline, TimelineBody, Timestamp};
 
 /// A wait of this length is explained even if the block was on time: a third of the deadline.
 const NOTABLE_WAIT_US: u64 = 500_000;
@@ -9,6 +9,8 @@ const NOTABLE_WAIT_US: u64 = 500_000;
 pub fn list_delay_causes(body: &TimelineBody) -> Vec<String> {
     let timeline = &body.timeline;
     let mut summary = vec![describe_last_step(timeline)];
+    summary.extend(describe_transfer_wait(timeline));
+    summary.extend(describe_host_wait(body));
     summary.extend(describe_longer_wait(body));
     summary.extend(body.pauses.iter().map(|pause| {
         let duration = format_microseconds(pause.duration_us);
@@ -18,11 +20,51 @@ pub fn list_delay_causes(body: &TimelineBody) -> Vec<String> {
     summary
 }
 
+/// Names the largest part of a long download, or of a producer's long first copy.
+fn describe_transfer_wait(timeline: &Timeline) -> Option<String> {
+    let activity = timeline.activity.filter(|it| it.duration_us >= NOTABLE_WAIT_US)?;
+    let is_upload = timeline.is_published_here();
+    let (name, link, flow) = match is_upload {
+        true => ("first copy", "uplink", activity.upload),
+        false => ("download", "downlink", activity.download),
+    };
+    let (cause, wait_us) = flow.waits.list_causes().into_iter().max_by_key(|(_, us)| *us)?;
+    let explanation = match cause {
+        "pacer" => format!("the {link} was busy at its estimate of {}", format_estimate(&flow)),
+        "socket" => "TCP took no more bytes for the peers".into(),
+        "offers" => "no peer offered the missing chunks; see the producer's timeline".into(),
+        "peers" if is_upload => "no peer accepted or requested a chunk".into(),
+        "peers" => "offered chunks had not arrived".into(),
+        "core" => "the event loop was late".into(),
+        "disk" => "the commitment was not on disk".into(),
+        _ => "other witnesses occupied the memory cache".into(),
+    };
+    let wait = format_microseconds(wait_us);
+    Some(format!("The {name} waited longest for {cause}, {wait}: {explanation}."))
+}
+
+/// Names each way in which the host has withheld a core for a tenth of a long transfer.
+fn describe_host_wait(body: &TimelineBody) -> Option<String> {
+    let host = body.host.filter(|it| it.duration_us >= NOTABLE_WAIT_US)?;
+    let waits = [
+        ("the cgroup's CPU quota", host.throttled_us),
+        ("the run queue", host.run_queue_us),
+        ("steal time", Some(host.steal_us)),
+    ];
+    let waits: Vec<_> = (waits.into_iter())
+        .filter_map(|(name, wait_us)| {
+            Some((name, wait_us.filter(|us| *us >= host.duration_us / 10)?))
+        })
+        .map(|(name, wait_us)| format!("{} to {name}", format_microseconds(wait_us)))
+        .collect();
+    (!waits.is_empty()).then(|| format!("This relay lost {}.", waits.join(", and ")))
+}
+
 /// Names the wait before the announcement or the one for the read, if it took longer than the
 /// steps between them and is long enough to matter.
 fn describe_longer_wait(body: &TimelineBody) -> Option<String> {
     let timeline = &body.timeline;
-    let header_at = timeline.header_at?;
+    let header_at = timeline.header_at.filter(|_| !timeline.is_published_here())?;
     let readable_at = header_at.max(timeline.completed_at?).max(timeline.persisted_at?);
     let announcement_wait_us = timeline.announced_at.saturating_sub(header_at);
     let read_wait_us = body.read_completed_at.map_or(0, |time| time.saturating_sub(readable_at));
@@ -39,6 +81,16 @@ fn describe_longer_wait(body: &TimelineBody) -> Option<String> {
 
 /// Names the step that delivery waited for longest, or those for which it still waits.
 fn describe_last_step(timeline: &Timeline) -> String {
+    // A producer's validator has no reason to read its own witness.
+    if timeline.is_published_here() && timeline.persisted_at.is_some() {
+        return match timeline.first_copy_sent_at {
+            Some(time) => {
+                let delay = format_microseconds(time.saturating_sub(timeline.announced_at));
+                format!("Published. Sending the first copy took {delay}.")
+            }
+            None => "Published, but not every chunk has been sent.".to_owned(),
+        };
+    }
     let steps = [
         ("the commitment's fsync", timeline.persisted_at),
         ("the download", timeline.completed_at),
@@ -51,10 +103,6 @@ fn describe_last_step(timeline: &Timeline) -> String {
             let delay = format_microseconds(time.saturating_sub(timeline.announced_at));
             format!("Readable {delay} after the announcement. The last step was {step}.")
         }
-        // A producer's validator has no reason to read its own witness.
-        _ if timeline.announced_by.is_none() && timeline.persisted_at.is_some() => {
-            "Published. The receivers' timelines show the transfer.".to_owned()
-        }
         _ => format!("Not readable: waiting for {}.", missing_steps.join(" and ")),
     }
 }
@@ -62,6 +110,14 @@ fn describe_last_step(timeline: &Timeline) -> String {
 /// Formats `time` relative to the announcement.
 pub fn format_offset(timeline: &Timeline, time: Timestamp) -> String {
     format!("{:+.1} ms", time.wrapping_sub(timeline.announced_at) as i64 as f64 / 1000.0)
+}
+
+/// Formats the range of the rate estimate during a transfer.
+pub fn format_estimate(flow: &Flow) -> String {
+    match (flow.estimate_min_mbit, flow.estimate_max_mbit) {
+        (min, max) if min == max => format!("{min} Mbit/s"),
+        (min, max) => format!("{min} to {max} Mbit/s"),
+    }
 }
 
 pub fn format_microseconds(duration_us: u64) -> String {

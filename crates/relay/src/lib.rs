@@ -10,6 +10,7 @@ pub mod delay_cause;
 mod driver;
 mod engine_handle;
 pub mod files;
+mod host_usage;
 pub mod keys;
 pub mod logging;
 pub mod metrics;

@@ -7,6 +7,7 @@
 //! | `lookup`, on demand | one host name's resolution |
 //! | `log` | standard error |
 //! | `driver` | peer sockets and the core's actions |
+//! | `host-usage` | samples of the kernel's CPU accounting |
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
 //! | `buffer-pool`, after the start | touches the pages of the memory cache |
@@ -39,6 +40,7 @@ use crate::config_warnings::list_start_warnings;
 use crate::connector_host::{RelayConnectorHost, create_endpoint};
 use crate::driver::{Command, Driver, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
+use crate::host_usage::HostSamples;
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
 use crate::reload::{ConfigLoader, reload_on_signal};
@@ -72,6 +74,7 @@ pub(crate) struct Relay {
     pub(crate) events: EventLog,
     pub(crate) metrics: Metrics,
     pub(crate) network_config: NetworkConfig,
+    pub(crate) host_samples: Arc<HostSamples>,
     /// The warnings that hold for the whole run.
     pub(crate) start_warnings: Vec<String>,
 }
@@ -171,7 +174,10 @@ fn start_threads(
     let is_producer = !relay.signers.list_producers().is_empty();
     pool_thread.spawn(move || grow_pool_ahead(memory_cache_bytes, is_producer))?;
     let mut workers = Workers::new(relay.clone());
-    workers.spawn_thread("driver", |_| Ok(driver.run()?))?;
+    workers.spawn_thread("driver", |relay| {
+        relay.host_samples.start_sampling(relay.engine.clock)?;
+        Ok(driver.run()?)
+    })?;
     workers.spawn_thread("records", |relay| {
         record_store.run(
             &relay.records,
@@ -282,6 +288,7 @@ fn open_relay(
         ),
         waiters: Waiters::default(),
         events: EventLog::default(),
+        host_samples: Arc::default(),
         engine,
         driver,
         signers,

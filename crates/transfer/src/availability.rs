@@ -130,6 +130,16 @@ impl Availability {
         self.exchanges.iter()
     }
 
+    /// Counts the missing chunks that a peer other than an origin offers.
+    pub fn count_offered_missing(&self) -> u32 {
+        let count_word = |word_index| {
+            let holders = self.exchanges.values().filter(|it| !it.is_origin);
+            let offered = holders.fold(0, |word, it| word | it.offered.get_word(word_index));
+            (offered & !self.held.get_word(word_index)).count_ones()
+        };
+        (0..self.chunk_count.div_ceil(64) as usize).map(count_word).sum()
+    }
+
     /// Starts an exchange with `peer`. Returns false if it has one.
     pub fn add_peer(&mut self, peer: PeerKey) -> bool {
         let is_new = !self.exchanges.contains_key(peer);

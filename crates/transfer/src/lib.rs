@@ -12,7 +12,7 @@
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
 //! `admission`, `missed`, `selection`, `lifecycle`, `precedence` and `table` decide which witnesses
-//! are transferred, and in which order.
+//! are transferred, and in which order. `probe` only reports to the timelines.
 
 #![forbid(unsafe_code)]
 
@@ -28,6 +28,7 @@ mod lifecycle;
 mod missed;
 mod outbox;
 mod precedence;
+mod probe;
 mod receive;
 mod scatter;
 mod scheduler;
@@ -39,5 +40,6 @@ mod transfers;
 mod uplink;
 
 pub use outbox::Output;
+pub use probe::{LinkProbe, TransferProbe};
 pub use transfers::{TransferConfig, Transfers};
 pub use witness_link::{LinkPolicy, PushGroup, ServiceClass};

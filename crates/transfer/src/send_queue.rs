@@ -229,6 +229,13 @@ impl SendQueue {
         })
     }
 
+    /// Returns true if a chunk that this node holds waits for a blocked connection.
+    pub fn has_blocked_chunk(&self, availability: &Availability, links: &Links) -> bool {
+        let is_ready = |peer: PeerKey| self.clients[peer].list_ready(availability).next().is_some();
+        self.turns.iter().any(|peer| links[*peer].is_blocked() && is_ready(*peer))
+            || self.pushes.iter().any(|(peer, _)| links[*peer].is_blocked())
+    }
+
     /// Iterates over the chunks that are pending, with their peers.
     pub fn list_pending_chunks(&self, links: &Links) -> impl Iterator<Item = (PeerKey, u32)> {
         let clients = self.list_competing(links);

@@ -16,6 +16,7 @@ use crate::bodies::Bodies;
 use crate::deferred::DeferredChunks;
 use crate::lifecycle::Class;
 use crate::outbox::{Outbox, Output};
+use crate::probe::{LinkProbe, TransferProbe};
 use crate::receive::{self, Arrival};
 use crate::scheduler::{Ending, Scheduler};
 use crate::selection::Selection;
@@ -653,6 +654,20 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Returns true if the frames of most peers wait in a queue on their way here.
     pub fn is_downlink_congested(&self) -> bool {
         self.outbox.links.is_downlink_congested()
+    }
+
+    pub fn probe_link(&self, now: Timestamp) -> LinkProbe {
+        LinkProbe::new(now, &self.outbox.links, &self.uplink)
+    }
+
+    /// Iterates over the open transfers.
+    pub fn list_open_ids(&self) -> impl Iterator<Item = CommitmentId> {
+        self.table.list_transfers().iter().map(|transfer| transfer.id)
+    }
+
+    pub fn probe_transfer(&self, id: &CommitmentId) -> Option<TransferProbe> {
+        let has_memory = self.table.bodies.find_body(id).is_some();
+        Some(TransferProbe::new(self.table.find_transfer(id)?, has_memory, &self.outbox.links))
     }
 
     pub fn get_memory_bytes(&self) -> u64 {

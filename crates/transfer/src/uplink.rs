@@ -60,6 +60,10 @@ impl Uplink {
         &mut self.recipients
     }
 
+    pub fn get_scatter_pacer(&self) -> &Pacer {
+        &self.scatter_pacer
+    }
+
     pub fn get_wake_time(&self) -> Option<Timestamp> {
         self.wake_at
     }

@@ -7,6 +7,7 @@
 //! The checks share no code with the relay. Which nodes were honest, running and connected follows
 //! from the scenario and the faults that the backend applied, never from a relay's claims.
 
+mod breakdown;
 mod checks;
 mod due;
 mod history;
@@ -19,6 +20,7 @@ mod violation;
 
 use witness_scenario::{Plan, ScenarioError};
 
+pub use breakdown::{Breakdown, Laggard, Phase, Shares};
 pub use due::Exemption;
 pub use history::*;
 pub use latency::BlockReport;

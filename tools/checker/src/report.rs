@@ -5,11 +5,12 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
+use crate::breakdown::BreakdownBuilder;
 use crate::checks::{admission, blame, completeness, delivery, flooding, integrity, retention};
 use crate::due::Obligation;
 use crate::run::Run;
 use crate::violation::Violations;
-use crate::{BlockReport, ClockOffset, Event, History, Rule, Usage, Violation};
+use crate::{BlockReport, Breakdown, ClockOffset, Event, History, Rule, Usage, Violation};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -34,6 +35,9 @@ pub struct Report {
     pub blocks: Vec<BlockReport>,
     /// The blocks that a failover replaced.
     pub replaced_blocks: Vec<BlockReport>,
+    /// `None` if no block has a receiver with a timeline.
+    #[serde(default)]
+    pub breakdown: Option<Breakdown>,
 }
 
 /// How much the checks had to look at. A count of 0 means that its check was not exercised.
@@ -66,10 +70,12 @@ impl Report {
         let retained_witness_count = retention::check_retention(run, &mut violations);
 
         let (mut blocks, mut replaced_blocks) = (Vec::<BlockReport>::new(), Vec::new());
+        let mut breakdown = BreakdownBuilder::new(run);
         for (block, timeline) in run.plan.blocks.iter().zip(&run.blocks) {
             let Some(publish_us) = timeline.publish_us else { continue };
             let obligation = Obligation::compute(run, block, publish_us);
             delivery::check_delivery(run, &obligation, &mut violations);
+            breakdown.add_block(&obligation);
             let relaxed = obligation.relax_deadline();
             relaxed.iter().for_each(|it| delivery::check_bound(run, it, &mut violations));
             replaced_blocks.extend(blocks.pop_if(|previous| previous.index == block.index));
@@ -99,6 +105,7 @@ impl Report {
             clock_offsets: history.clock_offsets.clone(),
             blocks,
             replaced_blocks,
+            breakdown: breakdown.finish(),
         }
     }
 

@@ -293,6 +293,7 @@ fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
         Event::EvidenceListed { offender, block, .. } => {
             validate_node(offender).and(validate_block(block))
         }
+        Event::TimelineSampled(ref sample) => validate_block(Some(sample.block)),
         Event::PeerPenalized { peer, .. } => validate_node(peer),
         Event::FloodSent { target: peer, .. } | Event::FloodRead { peer, .. } => {
             validate_node(Some(peer))

@@ -74,6 +74,7 @@ fn main() -> anyhow::Result<()> {
     scenario.chain.block_count = arguments.blocks.unwrap_or(scenario.chain.block_count);
     scenario.groups = override_hosts(&scenario.groups, &arguments);
     let options = Options {
+        has_timelines: false,
         thread_count: arguments.threads,
         has_diagnostics: !arguments.quiet,
         traced_node: arguments.trace,

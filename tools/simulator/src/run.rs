@@ -33,6 +33,8 @@ pub struct Options {
     pub thread_count: Option<usize>,
     /// Whether to fill [`Outcome::diagnostics`].
     pub has_diagnostics: bool,
+    /// Adds each relay's timelines to the history, whose other records stay the same.
+    pub has_timelines: bool,
     /// Fills [`Outcome::trace`] for this node.
     pub traced_node: Option<usize>,
 }

@@ -40,6 +40,7 @@ fn history_is_the_same_for_any_thread_count() {
         let plan = Plan::resolve(generate_scenario(seed)).unwrap();
         let run_on_threads = |thread_count| {
             let options = Options {
+                has_timelines: true,
                 thread_count: Some(thread_count),
                 has_diagnostics: true,
                 traced_node: Some(0),

@@ -23,6 +23,12 @@ pub enum Command {
     Run(Box<RunArguments>),
     /// Merge recorded histories, from one host or many, and check them.
     Check(CheckArguments),
+    /// Print where the time of a recorded run went, as Markdown tables.
+    Breakdown {
+        /// Directories that hold history files, at any depth.
+        #[arg(required = true, value_name = "DIR")]
+        directories: Vec<PathBuf>,
+    },
     /// Simulate and check random scenarios. Exits with 1 if one fails.
     Sweep(SweepArguments),
     /// Simulate random full-size cases, and print their latency. Exits with 1 if one breaks a promise.

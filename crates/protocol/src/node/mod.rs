@@ -179,6 +179,7 @@ impl<S: ChunkScheme> Node<S> {
 
     fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
         let len = get_frame_len::<S>(&message);
+        self.counters.frames_received += 1;
         self.peers.record_frame(now, peer);
         self.charge_excess_bitmap(now, peer, &message);
         if let Message::Offer(Offer { progress, .. }) | Message::Request(Request { progress, .. }) =
@@ -329,7 +330,14 @@ impl<S: ChunkScheme> Node<S> {
         self.update_standing(now, peer);
     }
 
+    fn sample_waits(&mut self, now: Timestamp) {
+        self.timelines.sample_waits(now, self.poll_timeout(), &self.transfers, self.counters);
+    }
+
     fn handle_timeout(&mut self, now: Timestamp) {
+        if self.timelines.is_sample_due(now, self.poll_timeout()) {
+            self.sample_waits(now);
+        }
         self.transfers.handle_tick(now, &self.store);
         if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_US;

@@ -72,6 +72,7 @@ impl<S: ChunkScheme> Node<S> {
                 StoreOutput::Reserved { id, announcement, source, should_forward } => {
                     let announced_by = source.map(|peer| self.peers.get_identity(peer));
                     self.timelines.start_timeline(now, id, &announcement.commitment, announced_by);
+                    self.sample_waits(now);
                     self.store
                         .set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
                     self.transfers.add_commitment(now, id);
@@ -137,6 +138,8 @@ impl<S: ChunkScheme> Node<S> {
                 TransferOutput::Send(peer, message) => {
                     if let Message::Padding { len } = message {
                         self.peers.charge_padding(now, peer, len.into());
+                    } else if let Message::Chunk { progress, chunk, .. } = &message {
+                        self.count_sent_chunk(now, peer, &progress.id, S::get_index(chunk));
                     }
                     self.send_message(peer, message);
                 }
@@ -154,6 +157,7 @@ impl<S: ChunkScheme> Node<S> {
                     let id = commitment.compute_id();
                     self.counters.bodies_completed += 1;
                     self.timelines.record_completion(now, &id);
+                    self.sample_waits(now);
                     self.actions.push_back(Action::BodyCompleted(commitment));
                     self.report_body(id);
                     self.store_body(id);
@@ -190,16 +194,19 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    fn count_sent_chunk(&mut self, now: Timestamp, peer: PeerKey, id: &CommitmentId, index: u32) {
+        let announcement = self.store.find_announcement(id);
+        let len =
+            announcement.and_then(|it| it.commitment.get_chunk_len(index)).unwrap_or(0) as u64;
+        self.counters.chunk_bytes_sent += len;
+        self.peers.record_sent_chunk(peer, len);
+        if self.timelines.record_sent_chunk(now, (id, index), len) {
+            self.sample_waits(now);
+        }
+    }
+
     pub(super) fn send_message(&mut self, peer: PeerKey, message: Message<S::Raw>) {
         match &message {
-            Message::Chunk { progress, chunk, .. } => {
-                let announcement = self.store.find_announcement(&progress.id);
-                let len = announcement
-                    .and_then(|it| it.commitment.get_chunk_len(S::get_index(chunk)))
-                    .unwrap_or(0) as u64;
-                self.counters.chunk_bytes_sent += len;
-                self.peers.record_sent_chunk(peer, len);
-            }
             Message::Padding { len } => {
                 self.counters.padding_bytes_sent += u64::from(*len);
             }

@@ -342,12 +342,13 @@ pub(super) async fn list_timelines(
 
 /// Moves every time of `body` by `offset_us`, which keeps the durations.
 fn shift_timeline(body: &mut TimelineBody, offset_us: i64) {
-    let TimelineBody { timeline, read_started_at, read_completed_at, pauses } = body;
+    let TimelineBody { timeline, read_started_at, read_completed_at, pauses, host: _ } = body;
     let optional_times = [
         &mut timeline.header_at,
         &mut timeline.persisted_at,
         &mut timeline.first_chunk_at,
         &mut timeline.completed_at,
+        &mut timeline.first_copy_sent_at,
         read_started_at,
         read_completed_at,
     ];

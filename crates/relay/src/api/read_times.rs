@@ -70,7 +70,7 @@ impl Api {
         }
     }
 
-    /// Returns the core's timelines at `height` with their reads and pauses, on the relay's clock.
+    /// Returns the core's timelines at `height` with what the daemon knows of them, on the relay's clock.
     pub(super) fn list_timelines(&self, height: u64) -> Vec<TimelineBody> {
         let timelines = self.relay.engine.query_node(|node| node.list_timelines(height));
         let bodies = timelines.into_iter().map(|timeline| {
@@ -79,9 +79,11 @@ impl Api {
             let read_started_at = read_time.map(|time| time.started_at);
             let read_completed_at = read_time.and_then(|time| time.completed_at);
             let first_at = timeline.announced_at.min(timeline.header_at.unwrap_or(Timestamp::MAX));
-            let last_at = read_completed_at.or(timeline.completed_at).unwrap_or(Timestamp::MAX);
+            let ended_at = timeline.get_end_time().unwrap_or(Timestamp::MAX);
+            let last_at = read_completed_at.map_or(ended_at, |time| time.max(ended_at));
+            let host = self.relay.host_samples.measure_usage(timeline.announced_at..=ended_at);
             let pauses = self.pauses.list_overlapping(first_at..=last_at);
-            TimelineBody { timeline, read_started_at, read_completed_at, pauses }
+            TimelineBody { timeline, read_started_at, read_completed_at, pauses, host }
         });
         bodies.collect()
     }

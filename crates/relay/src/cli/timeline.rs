@@ -4,8 +4,10 @@ use std::cmp::Reverse;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use witness_client::types::{TimelineBody, Timestamp};
-use witness_relay::delay_cause::{format_microseconds, format_offset, list_delay_causes};
+use witness_client::types::{Activity, Flow, HostUsage, TimelineBody, Timestamp};
+use witness_relay::delay_cause::{
+    format_estimate, format_microseconds, format_offset, list_delay_causes,
+};
 
 use super::connection::ConnectionArguments;
 use super::output::{format_bytes, format_optional, format_table};
@@ -36,7 +38,8 @@ fn format_timeline(body: &TimelineBody) -> String {
     let timeline = &body.timeline;
     let origin = match timeline.announced_by {
         Some(peer) => format!("announced by peer {peer:.16}"),
-        None => "published here".to_owned(),
+        None if timeline.is_published_here() => "published here".to_owned(),
+        None => "accepted with a later schedule".to_owned(),
     };
     let announced_at = UNIX_EPOCH + Duration::from_micros(timeline.announced_at);
     let mut sections = vec![format!(
@@ -49,6 +52,8 @@ fn format_timeline(body: &TimelineBody) -> String {
     )];
 
     sections.push(format_steps(body));
+    sections.extend(timeline.activity.map(|it| format_activity(&it, timeline.is_published_here())));
+    sections.extend(body.host.as_ref().map(format_host_usage));
 
     if !timeline.sources.is_empty() {
         let mut sources = timeline.sources.clone();
@@ -70,7 +75,7 @@ fn format_timeline(body: &TimelineBody) -> String {
 
 fn format_steps(body: &TimelineBody) -> String {
     let timeline = &body.timeline;
-    let mut steps = [
+    let mut steps = vec![
         ("announcement", Some(timeline.announced_at)),
         ("header", timeline.header_at),
         ("commitment fsync", timeline.persisted_at),
@@ -79,11 +84,53 @@ fn format_steps(body: &TimelineBody) -> String {
         ("read requested", body.read_started_at),
         ("read completed", body.read_completed_at),
     ];
+    if timeline.is_published_here() {
+        steps.retain(|(step, _)| !step.ends_with("chunk"));
+        steps.push(("first copy sent", timeline.first_copy_sent_at));
+    }
     steps.sort_by_key(|(_, time)| time.unwrap_or(Timestamp::MAX));
-    let rows = steps.map(|(step, time)| {
+    let rows = steps.into_iter().map(|(step, time)| {
         [step.to_owned(), format_optional(time.map(|time| format_offset(timeline, time)))]
     });
     format_table(&["STEP", "TIME"], rows)
+}
+
+fn format_activity(activity: &Activity, is_producer: bool) -> String {
+    let format_flow = |name: &str, flow: &Flow| {
+        let mbit = flow.byte_count * 8 / activity.duration_us.max(1);
+        let waits = flow.waits.list_causes().into_iter().filter(|(_, wait_us)| *wait_us > 0);
+        let mut waits: Vec<_> = waits.collect();
+        waits.sort_by_key(|(_, wait_us)| Reverse(*wait_us));
+        let waits = waits.iter().map(|(cause, us)| format!("{cause} {}", format_microseconds(*us)));
+        [
+            name.to_owned(),
+            format_bytes(flow.byte_count),
+            format!("{mbit} Mbit/s"),
+            format_estimate(flow),
+            waits.collect::<Vec<_>>().join(", "),
+        ]
+    };
+    let download = (!is_producer).then(|| format_flow("download", &activity.download));
+    let rows = download.into_iter().chain([format_flow("upload", &activity.upload)]);
+    format!(
+        "{}\n{} frames received in {}",
+        format_table(&["DIRECTION", "BYTES", "RATE", "ESTIMATE", "WAITED FOR"], rows),
+        activity.frame_count,
+        format_microseconds(activity.duration_us),
+    )
+}
+
+fn format_host_usage(host: &HostUsage) -> String {
+    let header = ["SAMPLED FOR", "RELAY CPU", "EVENT LOOP CPU", "RUN QUEUE", "STEAL", "THROTTLED"];
+    let times_us = [
+        Some(host.duration_us),
+        Some(host.cpu_us),
+        host.loop_cpu_us,
+        host.run_queue_us,
+        Some(host.steal_us),
+        host.throttled_us,
+    ];
+    format_table(&header, [times_us.map(|it| format_optional(it.map(format_microseconds)))])
 }
 
 #[cfg(test)]
@@ -112,8 +159,16 @@ mod tests {
                 ChunkSource { peer: fast_peer, byte_count: 2 << 20 },
             ],
             stalls: vec![Stall { peer: slow_peer, started_at: 1_100_000, duration_us: 150_000 }],
+            first_copy_sent_at: None,
+            activity: None,
         };
-        TimelineBody { timeline, read_started_at: None, read_completed_at: None, pauses: vec![] }
+        TimelineBody {
+            timeline,
+            read_started_at: None,
+            read_completed_at: None,
+            pauses: vec![],
+            host: None,
+        }
     }
 
     #[track_caller]
@@ -138,8 +193,15 @@ mod tests {
             "This relay did not run for 1000.0 ms, from -1000.0 ms.",
         );
         assert_last_line(
-            |body| (body.timeline.announced_by, body.timeline.header_at) = (None, None),
-            "Published. The receivers' timelines show the transfer.",
+            |body| (body.timeline.announced_by, body.timeline.first_chunk_at) = (None, None),
+            "Published, but not every chunk has been sent.",
+        );
+        assert_last_line(
+            |body| {
+                let host = HostUsage { duration_us: 1_000_000, ..Default::default() };
+                body.host = Some(HostUsage { steal_us: 400_000, run_queue_us: Some(9000), ..host });
+            },
+            "This relay lost 400.0 ms to steal time.",
         );
     }
 

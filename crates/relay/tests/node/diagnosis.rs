@@ -88,7 +88,8 @@ async fn config_check_and_status_give_the_same_warnings_about_configuration_and_
     for (has_roster_file, has_listener) in [(true, false), (false, true)] {
         let mut network = Network::create_managed(1, &["eu"]);
         let node = &mut network[0];
-        node.start().await;
+        // The schedule is confirmed after the roster is on disk.
+        node.start_ready().await;
         node.stop().await;
         // No kernel has this algorithm, so one warning does not depend on the machine.
         node.config.network.congestion_control = Some("absent".to_owned());

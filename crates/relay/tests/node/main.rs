@@ -36,3 +36,4 @@ mod signing_records;
 mod storage;
 mod store_formats;
 mod support;
+mod waits;

@@ -1,10 +1,10 @@
 //! Converts the commitments, evidence and counters that a relay returns into history events.
 
 use witness_commitment::{Commitment, PublicKey};
-use witness_protocol::{Counters, Equivocation, Evidence, Offense};
+use witness_protocol::{Counters, Equivocation, Evidence, HostUsage, Offense, Timeline};
 use witness_scenario::{CHAIN_ID, Plan};
 
-use super::{BlockSequence, Content, Event, NodeIndex, Traffic};
+use super::{BlockSequence, Content, Event, NodeIndex, TimelineSample, Traffic};
 
 impl From<&Commitment> for Content {
     fn from(commitment: &Commitment) -> Self {
@@ -36,6 +36,24 @@ impl Event {
             signer,
             content: commitment.into(),
         }
+    }
+
+    /// The record's time must be `timeline.announced_at`.
+    pub fn from_timeline(
+        block: BlockSequence,
+        timeline: &Timeline,
+        host: Option<HostUsage>,
+    ) -> Self {
+        let get_offset_us = |time: Option<u64>| Some(time?.saturating_sub(timeline.announced_at));
+        Self::TimelineSampled(Box::new(TimelineSample {
+            block,
+            persisted_us: get_offset_us(timeline.persisted_at),
+            first_chunk_us: get_offset_us(timeline.first_chunk_at),
+            ended_us: get_offset_us(timeline.get_end_time()),
+            stall_count: timeline.stalls.len(),
+            activity: timeline.activity,
+            host,
+        }))
     }
 
     /// `offender` is the node that owns `evidence.offender`.

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use witness_protocol::{Activity, HostUsage};
 
 /// The index of a node in the scenario.
 pub type NodeIndex = usize;
@@ -115,6 +116,9 @@ pub enum Event {
     TrafficSampled(Traffic),
     /// Sampled about once per block on real processes. A simulation has none.
     ResourcesSampled(Resources),
+    /// What the relay reports about a block that it learned of at this time. A later sample of the
+    /// same process replaces an earlier one. No check uses it.
+    TimelineSampled(Box<TimelineSample>),
     /// This flooder has written `byte_count` invalid or useless bytes to `target` so far, over
     /// `connection_count` connections. The count includes bytes that stayed in socket buffers.
     FloodSent { target: NodeIndex, byte_count: u64, connection_count: u64 },
@@ -131,6 +135,19 @@ pub enum Client {
     Validator,
     /// One of the scenario's `readers`.
     Reader,
+}
+
+/// A relay's timeline of one block. Times count from the announcement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineSample {
+    pub block: BlockSequence,
+    pub persisted_us: Option<u64>,
+    pub first_chunk_us: Option<u64>,
+    /// The producer's first copy, or another node's last chunk.
+    pub ended_us: Option<u64>,
+    pub stall_count: usize,
+    pub activity: Option<Activity>,
+    pub host: Option<HostUsage>,
 }
 
 /// Peer traffic since the process started. Payload is chunk data, duplicates included.

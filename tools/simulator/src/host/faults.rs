@@ -43,6 +43,8 @@ impl Host {
             Effect::Fault(Fault::PauseClock) => {
                 let start_ms = self.setup.plan.disruptions[disruption_index].start_ms;
                 let paused_at = self.setup.to_virtual_time(start_ms);
+                // The earlier timelines are on the clock that moves here.
+                self.record_timelines();
                 if let Some(relay) = &mut self.relay {
                     relay.started_at += context.now - paused_at.max(relay.started_at);
                 }

@@ -218,9 +218,25 @@ impl Host {
         self.finish_probe(now);
         self.record_peer_samples(now);
         self.record_traffic(now);
+        self.record_timelines();
         self.recorder.record_served_chunks();
         let counters = self.relay.take().map(|relay| relay.engine.get_node().get_counters());
         self.recorder.retired_counters.extend(counters);
+    }
+
+    pub(super) fn record_timelines(&mut self) {
+        let Some(relay) = self.relay.as_ref().filter(|_| self.setup.options.has_timelines) else {
+            return;
+        };
+        for block in &self.setup.plan.blocks {
+            let timelines = relay.engine.get_node().list_timelines(block.height);
+            if let Some(timeline) = timelines.iter().find(|it| it.block_hash.0 == block.block_hash)
+            {
+                let time = relay.started_at + timeline.announced_at * 1000;
+                self.recorder
+                    .record_event(time, Event::from_timeline(block.sequence, timeline, None));
+            }
+        }
     }
 
     pub(super) fn record_traffic(&mut self, now: Nanos) {

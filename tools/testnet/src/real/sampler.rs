@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use witness_checker::Event;
-use witness_client::types::{Evidence, PeerInfo, PublicKey};
+use witness_client::types::{Evidence, PeerInfo, PublicKey, TimelineBody};
 
 use super::relay::Relay;
 use super::run::Run;
@@ -16,8 +16,8 @@ const SAMPLE_INTERVAL_MS_MIN: i64 = 1000;
 /// Samples are taken this long before a publish, when the network is idle.
 const SAMPLE_LEAD_MS: i64 = 200;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time at which a witness was held is asked for until the block is this old.
-const HELD_QUERY_AGE_MS_MAX: i64 = 20_000;
+/// An unfinished timeline is asked for until its block is this old.
+const TIMELINE_QUERY_AGE_MS_MAX: i64 = 20_000;
 const EVIDENCE_PAGE_LEN: usize = 100;
 /// Every honest peer sends a few useless bytes. Recording only this much growth keeps histories
 /// small, and is far below the cap.
@@ -33,6 +33,8 @@ pub struct Sampler {
 #[derive(Default)]
 struct NodeSamples {
     held_blocks: BTreeSet<usize>,
+    /// The blocks whose timelines have ended.
+    ended_blocks: BTreeSet<usize>,
     evidence: Vec<Event>,
     process: ProcessSamples,
 }
@@ -101,7 +103,7 @@ impl Sampler {
                 break;
             }
         }
-        recorded.record_held_blocks(run, relay).await
+        recorded.record_timelines(run, relay).await
     }
 }
 
@@ -135,26 +137,33 @@ impl NodeSamples {
         }
     }
 
-    async fn record_held_blocks(&mut self, run: &Run, relay: &Relay) -> witness_client::Result<()> {
+    async fn record_timelines(&mut self, run: &Run, relay: &Relay) -> witness_client::Result<()> {
         let plan = &run.testnet.plan;
         let now_ms = run.clock.get_time_ms();
-        let age_ms_max = HELD_QUERY_AGE_MS_MAX.max(2 * plan.scenario.chain.block_interval_ms);
+        let age_ms_max = TIMELINE_QUERY_AGE_MS_MAX.max(2 * plan.scenario.chain.block_interval_ms);
         let published = plan.blocks.iter().take_while(|block| block.publish_ms <= now_ms);
         for block in published.skip_while(|block| block.publish_ms < now_ms - age_ms_max) {
-            if self.held_blocks.contains(&block.sequence) {
+            if self.ended_blocks.contains(&block.sequence) {
                 continue;
             }
-            let timelines = relay.client.get_timelines(block.height).await?;
-            let mut timelines = timelines.into_iter().map(|body| body.timeline);
-            let timeline = timelines.find(|timeline| timeline.block_hash.0 == block.block_hash);
-            if let Some(completed_unix_us) = timeline.and_then(|timeline| timeline.completed_at) {
-                self.held_blocks.insert(block.sequence);
-                let time_us = completed_unix_us as i64 - run.clock.origin_unix_ms * 1000;
-                run.record_at_us(
-                    time_us,
-                    relay.index,
-                    Event::WitnessHeld { block: block.sequence },
-                );
+            let mut bodies = relay.client.get_timelines(block.height).await?.into_iter();
+            let body = bodies.find(|body| body.timeline.block_hash.0 == block.block_hash);
+            let Some(TimelineBody { timeline, host, .. }) = body else { continue };
+            let record_event = |unix_us: u64, event| {
+                let time_us = unix_us as i64 - run.clock.origin_unix_ms * 1000;
+                run.record_at_us(time_us, relay.index, event);
+            };
+            record_event(
+                timeline.announced_at,
+                Event::from_timeline(block.sequence, &timeline, host),
+            );
+            if let Some(completed_at) = timeline.completed_at
+                && self.held_blocks.insert(block.sequence)
+            {
+                record_event(completed_at, Event::WitnessHeld { block: block.sequence });
+            }
+            if timeline.get_end_time().is_some() {
+                self.ended_blocks.insert(block.sequence);
             }
         }
         Ok(())

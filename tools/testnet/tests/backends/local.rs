@@ -14,6 +14,10 @@ fn delivers_every_witness_and_check_repeats_the_verdict() {
     // Each validator reads each block, and the audit reads each unfinalized one at its producer.
     assert_eq!(report.coverage.read_count, 4 * 3 + 3);
     assert!(report.usage.max_rss_mib.unwrap() > 0.0 && report.usage.download_ratio.unwrap() >= 1.0);
+    let breakdown = report.breakdown.as_ref().unwrap();
+    assert_eq!((breakdown.delivery_count, breakdown.unsampled_count), (3 * 3, 0));
+    assert!(breakdown.phases.iter().all(|phase| phase.worst_ms.is_some()), "{breakdown:?}");
+    assert!(breakdown.majority.host_ms["cpu"] > 0.0 && breakdown.producers.sent_copies >= 1.0);
     let summary = String::from_utf8(output.stdout).unwrap();
     assert!(summary.lines().last().unwrap().starts_with("key_number_ms median="));
     fixture.assert_nothing_remains();

@@ -20,3 +20,27 @@ fn check_fails_without_a_history() {
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("no history-"));
 }
+
+#[test]
+fn breakdown_finds_a_slow_node_and_omits_crashed_ones() {
+    let fixture = Fixture::from_text(
+        "[chain]\nblock_count = 3\nwitness_kib = [8192]\nproducer_indexes = [0]\n\
+         [[groups]]\nregion = 'eu'\nnode_count = 20\nuplink_mbit = 1000\ndownlink_mbit = 1000\n\
+         [[groups]]\nregion = 'eu'\nnode_count = 1\nuplink_mbit = 100\ndownlink_mbit = 100\n\
+         [[faults]]\nkind = 'crash'\nat_ms = 20\nnodes = { indexes = [7] }",
+    );
+    assert!(fixture.run_command("run scenario.toml --backend sim --output out").status.success());
+    let report = fixture.read_report("out");
+    let breakdown = report.breakdown.unwrap();
+    assert_eq!((breakdown.delivery_count, breakdown.unsampled_count), (3 * 19, 0));
+    assert_eq!(breakdown.phases.last().unwrap().worst_ms, report.worst_last_node_ms);
+    assert_eq!(breakdown.laggards.len(), 3);
+    for laggard in &breakdown.laggards {
+        let total_ms: f64 = laggard.shares.delivery_ms.values().sum();
+        assert!((total_ms - laggard.read_ms.unwrap()).abs() < 0.1, "{laggard:?}");
+        assert_eq!((laggard.node, &*laggard.excess.as_ref().unwrap().0), (20, "pacer"));
+    }
+    let printed = fixture.run_command("breakdown out").stdout;
+    assert_eq!(printed, std::fs::read(fixture.get_path("out/breakdown.md")).unwrap());
+    assert!(String::from_utf8(printed).unwrap().contains("| node 20 (eu), block 2 |"));
+}

@@ -132,6 +132,8 @@ pub struct TestNode {
     pub stderr: Option<Stdio>,
     /// The epoch of `client`, also after a restart.
     epoch: u64,
+    /// The directory of the cgroup in which processes start.
+    pub cgroup: Option<PathBuf>,
     process: Option<Child>,
     _root: Arc<TempDir>,
 }
@@ -155,6 +157,11 @@ impl TestNode {
         let log =
             File::options().create(true).append(true).open(self.directory.join("log")).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_witness-relay"));
+        if let Some(cgroup) = &self.cgroup {
+            let program = std::mem::replace(&mut command, Command::new("sh"));
+            command.args(["-c", "echo $$ >\"$0/cgroup.procs\" && exec \"$@\""]);
+            command.arg(cgroup).arg(program.get_program());
+        }
         command.arg("run").arg("--config").arg(config_path);
         command.stdout(log.try_clone().unwrap()).stderr(self.stderr.take().unwrap_or(log.into()));
         assert!(self.process.replace(command.spawn().unwrap()).is_none(), "the node is running");
@@ -377,6 +384,7 @@ impl Network {
                 directory,
                 stderr: None,
                 epoch: 0,
+                cgroup: None,
                 process: None,
                 _root: root.clone(),
             }
