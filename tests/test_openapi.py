@@ -126,6 +126,7 @@ def test_server_follows_the_document(network: Network) -> None:
     # Two unconnected relays share a producer key, and so can sign two witnesses for one block.
     first, second, observer = network.add_relays(3)
     shutil.copy(first.directory / "producer.key", second.directory / "producer.key")
+    second.run_cli("key", "import", "--min-height", 1)
     schedule = build_schedule(first.producer)
     for relay in (first, second):
         del relay.settings["network.roster_file"]
