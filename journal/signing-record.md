@@ -53,12 +53,13 @@ The conversion closes the final heights below the record's first entry, because 
 | btrfs | anonymous, assigned at each mount | kept, also by a snapshot | kept, also by a snapshot | kept |
 | overlayfs, a regular file | varies with the layers | the upper file's, or after a copy-up the lower file's | that of the file that has the data | not offered |
 
-The overlayfs row is from `Documentation/filesystems/overlayfs.rst` and `ovl_getattr`. The record uses the inode number and the birth time.
+The overlayfs row is from `Documentation/filesystems/overlayfs.rst` and `ovl_getattr`. The record uses the inode number, the birth time, and the subvolume ID that `btrfs_getattr` reports from Linux 6.10.
+Without that ID, a test signed twice from a btrfs snapshot.
 Before the commit "btrfs: populate otime when logging an inode item" (Linux 6.17, and stable releases), log replay lost the birth time. There a power loss
 costs an import, and no safety.
 
 `tests/test_file_systems.py` passes on Linux 7.3 for all four file systems: remounts, the image of a mounted file system on another loop device, a restored
-archive, and overlay mounts with and without `xino` and a common file system. No real reboot or container engine was used.
+archive, btrfs snapshots, and overlay mounts with and without `xino` and a common file system. No real reboot or container engine was used.
 
 ## Checks with the binary of 0.4.0
 

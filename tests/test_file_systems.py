@@ -1,6 +1,7 @@
 """A signing record stays valid on its volume, and no copy of it does, on each file system."""
 
 import os
+import re
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -134,3 +135,21 @@ def test_record_survives_new_overlay_mounts_but_not_a_move_into_the_image(
         with mount_overlay(volume, lower, disk / "container", options):
             assert_continues(producer, 3)
             assert_refuses_copy(producer, volume)
+
+
+def test_btrfs_snapshot_counts_as_a_copy(producer: Relay, tmp_path: Path) -> None:
+    """A snapshot has the inode numbers and birth times of its origin."""
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 10):
+        pytest.skip("statx reports no subvolume before Linux 6.10")
+    image, disk, volume = (tmp_path / name for name in ("image", "disk", "volume"))
+    create_image(image, "btrfs")
+    with mount(disk, "-o", "loop", image):
+        run_command("btrfs", "subvolume", "create", disk / "origin")
+        with mount(volume, "--bind", disk / "origin"):
+            generate_key(producer, volume)
+            for height, snapshot in enumerate(["unused", "used"], start=1):
+                run_command("btrfs", "subvolume", "snapshot", disk / "origin", disk / snapshot)
+                assert publish_blocks(producer, {height: b"first"}) == [200]
+        for snapshot in ("used", "unused"):
+            with mount(volume, "--bind", disk / snapshot):
+                assert publish_blocks(producer, {2: b"other"}) == [503]

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, AtFlags, StatxFlags, access, statx};
 use serde::de::DeserializeOwned;
 pub use witness_os::files::*;
 
@@ -76,6 +76,12 @@ pub fn read_inode_identity(file: &File) -> io::Result<(u64, u128)> {
     let metadata = file.metadata()?;
     let created_at = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     Ok((metadata.ino(), created_at.unwrap_or_default().as_nanos()))
+}
+
+/// Returns the ID that tells a btrfs snapshot from its origin, whose inodes it has. It is 0 on other file
+/// systems, and before Linux 6.10. btrfs reports it although rustix has no flag to request it.
+pub fn read_subvolume_id(file: &File) -> u64 {
+    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::INO).map_or(0, |status| status.stx_subvol)
 }
 
 /// Takes a read lock on `len` bytes of `file` from `offset`, until the file is closed.

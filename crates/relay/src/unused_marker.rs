@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use witness_commitment::PublicKey;
 
-use crate::files::{read_inode_identity, sync_parent_directory};
+use crate::files::{read_inode_identity, read_subvolume_id, sync_parent_directory};
 
 /// The file `KEYFILE.unused`. It names the key and its own inode, so a copy of it is invalid.
 pub(crate) struct UnusedMarker {
@@ -65,8 +65,9 @@ impl UnusedMarker {
         let (inode, created_at_ns) = read_inode_identity(file)?;
         Ok(format!(
             "The key {} has signed nothing. Its first start as a producer removes this file.\n\
-             inode {inode}, created at {created_at_ns}\n",
-            self.producer
+             inode {inode} of subvolume {}, created at {created_at_ns}\n",
+            self.producer,
+            read_subvolume_id(file)
         ))
     }
 }

@@ -29,7 +29,7 @@ use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use witness_os::commit_priority::run_commit;
 
 use crate::files::{
-    create_directory, get_parent_directory, has_other_lock, read_inode_identity,
+    create_directory, get_parent_directory, has_other_lock, read_inode_identity, read_subvolume_id,
     sync_parent_directory,
 };
 
@@ -475,8 +475,12 @@ fn write_database(
     rows: &Rows,
 ) -> Result<(redb::Database, u64), DatabaseError> {
     let inode_hash = hash_inode(read_inode_identity(&file)?);
-    let metadata =
-        [("sequence", sequence), ("database_id", database_id), ("inode_hash", inode_hash)];
+    let metadata = [
+        ("sequence", sequence),
+        ("database_id", database_id),
+        ("inode_hash", inode_hash),
+        ("subvolume_id", read_subvolume_id(&file)),
+    ];
     let handle = (redb::Builder::new().set_cache_size(CACHE_BYTES))
         .create_with_backend(FileBackend::new(file))
         .map_err(redb::Error::from)?;
@@ -650,7 +654,8 @@ fn read_file(file: &File, confirmation: Confirmation) -> Result<FileContent, Dat
         .set_check_integrity_on_open(true)
         .create_with_backend(backend)
         .map_err(redb::Error::from)?;
-    let [format_version, sequence, row_checksum, inode_hash, database_id] = read_metadata(&handle)?;
+    let [format_version, sequence, row_checksum, inode_hash, subvolume_id, database_id] =
+        read_metadata(&handle)?;
     if !(FIRST_FORMAT_VERSION..=FORMAT_VERSION).contains(&format_version) {
         return Err(DatabaseError::UnsupportedVersion(format_version));
     }
@@ -663,18 +668,20 @@ fn read_file(file: &File, confirmation: Confirmation) -> Result<FileContent, Dat
     if format_version != FIRST_FORMAT_VERSION {
         verify_row_checksum(&rows, row_checksum)?;
     }
-    // Format 1 has no hash. The kernel that wrote the file may have reported no birth time.
+    // Format 1 has no hash. The kernel that wrote the file may have reported no birth time, and
+    // either kernel no subvolume.
     let identity = read_inode_identity(file)?;
-    let may_be_outdated =
-        ![0, hash_inode(identity), hash_inode((identity.0, 0))].contains(&inode_hash);
+    let may_be_outdated = ![0, hash_inode(identity), hash_inode((identity.0, 0))]
+        .contains(&inode_hash)
+        || (subvolume_id != 0 && ![0, subvolume_id].contains(&read_subvolume_id(file)));
     Ok(FileContent { format_version, sequence, database_id, rows, may_be_outdated })
 }
 
-/// Returns `format_version`, `sequence`, `row_checksum`, `inode_hash` and `database_id`. A missing
-/// value is 0.
-fn read_metadata(handle: &redb::Database) -> Result<[u64; 5], redb::Error> {
+/// Returns `format_version`, `sequence`, `row_checksum`, `inode_hash`, `subvolume_id` and
+/// `database_id`. A missing value is 0.
+fn read_metadata(handle: &redb::Database) -> Result<[u64; 6], redb::Error> {
     let metadata = match handle.begin_read()?.open_table(METADATA) {
-        Err(redb::TableError::TableDoesNotExist(_)) => return Ok([FORMAT_VERSION, 0, 0, 0, 0]),
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok([FORMAT_VERSION, 0, 0, 0, 0, 0]),
         metadata => metadata?,
     };
     let get_value = |key| metadata.get(key).map(|value| value.map_or(0, |value| value.value()));
@@ -683,6 +690,7 @@ fn read_metadata(handle: &redb::Database) -> Result<[u64; 5], redb::Error> {
         get_value("sequence")?,
         get_value("row_checksum")?,
         get_value("inode_hash")?,
+        get_value("subvolume_id")?,
         get_value("database_id")?,
     ])
 }
