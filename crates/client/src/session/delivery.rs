@@ -105,8 +105,11 @@ impl Delivery {
         let headers = self.lock_target_state(&target)?.blocks.list_unsent_headers();
         // 1,024 headers are about 250 KiB.
         for batch in headers.chunks(1024) {
-            hedge_request(|| target.client.post_headers_with_roots(batch)).await?;
-            self.lock_target_state(&target)?.blocks.mark_sent(batch);
+            match hedge_request(|| target.client.post_headers_with_roots(batch)).await {
+                Err(error) if error.status() != Some(507) => return Err(error),
+                // After a 507 this instance has the headers, and the next one gets them anyway.
+                _ => self.lock_target_state(&target)?.blocks.mark_sent(batch),
+            }
         }
         Ok(target)
     }

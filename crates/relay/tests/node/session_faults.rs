@@ -221,6 +221,17 @@ async fn reads_with_a_full_disk_and_resends_what_was_not_written() {
 }
 
 #[tokio::test]
+async fn reads_with_a_full_disk_after_the_correction_of_a_header() {
+    let (network, session, block) = start_with_block().await;
+    let wrong_header = Header { producer: PublicKey([1; 32]), ..block.get_header() };
+    session.post_headers(&[wrong_header]).await.unwrap();
+    network[0].set_disk_full(true);
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    session.wait_for_witness(block.height, block.hash, TIMEOUT).await.unwrap();
+    assert_eq!(session.synchronize_state().await.unwrap_err().status(), Some(507));
+}
+
+#[tokio::test]
 async fn restores_the_confirmed_schedule_and_not_a_refused_one() {
     let mut network = Network::create(1);
     let session = Session::new(network[0].client.clone());
