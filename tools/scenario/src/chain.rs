@@ -11,6 +11,10 @@ use crate::random::{derive_bytes, derive_rng};
 use crate::validation::check_range;
 use crate::{Disruption, Node, ProducerFault, Scenario, ScenarioError, WitnessSizes};
 
+/// The time between the validators' rollback and the first publish of the new branch, beyond any lead of
+/// its headers. The reopened heights need a catch-up, like those of a returning node.
+const ROLLBACK_HALT_MS: i64 = 2000;
+
 /// One publish call.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Block {
@@ -20,7 +24,11 @@ pub struct Block {
     pub index: usize,
     /// `index + 1`, unless the scenario has a reorg or a `future_height`.
     pub height: u64,
-    /// The lowest height of this and all later blocks.
+    /// The number of earlier rollbacks.
+    pub epoch: u64,
+    /// Whether a later rollback abandons this height.
+    pub is_rolled_back: bool,
+    /// The lowest height of this and all later blocks of its epoch.
     pub lowest_pending_height: u64,
     pub block_hash: [u8; 32],
     /// The index of the producing node.
@@ -84,11 +92,15 @@ pub(crate) fn build_chain(
     let reorg_depths = resolve_reorgs(scenario)?;
     // By height, from 1. A new branch keeps the schedule of the heights that it replaces.
     let mut producers: Vec<usize> = Vec::new();
-    let mut tip_height: u64 = 0;
+    let (mut tip_height, mut epoch): (u64, u64) = (0, 0);
 
     for index in 0..chain.block_count {
         let fault = faults.get(&index).copied();
-        let depth = reorg_depths.get(&index).copied().unwrap_or(0);
+        let (depth, is_rollback) = reorg_depths.get(&index).copied().unwrap_or_default();
+        if is_rollback {
+            epoch += 1;
+            publish_ms += get_rollback_halt_ms(scenario);
+        }
         require!(depth <= tip_height, "reorgs", "block {index} follows only {tip_height} heights");
         tip_height -= depth;
         let turn_index = tip_height as usize / chain.rotation_block_count;
@@ -135,6 +147,8 @@ pub(crate) fn build_chain(
                 sequence,
                 index,
                 height,
+                epoch,
+                is_rolled_back: false,
                 lowest_pending_height: height,
                 block_hash: derive_bytes(scenario.seed, "block hash", &[sequence]),
                 producer,
@@ -157,8 +171,13 @@ pub(crate) fn build_chain(
         publish_ms += chain.block_interval_ms;
     }
 
-    let mut lowest_height = u64::MAX;
+    let (mut lowest_height, mut lowest_later_height) = (u64::MAX, u64::MAX);
     for block in blocks.iter_mut().rev() {
+        if std::mem::replace(&mut epoch, block.epoch) != block.epoch {
+            lowest_later_height = lowest_later_height.min(lowest_height);
+            lowest_height = u64::MAX;
+        }
+        block.is_rolled_back = block.height >= lowest_later_height;
         lowest_height = lowest_height.min(block.height);
         block.lowest_pending_height = lowest_height;
     }
@@ -167,8 +186,12 @@ pub(crate) fn build_chain(
     Ok((blocks, updates))
 }
 
-/// Returns the depth of each reorg by the index of the block that begins its branch.
-fn resolve_reorgs(scenario: &Scenario) -> Result<BTreeMap<usize, u64>, ScenarioError> {
+pub(crate) fn get_rollback_halt_ms(scenario: &Scenario) -> i64 {
+    ROLLBACK_HALT_MS - scenario.chain.header_delay_ms.min.min(0)
+}
+
+/// Returns the depth of each reorg, and whether it is a rollback, by the index of the block that begins its branch.
+fn resolve_reorgs(scenario: &Scenario) -> Result<BTreeMap<usize, (u64, bool)>, ScenarioError> {
     let (mut depths, block_count) = (BTreeMap::new(), scenario.chain.block_count);
     for (index, reorg) in scenario.reorgs.iter().enumerate() {
         let key = |name| format!("reorgs[{index}].{name}");
@@ -177,7 +200,7 @@ fn resolve_reorgs(scenario: &Scenario) -> Result<BTreeMap<usize, u64>, ScenarioE
         check_range(&key("count"), count, 1, block_count - first_index)?;
         check_range(&key("depth"), reorg.depth, 1, first_index as u64)?;
         for block_index in first_index..first_index + count {
-            let is_first = depths.insert(block_index, reorg.depth).is_none();
+            let is_first = depths.insert(block_index, (reorg.depth, reorg.rollback)).is_none();
             require!(is_first, key("block_index"), "block {block_index} already begins a branch");
         }
     }

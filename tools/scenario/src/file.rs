@@ -85,6 +85,9 @@ pub struct ChainSection {
     pub schedule_lead_ms: i64,
     /// A validator finalizes a height once it has finished `finality_lag_block_count` later heights.
     pub finality_lag_block_count: u64,
+    /// Validators give a restarted relay the roots that they have read, which can hide faults of catch-up.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub resends_roots: bool,
 }
 
 impl Default for ChainSection {
@@ -101,6 +104,7 @@ impl Default for ChainSection {
             execution_ms: 500,
             schedule_lead_ms: 10_000,
             finality_lag_block_count: 32,
+            resends_roots: false,
         }
     }
 }
@@ -323,6 +327,9 @@ pub struct ReorgSection {
     pub depth: u64,
     /// How many consecutive blocks begin a new branch. Omitted: 1.
     pub count: Option<usize>,
+    /// The abandoned heights may be final. The chain halts, and its new branch has the next epoch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rollback: bool,
 }
 
 /// One roster version. The first is the nodes' `roster_file`, and the others arrive by the API.

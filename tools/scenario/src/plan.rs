@@ -72,7 +72,7 @@ impl Plan {
     }
 
     /// Returns the height that can be final once the first `block_count` blocks are finished: no
-    /// later block replaces it.
+    /// later block replaces it without a rollback.
     pub fn get_final_height(&self, block_count: usize) -> u64 {
         match self.blocks.get(block_count) {
             Some(block) => block.lowest_pending_height - 1,
@@ -80,14 +80,24 @@ impl Plan {
         }
     }
 
-    /// Returns the honest blocks of the producer `node` above `finalized_height`.
+    /// Returns the first block of each epoch after 0, and the time at which the validators roll back.
+    pub fn list_rollbacks(&self) -> impl Iterator<Item = (&Block, i64)> {
+        let halt_ms = crate::chain::get_rollback_halt_ms(&self.scenario);
+        let pairs = self.blocks.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch);
+        pairs.map(move |pair| (&pair[1], pair[1].publish_ms - halt_ms))
+    }
+
+    /// Returns the honest blocks of the producer `node` above `finalized_height` that no rollback abandons.
     pub fn list_unfinalized_blocks(
         &self,
         node: usize,
         finalized_height: u64,
     ) -> impl DoubleEndedIterator<Item = &Block> {
         self.blocks.iter().filter(move |block| {
-            block.producer == node && block.height > finalized_height && block.is_deliverable()
+            block.producer == node
+                && block.height > finalized_height
+                && block.is_deliverable()
+                && !block.is_rolled_back
         })
     }
 

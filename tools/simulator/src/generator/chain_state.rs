@@ -22,7 +22,24 @@ impl Generator {
             // A relay fetches only four blocks of one height ahead of their headers.
             scenario.chain.header_delay_ms = Bounds { min: -500, max: -1 };
         }
-        scenario.reorgs.push(ReorgSection { block_index, depth, count: Some(count) });
+        scenario.reorgs.push(ReorgSection {
+            block_index,
+            depth,
+            count: Some(count),
+            rollback: false,
+        });
+    }
+
+    /// Adds a rollback of final heights, and perhaps a restart around it.
+    pub(super) fn add_rollback(&mut self, scenario: &mut Scenario) {
+        let block_index = self.rng.random_range(1..scenario.chain.block_count);
+        let depth = self.rng.random_range(1..=block_index as u64);
+        scenario.chain.finality_lag_block_count = self.choose(&[0, 0, 1]);
+        scenario.reorgs.push(ReorgSection { block_index, depth, count: None, rollback: true });
+        let kind = self.choose(&[FaultKind::Crash, FaultKind::CrashWipe, FaultKind::Pause]);
+        let at_ms = block_index as i64 * scenario.chain.block_interval_ms;
+        let at_ms = at_ms + self.rng.random_range(-1000..2000);
+        scenario.faults.extend(self.draw_list(&[0, 1], |it| it.draw_restart(kind, at_ms)));
     }
 
     /// Adds rosters that admit and remove two nodes, and a restart of many nodes.
@@ -88,7 +105,7 @@ impl Generator {
         scenario.faults.push(self.draw_restart(kind, at_ms));
         if self.rng.random() {
             let depth = self.rng.random_range(1..block_index as u64);
-            scenario.reorgs.push(ReorgSection { block_index, depth, count: None });
+            scenario.reorgs.push(ReorgSection { block_index, depth, count: None, rollback: false });
         }
     }
 

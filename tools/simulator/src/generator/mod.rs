@@ -107,6 +107,12 @@ impl Generator {
                 self.add_observers(&mut scenario);
             }
             30 => self.extend_chain(&mut scenario),
+            36..44 => self.add_rollback(&mut scenario),
+            // All other runs resend no roots, so that catch-up alone must keep each choice.
+            44..48 => {
+                self.add_restore(&mut scenario);
+                scenario.chain.resends_roots = true;
+            }
             _ => {}
         }
         scenario

@@ -1,6 +1,7 @@
 //! Streaming reads of witnesses through the API, by the validator and by the scenario's readers.
 
 use witness_checker::{Client, Content, Event as HistoryEvent};
+use witness_commitment::Hash;
 use witness_protocol::{BlockId, Event, ReadResult, WitnessState};
 
 use super::{Context, Host, RelayEvent};
@@ -33,6 +34,12 @@ struct Read {
 pub struct Reads {
     active: Vec<Read>,
     started_count: u64,
+}
+
+impl Reads {
+    pub(super) fn has_validator_read(&self, sequence: usize) -> bool {
+        self.active.iter().any(|read| (read.sequence, read.client) == (sequence, Client::Validator))
+    }
 }
 
 impl Host {
@@ -104,7 +111,7 @@ impl Host {
         self.recorder
             .record_event(context.now, HistoryEvent::WitnessRead { block, client, content });
         if client == Client::Validator {
-            self.start_execution(block, context);
+            self.start_execution(block, Hash(content.root), context);
         }
     }
 

@@ -1,12 +1,13 @@
-//! The mock validator: it gives its relay the schedule, headers, verdicts and finality.
+//! The mock validator: it gives its relay the chain view, rosters, headers and verdicts.
 //!
-//! The validator outlives its relay. It keeps every call in a log, which it submits when the relay
-//! is running, and submits again to each new process.
+//! The validator outlives its relay. It keeps its calls in a log, which it submits when the relay is
+//! running. A new process, and a new epoch, get the rosters, the whole view and the unfinalized headers.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_checker::{Client, Event as HistoryEvent};
-use witness_protocol::Verdict;
+use witness_commitment::Hash;
+use witness_protocol::{ChainView, PostedHeader, Verdict};
 use witness_scenario::{Block, ProducerFault, REREAD_BLOCK_COUNT, ReaderRequest};
 
 use super::publisher::Publish;
@@ -20,6 +21,8 @@ pub enum ValidatorEvent {
     /// The planned time of an input, which a delay fault may postpone.
     InputPlanned(Input),
     InputArrived(Input),
+    /// This block begins the next epoch.
+    RolledBack(usize),
     PublishStarted(usize),
     ExecutionFinished(usize),
     ReaderRequest(usize),
@@ -29,6 +32,8 @@ pub enum ValidatorEvent {
 /// Blocks are identified by their sequence, and schedule updates and rosters by their index.
 #[derive(Clone, Copy)]
 pub enum Input {
+    /// All of [`Validator::view`].
+    View,
     Schedule(usize),
     Roster(usize),
     Header(usize),
@@ -41,6 +46,10 @@ pub struct Validator {
     inputs: Vec<Input>,
     /// How many of `inputs` the current relay process has received.
     submitted_count: usize,
+    /// The inputs that some process has taken in this epoch, or that began the epoch.
+    view: ChainView,
+    /// The root of each block that has been read.
+    roots: BTreeMap<usize, Hash>,
     /// The blocks whose header has arrived and whose witness has not been read.
     pub unread_blocks: BTreeSet<usize>,
     /// The last blocks that the validator has read.
@@ -80,6 +89,10 @@ impl Host {
         }
         for (index, at_ms) in setup.plan.list_roster_updates(node) {
             let event = ValidatorEvent::InputArrived(Input::Roster(index));
+            context.schedule_event(setup.to_virtual_time(at_ms), event);
+        }
+        for (block, at_ms) in setup.plan.list_rollbacks() {
+            let event = ValidatorEvent::RolledBack(block.sequence);
             context.schedule_event(setup.to_virtual_time(at_ms), event);
         }
         for block in &setup.plan.blocks {
@@ -122,7 +135,7 @@ impl Host {
                     Input::Header(block) => {
                         plan.get_header_ms(node, &plan.blocks[block], &self.selections)
                     }
-                    Input::Roster(_) | Input::Verdict(_) | Input::Finality(_) => i64::MIN,
+                    _ => i64::MIN,
                 };
                 let time = self.setup.to_virtual_time(time_ms);
                 context.schedule_event(time, ValidatorEvent::InputArrived(input));
@@ -133,6 +146,7 @@ impl Host {
                 }
                 self.validator.inputs.push(input);
             }
+            ValidatorEvent::RolledBack(block) => self.roll_back(block),
             ValidatorEvent::PublishStarted(block) => self.add_publish(block, context),
             ValidatorEvent::ExecutionFinished(block) => {
                 self.validator.inputs.push(Input::Verdict(block));
@@ -150,7 +164,8 @@ impl Host {
         self.submit_inputs(context);
     }
 
-    pub(super) fn start_execution(&mut self, block: usize, context: &mut Context) {
+    pub(super) fn start_execution(&mut self, block: usize, root: Hash, context: &mut Context) {
+        self.validator.roots.insert(block, root);
         self.validator.unread_blocks.remove(&block);
         self.validator.recent_blocks.push_front(block);
         self.validator.recent_blocks.truncate(REREAD_BLOCK_COUNT);
@@ -160,25 +175,48 @@ impl Host {
 
     /// The validator has noticed a new relay process, and sends its state again.
     pub(super) fn reconnect_validator(&mut self, context: &mut Context) {
-        let (validator, blocks) = (&mut self.validator, &self.setup.plan.blocks);
-        let (submitted_count, finalized_height) =
-            (validator.submitted_count, validator.finalized_height);
-        let mut index = 0;
-        validator.inputs.retain(|input| {
-            index += 1;
-            match *input {
-                Input::Schedule(_) | Input::Roster(_) => true,
-                Input::Header(block) => blocks[block].height > finalized_height,
-                Input::Verdict(_) => index > submitted_count,
-                Input::Finality(height) => height == finalized_height,
-            }
-        });
-        validator.submitted_count = 0;
+        self.queue_replay();
         self.submit_inputs(context);
         // What the new process returns for these blocks shows whether it trusts its disk.
         for block in self.validator.recent_blocks.clone() {
             self.start_read(block, Client::Reader, context);
         }
+    }
+
+    /// Begins the epoch of `first_block`. As in a reorg, it still reads the abandoned blocks.
+    fn roll_back(&mut self, first_block: usize) {
+        let (validator, blocks) = (&mut self.validator, &self.setup.plan.blocks);
+        let Block { epoch, lowest_pending_height, .. } = blocks[first_block];
+        validator.finalized_height = validator.finalized_height.min(lowest_pending_height - 1);
+        let finalized_height =
+            validator.view.finalized_height.min(Some(validator.finalized_height));
+        validator.view = ChainView { epoch, finalized_height, ..validator.view.clone() };
+        self.queue_replay();
+        let validator = &mut self.validator;
+        validator.inputs.retain(|input| match *input {
+            Input::Header(block) => {
+                self.setup.plan.blocks[block].height < lowest_pending_height
+                    || validator.unread_blocks.contains(&block)
+            }
+            _ => true,
+        });
+    }
+
+    /// Replaces the log by the rosters, the view, the unfinalized headers and what is still unsent.
+    fn queue_replay(&mut self) {
+        let (validator, blocks) = (&mut self.validator, &self.setup.plan.blocks);
+        let submitted_count = std::mem::take(&mut validator.submitted_count);
+        let log = std::mem::take(&mut validator.inputs).into_iter().enumerate();
+        let retained = log.filter(|&(index, input)| match input {
+            Input::View => false,
+            Input::Roster(_) => true,
+            Input::Header(block) => blocks[block].height > validator.finalized_height,
+            Input::Schedule(_) | Input::Verdict(_) => index >= submitted_count,
+            Input::Finality(height) => height == validator.finalized_height,
+        });
+        let (rosters, rest): (Vec<_>, _) =
+            retained.map(|(_, input)| input).partition(|input| matches!(input, Input::Roster(_)));
+        validator.inputs = [rosters, vec![Input::View], rest].concat();
     }
 
     /// Makes the calls that the relay has not received, unless it is down or paused.
@@ -194,11 +232,22 @@ impl Host {
 
     fn submit_input(&mut self, input: Input, context: &mut Context) {
         let (now, setup, Some(relay)) = (context.now, &self.setup, &mut self.relay) else { return };
+        let Validator { view, roots, .. } = &mut self.validator;
+        // A client learns this from the header of any response.
+        let roster_version = relay.engine.get_node().get_roster().map(|roster| roster.version);
+        view.roster_version = view.roster_version.max(roster_version);
         match input {
+            Input::View => {
+                let result = relay.call_node(now, |node, now| node.update_chain(now, view));
+                result.expect("a relay has taken each part of the view");
+                self.advance_reads(None, context);
+            }
             Input::Schedule(index) => {
                 let update = setup.keys.build_schedule_update(&setup.plan.schedule_updates[index]);
-                let version = update.version;
-                if relay.call_node(now, |node, now| node.update_schedule(now, &update)).is_ok() {
+                let (version, update) =
+                    (update.version, ChainView::from_schedule(view.epoch, &update));
+                if relay.call_node(now, |node, now| node.update_chain(now, &update)).is_ok() {
+                    view.turns.extend(update.turns);
                     self.recorder.record_event(now, HistoryEvent::ScheduleSubmitted { version });
                 }
                 self.advance_reads(None, context);
@@ -211,9 +260,13 @@ impl Host {
             }
             Input::Header(block) => {
                 let header = setup.keys.build_header(&setup.plan.blocks[block]);
+                let root = roots.get(&block).filter(|_| setup.plan.scenario.chain.resends_roots);
+                let header = PostedHeader::new(header, root.copied());
                 relay.call_node(now, |node, now| node.add_header(now, header));
                 self.recorder.record_event(now, HistoryEvent::HeaderSubmitted { block });
-                if self.validator.unread_blocks.contains(&block) {
+                if self.validator.unread_blocks.contains(&block)
+                    && !relay.reads.has_validator_read(block)
+                {
                     self.start_read(block, Client::Validator, context);
                 }
             }
@@ -221,9 +274,9 @@ impl Host {
                 let is_valid =
                     setup.plan.blocks[block].fault != Some(ProducerFault::InvalidWitness);
                 let verdict = if is_valid { Verdict::Valid } else { Verdict::Invalid };
-                let id = setup.get_block_id(block);
+                let (id, root) = (setup.get_block_id(block), roots.get(&block).copied());
                 if relay
-                    .call_node(now, |node, now| node.submit_verdict(now, id, None, verdict))
+                    .call_node(now, |node, now| node.submit_verdict(now, id, root, verdict))
                     .is_ok()
                 {
                     self.recorder
@@ -232,8 +285,10 @@ impl Host {
             }
             Input::Finality(height) => {
                 // A finality above a late schedule is refused, and the next one includes it.
-                let view = witness_protocol::ChainView::from_finality(0, height);
-                _ = relay.call_node(now, |node, now| node.update_chain(now, &view));
+                let update = ChainView::from_finality(view.epoch, height);
+                if relay.call_node(now, |node, now| node.update_chain(now, &update)).is_ok() {
+                    view.finalized_height = Some(height);
+                }
                 self.advance_reads(None, context);
             }
         }
@@ -256,7 +311,12 @@ impl Host {
         let count = needed.map_or(candidate + 1, |block| block.sequence.min(candidate + 1));
         validator.finished_count = validator.finished_count.max(count);
         *executed_blocks = executed_blocks.split_off(&validator.finished_count);
-        let height = plan.get_final_height(validator.finished_count);
+        let mut height = plan.get_final_height(validator.finished_count);
+        for (block, _) in plan.list_rollbacks() {
+            if block.epoch <= validator.view.epoch && block.sequence >= validator.finished_count {
+                height = height.min(block.lowest_pending_height - 1);
+            }
+        }
         if height > validator.finalized_height {
             validator.finalized_height = height;
             validator.inputs.push(Input::Finality(height));

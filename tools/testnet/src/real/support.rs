@@ -37,6 +37,8 @@ fn list_unsupported_keys(plan: &Plan, backend: Backend, has_external_links: bool
     };
 
     reject_if(plan.nodes.iter().any(|node| !node.has_extensions), "base_protocol_fraction");
+    reject_if(scenario.chain.resends_roots, "resends_roots");
+    reject_if(scenario.reorgs.iter().any(|reorg| reorg.rollback), "rollback");
     if !applies_caps_and_loss {
         let (groups, links) = (&scenario.groups, &scenario.links);
         reject_if(groups.iter().any(|group| group.uplink_mbit.is_some()), "uplink_mbit");
