@@ -72,6 +72,7 @@ pub struct Laggard {
     /// The block's 90th percentile.
     pub p90_ms: Option<f64>,
     /// The part of `shares.delivery_ms` that most exceeds its mean in the block's majority, and by how much.
+    /// If the majority is late too, it is the largest part.
     pub excess: Option<(String, f64)>,
     pub stall_count: usize,
     pub shares: Shares,
@@ -221,10 +222,11 @@ impl<'a> BreakdownBuilder<'a> {
 
     fn list_laggards(&self, block: &BlockJourneys) -> Vec<Laggard> {
         let (plan, majority) = (self.run.plan, block.split_receivers().0);
-        let typical_ms = self.measure_shares(majority.iter()).delivery_ms;
         let deadline_us = self.run.get_deadline_duration_us() as u64;
         let timely_count =
             block.receivers.partition_point(|it| it.read_us.is_some_and(|us| us <= deadline_us));
+        let timely_majority = if timely_count >= majority.len() { majority } else { &[] };
+        let typical_ms = self.measure_shares(timely_majority.iter()).delivery_ms;
         let describe = |journey: &Journey| {
             let shares = self.measure_shares([journey].into_iter());
             let excesses = (shares.delivery_ms.iter())

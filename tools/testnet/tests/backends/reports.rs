@@ -44,3 +44,19 @@ fn breakdown_finds_a_slow_node_and_omits_crashed_ones() {
     assert_eq!(printed, std::fs::read(fixture.get_path("out/breakdown.md")).unwrap());
     assert!(String::from_utf8(printed).unwrap().contains("| node 20 (eu), block 2 |"));
 }
+
+#[test]
+fn breakdown_names_the_common_cause_if_every_node_is_late() {
+    let fixture = Fixture::from_text(
+        "[chain]\nblock_count = 1\nwitness_kib = [4096]\nproducer_indexes = [0]\n\
+         [[groups]]\nregion = 'eu'\nnode_count = 1\nuplink_mbit = 16\n\
+         [[groups]]\nregion = 'eu'\nnode_count = 5\nuplink_mbit = 1000\ndownlink_mbit = 1000",
+    );
+    fixture.run_command("run scenario.toml --backend sim --output out");
+    let breakdown = fixture.read_report("out").breakdown.unwrap();
+    assert!(breakdown.producers.upload_ms["pacer"] > 1500.0, "{breakdown:?}");
+    assert_eq!(breakdown.laggards.len(), 5);
+    for (cause, excess_ms) in breakdown.laggards.into_iter().map(|it| it.excess.unwrap()) {
+        assert!(cause == "offers" && excess_ms > 1500.0, "{cause}: {excess_ms} ms");
+    }
+}
