@@ -18,6 +18,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [wire-protocol-3](wire-protocol-3.md) | Permanent base frames, and extensions per connection |
 | [commitment](commitment.md) | A BLAKE3 root, with chunks that verify alone |
 | [commitment-store](commitment-store.md) | Readiness by majority, catch-up by digests, no guess of the tip or of finality |
+| [one-witness-per-block](one-witness-per-block.md) | The rules against a second signature or witness, their limit, the rejected write quorum; header roots and stored headers |
 | [chain-view](chain-view.md) | One view with an epoch and one merge function, and a rollback in a running relay |
 | [dropped-limits](dropped-limits.md) | The margins that the first core's tests guarded, and today's tests do not |
 | [peers](peers.md), [handshake-admission](handshake-admission.md) | Connection slots, dial backoff and byte budgets |
