@@ -2,17 +2,21 @@
 #![no_main]
 
 use bytes::{Bytes, BytesMut};
+use witness_protocol::Message;
 use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, decode_message, encode_message};
 use witness_transport::FrameReader;
 
 fn check_round_trip(body: Bytes) {
     let Ok(message) = decode_message(body.clone()) else { return };
     // An unknown frame keeps only its length.
-    if !matches!(message, witness_protocol::Message::Unknown { .. }) {
+    if !matches!(message, Message::Unknown { .. }) {
         let mut frame = BytesMut::new();
         let payload = encode_message(&message, &mut frame);
         frame.extend_from_slice(&payload);
-        assert!(frame.len() <= FRAME_PREFIX_LEN + body.len());
+        // These end with the flag of an optional field, which earlier releases omit.
+        let flag_len =
+            usize::from(matches!(message, Message::SyncRequest(_) | Message::SyncReply(_)));
+        assert!(frame.len() <= FRAME_PREFIX_LEN + body.len() + flag_len);
         assert_eq!(decode_message(frame.freeze().slice(FRAME_PREFIX_LEN..)), Ok(message));
     }
 }

@@ -3,8 +3,8 @@
 #![no_main]
 
 use arbitrary::Arbitrary;
-use witness_commitment::{PublicKey, RawChunk};
-use witness_fuzz::{Edit, FIXTURE, NodeDriver, apply_edits};
+use witness_commitment::RawChunk;
+use witness_fuzz::{Edit, FIXTURE, NodeDriver, apply_edits, build_identity};
 use witness_protocol::wire::*;
 use witness_protocol::*;
 
@@ -273,7 +273,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
 /// `connections` has every ID that was used, so some are closed or never existed.
 fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step: Step) {
     let select = |selector: u8| connections[usize::from(selector) % connections.len()];
-    let get_identity = |peer: u8| PublicKey([peer % 19; 32]);
+    let get_identity = |peer: u8| build_identity(peer % 19);
     let get_commitment = |witness| FIXTURE.get_witness(witness).announcement.commitment;
     let get_block = |witness| CommitmentKey::from(&get_commitment(witness)).get_block();
     let now = driver.now;

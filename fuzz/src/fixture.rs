@@ -29,6 +29,11 @@ pub struct Witness {
     pub chunks: Vec<VerifiedChunk>,
 }
 
+/// A key that begins with zeros would be a secp256k1 address, which no roster may list.
+pub fn build_identity(index: u8) -> PublicKey {
+    PublicKey([index + 1; 32])
+}
+
 impl Fixture {
     fn new() -> Self {
         let chain_id: ChainId = "fuzz".parse().unwrap();
@@ -59,7 +64,7 @@ impl Fixture {
         witnesses.extend((2..10).map(|hash_byte| build_witness(1, hash_byte, 0, 10)));
         witnesses.extend((3..11).map(|height| build_witness(height, 2, 0, CHUNK_LEN + 1)));
         let nodes = (0..16).map(|index| RosterNode {
-            identity: PublicKey([index; 32]),
+            identity: build_identity(index),
             address: format!("node{index}:7400"),
             region: format!("region-{}", index % 2),
             uplink_mbit: 1000,

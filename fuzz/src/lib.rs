@@ -4,7 +4,7 @@ mod fixture;
 mod node_driver;
 
 use arbitrary::Arbitrary;
-pub use fixture::{FIXTURE, Witness};
+pub use fixture::{FIXTURE, Witness, build_identity};
 pub use node_driver::NodeDriver;
 
 /// One change to a valid input. A fuzzer cannot guess checksums, hashes or signatures.

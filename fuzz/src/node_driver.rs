@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use witness_commitment::{CommitmentId, PublicKey, RawChunk};
+use witness_commitment::{CommitmentId, RawChunk};
 use witness_protocol::wire::{
     Extensions, FRAME_LEN_MAX, FRAME_PREFIX_LEN, Hello, SyncReply, get_frame_len,
 };
 use witness_protocol::*;
 
-use crate::FIXTURE;
+use crate::{FIXTURE, build_identity};
 
 const MEMORY_CACHE_BYTES: u64 = 6 << 20;
 const ACTIONS_PER_EVENT_MAX: usize = 100_000;
@@ -34,12 +34,12 @@ impl NodeDriver {
     pub fn start(now: Timestamp, stored: StoredState, has_roster: bool) -> Self {
         let config = NodeConfig {
             chain_id: FIXTURE.chain_id.clone(),
-            identity: PublicKey([0; 32]),
+            identity: build_identity(0),
             producers: vec![FIXTURE.producers[1]],
             roster: has_roster.then(|| FIXTURE.roster.clone()),
-            peers: vec![PeerAddress { identity: PublicKey([16; 32]), address: "peer:1".into() }],
-            trusted_peers: [3, 4].map(|peer| PublicKey([peer; 32])).to_vec(),
-            private_peers: [3, 4, 17].map(|peer| PublicKey([peer; 32])).to_vec(),
+            peers: vec![PeerAddress { identity: build_identity(16), address: "peer:1".into() }],
+            trusted_peers: [3, 4].map(build_identity).to_vec(),
+            private_peers: [3, 4, 17].map(build_identity).to_vec(),
             uplink_mbit: None,
             memory_cache_bytes: MEMORY_CACHE_BYTES,
             max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
@@ -65,7 +65,7 @@ impl NodeDriver {
         let _ =
             self.node.update_schedule(self.now, &ScheduleUpdate { version: 1, turns: vec![turn] });
         for peer in [1, 2, 3, 4, 16, 17] {
-            let (connection, identity) = (ConnectionId(peer.into()), PublicKey([peer; 32]));
+            let (connection, identity) = (ConnectionId(peer.into()), build_identity(peer));
             self.handle_event(Event::Connected {
                 connection,
                 identity,
