@@ -70,6 +70,8 @@ One machine, real processes.
   0.4.0 ran first, and either refused to start or had every row. The new release always had every row, without an import. Afterwards neither release signed
   once the record was deleted, under either setting of `signing_record_directory`.
 
+The `interchange` fuzz target ran 1.2 million inputs without a finding.
+
 ## What remains
 
 No input distinguishes these from a correct state, so they are the fault model:

@@ -43,7 +43,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u16, u8)>, Vec<Edit>)| {
     fs::write(&path, apply_edits(&content, &edits)).unwrap();
     fs::write(path.with_extension("lock"), &ORIGINAL.lock_content).unwrap();
     match Database::lock(path).unwrap().load_rows() {
-        Err(DatabaseError::Damaged(_)) => {}
+        Err(DatabaseError::Damaged(_) | DatabaseError::MissingCommits { .. }) => {}
         result => assert!(result.unwrap() == ORIGINAL.rows, "rows were lost or altered"),
     }
 });

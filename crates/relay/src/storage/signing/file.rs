@@ -9,7 +9,7 @@ use super::migration::{Migration, has_location_file};
 use super::paths::RecordPaths;
 use super::state::{ACTIVE_KEY, SignedState, format_header_key};
 use crate::files::{check_writable_directory, get_parent_directory};
-use crate::storage::database::{Changes, Database, Rows, check_lock_file, inspect_file};
+use crate::storage::database::{Database, Rows, check_lock_file, inspect_file};
 use crate::unused_marker::UnusedMarker;
 
 #[derive(Clone, PartialEq)]
@@ -149,10 +149,5 @@ impl RecordFile {
             self.database.replace_rows(&rows)?;
         }
         Ok(())
-    }
-
-    /// Call it after [`Self::repair_file`].
-    pub fn commit_changes(&mut self, changes: &Changes) -> Result<()> {
-        Ok(self.database.commit_in_place(changes)?)
     }
 }

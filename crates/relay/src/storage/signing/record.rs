@@ -200,7 +200,8 @@ impl SigningRecord {
         if let Some((changes, update)) = planned?? {
             let Ok(file) = &mut *file else { unreachable!("a state has a file") };
             self.health.lock().pending = Some((block, Instant::now()));
-            let result = self.record_result(file.commit_changes(&changes));
+            let result =
+                self.record_result(file.database.commit_in_place(&changes).map_err(Into::into));
             let mut state = self.state.lock();
             self.health.lock().pending = None;
             result?;
