@@ -85,5 +85,5 @@ A crash between the removal of the marker and the creation of the record costs o
 
 ## Cost
 
-The rules of a running key took 1,121 lines with their unit tests. They now take 656, with 85 lines of unit tests and 72 for the marker. The conversion takes 281,
+The rules of a running key took 1,121 lines with their unit tests. They now take 652, with 85 lines of unit tests and 73 for the marker. The conversion takes 281,
 and import and export 287, so the total has grown. A signature no longer lists directories.
