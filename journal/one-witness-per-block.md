@@ -64,6 +64,8 @@ doppelganger detection, which infers safety from silence; and a parameter by whi
 | The Rust type | `PostedHeader`, beside an unchanged `Header` | A new field breaks struct literals, and `Header` is also in three wire frames |
 
 A tombstone must decide before the root does. Otherwise the returning choice would be rejected, and the root would replace it.
+A seeded test with random posts, pins, proofs, failovers and restarts found one fault, at seed 230: a pin of another length was waiting, a later header changed
+the root, and the pinned side then removed the choice without becoming the next one. A pin that contradicts the header now admits nothing. 20,000 seeds passed once, and 300 run in each test.
 
 ## Stored headers
 

@@ -238,7 +238,8 @@ impl CommitmentStore {
             return Ok(FrameClass::Surplus);
         }
         let pin = entry.and_then(|entry| entry.get_pin());
-        let is_pinned = pin.is_some_and(|pin| pin.matches_commitment(commitment));
+        let is_pinned = pin.is_some_and(|pin| pin.matches_commitment(commitment))
+            && self.may_be_pinned(announcement);
         if entry.is_some_and(|entry| entry.conflict.is_some()) && !is_pinned {
             return Ok(FrameClass::Surplus);
         }
@@ -334,7 +335,7 @@ impl CommitmentStore {
 
     /// Makes the side that the validator pinned the final choice.
     pub(super) fn choose_pinned(&mut self, announcement: VerifiedAnnouncement) {
-        if self.conflicts_with_damaged_choice(&announcement) {
+        if !self.may_be_pinned(&announcement) {
             return;
         }
         let replaced = self.table.remove_choice((&announcement.commitment).into());

@@ -24,10 +24,12 @@ impl CommitmentStore {
         self.tombstones.excludes_announcement(announcement, &self.chain_id)
     }
 
-    /// An entry keeps its proof when its choice is found damaged. A pin must not select the other side.
-    pub(super) fn conflicts_with_damaged_choice(&self, announcement: &Announcement) -> bool {
-        self.tombstones.is_damaged(&(&announcement.commitment).into())
-            && self.is_excluded(announcement)
+    /// Returns false if `announcement` contradicts a damaged choice, whose entry has kept its proof, or a
+    /// header that was posted after the pin.
+    pub(super) fn may_be_pinned(&self, announcement: &Announcement) -> bool {
+        let is_damaged = self.tombstones.is_damaged(&(&announcement.commitment).into());
+        !(is_damaged && self.is_excluded(announcement))
+            && self.match_header_root(&announcement.commitment) != Some(false)
     }
 
     /// Removes the choice of `key` if its signature is invalid. Catch-up has to return the original,

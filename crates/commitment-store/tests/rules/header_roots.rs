@@ -1,5 +1,8 @@
 //! A header's `witness_root` decides which commitment is chosen and delivered.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use crate::harness::*;
 
 pub fn build_header(block: &VerifiedAnnouncement, witness_root: Option<Hash>) -> PostedHeader {
@@ -196,4 +199,73 @@ fn root_permits_no_early_signature_and_keeps_a_rejected_one_known() {
     let target = check_publish(&network).unwrap();
     assert_eq!(target.header_root, Some(block.commitment.witness_root));
     assert_eq!(target.existing, Some(other));
+}
+
+/// Applies one random input about height 1 to node 1. `posted_root` is the root that its header must have.
+fn apply_random_input(
+    network: &mut Network,
+    random: &mut ChaCha8Rng,
+    posted_root: &mut Option<Hash>,
+) {
+    let mut draw_side = || {
+        let (root, witness_len) = (random.random_range(2..5), random.random_range(10..12));
+        sign_edited(PRODUCER, 1, |it| {
+            (it.witness_root, it.witness_len) = (Hash([root; 32]), witness_len)
+        })
+    };
+    let (side, other) = (draw_side(), draw_side());
+    match random.random_range(0..11) {
+        0 | 1 => {
+            post_root(network, 1, &side);
+            *posted_root = Some(side.commitment.witness_root);
+        }
+        2 => network.add_header(1, &side),
+        3 | 4 => _ = network.inject_announcement(0, 1, side),
+        5 if side != other => {
+            let proof = Box::new(Equivocation { first: *side, second: *other });
+            network.inject_frame(0, 1, Frame::Store(StoreMessage::Equivocation(proof))).unwrap();
+        }
+        6 => {
+            let pin = build_pin(&side, Some(side.commitment.witness_len));
+            _ = network
+                .call_store(1, |store, now| store.pin_commitment(now, get_block(&side), pin));
+        }
+        7 => {
+            let version = network.get_store(1).get_schedule().get_turns()[0].version + 1;
+            let signer = if random.random_bool(0.3) { OTHER_PRODUCER } else { PRODUCER };
+            network.update_schedule(1, &build_update(version, 1, 5, signer));
+        }
+        8 => {
+            let epoch = network.get_store(1).get_chain_view().epoch + 1;
+            let view = ChainView::from_schedule(epoch, &build_update(1, 1, 5, PRODUCER));
+            network.call_store(1, |store, now| store.update_chain(now, &view)).unwrap();
+            *posted_root = None;
+        }
+        9 => {
+            network.crash_node(1);
+            network.start_node(1);
+        }
+        _ => network.advance_time(200),
+    }
+}
+
+#[test]
+fn random_inputs_deliver_one_root_and_only_the_posted_one() {
+    let mut delivery_count = 0;
+    for seed in 0..300 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut network = Network::configure_line(2);
+        (0..2).for_each(|node| network.start_node(node));
+        let (mut posted_root, mut delivered_root) = (None, None);
+        for _ in 0..30 {
+            apply_random_input(&mut network, &mut random, &mut posted_root);
+            if let Some(commitment) = get_delivered(&network, 1, get_block(&sign_block(1))) {
+                let root = commitment.witness_root;
+                assert_eq!(posted_root.unwrap_or(root), root, "seed is {seed}");
+                assert_eq!(*delivered_root.get_or_insert(root), root, "seed is {seed}");
+                delivery_count += 1;
+            }
+        }
+    }
+    assert!(delivery_count > 1000, "delivery_count is {delivery_count}");
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 use serde_json::Value;
-use witness_client::types::{ChainView, Header};
+use witness_client::types::{ChainView, Header, VersionedTurn};
 use witness_commitment::{Hash, SecretKey};
 
 use crate::durability::{check_config, run_command};
@@ -132,7 +132,10 @@ async fn block_that_a_release_has_pruned_gets_no_second_witness_after_a_rollback
         node.kill().await;
         let peer = TestPeer::admitted_by(&mut node);
         node.start().await;
-        let view = ChainView { epoch: 1, finalized_height: Some(0), ..get_view(&node).await };
+        let producer = get_other_key().get_public_key();
+        let turns =
+            vec![VersionedTurn { first_height: 1, last_height: 10_000, producer, version: 1 }];
+        let view = ChainView { epoch: 1, turns, finalized_height: Some(0), roster_version: None };
         node.client.put_chain(&view).await.unwrap();
         node.client.force_readiness().await.unwrap();
 
