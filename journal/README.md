@@ -33,6 +33,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [checker](checker.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
 | [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |
+| [where-the-time-goes](where-the-time-goes.md) | The time of the main job by phase and by wait, and how the waits are measured |
 | [cpu-roofline](cpu-roofline.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
 | [operator-trial](operator-trial.md) | Roster changes, a failover and a rolling upgrade, from the manual alone |
 
