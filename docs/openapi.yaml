@@ -447,7 +447,7 @@ components:
           description: >-
             False only if the relay has caught up, and knows of no signature for the block. If true,
             publish only the same bytes.
-        waiting_for: { enum: [schedule, peers] }
+        waiting_for: { enum: [schedule, roster, peers] }
         epoch: { $ref: "#/components/schemas/Unsigned", description: "The relay's epoch, with stale_epoch and unknown_epoch." }
 
     ScheduleUpdate:
@@ -670,7 +670,7 @@ components:
         identity: { $ref: "#/components/schemas/Hex32" }
         producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
         ready: { type: boolean }
-        waiting_for: { enum: [schedule, peers, null] }
+        waiting_for: { enum: [schedule, roster, peers, null] }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned" }
         epoch: { $ref: "#/components/schemas/Unsigned" }
         header_height: { $ref: "#/components/schemas/OptionalUnsigned" }

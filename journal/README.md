@@ -20,6 +20,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [commitment-store](commitment-store.md) | Readiness by majority, catch-up by digests, no guess of the tip or of finality |
 | [one-witness-per-block](one-witness-per-block.md) | The rules against a second signature or witness, their limit, the rejected write quorum; header roots and stored headers |
 | [chain-view](chain-view.md) | One view with an epoch and one merge function, and a rollback in a running relay |
+| [catch-up-by-segment](catch-up-by-segment.md) | Requests name their turns, only a full page earns more time, and votes are summed |
 | [dropped-limits](dropped-limits.md) | The margins that the first core's tests guarded, and today's tests do not |
 | [peers](peers.md), [handshake-admission](handshake-admission.md) | Connection slots, dial backoff and byte budgets |
 | [roster-distribution](roster-distribution.md) | Signed rosters and addresses; observers |

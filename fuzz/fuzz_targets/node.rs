@@ -47,11 +47,12 @@ enum PeerMessage {
         age_us: Option<u32>,
     },
     Equivocation(u8, u8),
-    SyncRequest(Height, Height, Vec<(Height, [u8; 24])>),
+    SyncRequest(Height, Height, Vec<(Height, [u8; 24])>, Option<CatchUpFields>),
     SyncReply {
         witnesses: Vec<u8>,
         next_height: Option<Height>,
         stage: u8,
+        report: Option<ReportFields>,
     },
     Offer {
         progress: ProgressFields,
@@ -148,6 +149,44 @@ impl ProgressFields {
     }
 }
 
+/// `needs_unscheduled`, and each turn's heights and whether the second producer has it.
+#[derive(Arbitrary, Debug)]
+struct CatchUpFields(bool, Vec<(Height, Height, bool)>);
+
+impl CatchUpFields {
+    fn build_request(self) -> CatchUpRequest {
+        let turns = self.1.into_iter().map(|(first, last, is_second_producer)| VersionedTurn {
+            first_height: first.get_value(),
+            last_height: last.get_value(),
+            producer: FIXTURE.producers[usize::from(is_second_producer)],
+            version: 1,
+        });
+        CatchUpRequest { needs_unscheduled: self.0, turns: turns.collect() }
+    }
+}
+
+/// `is_ready`, the hop limit and the five lists of ranges.
+#[derive(Arbitrary, Debug)]
+struct ReportFields(bool, u8, [Vec<(Height, Height)>; 5]);
+
+impl ReportFields {
+    fn build_report(self) -> CatchUpReport {
+        let build_range = |(first, last): (Height, Height)| first.get_value()..=last.get_value();
+        let [ready_heights, majority_heights, unlisted_heights, lost_heights, forced_heights] =
+            self.2.map(|ranges| ranges.into_iter().map(build_range).collect());
+        CatchUpReport {
+            is_ready: self.0,
+            ready_heights,
+            majority_heights,
+            unlisted_heights,
+            lost_heights,
+            private_wait_hop_limit: self.1,
+            peers_digest: None,
+            forced_heights,
+        }
+    }
+}
+
 /// Small chunk indexes, and at most one of any size.
 #[derive(Arbitrary, Debug)]
 struct Indexes(Vec<u8>, Option<u32>);
@@ -191,23 +230,25 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             first: get_announcement(first),
             second: get_announcement(second),
         })),
-        PeerMessage::SyncRequest(first, last, digests) => Message::SyncRequest(SyncRequest {
-            first_height: first.get_value(),
-            last_block: BlockId::build_last(last.get_value()),
-            catch_up: digests.len().is_multiple_of(2).then(Box::default),
-            digests: digests
-                .into_iter()
-                .map(|(index, digest)| BucketDigest { index: index.get_value(), digest })
-                .collect(),
-        }),
-        PeerMessage::SyncReply { witnesses, next_height, stage } => {
+        PeerMessage::SyncRequest(first, last, digests, catch_up) => {
+            Message::SyncRequest(SyncRequest {
+                first_height: first.get_value(),
+                last_block: BlockId::build_last(last.get_value()),
+                catch_up: catch_up.map(|fields| Box::new(fields.build_request())),
+                digests: digests
+                    .into_iter()
+                    .map(|(index, digest)| BucketDigest { index: index.get_value(), digest })
+                    .collect(),
+            })
+        }
+        PeerMessage::SyncReply { witnesses, next_height, stage, report } => {
             Message::SyncReply(Box::new(SyncReply {
                 stage: [SyncStage::CatchingUp, SyncStage::HeardMajority, SyncStage::Ready]
                     [usize::from(stage % 3)],
                 last_stage_height: [u64::MAX, 0, 1, 100][usize::from((stage >> 4) & 3)],
                 last_scheduled_height: [u64::MAX, 0, 1, 100][usize::from(stage >> 6)],
                 is_lagging: stage & 8 != 0,
-                catch_up: None,
+                catch_up: report.map(ReportFields::build_report),
                 equivocations: Vec::new(),
                 announcements: witnesses.into_iter().map(get_announcement).collect(),
                 next_block: next_height.map(|height| BlockId::build_last(height.get_value())),

@@ -49,3 +49,5 @@ copied their stores, it signs nothing until each missing node is started or remo
 `restored_nodes_wait_for_a_holder_that_is_down_also_after_a_restart_and_when_forced`; for availability, the three tests `_while_a_private_node_is_down`;
 and for run B, the four expected failures `nodes_with_`. On real processes, `crates/relay/tests/node/restored_stores.rs`.
 `wiped_node_may_not_switch_if_a_running_node_is_behind_its_wiped_neighbor` in `crates/checker/tests/promises/integrity.rs`.
+
+**Closed in 0.5.0.** A header's `witness_root` prevents the second witness, and a key without its record signs nothing. The rest is the [fault model](../catch-up-by-segment.md#the-fault-model).

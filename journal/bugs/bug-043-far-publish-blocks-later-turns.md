@@ -33,3 +33,5 @@ the same pages, and live blocks are accepted and signed meanwhile.
 `false_reports_of_one_peer_delay_each_turn_by_at_most_the_timeout` and, as expected failures,
 the two `false_report_delays_a_failover_` tests, `paused_honest_peer_delays_a_failback_by_the_longest_round_trip` and
 `peer_that_sends_one_height_per_page_delays_readiness_no_longer_than_a_silent_one` in `crates/commitment-store/tests/rules/catch_up_delays.rs`.
+
+**Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), short pages extend the wait only for a peer that claims an earlier release. A false fence costs one request for every 128 turns.

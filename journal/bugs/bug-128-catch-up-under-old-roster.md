@@ -30,3 +30,5 @@ new roster's heights only after another of that roster's nodes has replied.
 **Tests.** In `crates/protocol/tests/rules/restart.rs`: `catch_up_from_a_removed_node_does_not_outlive_its_roster`, the three `removed_node_permits_no_...`
 tests, `node_that_knows_of_its_removal_permits_no_signature_by_a_peer_with_the_old_roster`, and the expected failures `wiped_producer_that_has_only_an_old_roster_signs_no_second_witness`
 and `wiped_node_that_has_only_an_old_roster_accepts_no_second_witness`.
+
+**Closed in 0.5.0.** The validator's `roster_version` separates runs A and B: no first quorum forms under an older roster. Both expected failures pass with it.

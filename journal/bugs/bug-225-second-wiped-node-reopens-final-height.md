@@ -28,3 +28,5 @@ lets one peer keep a new network from signing in A. The signing record still ref
 `node_with_a_new_disk_permits_no_signature_at_a_height_that_is_final_at_its_other_peers` is expected to fail, and shows run B.
 
 **Closed in 0.5.0.** With [No record, no signature](../signing-record.md), the producer on a new disk has no record, and signs nothing in run B. Test: `a_producer_and_its_standby_with_new_disks_sign_no_block_that_their_gateway_has_missed` in `crates/relay/tests/node/signing_imports.rs`.
+
+The rule test passes too: a new store now disregards a peer's finality only if more of its voters have the height open.

@@ -47,3 +47,6 @@ The omission and the named turns were not run on real processes.
 **Tests.** `hostile_pages.rs` and `other_schedules.rs` in `crates/commitment-store/tests/rules`. These are expected to fail: the two `pages_of_a_hostile_producer_do_not_delay_` tests,
 `two_later_signers_do_not_hide_the_live_height`, `peer_with_another_producer_in_1200_turns_is_awaited` and
 `peer_of_the_previous_release_with_5000_blocks_of_another_producer_is_awaited`.
+
+**Since 0.5.0.** [Catch-up by segment](../catch-up-by-segment.md) replaces the probes and the limit of 10 s between upgraded peers. Four expected failures pass. The wrong answer remains for a holder of an
+earlier release. A producer that floods heights delays no live block of another, but still readiness, by 1 s for each such height, unless a header shows that they are in the future.

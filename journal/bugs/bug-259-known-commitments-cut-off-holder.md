@@ -17,3 +17,5 @@ while finality follows the chain.
 
 **Tests.** In `crates/commitment-store/tests/rules/catch_up_delays.rs`: `holder_whose_long_history_differs_in_each_bucket_is_awaited`,
 `replayed_commitments_extend_the_wait_only_within_their_page`, and the expected failure `peer_that_replays_the_open_history_delays_readiness_by_at_most_the_paging_timeout`.
+
+**Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), only a page with 256 signatures extends the wait, and the expected failure passes. The delay is a quarter, and live turns do not wait for it.

@@ -17,3 +17,5 @@ so the named gaps were still merged.
 
 **Tests.** The expected failures `forged_announcements_in_200_gaps_do_not_delay_a_restart` and `forged_announcements_in_2000_gaps_do_not_delay_a_restart` in
 `crates/commitment-store/tests/rules/other_schedules.rs`.
+
+**Fixed in 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a list has one more range for each named turn, so no turn is merged into the gaps. Both expected failures pass.

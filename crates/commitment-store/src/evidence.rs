@@ -44,6 +44,12 @@ impl Offense {
     }
 }
 
+impl From<ProofError> for Offense {
+    fn from(error: ProofError) -> Self {
+        Self::MalformedFrame { reason: format!("the proof of equivocation is invalid: {error}") }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ProofError {
     #[error("evidence of kind {0} is a local observation and proves nothing to a third party")]

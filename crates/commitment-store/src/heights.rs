@@ -29,10 +29,6 @@ impl Heights {
         Some(Self::new(lower.map_or(0, |height| height + 1), last))
     }
 
-    pub fn contains(self, height: u64) -> bool {
-        (self.first..=self.last).contains(&height)
-    }
-
     pub fn intersect(self, other: Self) -> Option<Self> {
         let (first, last) = (self.first.max(other.first), self.last.min(other.last));
         (first <= last).then_some(Self { first, last })
@@ -42,6 +38,12 @@ impl Heights {
     pub fn join(self, other: Option<Self>) -> Self {
         let other = other.unwrap_or(self);
         Self::new(self.first.min(other.first), self.last.max(other.last))
+    }
+
+    /// Yields the part below `height` and the part from `height`, unless they are empty.
+    pub fn split_at(self, height: u64) -> impl Iterator<Item = Self> {
+        let below = height.checked_sub(1).and_then(|last| self.intersect(Self::new(0, last)));
+        below.into_iter().chain(self.intersect(Self::new(height, u64::MAX)))
     }
 
     pub fn to_blocks(self) -> RangeInclusive<BlockId> {

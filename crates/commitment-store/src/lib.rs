@@ -8,7 +8,7 @@
 //! | `table` | the choice and the proof of equivocation for each [`CommitmentKey`] |
 //! | `quota` | how many commitments each signer may add |
 //! | `unscheduled` | announcements that wait for the schedule |
-//! | `sync` | reconciliation with peers, and when catch-up is complete |
+//! | `sync` | catch-up after a start, and repair of missed announcements |
 //! | `lookups` | searches for single commitments beyond the neighbors |
 //! | `tombstones` | the choices that were removed |
 //! | `evidence_log` | who sent or signed something wrong |
@@ -24,6 +24,7 @@ mod chain;
 mod chain_view;
 mod evidence;
 mod evidence_log;
+mod height_set;
 mod heights;
 mod interface;
 mod lazy_announcement;
@@ -32,6 +33,7 @@ mod lookups;
 mod quota;
 mod record;
 mod schedule;
+mod schedule_heights;
 mod store;
 mod sync;
 mod table;

@@ -4,6 +4,8 @@ use witness_commitment::Announcement;
 use witness_primitives::{KIB, MIB, SECOND_US};
 use witness_wire::FRAME_LEN_MAX;
 
+use crate::height_set::HEIGHT_RANGES_MAX;
+
 /// Four months of three-minute turns. Beyond it, the oldest past turns without a commitment are
 /// removed. If those are too few, the update is refused.
 pub const SCHEDULE_TURNS_MAX: usize = 65_536;
@@ -49,28 +51,31 @@ pub const SHARED_FORWARD_BURST_COMMITMENTS: u64 = 2 * SIGNER_BURST_COMMITMENTS;
 pub const SHARED_FORWARD_COMMITMENTS_PER_S: u64 = 2 * SIGNER_COMMITMENTS_PER_S;
 
 /// Signatures in one `SyncReply`, which take 6 ms to verify. A longer answer is split into pages.
-/// As many of the requester's own announcements may be returned with them.
 pub const SYNC_PAGE_SIGNATURES_MAX: usize = 128;
-/// Commitments and buckets that one `SyncReply` examines. The rest is left to the next page.
+/// Commitments and buckets that one reply for repair examines. The rest is left to the next page.
 pub const SYNC_PAGE_STEPS_MAX: usize = 1024;
-/// A page ends with the bucket in which it has omitted this many entries that the requester's schedule excludes.
-pub const SYNC_PAGE_OMISSIONS_MAX: usize = 16 * SYNC_PAGE_STEPS_MAX;
-/// A page lists one such entry for each height, at up to this many heights.
-pub const SYNC_PAGE_EXCLUDED_SIGNATURES_MAX: usize = SYNC_PAGE_SIGNATURES_MAX / 2;
-/// One peer's announcements at heights with dropped siblings that catch-up awaits like new commitments: a full
-/// store, and one repeat of it. Further ones are replies without news.
-pub const SYNC_OVERFLOW_ANNOUNCEMENTS_MAX: usize = 2 * COMMITMENTS_MAX;
+/// With the extension `segment`, a page for catch-up is truncated only if it has this many signatures.
+pub const SEGMENT_PAGE_SIGNATURES: usize = 256;
+/// Turns that one request names. Lower ones are left to the next request.
+pub const SEGMENT_TURNS_MAX: usize = 128;
+/// Requests that a peer with that extension may have open. Further ones are useless frames.
+pub const SEGMENT_OPEN_REQUESTS_MAX: usize = 8;
+/// One identity's signatures on the full pages that catch-up awaits: a full store with its proofs
+/// and tombstones. Further ones are replies without news.
+pub const SEGMENT_BURST_SIGNATURES: u64 = 4 * COMMITMENTS_MAX as u64;
+pub const SEGMENT_SIGNATURES_PER_S: u64 = 16;
+/// Stored ranges of heights at which the node may have signed. Beyond it, the smallest gaps are added.
+pub const UNRECOVERED_RANGES_MAX: usize = 256;
 /// Digests in one `SyncRequest`. Lower heights are left to the next request.
 pub const SYNC_DIGESTS_MAX: usize = 256;
-/// One identity's requests, and separately its replies without news. At zero, this node delays its
-/// own next reply or request. Reads never pause.
+/// This node's requests to one identity, together with the replies without news. At zero, only catch-up
+/// sends the next request. A peer without the extension `segment` has the same limit on its requests.
 pub const SYNC_READ_BURST_BYTES: u64 = MIB;
 pub const SYNC_READ_BYTES_PER_S: u64 = 4 * KIB;
-/// The debt of the budget for replies within which catch-up still asks a peer that it awaits.
-pub const SYNC_READ_OVERDRAFT_BYTES: u64 = 256 * KIB;
-/// Replies that each identity gets whatever others request. At zero, it uses the shared budget.
+/// Replies that each identity gets whatever others request. At zero, it uses the shared budget. The rate
+/// exceeds two full pages within the timeout of catch-up, so no load makes an honest holder miss that.
 pub const SYNC_PEER_BURST_BYTES: u64 = 256 * KIB;
-pub const SYNC_PEER_BYTES_PER_S: u64 = 16 * KIB;
+pub const SYNC_PEER_BYTES_PER_S: u64 = 128 * KIB;
 /// Replies to one identity, however small. At zero, the next one waits, so a request that does not is useless.
 pub const SYNC_PEER_BURST_REPLIES: u64 = 128;
 pub const SYNC_PEER_REPLIES_PER_S: u64 = 200;
@@ -97,6 +102,10 @@ pub const LOOKUP_REPLIES_PER_S: u64 = 64;
 const _: () = assert!(
     OWN_LOOKUPS_PER_S + FORWARDED_LOOKUPS_PER_S + ROSTER_LOOKUPS_PER_S < LOOKUP_REPLIES_PER_S
 );
+// The last key of a page adds up to five signatures, and a report has five lists of ranges.
 const _: () = assert!(
-    (2 * SYNC_PAGE_SIGNATURES_MAX + 3) * (Announcement::ENCODED_LEN + 3) + 64 < FRAME_LEN_MAX
+    (SEGMENT_PAGE_SIGNATURES + 5) * (Announcement::ENCODED_LEN + 3)
+        + 5 * 16 * (HEIGHT_RANGES_MAX + SEGMENT_TURNS_MAX)
+        + 256
+        < FRAME_LEN_MAX
 );

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use witness_commitment::{CommitmentId, PublicKey};
-use witness_wire::{BUCKET_HEIGHT_COUNT, BucketDigest};
+use witness_wire::{BUCKET_HEIGHT_COUNT, BucketDigest, SyncRequest};
 
 use crate::chain::Chain;
 use crate::heights::Heights;
@@ -228,9 +228,43 @@ impl Table {
         self.list_entries(blocks).map(|(key, _)| key).chain(removed.keys().copied()).collect()
     }
 
+    /// Builds a request from `last_block` down to `first_height`, or as far as `digest_count_max` digests reach.
+    pub fn build_request(
+        &mut self,
+        chain: &Chain,
+        tombstones: Option<&Tombstones>,
+        (first_height, last_block): (u64, BlockId),
+        digest_count_max: usize,
+    ) -> SyncRequest {
+        let mut request = SyncRequest::new(first_height, last_block);
+        let mut rest = Some(request.get_blocks());
+        while let Some((digest, _)) = self.pop_last_digest(chain, tombstones, &mut rest) {
+            if request.digests.len() == digest_count_max {
+                request.first_height = (digest.index + 1) * BUCKET_HEIGHT_COUNT;
+                break;
+            }
+            request.digests.push(digest);
+        }
+        request
+    }
+
+    /// Like `compute_last_digest`, and leaves in `rest` the blocks below that bucket.
+    pub fn pop_last_digest(
+        &mut self,
+        chain: &Chain,
+        tombstones: Option<&Tombstones>,
+        rest: &mut Option<RangeInclusive<BlockId>>,
+    ) -> Option<(BucketDigest, RangeInclusive<BlockId>)> {
+        let blocks = rest.take().filter(|blocks| !blocks.is_empty())?;
+        let (digest, covered) = self.compute_last_digest(chain, tombstones, blocks.clone())?;
+        let last_block = covered.start().height.checked_sub(1).map(BlockId::build_last);
+        *rest = last_block.map(|last_block| *blocks.start()..=last_block);
+        Some((digest, covered))
+    }
+
     /// Returns the digest of the highest bucket with an entry in `blocks`, and the part of `blocks`
     /// that it covers. The removed choices of `tombstones` count as entries.
-    pub fn compute_last_digest(
+    fn compute_last_digest(
         &mut self,
         chain: &Chain,
         tombstones: Option<&Tombstones>,

@@ -12,9 +12,9 @@ use witness_commitment::{Announcement, ChainId, PublicKey};
 use witness_primitives::{PeerKey, Timestamp, TokenBucket};
 
 use crate::chain::Chain;
+use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::UNSCHEDULED_ANNOUNCEMENTS_MAX;
-use crate::sync::HeightSet;
 use crate::{CommitmentKey, Equivocation, StoreRecord};
 
 /// Writes of the heights: twice the chain's rate. At zero, a write waits and covers several changes.

@@ -235,6 +235,9 @@ async fn warn_until_ready(relay: Arc<Relay>) {
     while let Some(waiting_for) = relay.engine.query_node(|node| node.get_status().waiting_for) {
         match waiting_for {
             WaitingFor::Schedule => warn!("not ready: nothing is relayed until PUT /v1/schedule"),
+            WaitingFor::Roster => {
+                warn!("not ready: waiting for the roster_version of PUT /v1/chain")
+            }
             WaitingFor::Peers => warn!("not ready: waiting for peers; see `witness-relay peers`"),
         }
         tokio::time::sleep(NOT_READY_INTERVAL).await;

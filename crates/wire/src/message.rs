@@ -72,12 +72,15 @@ impl Extensions {
     pub const FORECAST: Self = Self(1 << 2);
     /// Requests for the commitment of one block, which the receiver may forward.
     pub const LOOKUP: Self = Self(1 << 4);
+    /// Catch-up lists only the turns that it names, in full pages, and several requests may be open.
+    pub const SEGMENT: Self = Self(1 << 5);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
         (Self::ROSTER, "roster"),
         (Self::FORECAST, "forecast"),
         (Self::CHAIN, "chain"),
         (Self::LOOKUP, "lookup"),
+        (Self::SEGMENT, "segment"),
     ];
     /// Every extension of this release.
     pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);

@@ -69,8 +69,8 @@ pub struct BucketDigest {
 
 impl_field!(BucketDigest { index, digest });
 
-/// Asks for the commitments from `last_block` down to `first_height`, inclusive. The sender waits
-/// for the reply before its next request.
+/// Asks for the commitments from `last_block` down to `first_height`, inclusive. Replies come in order.
+/// Without [`crate::Extensions::SEGMENT`], the sender waits for each before its next request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncRequest {
     pub first_height: u64,
@@ -85,6 +85,16 @@ impl SyncRequest {
     /// Returns a request without digests that is no part of catch-up.
     pub fn new(first_height: u64, last_block: BlockId) -> Self {
         Self { first_height, last_block, digests: Vec::new(), catch_up: None }
+    }
+
+    /// The range may be empty.
+    pub fn get_blocks(&self) -> RangeInclusive<BlockId> {
+        BlockId::build_first(self.first_height)..=self.last_block
+    }
+
+    /// Returns the turns that it names.
+    pub fn get_turns(&self) -> &[VersionedTurn] {
+        self.catch_up.as_ref().map_or(&[], |catch_up| &catch_up.turns)
     }
 }
 
@@ -143,6 +153,14 @@ pub struct CatchUpReport {
     /// Where it accepts commitments only on an operator's command, or has lost its final choices.
     /// That permits no signature. Within `ready_heights` and `majority_heights`, it marks the final heights.
     pub forced_heights: Vec<RangeInclusive<u64>>,
+}
+
+impl CatchUpReport {
+    pub fn count_ranges(&self) -> usize {
+        let Self { ready_heights, majority_heights, unlisted_heights, lost_heights, .. } = self;
+        let lists = [ready_heights, majority_heights, unlisted_heights, lost_heights];
+        lists.map(Vec::len).iter().sum::<usize>() + self.forced_heights.len()
+    }
 }
 
 impl_field!(CatchUpReport {

@@ -2,7 +2,6 @@
 
 use witness_commitment::{Announcement, Commitment, VerifiedAnnouncement};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
-use witness_wire::SyncReply;
 
 use crate::heights::Heights;
 use crate::limits::{BLOCKS_PER_HEIGHT_MAX, SENTRY_BLOCKS_PER_HEIGHT_MAX};
@@ -28,8 +27,10 @@ impl CommitmentStore {
     ) -> Result<FrameClass, Box<Offense>> {
         self.hold_if_unscheduled(now, peer, announcement);
         let class = self.receive_announcement(now, Some(peer), announcement, Channel::Flood)?;
-        if matches!(class, FrameClass::Useful | FrameClass::Control) {
-            self.client.record_announcement(&(&announcement.commitment).into());
+        if class == FrameClass::Useful
+            && !self.catch_up.is_confirmed(announcement.commitment.height)
+        {
+            self.send_requests(now);
         }
         Ok(class)
     }
@@ -70,48 +71,6 @@ impl CommitmentStore {
         self.hold_if_unscheduled(now, peer, &proof.first);
         self.hold_if_unscheduled(now, peer, &proof.second);
         self.receive_equivocation(now, Some(peer), proof, Channel::Flood)
-    }
-
-    /// A requested reply is never useless, because this node paces its own requests.
-    /// After an offense, the peer is asked nothing more on this connection.
-    pub fn handle_sync_reply(
-        &mut self,
-        now: Timestamp,
-        peer: PeerKey,
-        reply: &SyncReply,
-    ) -> Result<FrameClass, Box<Offense>> {
-        self.catch_up.advance_clock(now);
-        if let Some(key) = self.client.complete_lookup(now, peer, reply, &mut self.catch_up) {
-            self.handle_sync_lookup_reply(now, key, reply)?;
-            self.send_request(now, peer);
-            return Ok(FrameClass::Surplus);
-        }
-        let channel = match self.client.is_catch_up_request(peer) {
-            Some(true) => Channel::CatchUp,
-            Some(false) => Channel::Reconciliation,
-            None => return Ok(FrameClass::Useless),
-        };
-        let mut class = FrameClass::Surplus;
-        let mut add_class = |item| class = if item == FrameClass::Useful { item } else { class };
-        // Proofs come first: a node without a choice must not take a side that it knows is contested.
-        for proof in &reply.equivocations {
-            add_class(self.receive_equivocation(now, Some(peer), proof, channel)?);
-        }
-        for announcement in &reply.announcements {
-            let key = CommitmentKey::from(&announcement.commitment);
-            if channel == Channel::Reconciliation && self.is_collecting_sides(&key) {
-                self.add_side(key, announcement)?;
-            } else {
-                add_class(self.receive_announcement(now, Some(peer), announcement, channel)?);
-            }
-        }
-        let state = (&self.chain, &self.table, &mut self.catch_up);
-        if self.client.complete_request(now, peer, reply, state) {
-            class = FrameClass::Useful;
-        }
-        self.confirm_heights(now);
-        self.send_request(now, peer);
-        Ok(class)
     }
 
     pub(super) fn has_valid_len(&self, commitment: &Commitment) -> bool {
@@ -173,7 +132,7 @@ impl CommitmentStore {
         if !self.chain.is_scheduled(key)
             || !(self.make_room(now) || (is_live && self.has_reserve(key)))
         {
-            self.mark_dropped(peer, key, channel);
+            self.mark_dropped(key, channel);
             false
         } else if self.exceeds_sibling_limit(key)
             && !peer.is_some_and(|peer| {
@@ -190,21 +149,23 @@ impl CommitmentStore {
         {
             true
         } else {
-            if let (Some(peer), Channel::Reconciliation) = (peer, channel) {
-                self.client.record_refusal(peer, key.height);
-            }
-            // Otherwise the header causes a query.
-            if let (Some(peer), None) = (peer, self.chain.get_fresh_header_height()) {
-                self.client.queue_retry(now, peer, key.height);
+            if let Some(repair) = peer.and_then(|peer| self.client.get_repair_mut(peer)) {
+                if channel == Channel::Reconciliation {
+                    repair.refused_height =
+                        Some(key.height.min(repair.refused_height.unwrap_or(u64::MAX)));
+                }
+                // Otherwise the header causes a query.
+                if self.chain.get_fresh_header_height().is_none() {
+                    repair.queue_retry(now, Heights::from_height(key.height));
+                }
             }
             false
         }
     }
 
-    fn mark_dropped(&mut self, peer: Option<PeerKey>, key: &CommitmentKey, channel: Channel) {
+    fn mark_dropped(&mut self, key: &CommitmentKey, channel: Channel) {
         if channel == Channel::CatchUp {
-            let identity = peer.and_then(|peer| self.client.get_identity(peer));
-            self.catch_up.mark_dropped(identity, Heights::from_height(key.height));
+            self.catch_up.mark_dropped(Heights::from_height(key.height));
         }
     }
 
@@ -265,12 +226,12 @@ impl CommitmentStore {
                 self.add_proof(now, None, Equivocation { first: chosen, second: *verified });
             }
             None if is_oversize && self.match_header_root(commitment) != Some(false) => {
-                self.mark_dropped(peer, &key, channel);
+                self.mark_dropped(&key, channel);
                 self.table.insert_choice(verified, Acceptance::Tentative);
             }
             None => {
                 if channel == Channel::Flood {
-                    self.client.set_announced_height(key.height);
+                    self.client.record_announcement(key);
                 }
                 let should_forward = (channel == Channel::Flood
                     || self.quota.try_charge_forward(now, &self.chain, &key))
@@ -302,9 +263,7 @@ impl CommitmentStore {
         if !self.is_admissible(now, peer, &key, channel, true) {
             return Ok(FrameClass::Useless);
         }
-        verify_equivocation(proof, &self.chain_id).map_err(|error| Offense::MalformedFrame {
-            reason: format!("the proof of equivocation is invalid: {error}"),
-        })?;
+        verify_equivocation(proof, &self.chain_id).map_err(Offense::from)?;
         self.charge_quota(now, &key, channel);
         self.add_proof(now, peer, *proof);
         Ok(FrameClass::Useful)

@@ -4,8 +4,9 @@ use witness_commitment::PublicKey;
 use witness_primitives::Timestamp;
 
 use crate::chain::Chain;
+use crate::height_set::HeightSet;
 use crate::heights::Heights;
-use crate::sync::{CatchUp, HeightSet};
+use crate::sync::CatchUp;
 use crate::table::{Acceptance, Choice};
 use crate::*;
 
@@ -21,7 +22,8 @@ impl CommitmentStore {
                 self.chain.is_scheduled(key)
                     && (self.get_fresh_header_height().is_none() || self.chain.is_near_header(key))
                     && (self.get_finalized_height().is_none()
-                        || self.client.get_announced_height() >= Some(key.height))
+                        || self.client.announced_keys.front().map(|it| it.height)
+                            >= Some(key.height))
             };
             let is_reached = height == self.catch_up.get_first_open_height(&self.chain)
                 || self.chain.get_header_height() >= Some(previous.first)
@@ -54,7 +56,14 @@ impl CommitmentStore {
 
     /// Sets the height from which a roster removes this node. A public peer may lack that roster.
     pub fn set_own_removal_height(&mut self, height: Option<u64>) {
-        self.catch_up.set_own_removal_height(height);
+        self.catch_up.own_removal_height = height;
+    }
+
+    /// Sets the version of the latest roster, after its peers. While it is below the `roster_version` of
+    /// the view, no first quorum forms. The default is `None`.
+    pub fn set_roster_version(&mut self, now: Timestamp, version: Option<u64>) {
+        self.catch_up.set_roster_version(version);
+        self.confirm_heights(now);
     }
 
     /// Adapts catch-up to the current view. Heights that are no longer final become unconfirmed.
@@ -64,32 +73,29 @@ impl CommitmentStore {
         previous_schedule: &Schedule,
         previous_finalized_height: Option<u64>,
     ) {
-        let finalized_height = self.get_finalized_height();
-        if finalized_height > previous_finalized_height {
+        self.catch_up.advance_clock(now);
+        let (schedule, open_heights) = (self.chain.get_schedule(), self.chain.get_open_heights());
+        let mut changed = HeightSet::from_last_height(previous_finalized_height);
+        if self.get_finalized_height() != previous_finalized_height {
             self.is_comparison_due |= !self.catch_up.is_ready();
-            self.catch_up.remove_marks_below(self.chain.get_open_heights());
+            self.catch_up.apply_finality(open_heights, previous_finalized_height);
         }
-        if self.get_schedule() != previous_schedule {
-            self.catch_up.set_schedule(self.chain.get_schedule());
+        if schedule != previous_schedule {
+            let unchanged = schedule.find_matching_heights(previous_schedule.get_turns());
+            let heights = HeightSet::from_turns(schedule.get_turns()).difference(&unchanged);
+            self.catch_up.apply_schedule(schedule, &heights.intersect_range(open_heights));
+            changed = changed.union(&heights);
         }
-        if let Some(heights) = Heights::between(finalized_height, previous_finalized_height) {
-            self.catch_up.start_round(heights);
-            self.client.reset_backoff(now);
-            self.reconcile_heights(now, heights);
-        }
-        if self.get_schedule() != previous_schedule
-            && let Some(heights) = self.get_schedule().find_changed_heights(previous_schedule)
-        {
-            self.client.reset_backoff(now);
-            self.reconcile_heights(now, heights);
+        self.confirm_heights(now);
+        if let Some(heights) = changed.intersect_range(open_heights).get_bounds() {
+            self.client.queue_repair(heights);
+            self.send_requests(now);
         }
     }
 
     pub(super) fn confirm_heights(&mut self, now: Timestamp) {
         self.catch_up.advance_clock(now);
-        if self.get_waiting_for() != Some(WaitingFor::Schedule) {
-            self.finalize_choices(CatchUp::confirm_heights);
-        }
+        self.finalize_choices(CatchUp::confirm_heights);
     }
 
     /// Reserves the tentative choices at the heights that `confirm` returns.
@@ -115,11 +121,11 @@ impl CommitmentStore {
             }
         }
         if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
-            self.persist_record(match self.catch_up.is_first_start() {
+            self.persist_record(match self.catch_up.recovery.is_first_start {
                 true => StoreRecord::CaughtUpFromEmpty,
                 false => StoreRecord::CaughtUp,
             });
-            self.is_comparison_due |= !self.catch_up.get_skipped_heights().is_empty();
+            self.is_comparison_due |= !self.catch_up.recovery.skipped_heights.is_empty();
         }
         if self.catch_up.is_ready() && std::mem::take(&mut self.is_comparison_due) {
             let peers = Vec::from_iter(self.client.list_peers());
@@ -164,7 +170,7 @@ impl CommitmentStore {
     }
 
     /// An empty store needs no record: its next start finds it empty again.
-    fn persist_unrecovered_heights(&mut self) {
+    pub(super) fn persist_unrecovered_heights(&mut self) {
         if self.catch_up.is_ready() || self.table.count_entries() > 0 {
             let heights = self.catch_up.compute_unrecovered_heights();
             if heights != self.unrecovered_heights {
@@ -194,7 +200,6 @@ impl CommitmentStore {
                 && !self.is_oversize(&choice)
                 && let Some(announcement) = announcement.get_verified(&self.chain_id)
             {
-                self.catch_up.mark_dropped(None, Heights::from_height(id.height));
                 released_heights.insert(Heights::from_height(id.height));
                 let (source, should_forward) = (None, false);
                 self.outputs.push_back(Output::Reserved {

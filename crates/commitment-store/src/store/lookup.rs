@@ -177,7 +177,9 @@ impl CommitmentStore {
         self.forward_lookups(now);
         self.lookups.list_keys().into_iter().for_each(|key| self.advance_lookup(now, key));
         self.lookups.remove_expired(now);
-        self.client.retain_lookups(|key| self.lookups.is_open(key));
+        self.client
+            .list_repairs_mut()
+            .for_each(|it| it.retain_lookups(|key| self.lookups.is_open(key)));
     }
 
     /// Returns true if this node lacks a commitment for `key`, and could admit one.
@@ -233,10 +235,10 @@ impl CommitmentStore {
             (lookup.is_for_verdict, lookup.sides) = (false, Vec::new());
         }
         if !lookup.sides.is_empty() {
-            self.client.record_lookup_side(&key);
+            self.client.list_repairs_mut().for_each(|repair| repair.record_lookup_side(&key));
         }
         let (is_final_at_peer, skips_search) = (lookup.is_final_at_peer, lookup.skips_search);
-        if !lookup.is_for_verdict && !self.client.is_lookup_pending(now, &key) {
+        if !lookup.is_for_verdict && !self.client.is_lookup_pending(now, &key, &self.catch_up) {
             let mut sides = std::mem::take(&mut lookup.sides);
             if let [side] = sides[..] {
                 sides.extend(
@@ -286,9 +288,10 @@ impl CommitmentStore {
             self.client.list_peers().filter(|it| is_new_choice && !self.lookups.has_peer(*it));
         for peer in Vec::from_iter(peers) {
             if let Some(lookup) = self.lookups.get_lookup_mut(&key)
+                && let Some(repair) = self.client.get_repair_mut(peer)
                 && lookup.sync_peers.insert(peer)
             {
-                self.client.queue_lookup(peer, key, lookup.requesters.first().copied());
+                repair.queue_lookup(key, lookup.requesters.first().copied());
                 self.send_request(now, peer);
             }
         }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod confirmation;
+mod exchange;
 mod header_roots;
 mod headers;
 mod lookup;
@@ -15,27 +16,22 @@ mod view;
 use std::collections::{BTreeSet, VecDeque};
 
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
-use witness_primitives::{FrameClass, PeerKey, PeerMap, Timestamp, TokenBucket};
-use witness_wire::SyncRequest;
+use witness_primitives::{PeerMap, Timestamp, TokenBucket};
 
 use crate::chain::Chain;
 use crate::evidence_log::EvidenceLog;
-use crate::heights::Heights;
+use crate::height_set::HeightSet;
 use crate::lazy_announcement::LazyAnnouncement;
 use crate::limits::{
     START_VERIFICATIONS_MAX, VERIFICATION_BURST_COMMITMENTS, VERIFICATION_COMMITMENTS_PER_S,
 };
 use crate::lookups::Lookups;
 use crate::quota::Quota;
-use crate::sync::{CatchUp, DiskState, HeightSet, Queries, SyncClient, SyncServer};
+use crate::sync::{CatchUp, DiskState, Queries, Recovery, SyncClient, SyncServer};
 use crate::table::{Acceptance, Table};
 use crate::tombstones::Tombstones;
 use crate::unscheduled::Unscheduled;
 use crate::*;
-
-/// Heights above a fresh header that a ready node reconciles on connect. One signer can have filled
-/// the heights beyond them, and a header recovers any of those.
-const CONNECT_HEIGHT_COUNT: u64 = 256;
 
 /// The commitments of one node.
 ///
@@ -117,14 +113,9 @@ impl CommitmentStore {
             (false, true) => DiskState::Intact,
             (false, false) => DiskState::Empty,
         };
-        let catch_up = CatchUp::new(
-            now,
-            &private_peers,
-            &restored.schedule,
-            disk_state,
-            unrecovered_heights.clone(),
-            restored.finalized_height,
-        );
+        let recovery =
+            Recovery::new(disk_state, unrecovered_heights.clone(), restored.finalized_height);
+        let catch_up = CatchUp::new(now, &private_peers, &restored.schedule, recovery);
         Self {
             chain: Chain::new(
                 ChainView {
@@ -186,68 +177,12 @@ impl CommitmentStore {
         let previous = std::mem::replace(&mut self.witness_limits, limits);
         if is_raised {
             // Catch-up drops nothing else for its length, and peers can raise a limit at any rate.
-            for heights in self.release_oversize_choices(&previous).list_ranges() {
-                self.catch_up.repeat_dropped(heights);
-                self.client.invalidate_heights(heights);
-            }
-            self.client.queue_throttled_pass(now, self.chain.get_open_heights());
+            let heights = self.release_oversize_choices(&previous);
+            self.catch_up.start_round(&heights);
+            self.client.queue_throttled_repair(now, self.chain.get_open_heights());
             self.confirm_heights(now);
             self.send_requests(now);
         }
-    }
-
-    pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
-        self.catch_up.set_connected(identity, true);
-        let last_height = (self.chain.get_fresh_header_height())
-            .map_or(u64::MAX, |height| height.saturating_add(CONNECT_HEIGHT_COUNT));
-        // Before readiness, the pass of catch-up covers these heights.
-        let heights = self.catch_up.is_ready().then(|| Heights::new(0, last_height));
-        self.client.add_peer(
-            now,
-            peer,
-            identity,
-            heights.or(self.catch_up.get_confirmed_heights()),
-        );
-        self.compare_final_heights(peer);
-        self.send_request(now, peer);
-    }
-
-    /// Both ends may have finalized a block, with different sides, while they were apart. Where this
-    /// node has no entry, it fetches the proofs for its other peers.
-    fn compare_final_heights(&mut self, peer: PeerKey) {
-        if let Some(height) = self.get_finalized_height() {
-            self.client
-                .queue_comparison(peer, Heights::new(self.get_first_retained_height(), height));
-        }
-    }
-
-    /// Adds a peer whose identity costs nothing. It is served, and never asked: it has no vote.
-    pub fn add_observer(&mut self, peer: PeerKey, identity: PublicKey) {
-        self.observers.insert(peer, identity);
-    }
-
-    pub fn remove_peer(&mut self, peer: PeerKey) {
-        if let Some(identity) = self.client.get_identity(peer) {
-            self.catch_up.set_connected(identity, false);
-        }
-        self.observers.remove(peer);
-        self.client.remove_peer(peer);
-        self.server.remove_peer(peer);
-        self.lookups.remove_peer(peer);
-    }
-
-    /// The reply may be delayed, which limits the peer's rate. It is never an offense.
-    pub fn handle_sync_request(
-        &mut self,
-        now: Timestamp,
-        peer: PeerKey,
-        request: &SyncRequest,
-    ) -> Result<FrameClass, Box<Offense>> {
-        let identity = self.client.get_identity(peer).or(self.observers.get(peer).copied());
-        let is_expected =
-            identity.is_some_and(|it| self.server.queue_request(now, peer, it, request));
-        self.send_replies(now);
-        Ok(if is_expected { FrameClass::Surplus } else { FrameClass::Useless })
     }
 
     /// The [`StoreRecord::Commitment`] with this ID is on disk.
@@ -264,6 +199,7 @@ impl CommitmentStore {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.chain.handle_timeout(now);
+        self.catch_up.handle_timeout(now);
         self.verify_restored_choices(now);
         self.confirm_heights(now);
         self.make_room(now);
@@ -275,7 +211,7 @@ impl CommitmentStore {
                 None => chain.has_header(&key),
             })
         });
-        due.heights.into_iter().for_each(|heights| self.client.queue_pass(heights));
+        due.heights.into_iter().for_each(|heights| self.client.queue_repair(heights));
         self.outputs.extend(due.is_overdue.then_some(Output::CommitmentOverdue));
         self.outputs.extend(self.unscheduled.take_record(now).map(Output::Persist));
         self.advance_lookups(now);
@@ -292,44 +228,10 @@ impl CommitmentStore {
     }
 
     fn persist_record(&mut self, record: StoreRecord) {
+        // Entries without a record of the unrecovered heights would look like store format 1.
+        if matches!(record, StoreRecord::Commitment(_)) && !self.catch_up.is_ready() {
+            self.persist_unrecovered_heights();
+        }
         self.outputs.push_back(Output::Persist(record));
-    }
-
-    fn send_request(&mut self, now: Timestamp, peer: PeerKey) {
-        self.send_requests_to(now, &[peer]);
-    }
-
-    fn send_requests(&mut self, now: Timestamp) {
-        self.send_requests_to(now, &Vec::from_iter(self.client.list_peers()));
-    }
-
-    fn send_requests_to(&mut self, now: Timestamp, peers: &[PeerKey]) {
-        if self.get_waiting_for() == Some(WaitingFor::Schedule) {
-            return;
-        }
-        let peer_final_heights = self.catch_up.compute_peer_final_heights();
-        for peer in peers {
-            let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
-            self.client.send_request(now, *peer, state, &peer_final_heights, &mut self.outputs);
-        }
-    }
-
-    fn send_replies(&mut self, now: Timestamp) {
-        let state = (&self.chain, &mut self.table, &self.tombstones, &self.catch_up);
-        let unscheduled = (&mut self.unscheduled, &self.chain_id);
-        let invalid_keys =
-            self.server.send_replies(now, state, unscheduled, &self.observers, &mut self.outputs);
-        invalid_keys.into_iter().for_each(|key| self.verify_choice(now, key));
-    }
-
-    /// Asks every peer for `heights`, at which commitments that were refused may be admissible now.
-    fn reconcile_heights(&mut self, now: Timestamp, heights: Heights) {
-        if let Some(heights) = heights.intersect(self.chain.get_open_heights()) {
-            self.catch_up.repeat_dropped(heights);
-            self.client.invalidate_heights(heights);
-            self.client.queue_pass(heights);
-        }
-        self.confirm_heights(now);
-        self.send_requests(now);
     }
 }

@@ -211,7 +211,11 @@ impl CommitmentStore {
     /// Returns `None` once the node is ready.
     pub fn get_waiting_for(&self) -> Option<WaitingFor> {
         let has_schedule = !self.get_schedule().get_turns().is_empty();
-        let missing = if has_schedule { WaitingFor::Peers } else { WaitingFor::Schedule };
+        let missing = match self.catch_up.is_awaiting_roster(&self.chain) {
+            _ if !has_schedule => WaitingFor::Schedule,
+            true => WaitingFor::Roster,
+            false => WaitingFor::Peers,
+        };
         (!self.catch_up.is_ready()).then_some(missing)
     }
 

@@ -118,7 +118,7 @@ impl CommitmentStore {
         entry.and_then(|entry| entry.conflict.as_ref()).is_some_and(|conflict| {
             conflict.is_late
                 || self.retention.recalled_until.contains_key(key)
-                || self.catch_up.get_skipped_heights().contains(key.height)
+                || self.catch_up.recovery.skipped_heights.contains(key.height)
         })
     }
 

@@ -17,12 +17,11 @@ impl CommitmentStore {
         }
         self.queries.add_block(now, key.get_block());
         if self.catch_up.has_overflow(key.height) {
-            self.catch_up.start_round(Heights::from_height(key.height));
-            self.client.invalidate_heights(Heights::from_height(key.height));
+            self.catch_up.start_round(&Heights::from_height(key.height).into());
         }
         // The announcement may have been refused for its siblings, and is not sent again.
         if self.table.list_siblings(&key).count() >= BLOCKS_PER_HEIGHT_MAX {
-            self.client.queue_pass(Heights::from_height(key.height));
+            self.client.queue_repair(Heights::from_height(key.height));
             self.send_requests(now);
         }
     }
@@ -126,7 +125,7 @@ impl CommitmentStore {
             _ => {
                 self.record_pin(key, pin);
                 self.queries.add_block(now, block);
-                self.client.queue_pass(Heights::from_height(block.height));
+                self.client.queue_repair(Heights::from_height(block.height));
                 self.send_requests(now);
             }
         }
@@ -190,7 +189,7 @@ impl CommitmentStore {
         self.verify_choice(now, key);
         if self.table.get_entry(&key).is_none() && !self.is_excluded(&announcement) {
             self.make_room(now);
-            self.client.set_announced_height(key.height);
+            self.client.record_announcement(key);
             self.add_choice(announcement, None, true, true);
         }
         let choice = self.table.get_choice_mut(&key);

@@ -46,7 +46,7 @@ impl CommitmentStore {
         };
         self.outputs.push_back(Output::BlockChanged(key.get_block()));
         if !self.chain.is_finalized(key.height) {
-            self.catch_up.mark_dropped(None, Heights::from_height(key.height));
+            self.catch_up.mark_dropped(Heights::from_height(key.height));
             self.reconcile_heights(now, Heights::from_height(key.height));
         }
     }

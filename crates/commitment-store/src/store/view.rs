@@ -68,6 +68,7 @@ impl CommitmentStore {
         if is_new_epoch {
             // This precedes the view's record, so that no crash leaves these headers in the new epoch.
             self.remove_open_headers();
+            self.client.announced_keys.clear();
         }
         // Each block raises finality, so that has a record without the turns.
         let has_only_finality_changed =
@@ -119,7 +120,7 @@ impl CommitmentStore {
             }
             self.table.clear_digests();
             if self.discard_tentative(key) {
-                self.catch_up.mark_dropped(None, Heights::from_height(key.height));
+                self.catch_up.mark_dropped(Heights::from_height(key.height));
             } else if let Some(id) = self.table.get_choice(&key).map(|choice| choice.id) {
                 let output = if was_scheduled { Output::Descheduled } else { Output::Rescheduled };
                 self.outputs.push_back(output(id));

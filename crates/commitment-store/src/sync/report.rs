@@ -1,26 +1,37 @@
-//! What a reply tells a peer's catch-up, besides the commitments.
+//! The votes and the fence in a reply, which are lists of ranges of heights.
 
-use witness_commitment::PublicKey;
+use witness_commitment::{Hash, PublicKey};
+use witness_primitives::SECOND_US;
 use witness_wire::{CatchUpReport, SyncReply, SyncRequest, SyncStage};
 
-use super::{CatchUp, HEIGHT_RANGES_MAX, HeightSet};
-use crate::VersionedTurn;
-use crate::chain::Chain;
+use super::page::Page;
+use super::vote::Role;
+use super::{CatchUp, SyncState};
+use crate::height_set::{HEIGHT_RANGES_MAX, HeightSet};
 use crate::unscheduled::Unscheduled;
 
-/// Sets the fields of `reply` that describe this node. It reports no stage at `invalid_heights`, where it has
-/// just found that it has lost a choice.
+/// For this long after its start, a node passes the fences of its peers on to public peers, which
+/// may have been restored with it. The limit keeps a false fence from outliving every restart.
+const FENCE_FORWARDING_US: u64 = 600 * SECOND_US;
+const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
+
+/// Sets the fields of the page's reply that describe this node.
 pub(super) fn add_report(
-    reply: &mut SyncReply,
-    (requester, request): (&PublicKey, &SyncRequest),
-    (chain, catch_up, unscheduled): (&Chain, &CatchUp, &Unscheduled),
-    descheduled_heights: &HeightSet,
-    invalid_heights: &HeightSet,
+    page: &mut Page,
+    (requester, has_segments): (&PublicKey, bool),
+    request: &SyncRequest,
+    SyncState { chain, catch_up, .. }: &SyncState,
+    unscheduled: &Unscheduled,
 ) {
+    let (reply, is_private) = (&mut page.reply, catch_up.is_private(requester));
     let requested = HeightSet::from_iter([request.first_height..=request.last_block.height]);
-    let removed = catch_up.get_own_removed_heights(requester).union(invalid_heights);
-    let ready = catch_up.get_ready_heights().difference(&removed);
-    let majority = catch_up.get_majority_heights().difference(&removed);
+    // It is no source where it has just found a damaged choice, or is removed. No roster lists a private peer.
+    let removal_height = catch_up.own_removal_height.filter(|_| !is_private);
+    let excluded = (page.invalid_keys.iter().map(|key| key.height..=key.height))
+        .chain(removal_height.map(|height| height..=u64::MAX));
+    let valid = requested.difference(&excluded.collect());
+    let ready = valid.difference(&catch_up.unconfirmed_heights);
+    let majority = valid.intersection(&catch_up.summary.majority_heights).difference(&ready);
     let ready_end = ready.find_range_end(request.first_height).filter(|_| catch_up.is_ready());
     (reply.stage, reply.last_stage_height) =
         match (ready_end, majority.union(&ready).find_range_end(request.first_height)) {
@@ -30,52 +41,84 @@ pub(super) fn add_report(
         };
     reply.last_scheduled_height = chain.get_last_scheduled_height();
     let lost = unscheduled.get_lost_heights().union(catch_up.get_dropped_heights());
-    let seen = unscheduled
-        .get_seen_heights()
-        .union(&lost)
-        .union(descheduled_heights)
-        .intersection(&requested);
+    let seen = unscheduled.get_seen_heights().union(&lost).union(&page.unlisted_heights);
+    let seen = seen.intersection(&requested);
     reply.is_lagging = seen.get_bounds().is_some_and(|it| it.last > reply.last_scheduled_height);
+    if request.catch_up.is_none() {
+        return;
+    }
 
-    let Some(catch_up_request) = &request.catch_up else { return };
-    let reported = catch_up.get_reported_heights(requester);
-    let other_turns = find_other_turns(chain, &catch_up_request.turns);
-    let lost = (lost.difference(catch_up.get_scheduled_heights()))
-        .union(&lost.union(&reported).intersection(&other_turns));
-    // At the limit, a stage applies to fewer heights, and a report of commitments to more.
-    let encode_subset = |heights: HeightSet| {
-        heights.intersection(&requested).to_ranges().into_iter().take(HEIGHT_RANGES_MAX).collect()
+    let mut forwarded = HeightSet::default();
+    if is_private || catch_up.tallies.timer.clock < FENCE_FORWARDING_US {
+        forwarded = catch_up.summary.fenced_heights.intersection(&requested);
+    }
+    let lost = lost.union(&forwarded.intersection(&HeightSet::from_turns(request.get_turns())));
+    // The operator's command cannot make an empty disk a source for other nodes.
+    let forced = match catch_up.recovery.has_history {
+        true => catch_up.forced_heights.clone(),
+        false => catch_up.forced_heights.intersection(&catch_up.summary.peer_forced_heights),
     };
-    let encode_superset = |heights: HeightSet| {
-        let mut heights = heights.intersection(&requested);
-        heights.merge_ranges(HEIGHT_RANGES_MAX);
-        heights.to_ranges()
-    };
+    let unfetched = &catch_up.recovery.unfetched_heights;
     let final_heights = ready.union(&majority).difference(&chain.get_open_heights().into());
-    let forced =
-        catch_up.compute_reported_forced_heights().difference(&removed).union(&final_heights);
-    let unfetched = catch_up.compute_unfetched_heights();
-    reply.catch_up = Some(CatchUpReport {
+    let forced = forced.union(&unfetched.intersection(&ready)).union(&final_heights);
+    let mut report = CatchUpReport {
         is_ready: catch_up.is_ready(),
-        ready_heights: encode_subset(ready.difference(&unfetched)),
-        majority_heights: encode_subset(majority.difference(&unfetched)),
-        unlisted_heights: encode_superset(seen.union(&reported)),
-        lost_heights: encode_superset(lost),
-        private_wait_hop_limit: catch_up.get_private_wait_hop_limit(chain),
-        peers_digest: catch_up.compute_peers_digest(requester),
-        forced_heights: encode_subset(forced),
-    });
+        ready_heights: ready.difference(unfetched).to_ranges(),
+        majority_heights: majority.difference(unfetched).to_ranges(),
+        unlisted_heights: seen.union(&forwarded).to_ranges(),
+        lost_heights: lost.intersection(&requested).difference(&page.shared_heights).to_ranges(),
+        private_wait_hop_limit: catch_up.summary.hop_limit,
+        // The digest takes time in proportion to the peers, and a ready peer is a quorum alone.
+        peers_digest: (ready != requested)
+            .then(|| compute_peers_digest(catch_up, requester))
+            .flatten(),
+        forced_heights: forced.intersection(&valid).to_ranges(),
+    };
+    limit_report(&mut report, request, has_segments);
+    reply.catch_up = Some(report);
 }
 
-/// Returns the heights of `turns` for which this node's schedule has no producer or another one.
-fn find_other_turns(chain: &Chain, turns: &[VersionedTurn]) -> HeightSet {
-    let list_matches = |turn: &VersionedTurn| {
-        let VersionedTurn { first_height, last_height, producer, .. } = *turn;
-        (chain.get_schedule().list_turns_from(first_height))
-            .take_while(move |own| own.first_height <= last_height)
-            .filter(move |own| own.producer == producer)
-            .map(move |own| own.first_height.max(first_height)..=own.last_height.min(last_height))
-    };
-    let named: HeightSet = turns.iter().map(|turn| turn.first_height..=turn.last_height).collect();
-    named.difference(&turns.iter().flat_map(list_matches).collect())
+/// Returns the report of `reply` within its limits, or the equivalent of its stage if it has none.
+pub(super) fn read_report(
+    reply: &SyncReply,
+    request: &SyncRequest,
+    has_segments: bool,
+) -> CatchUpReport {
+    let list_heights =
+        |stage| Vec::from_iter((reply.stage == stage).then_some(0..=reply.last_stage_height));
+    let mut report = reply.catch_up.clone().unwrap_or_else(|| CatchUpReport {
+        is_ready: reply.stage == SyncStage::Ready,
+        ready_heights: list_heights(SyncStage::Ready),
+        majority_heights: list_heights(SyncStage::HeardMajority),
+        ..CatchUpReport::default()
+    });
+    limit_report(&mut report, request, has_segments);
+    report
+}
+
+/// At the limit, a stage applies to fewer heights, and a report of commitments to more.
+fn limit_report(report: &mut CatchUpReport, request: &SyncRequest, has_segments: bool) {
+    let count_max = HEIGHT_RANGES_MAX + if has_segments { request.get_turns().len() } else { 0 };
+    for ranges in
+        [&mut report.ready_heights, &mut report.majority_heights, &mut report.forced_heights]
+    {
+        ranges.truncate(count_max);
+    }
+    for ranges in [&mut report.unlisted_heights, &mut report.lost_heights] {
+        let mut heights = HeightSet::from_iter(ranges.drain(..));
+        heights.merge_ranges(count_max);
+        *ranges = heights.to_ranges();
+    }
+}
+
+/// Hashes the known peers other than `identity`. Two nodes that have chosen each other get the
+/// same result if they have the same other peers.
+pub(super) fn compute_peers_digest(catch_up: &CatchUp, identity: &PublicKey) -> Option<Hash> {
+    let peers = catch_up.tallies.get_peers();
+    peers.get(identity).filter(|it| catch_up.recovery.has_history && it.role == Role::Known)?;
+    let mut hasher = blake3::Hasher::new_derive_key(PEERS_DIGEST_CONTEXT);
+    let others =
+        peers.iter().filter(|(other, peer)| *other != identity && peer.role == Role::Known);
+    others.for_each(|(other, _)| _ = hasher.update(&other.0));
+    Some(Hash(hasher.finalize().into()))
 }

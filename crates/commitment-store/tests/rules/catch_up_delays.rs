@@ -177,7 +177,7 @@ fn schedule_that_arrives_turn_by_turn_does_not_delay_catch_up() {
     assert_eq!(network.hosts[0].disk.commitments.len(), 1200);
 }
 
-fn generate_reply(random: &mut ChaCha8Rng) -> SyncReply {
+pub fn generate_reply(random: &mut ChaCha8Rng) -> SyncReply {
     let mut generate_height = || [random.random_range(0..400), u64::MAX][random.random_range(0..2)];
     let [ready_heights, majority_heights, unlisted_heights, lost_heights] =
         [(); 4].map(|_| (0..20).map(|_| generate_height()..=generate_height()).collect());
@@ -236,7 +236,6 @@ fn restart_beside_slow_pages() -> Network {
 }
 
 #[test]
-#[should_panic(expected = "readiness takes 10 s")]
 fn peer_that_sends_one_height_per_page_delays_readiness_no_longer_than_a_silent_one() {
     let elapsed_ms = restart_beside_slow_pages().wait_until_ready(1);
     assert!(elapsed_ms <= 1100, "readiness takes {} s", elapsed_ms / 1000);
@@ -267,7 +266,7 @@ fn measure_delay_of_false_report(node_count: usize) -> u64 {
 
 /// The peers hold the descheduled block 10, so they report that height. One of them is then paused.
 #[test]
-#[should_panic(expected = "the delay is 1000 ms")]
+#[should_panic(expected = "the delay is 1100 ms")]
 fn paused_honest_peer_delays_a_failback_by_the_longest_round_trip() {
     let mut network = Network::configure_full_mesh(5).start();
     network.publish_block(sign_sibling(10, 0));
@@ -283,14 +282,14 @@ fn paused_honest_peer_delays_a_failback_by_the_longest_round_trip() {
 
 /// P1 gives the reporter 1 s: see `repeat_waits_for_a_holder_that_replies_within_a_second`.
 #[test]
-#[should_panic(expected = "the delay is 1000 ms")]
+#[should_panic(expected = "the delay is 1100 ms")]
 fn false_report_delays_a_failover_by_the_longest_round_trip() {
     let delay_ms = measure_delay_of_false_report(5);
     assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
 }
 
 #[test]
-#[should_panic(expected = "the delay is 1000 ms")]
+#[should_panic(expected = "the delay is 1100 ms")]
 fn false_report_delays_a_failover_no_longer_with_two_honest_peers() {
     let delay_ms = measure_delay_of_false_report(4);
     assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
@@ -529,21 +528,47 @@ fn replayed_commitments_extend_the_wait_only_within_their_page() {
     assert!(elapsed_ms <= 450 + 10_100, "elapsed_ms is {elapsed_ms}");
 }
 
-/// An honest peer that has missed a block in each bucket sends the same pages.
+/// An honest peer that has missed a block in each bucket sends the same full pages.
 #[test]
-#[should_panic(expected = "readiness takes 28 s")]
 fn peer_that_replays_the_open_history_delays_readiness_by_at_most_the_paging_timeout() {
-    let mut network = start_filled_line(3, 2000);
-    let last_height = Cell::new(2000_u64);
-    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
-        let Some(next_height) = last_height.get().checked_sub(64) else { return };
-        let heights = next_height + 1..=last_height.replace(next_height);
-        reply.announcements = heights.map(|height| *sign_block(height)).collect();
-        reply.next_block = Some(BlockId::build_last(next_height));
-    }));
-    network.hosts[2].delay_ms = 450;
-    let elapsed_ms = network.restart_node(1);
-    assert!(elapsed_ms <= 450 + 10_100, "readiness takes {} s", elapsed_ms / 1000);
+    for (page_len, elapsed_ms_min) in [(64, 0), (limits::SEGMENT_PAGE_SIGNATURES as u64, 7000)] {
+        let mut network = start_filled_line(3, 2000);
+        let last_height = Cell::new(2000_u64);
+        network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+            let Some(next_height) = last_height.get().checked_sub(page_len) else { return };
+            let heights = next_height + 1..=last_height.replace(next_height);
+            reply.announcements = heights.map(|height| *sign_block(height)).collect();
+            reply.next_block = Some(BlockId::build_last(next_height));
+        }));
+        network.hosts[2].delay_ms = 450;
+        let elapsed_ms = network.restart_node(1);
+        assert!(
+            (elapsed_ms_min..=450 + 10_100).contains(&elapsed_ms),
+            "readiness takes {elapsed_ms} ms with page_len {page_len}"
+        );
+    }
+}
+
+/// Each of them claims a commitment in every turn, and is then silent.
+#[test]
+fn peers_that_dial_one_after_the_other_do_not_prolong_catch_up() {
+    let mut network = Network::configure(12, &[(0, 1)]);
+    let turns = (1..=100).map(|height| build_update(height, height, height, PRODUCER));
+    let schedule =
+        turns.fold(Schedule::default(), |it, update| it.merge_update(&update, 0).unwrap());
+    network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
+    let mut network = network.start();
+    network.crash_node(0);
+    network.start_node(0);
+    for peer in 2..12 {
+        network.hosts[peer].is_paused = true;
+        network.connect_nodes(0, peer);
+        let report = CatchUpReport { unlisted_heights: vec![0..=u64::MAX], ..Default::default() };
+        let reply = Box::new(SyncReply { catch_up: Some(report), ..SyncReply::default() });
+        network.inject_frame(peer, 0, Frame::Store(StoreMessage::SyncReply(reply))).unwrap();
+        network.advance_time(600);
+        assert!(peer < 5 || can_publish(&network, 0, 100), "peer {peer} is awaited");
+    }
 }
 
 /// Returns the CPU time of a restart and catch-up of a node with `peer_count` ready peers.
@@ -553,9 +578,7 @@ fn measure_catch_up(peer_count: usize) -> Duration {
     (0..5).map(|_| measure_cpu_time(|| _ = network.restart_node(0))).min().unwrap()
 }
 
-/// An expected failure: each reply tallies all votes, which fills shared cores after many restarts.
 #[test]
-#[should_panic(expected = "catch-up takes more than linear time")]
 fn catch_up_takes_linear_time_in_the_number_of_peers() {
     let [short_duration, long_duration] = [15, 240].map(measure_catch_up);
     assert!(

@@ -83,6 +83,27 @@ fn header_of_a_skipped_sibling_recovers_it() {
     assert!(network.is_accepted(0, &block));
 }
 
+/// The other peers have a conflict for each live block.
+#[test]
+fn sentry_with_many_siblings_at_each_live_height_is_awaited_there() {
+    let mut network = start_beside_filled_sentry(20, 300, 150);
+    let heights = FIRST_FILLED_HEIGHT..FIRST_FILLED_HEIGHT + 20;
+    [SENTRY, 5].into_iter().for_each(|node| network.start_node(node));
+    network.advance_time(3000);
+    network.start_node(0);
+    for height in heights.clone() {
+        let conflict = sign_indexed_sibling(height, 0, 3);
+        network.add_header(0, &conflict);
+        network.inject_announcement(2, 0, conflict);
+        network.advance_time(2000);
+    }
+    network.wait_until_ready(0);
+    for height in heights {
+        let state = network.get_state(0, &sign_indexed_sibling(height, 0, 2));
+        assert_eq!(state, WitnessState::Equivocated, "height is {height}");
+    }
+}
+
 /// Reconnects make node 0 read the siblings again, until its budget for the sentry's replies is in debt.
 #[test]
 fn debt_of_reconciliation_does_not_keep_a_node_from_asking_for_a_new_turn() {

@@ -98,6 +98,8 @@ pub struct Host {
     pub reply_filter: Option<ReplyFilter>,
     /// It ignores the `catch_up` field of requests, like a release that lacks it.
     pub is_previous_release: bool,
+    /// It has that field, but not the extension `segment`.
+    pub lacks_segments: bool,
     pub is_paused: bool,
     pub is_disk_full: bool,
     /// The one-way delay of a link is the higher value of its two ends.
@@ -108,6 +110,12 @@ pub struct Host {
     pub request_count: usize,
     peers: SlotMap<PeerKey, usize>,
     inbox: VecDeque<(Timestamp, PeerKey, Frame)>,
+}
+
+impl Host {
+    fn has_segments(&self) -> bool {
+        !self.is_previous_release && !self.lacks_segments
+    }
 }
 
 pub struct Network {
@@ -131,6 +139,7 @@ impl Network {
             outputs: Vec::new(),
             reply_filter: None,
             is_previous_release: false,
+            lacks_segments: false,
             is_paused: false,
             is_disk_full: false,
             delay_ms: DELAY_MS,
@@ -185,6 +194,9 @@ impl Network {
             ends.map(|(node, peer)| (node, peer, self.hosts[node].peers.insert(peer)))
         {
             self.call_store(node, |store, now| store.add_peer(now, key, get_identity(peer)));
+            if [node, peer].iter().all(|it| self.hosts[*it].has_segments()) {
+                self.call_store(node, |store, now| store.enable_segments(now, key));
+            }
         }
     }
 
@@ -367,13 +379,17 @@ impl Network {
         self.handle_frame(node, self.find_key(node, sender).unwrap(), &frame)
     }
 
-    /// Discards the frames that wait for the paused `node`, and returns the request of `sender` among them.
-    pub fn take_request(&mut self, node: usize, sender: usize) -> Option<SyncRequest> {
-        let (sender_key, inbox) = (self.find_key(node, sender)?, &mut self.hosts[node].inbox);
-        std::mem::take(inbox).into_iter().find_map(|(_, key, frame)| match frame {
-            Frame::Store(StoreMessage::SyncRequest(request)) if key == sender_key => Some(request),
-            _ => None,
-        })
+    /// Discards the frames that wait for the paused `node`, and returns the requests of `sender` among them.
+    pub fn take_requests(&mut self, node: usize, sender: usize) -> Vec<SyncRequest> {
+        let (sender_key, inbox) = (self.find_key(node, sender), &mut self.hosts[node].inbox);
+        let requests =
+            std::mem::take(inbox).into_iter().filter_map(|(_, key, frame)| match frame {
+                Frame::Store(StoreMessage::SyncRequest(request)) if Some(key) == sender_key => {
+                    Some(request)
+                }
+                _ => None,
+            });
+        requests.collect()
     }
 
     pub fn inject_announcement(

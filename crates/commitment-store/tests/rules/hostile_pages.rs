@@ -14,21 +14,21 @@ const FIRST_HOSTILE_HEIGHT: u64 = 1000;
 const LAST_HOSTILE_HEIGHT: u64 = 5000;
 const STEP_MS: u64 = 400;
 
-/// What `HOSTILE` replies to a request for the live heights.
+/// What `HOSTILE` replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Evasion {
-    /// Pages without end at the highest height.
+    /// Short pages of its own turn, and for the live heights pages without end at the highest one.
     EndlessPages,
-    /// Pages of one height, which report commitments that it has not sent.
+    /// The same, with pages of one live height, which report commitments that it has not sent.
     OneHeightPerPage,
+    /// Full pages of one height of its own turn, and for the other heights a complete reply.
+    FullPages,
 }
 
 struct Attack {
     network: Network,
     evasion: Evasion,
     next_height: u64,
-    /// The blocks of `PRODUCER` on each of the `EndlessPages`.
-    sibling_count: u8,
 }
 
 impl Attack {
@@ -42,17 +42,35 @@ impl Attack {
         *schedule = schedule.merge_update(&update, 0).unwrap();
         network.hosts[HOSTILE].is_paused = true;
         network.start_node(NODE);
-        Self { network, evasion, next_height: LAST_HOSTILE_HEIGHT, sibling_count: 0 }
+        Self { network, evasion, next_height: LAST_HOSTILE_HEIGHT }
     }
 
-    /// Answers the open request of `NODE` after `STEP_MS`.
-    fn send_page(&mut self) {
+    /// Answers the open requests of `NODE` after `STEP_MS`.
+    fn send_pages(&mut self) {
         self.network.advance_time(STEP_MS);
-        let Some(request) = self.network.take_request(HOSTILE, NODE) else { return };
+        for request in self.network.take_requests(HOSTILE, NODE) {
+            let frame = Frame::Store(StoreMessage::SyncReply(Box::new(self.build_page(&request))));
+            self.network.inject_frame(HOSTILE, NODE, frame).unwrap();
+        }
+    }
+
+    fn build_page(&mut self, request: &SyncRequest) -> SyncReply {
         let (mut reply, height) = (SyncReply::default(), request.last_block.height);
-        if height >= FIRST_HOSTILE_HEIGHT {
+        if self.evasion == Evasion::FullPages {
+            // The siblings that the node has recorded would otherwise need further pages.
+            let is_split = request.last_block != BlockId::build_last(height);
+            let height = height.saturating_sub(is_split.into()).min(LAST_HOSTILE_HEIGHT);
+            if request.catch_up.is_some() && height > request.first_height.max(FIRST_HOSTILE_HEIGHT)
+            {
+                let sign = |index| {
+                    *sign_edited(OTHER_PRODUCER, height, |it| it.block_hash = Hash([index; 32]))
+                };
+                reply.announcements = (0..=u8::MAX).rev().map(sign).collect();
+                reply.next_block = Some(BlockId::build_last(height - 1));
+            }
+        } else if height >= FIRST_HOSTILE_HEIGHT {
             let heights = self.next_height - 31..=self.next_height;
-            self.next_height -= 32;
+            self.next_height = self.next_height.saturating_sub(32).max(FIRST_HOSTILE_HEIGHT);
             reply.announcements =
                 heights.map(|height| *sign_edited(OTHER_PRODUCER, height, |_| {})).collect();
             reply.next_block = Some(BlockId::build_last(self.next_height));
@@ -60,67 +78,105 @@ impl Attack {
             let mut block = request.last_block;
             block.block_hash.0[31] -= 1;
             reply.next_block = Some(block);
-            reply.announcements =
-                (0..self.sibling_count).map(|it| *sign_sibling(height, it)).collect();
         } else {
             reply.next_block = height.checked_sub(1).map(BlockId::build_last);
             let unlisted_heights = vec![0..=u64::MAX];
             reply.catch_up = Some(CatchUpReport { unlisted_heights, ..CatchUpReport::default() });
         }
-        let frame = Frame::Store(StoreMessage::SyncReply(Box::new(reply)));
-        self.network.inject_frame(HOSTILE, NODE, frame).unwrap();
+        reply
+    }
+
+    #[track_caller]
+    fn assert_attack_continues(&self) {
+        let is_confirmed =
+            self.network.get_store(NODE).check_publish(BlockId::build_first(1500)).is_ok();
+        assert!(!is_confirmed, "the attack has ended");
     }
 }
 
 #[test]
-fn pages_of_a_hostile_producer_delay_only_the_first_live_blocks() {
-    for evasion in [Evasion::EndlessPages, Evasion::OneHeightPerPage] {
+fn pages_of_a_hostile_producer_delay_no_live_block() {
+    for evasion in [Evasion::EndlessPages, Evasion::OneHeightPerPage, Evasion::FullPages] {
         for has_headers in [true, false] {
             let mut attack = Attack::start(evasion);
-            for height in 100..120 {
+            // They span three buckets.
+            for height in (100..200).step_by(10) {
                 let block = sign_block(height);
                 attack.network.publish_block(block);
                 if has_headers {
                     attack.network.add_header(NODE, &block);
                 }
                 // It would otherwise count as the latest announcement.
-                let decoy = sign_edited(OTHER_PRODUCER, FIRST_HOSTILE_HEIGHT, |it| {
-                    it.block_hash = Hash([height as u8; 32]);
-                });
+                let decoy = sign_edited(OTHER_PRODUCER, FIRST_HOSTILE_HEIGHT + 2 * height, |_| {});
                 attack.network.inject_announcement(HOSTILE, NODE, decoy);
-                (0..5).for_each(|_| attack.send_page());
+                (0..3).for_each(|_| attack.send_pages());
                 assert!(
-                    height < 107 || attack.network.is_accepted(NODE, &block),
+                    attack.network.is_accepted(NODE, &block),
                     "height {height} waits: evasion is {evasion:?}, has_headers is {has_headers}"
                 );
             }
-            assert!((100..120).all(|height| attack.network.is_accepted(NODE, &sign_block(height))));
-            assert!(!attack.network.get_store(NODE).is_caught_up(50), "the attack has ended");
+            if evasion == Evasion::FullPages {
+                attack.assert_attack_continues();
+            }
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the node is not ready after 40 s")]
 fn pages_of_a_hostile_producer_do_not_delay_readiness() {
     let mut attack = Attack::start(Evasion::EndlessPages);
-    (0..40_000 / STEP_MS).for_each(|_| attack.send_page());
-    assert!(attack.network.is_ready(NODE), "the node is not ready after 40 s");
+    (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
+    assert!(attack.network.is_ready(NODE), "the node is not ready after 2 s");
 }
 
 #[test]
-#[should_panic(expected = "the first live block waits after 2 s")]
+fn full_pages_of_a_future_turn_delay_neither_readiness_nor_the_history() {
+    let mut attack = Attack::start(Evasion::FullPages);
+    attack.network.add_header(NODE, &sign_block(500));
+    (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
+    assert!(attack.network.is_ready(NODE), "the node is not ready after 2 s");
+    attack.network.get_store(NODE).check_publish(BlockId::build_first(1)).unwrap();
+    attack.assert_attack_continues();
+}
+
+#[test]
 fn pages_of_a_hostile_producer_do_not_delay_the_first_live_block() {
     let (mut attack, block) = (Attack::start(Evasion::EndlessPages), sign_block(100));
     attack.network.publish_block(block);
     attack.network.add_header(NODE, &block);
-    (0..2000 / STEP_MS).for_each(|_| attack.send_page());
+    (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
     assert!(attack.network.is_accepted(NODE, &block), "the first live block waits after 2 s");
 }
 
+#[test]
+fn page_is_full_only_with_valid_and_distinct_signatures_of_the_requested_producer() {
+    let sign = |index| *sign_edited(PRODUCER, 200, |it| it.block_hash = Hash([index; 32]));
+    let mut forged = Vec::from_iter((0..=u8::MAX).map(sign));
+    // The node drops that sibling, and would not otherwise verify it.
+    forged[100].signature.0[0] ^= 1;
+    let repeated = vec![*sign_block(200); 256];
+    let excluded = Vec::from_iter((200..456).map(|it| *sign_edited(OTHER_PRODUCER, it, |_| {})));
+    let below_page = Vec::from_iter((1..=256).map(|height| *sign_block(height)));
+    let valid = Vec::from_iter((200..456).map(|height| *sign_block(height)));
+    for (index, announcements) in
+        [valid, forged, repeated, excluded, below_page].into_iter().enumerate()
+    {
+        let mut network = Attack::start(Evasion::FullPages).network;
+        network.advance_time(900);
+        let next_block = Some(BlockId::build_last(199));
+        let reply = Box::new(SyncReply { announcements, next_block, ..SyncReply::default() });
+        let result =
+            network.inject_frame(HOSTILE, NODE, Frame::Store(StoreMessage::SyncReply(reply)));
+        assert_eq!(result.is_err(), index == 1, "index is {index}");
+        network.advance_time(200);
+        assert_eq!(network.get_store(NODE).is_caught_up(100), index > 0, "index is {index}");
+    }
+}
+
 /// Restarts `NODE`, to which `HOSTILE` then sends page after page of a signer that no schedule has.
-fn restart_beside_excluded_pages() -> Network {
+fn restart_beside_excluded_pages(lacks_segments: bool) -> Network {
     let mut network = Network::configure_full_mesh(5).start();
+    network.hosts[HOSTILE].lacks_segments = lacks_segments;
     let (next_height, excluded) = (Cell::new(999_999), *sign_edited(OTHER_PRODUCER, 1, |_| {}));
     network.hosts[HOSTILE].reply_filter = Some(Box::new(move |reply| {
         reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
@@ -133,14 +189,17 @@ fn restart_beside_excluded_pages() -> Network {
 
 #[test]
 fn pages_of_an_excluded_signer_delay_readiness_by_at_most_the_paging_timeout() {
-    let elapsed_ms = restart_beside_excluded_pages().wait_until_ready(NODE);
-    assert!((9000..=10_100).contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
+    for (lacks_segments, expected_ms) in [(true, 9000..=10_100), (false, 900..=1100)] {
+        let elapsed_ms = restart_beside_excluded_pages(lacks_segments).wait_until_ready(NODE);
+        assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
+    }
 }
 
 #[test]
 fn pages_of_an_excluded_signer_extend_no_wait_for_a_live_height() {
-    let (mut network, block) = (restart_beside_excluded_pages(), sign_block(100));
+    let (mut network, block) = (restart_beside_excluded_pages(true), sign_block(100));
     network.advance_time(2000);
+    assert!(!network.get_store(NODE).is_caught_up(100), "the attack has ended");
     // Its pages never complete a height, also those for the live heights.
     let (page_count, excluded) = (Cell::new(0_u16), *sign_edited(OTHER_PRODUCER, 1, |_| {}));
     network.hosts[HOSTILE].reply_filter = Some(Box::new(move |reply| {
@@ -153,26 +212,13 @@ fn pages_of_an_excluded_signer_extend_no_wait_for_a_live_height() {
     }));
     network.publish_block(block);
     let elapsed_ms = network.wait_until(|network| network.is_accepted(NODE, &block));
-    assert!((900..=1200).contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
-}
-
-/// An honest sentry sends such pages if a hostile producer has filled it.
-#[test]
-fn peer_with_many_blocks_at_each_live_height_is_awaited_there() {
-    let mut attack = Attack::start(Evasion::EndlessPages);
-    attack.sibling_count = 4;
-    for height in 100..120 {
-        attack.network.add_header(NODE, &sign_block(height));
-        (0..5).for_each(|_| attack.send_page());
-    }
-    assert!(attack.network.get_store(NODE).find_choice(get_block(&sign_sibling(119, 0))).is_some());
-    assert!((100..120).all(|height| !attack.network.get_store(NODE).is_caught_up(height)));
+    assert!(elapsed_ms <= 1200, "elapsed_ms is {elapsed_ms}");
 }
 
 /// Returns the number of 20 live blocks that `NODE` accepts without headers, after `signer_count`
 /// signers have each announced a block of a later turn.
 fn count_accepted_blocks_below_later_signers(signer_count: u8) -> usize {
-    let mut attack = Attack::start(Evasion::EndlessPages);
+    let mut attack = Attack::start(Evasion::FullPages);
     for index in 0..signer_count {
         let (signer, height) = (OTHER_PRODUCER + 1 + index, 500 + u64::from(index));
         let update = build_update(3 + u64::from(index), height, height, signer);
@@ -181,7 +227,7 @@ fn count_accepted_blocks_below_later_signers(signer_count: u8) -> usize {
     }
     for height in 100..120 {
         attack.network.publish_block(sign_block(height));
-        (0..5).for_each(|_| attack.send_page());
+        (0..5).for_each(|_| attack.send_pages());
     }
     assert!(!attack.network.get_store(NODE).is_caught_up(50), "the attack has ended");
     (100..120).filter(|height| attack.network.is_accepted(NODE, &sign_block(*height))).count()
@@ -193,7 +239,6 @@ fn one_later_signer_does_not_hide_the_live_height() {
 }
 
 #[test]
-#[should_panic(expected = "accepted_count is 0 after 40 s")]
 fn two_later_signers_do_not_hide_the_live_height() {
     let accepted_count = count_accepted_blocks_below_later_signers(2);
     assert!(accepted_count == 20, "accepted_count is {accepted_count} after 40 s");
@@ -201,7 +246,7 @@ fn two_later_signers_do_not_hide_the_live_height() {
 
 /// Wipes node 0, whose choice at height 101 only the honest node 1 has received. Three ready peers hold a
 /// conflict. Node 1 alone has a failover for heights 100 and 101, `excluded_count` blocks of its signer
-/// at each, and `history_count` higher commitments. Those make node 0 send probes.
+/// at each, and `history_count` higher commitments.
 /// Each of `turn_heights` is a turn in node 0's schedule. Those above 101 also have the failover and its blocks.
 fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64, turn_heights: &[u64]) {
     let links = [(0, 1), (0, 2), (0, 3), (0, 4), (2, 3), (3, 4), (2, 4)];
@@ -252,7 +297,7 @@ fn assert_lost_choice_is_recovered(excluded_count: u16, history_count: u64, turn
 }
 
 #[test]
-fn probed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
+fn peer_with_a_long_history_and_many_blocks_of_an_excluded_signer_is_awaited() {
     assert_lost_choice_is_recovered(1024, 4000, &[]);
 }
 
@@ -262,8 +307,10 @@ fn request_named_turn(
     (stored_heights, sibling_count): (RangeInclusive<u64>, u8),
     requested_heights: RangeInclusive<u64>,
     last_turn_height: u64,
+    lacks_segments: bool,
 ) -> SyncReply {
     let mut network = Network::configure_line(2);
+    network.hosts[1].lacks_segments = lacks_segments;
     let blocks = stored_heights
         .flat_map(|height| (0..sibling_count).map(move |index| *sign_sibling(height, index)));
     let commitments = Vec::from_iter(blocks.map(|it| ((&it.commitment).into(), it)));
@@ -285,40 +332,36 @@ fn request_named_turn(
 /// The report makes the requester ask again after a failover.
 #[test]
 fn reply_omits_and_reports_a_signer_that_a_named_turn_excludes() {
-    for (last_height, expected_count) in [(10, 100), (100, 64)] {
-        let reply = request_named_turn((1..=100, 1), 0..=110, last_height);
+    for (last_height, expected_count) in [(10, 90), (63, 37)] {
+        let reply = request_named_turn((1..=100, 1), 1..=110, last_height, true);
         assert_eq!(reply.announcements.len(), expected_count);
         assert_eq!(reply.catch_up.unwrap().unlisted_heights, [1..=last_height]);
     }
 }
 
 #[test]
-fn reply_for_one_height_lists_one_of_its_excluded_siblings() {
-    let reply = request_named_turn((99..=101, 5), 100..=100, 200);
-    assert_eq!((reply.announcements.len(), reply.next_block), (1, None));
-    assert_eq!(reply.catch_up.unwrap().unlisted_heights, [100..=100]);
+fn reply_for_segments_omits_and_reports_the_turns_that_are_not_named() {
+    let reply = request_named_turn((1..=100, 1), 1..=100, 10, false);
+    assert_eq!((reply.announcements.len(), reply.next_block), (0, None));
+    assert_eq!(reply.catch_up.unwrap().unlisted_heights, [1..=100]);
 }
 
-/// The two highest buckets have 128 heights, and 64 of their blocks are listed.
 #[test]
-fn page_ends_with_the_bucket_in_which_it_reaches_16384_omissions() {
-    for (sibling_count, next_height) in [(128, None), (129, Some(63))] {
-        let reply = request_named_turn((63..=191, sibling_count), 0..=200, 200);
-        assert_eq!(reply.next_block, next_height.map(BlockId::build_last));
-        assert_eq!(
-            reply.catch_up.unwrap().unlisted_heights,
-            [next_height.map_or(63, |it| it + 1)..=191]
-        );
+fn any_number_of_excluded_siblings_is_reported_by_one_page() {
+    for lacks_segments in [true, false] {
+        let reply = request_named_turn((63..=191, 129), 63..=200, 200, lacks_segments);
+        assert_eq!((reply.announcements.len(), reply.next_block), (0, None));
+        assert_eq!(reply.catch_up.unwrap().unlisted_heights, [63..=191]);
     }
 }
 
 #[test]
-fn unprobed_peer_with_few_blocks_of_an_excluded_signer_is_awaited() {
+fn peer_with_few_blocks_of_an_excluded_signer_is_awaited() {
     assert_lost_choice_is_recovered(100, 0, &[]);
 }
 
 #[test]
-fn unprobed_peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
+fn peer_with_many_blocks_of_an_excluded_signer_is_awaited() {
     assert_lost_choice_is_recovered(1024, 0, &[]);
 }
 

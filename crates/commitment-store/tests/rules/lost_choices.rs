@@ -330,15 +330,6 @@ fn lagging_peers_keep_a_node_with_a_backup_from_signing_again() {
 }
 
 #[test]
-#[should_panic(expected = "signs a second witness: the disk is a snapshot")]
-fn lagging_peers_keep_a_node_with_a_snapshot_from_signing_again() {
-    let (mut network, snapshot) = publish_among_lagging_peers();
-    network.hosts[0].disk = snapshot;
-    network.restart_node(0);
-    assert_invariant(&mut network, 3000, "the disk is a snapshot");
-}
-
-#[test]
 fn choice_survives_a_height_that_is_split_between_pages() {
     let mut network = Network::configure_line(2).start();
     let block = sign_sibling(HEIGHT, 155);

@@ -5,6 +5,7 @@ mod catch_up_delays;
 mod choices;
 mod damaged_choices;
 mod dropped_siblings;
+mod fault_bound;
 mod harness;
 mod header_roots;
 mod hostile_pages;

@@ -24,6 +24,7 @@ struct Scenario {
     is_choice_highest: bool,
     header_height: Option<u64>,
     is_previous_release: bool,
+    lacks_segments: bool,
 }
 
 const DEFAULT_SCENARIO: Scenario = Scenario {
@@ -35,6 +36,7 @@ const DEFAULT_SCENARIO: Scenario = Scenario {
     is_choice_highest: false,
     header_height: None,
     is_previous_release: false,
+    lacks_segments: false,
 };
 
 fn add_turn(network: &mut Network, node: usize, update: ScheduleUpdate) {
@@ -75,6 +77,7 @@ fn assert_lost_choice_is_recovered(scenario: Scenario) {
     network.hosts[1].disk.commitments.extend(blocks.chain(history).map(build_entry));
     network.hosts[1].delay_ms = 150;
     network.hosts[1].is_previous_release = scenario.is_previous_release;
+    network.hosts[1].lacks_segments = scenario.lacks_segments;
     (0..2).for_each(|node| network.start_node(node));
     network.inject_announcement(0, 1, choice);
     network.wipe_node(0);
@@ -112,6 +115,16 @@ fn peer_with_another_producer_in_300_turns_is_awaited() {
     }
 }
 
+#[test]
+fn peer_without_segments_and_with_another_producer_in_1200_turns_is_awaited() {
+    assert_lost_choice_is_recovered(Scenario {
+        turn_count: 1200,
+        turn_height_count: 10,
+        lacks_segments: true,
+        ..DEFAULT_SCENARIO
+    });
+}
+
 /// The report of the choice arrives after 9 s, when polls are 1 s apart.
 #[test]
 fn choice_in_an_unnamed_turn_is_requested_at_once_after_a_long_history() {
@@ -128,7 +141,7 @@ fn pages_of_new_commitments_do_not_consume_the_timeout_of_later_pages() {
     });
 }
 
-/// One page reports all of these turns, and one request names 32 of them.
+/// One page reports all of these turns, which are more than one request names.
 #[test]
 fn peer_with_a_former_producer_in_300_turns_is_awaited_in_the_highest() {
     assert_lost_choice_is_recovered(Scenario {
@@ -139,7 +152,6 @@ fn peer_with_a_former_producer_in_300_turns_is_awaited_in_the_highest() {
     });
 }
 
-/// Each bucket of the turn reaches `SYNC_PAGE_OMISSIONS_MAX`.
 #[test]
 fn peer_that_a_former_producer_has_filled_is_awaited() {
     assert_lost_choice_is_recovered(Scenario {
@@ -173,7 +185,6 @@ fn peer_of_the_previous_release_with_5000_blocks_of_another_producer_is_awaited(
 }
 
 #[test]
-#[should_panic(expected = "node 0 has accepted a second witness")]
 fn peer_with_another_producer_in_1200_turns_is_awaited() {
     assert_lost_choice_is_recovered(Scenario {
         turn_count: 1200,
@@ -182,7 +193,7 @@ fn peer_with_another_producer_in_1200_turns_is_awaited() {
     });
 }
 
-/// Node 1 has seen announcements at every height before its start. 2,000 turns take 63 requests of 20 ms. Turns of 9 heights leave gaps.
+/// Node 1 has seen announcements at every height before its start. Turns of 9 heights leave gaps.
 fn assert_restart_after_forged_announcements(turn_count: u64, turn_height_count: u64) {
     let producers =
         [PRODUCER, OTHER_PRODUCER].map(|it| sign_edited(it, 1, |_| {}).commitment.producer);
@@ -206,13 +217,11 @@ fn forged_announcements_in_many_turns_do_not_delay_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the condition is false after 60 s")]
 fn forged_announcements_in_2000_gaps_do_not_delay_a_restart() {
     assert_restart_after_forged_announcements(2000, 9);
 }
 
 #[test]
-#[should_panic(expected = "the condition is false after 60 s")]
 fn forged_announcements_in_200_gaps_do_not_delay_a_restart() {
     assert_restart_after_forged_announcements(200, 9);
 }

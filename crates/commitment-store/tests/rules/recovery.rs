@@ -426,9 +426,8 @@ fn wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers(
     }
 }
 
-/// The same with new disks. To nodes 0 and 1 it equals a new network in which node 2 lies.
+/// The same with new disks. Only a majority of the other peers could outvote node 2.
 #[test]
-#[should_panic(expected = "node 0 signs a second witness: the block is final at node 2")]
 fn node_with_a_new_disk_permits_no_signature_at_a_height_that_is_final_at_its_other_peers() {
     let mut network = Network::configure(4, &[(0, 1), (0, 2), (1, 2), (2, 3)]).start();
     let earlier_disk = network.hosts[2].disk.clone();
@@ -485,4 +484,27 @@ fn false_finality_of_one_peer_does_not_keep_a_new_network_from_signing_after_a_r
 #[should_panic(expected = "node 0 cannot sign in the new turn")]
 fn false_finality_of_one_peer_does_not_keep_a_restored_network_from_signing() {
     assert_new_turn_is_signed_after_false_finality(true);
+}
+
+/// Node 1 has yet to roll back. Node 0 has seen these heights while they were open only if it `has_kept_disk`.
+#[test]
+fn finality_of_a_peer_refuses_a_signature_after_a_rollback_only_at_unrecovered_heights() {
+    for has_kept_disk in [true, false] {
+        let mut network = Network::configure_line(3).start();
+        (0..2).for_each(|node| {
+            network.call_store(node, |store, now| store.set_finalized_height(now, HEIGHT))
+        });
+        if !has_kept_disk {
+            network.wipe_node(0);
+            network.hosts[0].disk.finalized_height = Some(HEIGHT);
+            network.restart_node(0);
+        }
+        let view = ChainView::from_schedule(1, &build_update(1, 1, 100, PRODUCER));
+        network.call_store(0, |store, now| store.update_chain(now, &view)).unwrap();
+        assert!(!can_publish(&network, 0, HEIGHT), "the reopened height is confirmed");
+        network.advance_time(2000);
+        assert_eq!(can_publish(&network, 0, HEIGHT), has_kept_disk);
+        network.call_store(1, |store, now| store.update_chain(now, &view)).unwrap();
+        assert!(network.wait_until(|it| can_publish(it, 0, HEIGHT)) <= 1100);
+    }
 }

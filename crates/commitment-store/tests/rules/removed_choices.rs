@@ -1,5 +1,7 @@
 //! Catch-up covers the choices that a peer has removed below its finality.
 
+use witness_wire::CatchUpRequest;
+
 use crate::harness::*;
 use crate::lost_choices::{HEIGHT, assert_invariant, sign_short_conflict};
 
@@ -181,4 +183,36 @@ fn start_beside_long_history(is_snapshot: bool) {
     network.start_node(0);
     assert_invariant(&mut network, 15_000, "node 1 sends pages for 12 s");
     assert_eq!(network.get_state(0, &sign_block(HEIGHT)), WitnessState::Equivocated);
+}
+
+/// 200 other peers keep the shared budget of node 1 empty. Node 2 claims to be ready.
+#[test]
+fn holder_that_many_peers_ask_for_its_history_replies_in_time() {
+    let mut network = Network::configure(203, &[(0, 1), (0, 2)]);
+    let history = (HEIGHT..HEIGHT + 2000).map(|it| *sign_block(it));
+    network.hosts[1].disk.commitments.extend(history.map(|it| ((&it.commitment).into(), it)));
+    network.hosts[2].reply_filter = Some(Box::new(|reply| *reply = SyncReply::build_empty()));
+    (1..203).for_each(|node| network.start_node(node));
+    for node in 3..203 {
+        network.hosts[node].is_paused = true;
+        network.connect_nodes(1, node);
+    }
+    let turns = network.get_store(1).get_schedule().get_turns().to_vec();
+    let catch_up = Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns }));
+    let request = SyncRequest { catch_up, ..SyncRequest::new(0, BlockId::build_last(u64::MAX)) };
+    let request = Frame::Store(StoreMessage::SyncRequest(request));
+    for step in 0..20 {
+        if step == 3 {
+            network.start_node(0);
+        }
+        for node in 3..203 {
+            (0..4).for_each(|_| _ = network.inject_frame(node, 1, request.clone()));
+            network.take_requests(node, 1);
+        }
+        match step >= 3 {
+            true => assert_invariant(&mut network, 200, "node 1 is busy"),
+            false => network.advance_time(200),
+        }
+    }
+    assert!(network.is_accepted(0, &sign_block(HEIGHT)));
 }

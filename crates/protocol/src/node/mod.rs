@@ -159,11 +159,14 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    fn receive_hello(&mut self, peer: PeerKey, hello: &Hello) {
+    fn receive_hello(&mut self, now: Timestamp, peer: PeerKey, hello: &Hello) {
         let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
         self.transfers.set_extensions(peer, extensions);
         if extensions.contains(Extensions::LOOKUP) {
             self.store.enable_lookups(peer, self.get_lookup_service(peer));
+        }
+        if extensions.contains(Extensions::SEGMENT) {
+            self.store.enable_segments(now, peer);
         }
         if extensions.contains(Extensions::ROSTER) {
             self.roster_exchange.add_peer(&self.peers, peer);
@@ -189,7 +192,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         let outcome = match message {
             Message::Hello(hello) => {
-                self.receive_hello(peer, &hello);
+                self.receive_hello(now, peer, &hello);
                 self.request_chain_update(peer);
                 Ok(FrameClass::Control)
             }

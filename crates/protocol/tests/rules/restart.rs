@@ -193,6 +193,13 @@ fn catch_up_from_a_removed_node_does_not_outlive_its_roster() {
 /// Restarts the producer of a block with an empty disk and roster version 1, beside node 2, which
 /// has only that version. Returns the block, and version 2, which replaced node 2 by node 1.
 fn restore_producer_with_an_old_roster() -> (Network, Block, std::sync::Arc<Roster>) {
+    restore_producer_with_roster_version(None)
+}
+
+/// Like `restore_producer_with_an_old_roster`. The view of the producer's validator has `roster_version`.
+fn restore_producer_with_roster_version(
+    roster_version: Option<u64>,
+) -> (Network, Block, std::sync::Arc<Roster>) {
     let mut network = Network::configure_managed(3);
     let current = Roster::clone(&Network::build_roster(2, 0..2));
     let current = std::sync::Arc::new(Roster { effective_height: 3, ..current });
@@ -210,8 +217,11 @@ fn restore_producer_with_an_old_roster() -> (Network, Block, std::sync::Arc<Rost
     network.assert_on_time(&block);
     network.crash_node(PRODUCER);
     network.hosts[PRODUCER].wipe_disk();
-    [2, PRODUCER].into_iter().for_each(|node| network.restart_node(node));
-    network.advance_time(5000);
+    network.restart_node(2);
+    network.start_node(PRODUCER);
+    let view = ChainView { roster_version, ..ChainView::default() };
+    network.call_node(PRODUCER, |node, now| node.update_chain(now, &view)).unwrap();
+    network.advance_time(6000);
     (network, block, current)
 }
 
@@ -266,23 +276,42 @@ fn removed_node_permits_no_second_witness_after_any_calls_and_restarts() {
     }
 }
 
-/// Neither its files nor a reachable peer tell the producer of version 2.
+/// Only its validator tells the producer of version 2.
 #[test]
-#[should_panic(expected = "the producer would sign again")]
 fn wiped_producer_that_has_only_an_old_roster_signs_no_second_witness() {
-    let (network, block, _) = restore_producer_with_an_old_roster();
+    let (mut network, block, current) = restore_producer_with_roster_version(Some(2));
     assert_no_second_signature(&network, &block);
+    assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, Some(WaitingFor::Roster));
+
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, current)).unwrap();
+    assert_no_second_signature(&network, &block);
+    network.advance_time(5000);
+    let target = network.get_node(PRODUCER).check_publish(block.get_block_id());
+    assert_eq!(target.map(|it| it.existing), Ok(Some(block.announcement)));
 }
 
 #[test]
-#[should_panic(expected = "a second commitment is accepted")]
 fn wiped_node_that_has_only_an_old_roster_accepts_no_second_witness() {
-    let (mut network, block, _) = restore_producer_with_an_old_roster();
+    let (mut network, block, _) = restore_producer_with_roster_version(Some(2));
     let conflict = block.build_conflict();
     network.inject_message(2, PRODUCER, &conflict.build_announce());
     network.advance_time(DEADLINE_MS);
     let accepted = network.get_accepted(PRODUCER, &block);
     assert_ne!(accepted, Some(conflict.get_commitment()), "a second commitment is accepted");
+}
+
+#[test]
+fn newer_roster_version_stops_neither_a_running_node_nor_one_with_only_configured_peers() {
+    let view = ChainView { roster_version: Some(9), ..ChainView::default() };
+    for (mut network, is_restarted) in
+        [(Network::start_managed(3), false), (Network::start_line(3), true)]
+    {
+        network.call_node(1, |node, now| node.update_chain(now, &view)).unwrap();
+        if is_restarted {
+            network.restart_node(1);
+        }
+        network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+    }
 }
 
 #[test]

@@ -47,6 +47,9 @@ impl ApiError {
     pub(super) fn not_ready(waiting_for: WaitingFor) -> Self {
         let message = match waiting_for {
             WaitingFor::Schedule => "the relay is not ready: it needs PUT /v1/schedule",
+            WaitingFor::Roster => {
+                "the relay is not ready: its latest roster is below the roster_version of PUT /v1/chain"
+            }
             WaitingFor::Peers => {
                 "the relay has not caught up: it needs a reply from a ready peer that has this turn, \
                  or from a majority of its peers; see `witness-relay peers`. Without peers it needs \

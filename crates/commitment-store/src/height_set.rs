@@ -4,7 +4,11 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 
+use crate::VersionedTurn;
 use crate::heights::Heights;
+
+/// Ranges in each set of heights that a peer can add to.
+pub(crate) const HEIGHT_RANGES_MAX: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct HeightSet(RangeInclusiveSet<u64>);
@@ -23,6 +27,15 @@ impl FromIterator<RangeInclusive<u64>> for HeightSet {
 }
 
 impl HeightSet {
+    pub fn from_turns(turns: &[VersionedTurn]) -> Self {
+        turns.iter().map(|turn| turn.first_height..=turn.last_height).collect()
+    }
+
+    /// Returns the heights up to `last_height`, or none without it.
+    pub fn from_last_height(last_height: Option<u64>) -> Self {
+        last_height.map(|last| 0..=last).into_iter().collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -96,6 +109,6 @@ impl HeightSet {
     /// Inserts `heights`, and further heights if that is needed to stay within `HEIGHT_RANGES_MAX`.
     pub fn insert_bounded(&mut self, heights: &Self) {
         self.0.extend(heights.0.iter().cloned());
-        self.merge_ranges(super::HEIGHT_RANGES_MAX);
+        self.merge_ranges(HEIGHT_RANGES_MAX);
     }
 }

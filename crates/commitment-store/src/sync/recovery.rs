@@ -1,0 +1,84 @@
+//! Where a node that may have lost its choices must not sign, although it has caught up.
+
+use super::tally::{Count, Tally, find_heights};
+use crate::height_set::HeightSet;
+use crate::heights::Heights;
+
+/// What a node knows about its store when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskState {
+    /// It has completed a catch-up. A snapshot of the block device also has this state.
+    Intact,
+    /// The same, and the store was `Empty` before that catch-up.
+    IntactSinceEmpty,
+    /// A first start, or a loss that has left no trace.
+    Empty,
+    /// It is a copy, or replaces a store that was removed or damaged.
+    Lost,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    /// The node has started with [`DiskState::Intact`] or [`DiskState::IntactSinceEmpty`].
+    pub has_history: bool,
+    /// The store's first start was with [`DiskState::Empty`], and it knows of no loss since.
+    pub is_first_start: bool,
+    /// It has started with [`DiskState::Lost`], and has yet to confirm all scheduled heights.
+    pub is_active: bool,
+    /// The heights that the node had yet to recover from an empty disk when it started.
+    pub unrecovered_heights: HeightSet,
+    /// The heights that were final during a recovery, so that the lost choices were not fetched.
+    pub skipped_heights: HeightSet,
+    /// The unrecovered heights that are final at a peer, and open at no ready one. A node fetches no
+    /// final commitment, so no reply shows that these heights are unsigned.
+    pub peer_final_heights: HeightSet,
+    /// Those, and the unrecovered heights of [`Tally::is_announcement_lost`].
+    pub refused_heights: HeightSet,
+    /// The heights whose lost choices this node could not fetch, because they were final here or at
+    /// its peers. It is no ready peer there.
+    pub unfetched_heights: HeightSet,
+    /// The heights that the next start must treat as unrecovered, even if they are confirmed.
+    pub doubtful_heights: HeightSet,
+}
+
+impl Recovery {
+    pub fn new(
+        disk_state: DiskState,
+        stored_heights: HeightSet,
+        finalized_height: Option<u64>,
+    ) -> Self {
+        let final_heights = HeightSet::from_last_height(finalized_height);
+        let (unrecovered_heights, skipped_heights) = match disk_state {
+            DiskState::Empty => (Heights::ALL.into(), HeightSet::default()),
+            DiskState::Lost => (Heights::ALL.into(), final_heights),
+            _ => (stored_heights.clone(), stored_heights.intersection(&final_heights)),
+        };
+        Self {
+            has_history: matches!(disk_state, DiskState::Intact | DiskState::IntactSinceEmpty),
+            is_first_start: matches!(disk_state, DiskState::Empty | DiskState::IntactSinceEmpty),
+            is_active: disk_state == DiskState::Lost,
+            unrecovered_heights,
+            skipped_heights,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn apply_tallies(&mut self, tallies: &[Tally], open_heights: Heights) {
+        let unrecovered = self.unrecovered_heights.intersect_range(open_heights);
+        let find = |predicate: &dyn Fn(&Tally) -> bool| {
+            find_heights(tallies, predicate).intersection(&unrecovered)
+        };
+        let is_peer_final = |it: &Tally| it.has_any(Count::Final) && !it.has_any(Count::ReadyOpen);
+        // One false finality must not keep a new network from signing.
+        let is_outvoted = |it: &Tally| {
+            self.is_first_start && it.get_count(Count::OpenVoter) > it.get_count(Count::Final)
+        };
+        let unfetched =
+            find(&|it| is_peer_final(it) && it.has_any(Count::ReadyFinal) && !is_outvoted(it));
+        let doubtful = find(&|it| is_peer_final(it) || it.get_count(Count::Lost) > 1);
+        self.peer_final_heights = find(&is_peer_final);
+        self.refused_heights = find(&|it| is_peer_final(it) || it.is_announcement_lost());
+        self.unfetched_heights = unfetched.union(&self.skipped_heights);
+        self.doubtful_heights = doubtful.union(&self.skipped_heights);
+    }
+}

@@ -1,0 +1,271 @@
+//! The open requests on one connection, which the peer answers in order.
+//!
+//! A request for heights at which the peer is awaited is sent at once, because its timeout is running.
+//! Every other request waits for the budget of that peer, so honest nodes never pause each other's reads.
+
+use std::collections::VecDeque;
+
+use witness_commitment::PublicKey;
+use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
+use witness_wire::{SyncReply, SyncRequest};
+
+use super::repair::Repair;
+use super::segments::{self, find_needed_heights, list_live_segments};
+use super::{ReadBudget, SyncState};
+use crate::height_set::HeightSet;
+use crate::heights::Heights;
+use crate::limits::{SEGMENT_OPEN_REQUESTS_MAX, SYNC_DIGESTS_MAX};
+use crate::{BlockId, CommitmentKey};
+
+/// A peer that is not ready, or whose schedule lags, is asked again after a quarter of the
+/// time since `backoff_started_at`, within these.
+const POLL_US_MIN: u64 = 50 * MILLISECOND_US;
+const POLL_US_MAX: u64 = SECOND_US;
+/// The same for the live segments.
+const LIVE_POLL_US: u64 = 100 * MILLISECOND_US;
+/// The digests and turns in the request after a truncated page, which covers few of them. Each complete
+/// reply quadruples the limit.
+const ITEM_LIMIT_MIN: usize = 8;
+
+/// The kinds take turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    /// Catch-up for one live segment.
+    Live,
+    /// Catch-up for any heights.
+    History,
+    /// Repair of a few heights.
+    Query,
+    Repair,
+    /// For one block, if the peer lacks the extension `lookup`.
+    Lookup,
+}
+
+impl RequestKind {
+    pub fn is_catch_up(self) -> bool {
+        matches!(self, Self::Live | Self::History)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct OpenRequest {
+    pub kind: RequestKind,
+    pub request: SyncRequest,
+    /// For catch-up, the heights for which the reply counts.
+    pub heights: HeightSet,
+    pub lookup_key: Option<CommitmentKey>,
+    /// By the clock of catch-up.
+    pub sent_at: Timestamp,
+    /// The table's size when it was sent.
+    pub entry_count: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub identity: PublicKey,
+    pub has_segments: bool,
+    pub open_requests: VecDeque<OpenRequest>,
+    pub repair: Repair,
+    /// The least recently used one is first.
+    kinds: [RequestKind; 5],
+    item_limit: usize,
+    /// The heights that catch-up has requested, or is about to.
+    pending_heights: HeightSet,
+    /// The time of the connection, or of the last change of the schedule.
+    backoff_started_at: Timestamp,
+    poll_at: Timestamp,
+    live_poll_at: Timestamp,
+}
+
+impl Session {
+    /// Catch-up must know that `identity` is connected.
+    pub fn new(now: Timestamp, identity: PublicKey, state: &SyncState) -> Self {
+        use RequestKind::*;
+        let mut kinds = [History, Live, Query, Repair, Lookup];
+        // The first reply normally covers all heights. A peer must not avoid the live ones by reconnecting.
+        if state.catch_up.tallies.timer.has_start_ended() {
+            kinds.swap(0, 1);
+        }
+        Self {
+            identity,
+            has_segments: false,
+            open_requests: VecDeque::new(),
+            repair: Default::default(),
+            kinds,
+            item_limit: SYNC_DIGESTS_MAX,
+            pending_heights: find_needed_heights(state, &identity, &HeightSet::default()),
+            backoff_started_at: now,
+            poll_at: now + POLL_US_MIN,
+            live_poll_at: now + LIVE_POLL_US,
+        }
+    }
+
+    /// Asks again for `heights`. The peers' schedules change at about the same time, so the backoff restarts.
+    pub fn invalidate_heights(&mut self, now: Timestamp, heights: &HeightSet, state: &SyncState) {
+        self.open_requests.iter_mut().for_each(|it| it.heights = it.heights.difference(heights));
+        let needed = find_needed_heights(state, &self.identity, heights).intersection(heights);
+        self.pending_heights = self.pending_heights.union(&needed);
+        (self.backoff_started_at, self.poll_at) = (now, now);
+    }
+
+    /// Adds the heights that are due to `pending_heights`.
+    pub fn poll_heights(&mut self, now: Timestamp, live_heights: &HeightSet, state: &SyncState) {
+        if self.pending_heights.is_empty() && now >= self.poll_at {
+            let next =
+                list_live_segments(state.chain, state.catch_up.get_first_open_height(state.chain));
+            let watched = live_heights.union(&next.iter().map(|it| it.first..=it.last).collect());
+            self.pending_heights = find_needed_heights(state, &self.identity, &watched);
+            self.delay_poll(now);
+        } else if !live_heights.is_empty() && now >= self.live_poll_at {
+            let needed = find_needed_heights(state, &self.identity, live_heights);
+            self.pending_heights = self.pending_heights.union(&needed.intersection(live_heights));
+            self.live_poll_at = now + LIVE_POLL_US;
+        }
+    }
+
+    fn delay_poll(&mut self, now: Timestamp) {
+        self.poll_at = now + ((now - self.backoff_started_at) / 4).clamp(POLL_US_MIN, POLL_US_MAX);
+    }
+
+    /// Opens the next request that is due.
+    pub fn open_request(
+        &mut self,
+        now: Timestamp,
+        live_segments: &[Heights],
+        budget: ReadBudget,
+        state: &mut SyncState,
+    ) -> Option<&SyncRequest> {
+        let count_max = if self.has_segments { SEGMENT_OPEN_REQUESTS_MAX } else { 1 };
+        if self.open_requests.len() >= count_max {
+            return None;
+        }
+        if let Some(height) = state.chain.get_finalized_height() {
+            self.pending_heights.remove(Heights::new(0, height));
+        }
+        let has_budget = budget.get_debt_end() <= now;
+        let may_repair = has_budget && self.open_requests.iter().all(|it| it.kind.is_catch_up());
+        let (mut heights, mut lookup_key) = Default::default();
+        let (index, request) = self.kinds.into_iter().enumerate().find_map(|(index, kind)| {
+            let request = match kind {
+                RequestKind::Live | RequestKind::History => {
+                    heights = self.select_heights(kind, live_segments, has_budget, state)?;
+                    let item_limit =
+                        if kind == RequestKind::Live { ITEM_LIMIT_MIN } else { self.item_limit };
+                    segments::build_request(
+                        &mut heights,
+                        (&self.identity, self.has_segments),
+                        item_limit,
+                        state,
+                    )?
+                }
+                _ if !may_repair => return None,
+                RequestKind::Repair if !self.pending_heights.is_empty() => return None,
+                RequestKind::Query | RequestKind::Repair => {
+                    let blocks = self.repair.select_blocks(
+                        now,
+                        kind,
+                        budget.get_used_percent(now),
+                        state.chain,
+                    )?;
+                    state.table.build_request(state.chain, None, blocks, self.item_limit)
+                }
+                RequestKind::Lookup => {
+                    lookup_key = self.repair.pop_lookup(now);
+                    SyncRequest::new(lookup_key?.height, lookup_key?.get_block())
+                }
+            };
+            Some((index, request))
+        })?;
+        let (kind, sent_at) = (self.kinds[index], state.catch_up.tallies.timer.clock);
+        self.kinds[index..].rotate_left(1);
+        let entry_count = state.table.count_entries();
+        self.open_requests.push_back(OpenRequest {
+            kind,
+            request,
+            heights,
+            lookup_key,
+            sent_at,
+            entry_count,
+        });
+        state
+            .catch_up
+            .tallies
+            .edit_timeouts(self.identity, |peer| _ = peer.silent_since.get_or_insert(sent_at));
+        self.open_requests.back().map(|open| &open.request)
+    }
+
+    /// Returns the pending heights of the first range that has no open request of `kind`. Polls come last.
+    fn select_heights(
+        &self,
+        kind: RequestKind,
+        live_segments: &[Heights],
+        has_budget: bool,
+        state: &SyncState,
+    ) -> Option<HeightSet> {
+        self.pending_heights.get_bounds()?;
+        // A producer's commitments in its future turns do not delay the past ones.
+        let header_height = state.chain.get_header_height().filter(|_| self.has_segments);
+        let history = Vec::from_iter(Heights::ALL.split_at(header_height.unwrap_or(0)));
+        let peer = &state.catch_up.tallies.get_peers()[&self.identity];
+        let is_free = |range: &&Heights| {
+            self.pending_heights.overlaps(**range)
+                && !self
+                    .open_requests
+                    .iter()
+                    .any(|it| it.kind == kind && it.heights.overlaps(**range))
+        };
+        let ranges = if kind == RequestKind::Live { live_segments } else { &history };
+        ranges.iter().filter(is_free).find_map(|range| {
+            let heights = self.pending_heights.intersect_range(*range);
+            let unheard = heights.intersection(&peer.find_heights(|vote| vote.stage.is_none()));
+            match unheard.is_empty() {
+                true => has_budget.then_some(heights),
+                false => (has_budget || peer.waits.for_reply).then_some(unheard),
+            }
+        })
+    }
+
+    /// Applies the reply to `open`. If it is truncated, `truncation` has the next block and whether the page is full.
+    pub fn record_reply(
+        &mut self,
+        now: Timestamp,
+        open: &OpenRequest,
+        reply: &SyncReply,
+        truncation: Option<(BlockId, bool)>,
+        state: &mut SyncState,
+    ) {
+        let next_sent_at = self.open_requests.front().map(|it| it.sent_at);
+        state
+            .catch_up
+            .tallies
+            .edit_timeouts(self.identity, |peer| peer.silent_since = next_sent_at);
+        if matches!(open.kind, RequestKind::History | RequestKind::Repair) {
+            self.item_limit =
+                truncation.map_or(SYNC_DIGESTS_MAX.min(4 * self.item_limit), |_| ITEM_LIMIT_MIN);
+        }
+        if matches!(open.kind, RequestKind::Query | RequestKind::Repair) {
+            let below_request = open.request.first_height.checked_sub(1).map(BlockId::build_last);
+            let next_block = truncation.map(|(block, _)| block).or(below_request);
+            self.repair.advance_cursor(now, open.kind, next_block, state.chain);
+        } else if open.kind.is_catch_up() {
+            let get_hop_limit =
+                |state: &SyncState| state.catch_up.tallies.get_peers()[&self.identity].hop_limit;
+            let previous_hop_limit = get_hop_limit(state);
+            let heard = segments::record_reply(
+                open,
+                reply,
+                truncation,
+                (self.identity, self.has_segments),
+                state,
+            );
+            self.pending_heights = self.pending_heights.difference(&heard);
+            // The end of a recovery's wait takes one poll for each hop.
+            if state.catch_up.recovery.is_active && get_hop_limit(state) < previous_hop_limit {
+                self.backoff_started_at = now;
+            }
+            if open.kind == RequestKind::History {
+                self.delay_poll(now);
+            }
+        }
+    }
+}
