@@ -36,6 +36,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |
 | [where-the-time-goes](where-the-time-goes.md) | The time of the main job by phase and by wait, and how the waits are measured |
 | [cpu-roofline](cpu-roofline.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
+| [steal-time](steal-time.md) | The simulator's busy hosts: their calibration, the baseline on the large targets, and its speed |
 | [operator-trial](operator-trial.md) | Roster changes, a failover and a rolling upgrade, from the manual alone |
 
 ## Partly superseded

@@ -2,9 +2,13 @@
 
 #![forbid(unsafe_code)]
 
+mod peer_map;
 mod token_bucket;
+mod visits;
 
+pub use peer_map::PeerMap;
 pub use token_bucket::TokenBucket;
+pub use visits::{get_visit_count, record_visits};
 
 /// Microseconds on the driver's monotonic clock. The origin is arbitrary.
 pub type Timestamp = u64;
@@ -22,9 +26,6 @@ slotmap::new_key_type! {
     /// Names one admitted connection inside the core. A reconnect gets a new key.
     pub struct PeerKey;
 }
-
-/// A component's own state for each admitted connection.
-pub type PeerMap<T> = slotmap::SecondaryMap<PeerKey, T>;
 
 /// The value of a received frame that is no offense. It selects the budget that pays for the frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_commitment::PublicKey;
 use witness_link::{Link, Links, ServiceClass, Timing};
-use witness_primitives::{PeerKey, PeerMap, Timestamp};
+use witness_primitives::{PeerKey, PeerMap, Timestamp, record_visits};
 use witness_wire::Delivery;
 
 use crate::availability::{Availability, Exchange};
@@ -477,6 +477,8 @@ impl Scatter {
         while let Some(position) =
             (0..turns.len()).min_by(|&a, &b| turns[a].0.total_cmp(&turns[b].0))
         {
+            // One comparison takes a quarter of the time of a visit.
+            record_visits(turns.len() / 4);
             let peer = turns.swap_remove(position).1;
             let (link, exchange) =
                 (&context.links[peer], context.availability.find_exchange(peer)?);

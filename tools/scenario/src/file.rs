@@ -26,6 +26,8 @@ pub struct Scenario {
     pub relay: RelaySection,
     pub groups: Vec<GroupSection>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<HostSection>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<LinkSection>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<FaultSection>,
@@ -193,6 +195,19 @@ pub struct GroupSection {
     pub core_count: Option<u64>,
     /// Whether the host's packets pass through a tunnel process that uses its cores.
     pub tunnel: Option<bool>,
+}
+
+/// Overrides the simulated hardware of `nodes`, of the `producers`, or else of every node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostSection {
+    pub nodes: Option<NodeSelection>,
+    pub producers: bool,
+    pub cpu_speed: Option<f64>,
+    pub core_count: Option<u64>,
+    pub tunnel: Option<bool>,
+    /// Drawn uniformly for each host; see [`crate::Hardware::steal_share`].
+    pub steal_percent: Option<Bounds<f64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

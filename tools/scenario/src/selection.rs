@@ -70,8 +70,17 @@ impl Plan {
         observations: &Observations,
     ) -> Vec<usize> {
         let key = format!("readers[{reader_index}]");
-        let selection = &self.scenario.readers[reader_index].nodes;
-        self.apply_selection(&key, selection, &BTreeSet::new(), observations)
+        self.select_any_nodes(&key, &self.scenario.readers[reader_index].nodes, observations)
+    }
+
+    /// Applies `selection` to all nodes, producers and faulty ones included.
+    pub(crate) fn select_any_nodes(
+        &self,
+        key: &str,
+        selection: &NodeSelection,
+        observations: &Observations,
+    ) -> Vec<usize> {
+        self.apply_selection(key, selection, &BTreeSet::new(), observations)
     }
 
     /// Returns the producers whose block interval overlaps the disruption or the recovery from it.

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 
 use crate::error::require;
+use crate::hosts::validate_hosts;
 use crate::{NodeSelection, Scenario, ScenarioError, TopologyKind, WitnessSizes};
 
 const NODE_COUNT_MAX: usize = 100_000;
@@ -30,8 +31,20 @@ pub(crate) fn check_rate(key: &str, mbit: f64) -> Result<f64, ScenarioError> {
     check_range(key, mbit, 0.001, 1_000_000.0)
 }
 
+/// `get_key` returns the full key for a name in the section.
+pub(crate) fn check_cpu(
+    get_key: impl Fn(&str) -> String,
+    core_count: Option<u64>,
+    cpu_speed: Option<f64>,
+) -> Result<(), ScenarioError> {
+    core_count.map(|it| check_range(&get_key("core_count"), it, 1, 1024)).transpose()?;
+    cpu_speed.map(|it| check_range(&get_key("cpu_speed"), it, 0.01, 100.0)).transpose()?;
+    Ok(())
+}
+
 pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError> {
     validate_groups(scenario)?;
+    validate_hosts(scenario)?;
     validate_links(scenario)?;
     validate_topology(scenario)?;
     validate_relay(scenario)?;
@@ -50,7 +63,7 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     Ok(())
 }
 
-/// Returns every `nodes` table of the file, with its key.
+/// Returns each `nodes` table whose `indexes` never produce, with its key.
 pub(crate) fn list_selections(scenario: &Scenario) -> Vec<(String, &NodeSelection)> {
     let faults = scenario.faults.iter().map(|section| ("faults", &section.nodes));
     let adversaries = scenario.adversaries.iter().map(|section| ("adversaries", &section.nodes));
@@ -74,7 +87,7 @@ fn check_indexes(scenario: &Scenario, key: &str, indexes: &[usize]) -> Result<()
 
 fn validate_groups(scenario: &Scenario) -> Result<(), ScenarioError> {
     for (index, group) in scenario.groups.iter().enumerate() {
-        let key = |name| format!("groups[{index}].{name}");
+        let key = |name: &str| format!("groups[{index}].{name}");
         require!(!group.region.is_empty(), key("region"), "the name is empty");
         check_range(&key("node_count"), group.node_count, 1, NODE_COUNT_MAX)?;
         for (name, rate) in [
@@ -84,8 +97,7 @@ fn validate_groups(scenario: &Scenario) -> Result<(), ScenarioError> {
         ] {
             rate.map(|mbit| check_rate(&key(name), mbit)).transpose()?;
         }
-        group.core_count.map(|it| check_range(&key("core_count"), it, 1, 1024)).transpose()?;
-        group.cpu_speed.map(|it| check_range(&key("cpu_speed"), it, 0.01, 100.0)).transpose()?;
+        check_cpu(key, group.core_count, group.cpu_speed)?;
     }
     check_range("total node_count of groups", scenario.get_node_count(), 2, NODE_COUNT_MAX)?;
     Ok(())
@@ -219,7 +231,7 @@ fn validate_producers(scenario: &Scenario) -> Result<(), ScenarioError> {
     Ok(())
 }
 
-fn validate_selection(
+pub(crate) fn validate_selection(
     scenario: &Scenario,
     key: &str,
     selection: &NodeSelection,

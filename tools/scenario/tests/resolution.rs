@@ -41,6 +41,12 @@ fn errors_name_the_key_and_the_cause() {
         ("witness_kib = 5", String::new(), "expected a list of sizes in KiB"),
         ("producer_regions = ['us']", String::new(), "region \"us\" is not one of"),
         ("", "uplink_mbit = nan".into(), "groups[0].uplink_mbit: NaN is out of range"),
+        ("", "[[hosts]]\ncpu_speed = 0".into(), "hosts[0].cpu_speed: 0 is out of range"),
+        ("", "[[hosts]]\nsteal_percent = { min = 5, max = 100 }".into(), "max: 100 is out of"),
+        ("", "[[hosts]]\nsteal_percent = { min = 5, max = 4 }".into(), "expected 5 to 95"),
+        ("", "[[hosts]]\nnodes.indexes = [4]".into(), "hosts[0].nodes.indexes: 4 is out of"),
+        ("", "[[hosts]]\nproducers = true\nnodes.indexes = [1]".into(), "cannot be combined"),
+        ("", "[[hosts]]\nnodes = { fraction = 1, select = 'busiest' }".into(), "does not apply"),
         ("", "[topology]\nkind = 'random'".into(), "topology.degree: required"),
         ("", "[topology]\nkind = 'random'\ndegree = 4".into(), "degree: 4 is out of range"),
         ("", "[topology]\nsentry_fraction = 0.9".into(), "at most 2 fit"),
@@ -56,8 +62,39 @@ fn errors_name_the_key_and_the_cause() {
 }
 
 #[test]
+fn later_host_sections_override_only_their_own_keys_and_nodes() {
+    let plan = build_plan(
+        100,
+        "producer_indexes = [3]",
+        "core_count = 4
+        [[hosts]]
+        tunnel = true
+        [[hosts]]
+        nodes.fraction = 0.25
+        steal_percent = { min = 10, max = 20 }
+        [[hosts]]
+        nodes.indexes = [3, 4]
+        cpu_speed = 0.25
+        [[hosts]]
+        producers = true
+        cpu_speed = 0.5",
+    );
+    let hardware = plan.list_hardware();
+    assert!(hardware.iter().all(|it| it.has_tunnel && it.core_count == 4 && it.has_detailed_costs));
+    assert_eq!(
+        hardware[2..6].iter().map(|it| it.cpu_speed).collect::<Vec<_>>(),
+        [1.0, 0.5, 0.25, 1.0]
+    );
+    let shares: Vec<_> = hardware.iter().map(|it| it.steal_share).filter(|it| *it > 0.0).collect();
+    assert_eq!(shares.len(), 25);
+    assert!(shares.iter().all(|share| (0.1..=0.2).contains(share)) && shares[0] != shares[1]);
+    assert!(build_plan(4, "", "").list_hardware().iter().all(|it| !it.has_detailed_costs));
+}
+
+#[test]
 fn text_round_trips_and_tolerates_bom_and_crlf() {
-    let rest = "[[faults]]\nkind = 'pause'\nnodes = { fraction = 0.2 }";
+    let rest =
+        "[[faults]]\nkind = 'pause'\nnodes = { fraction = 0.2 }\n[[hosts]]\nproducers = true";
     let text = build_text(8, "witness_kib = { min = 1, max = 9 }", rest);
     let scenario = Scenario::parse(&text).unwrap();
     assert_eq!(Scenario::parse(&scenario.to_toml().unwrap()).unwrap(), scenario);

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use witness_checker::check_history;
 use witness_scenario::{GroupSection, Plan, Scenario};
-use witness_simulator::{Options, generate_scenario, retain_freed_memory, simulate};
+use witness_simulator::{
+    NodeLoad, Options, Outcome, generate_scenario, retain_freed_memory, simulate,
+};
 
 /// As in `witness-testnet`.
 #[global_allocator]
@@ -38,6 +40,9 @@ struct Arguments {
     /// Print only the summary.
     #[arg(long)]
     quiet: bool,
+    /// Also print each host's steal share, CPU time and read times, as CSV.
+    #[arg(long)]
+    reads: bool,
     /// Also print the history records of these nodes.
     #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     records: Vec<usize>,
@@ -57,6 +62,18 @@ fn override_hosts(groups: &[GroupSection], arguments: &Arguments) -> Vec<GroupSe
         ..group.clone()
     };
     groups.iter().flat_map(|it| std::iter::repeat_n(it, it.node_count)).map(build_host).collect()
+}
+
+fn print_reads(plan: &Plan, outcome: &Outcome) {
+    println!("host,steal_percent,host_cpu_ms_per_block,read_ms_by_block");
+    let reads_ms = outcome.list_read_times_ms(plan);
+    for (node, hardware) in plan.list_hardware().iter().enumerate() {
+        let cpu_ms = outcome.loads[node].host_cpu_time.as_millis() / plan.blocks.len() as u128;
+        let format_read =
+            |time_ms: &Option<i64>| time_ms.map_or("never".into(), |it| it.to_string());
+        let reads: Vec<_> = reads_ms[node].iter().map(format_read).collect();
+        println!("{node},{:.1},{cpu_ms},{}", 100.0 * hardware.steal_share, reads.join(" "));
+    }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -81,9 +98,13 @@ fn main() -> anyhow::Result<()> {
     };
 
     let start = Instant::now();
-    let outcome = simulate(&Plan::resolve(scenario)?, &options)?;
+    let plan = Plan::resolve(scenario)?;
+    let outcome = simulate(&plan, &options)?;
     let elapsed = start.elapsed();
-    print!("{}", outcome.diagnostics.unwrap_or_default());
+    print!("{}", outcome.diagnostics.as_deref().unwrap_or_default());
+    if arguments.reads {
+        print_reads(&plan, &outcome);
+    }
     outcome.trace.iter().for_each(|line| println!("{line}"));
     for record in outcome.history.records.iter().filter(|it| arguments.records.contains(&it.node)) {
         let time_ms = record.time_us as f64 / 1e3;
@@ -99,6 +120,15 @@ fn main() -> anyhow::Result<()> {
     };
     let latencies: Vec<_> = report.blocks.iter().map(format_block).collect();
     println!("last_node_ms (* no deadline): {}", latencies.join(" "));
+    let print_producer_row = |name: &str, select: fn(&NodeLoad) -> u128| {
+        let values: Vec<_> =
+            outcome.producer_loads.iter().map(|it| select(it).to_string()).collect();
+        println!("producer's {name}: {}", values.join(" "));
+    };
+    print_producer_row("received frames", |load| load.received_frame_count.into());
+    print_producer_row("visits of peers", |load| load.visit_count.into());
+    print_producer_row("relay CPU, ms", |load| load.cpu_time.as_millis());
+    print_producer_row("host CPU, ms", |load| load.host_cpu_time.as_millis());
     println!("{}", serde_json::to_string(&report.usage)?);
     let cpu_time: Duration = outcome.loads.iter().map(|load| load.cpu_time).sum();
     let node_block_count = (report.node_count * report.blocks.len()) as u32;

@@ -14,6 +14,8 @@ pub const UNCAPPED_LINK_MBIT: f64 = 100_000.0;
 pub const PATH_DELAY_MIN: Nanos = 100 * MICROSECOND;
 /// The FIFO queue below the sender's fair queueing. Behind it, connections take turns.
 pub const UPLINK_QUEUE_DELAY: Nanos = 2 * MILLISECOND;
+/// The same on a host with steal time. The hypervisor transmits it during a pause.
+pub const VIRTUAL_UPLINK_QUEUE_DELAY: Nanos = 25 * MILLISECOND;
 /// The FIFO buffer in front of a downlink. A burst that finds it full is dropped and retransmitted.
 pub const DOWNLINK_QUEUE_DELAY: Nanos = 50 * MILLISECOND;
 /// The most that one burst carries: a 64 KiB chunk with its Merkle path and frame header.
@@ -70,7 +72,6 @@ pub const POOL_QUIET_INTERVAL: Nanos = 150 * MILLISECOND;
 // CPU costs on the reference host, in nanoseconds of one core. They are from profiles of virtual
 // machines (`journal/host-model.md`).
 
-pub const DEFAULT_CORE_COUNT: u64 = 2;
 /// The start of a round after the event loop has slept: the scheduler, `epoll_wait` and cold caches.
 pub const WAKEUP_CPU: Nanos = 25 * MICROSECOND;
 /// The start of a round that follows another.
@@ -81,6 +82,8 @@ pub const READ_CALL_CPU: Nanos = 8 * MICROSECOND;
 pub const WRITE_CALL_CPU: Nanos = 15 * MICROSECOND;
 /// The codec and the protocol core, for each frame sent or received.
 pub const FRAME_CPU: Nanos = 6 * MICROSECOND;
+/// With detailed costs: one peer in one of the core's scans; see `witness_primitives::record_visits`.
+pub const VISIT_CPU: Nanos = 35;
 /// AES-GCM and the copies into the kernel.
 pub const SEND_CPU_PER_BYTE: f64 = 0.35;
 /// The copies from the kernel, AES-GCM and BLAKE3.
@@ -107,12 +110,26 @@ pub struct PacketCost {
 pub const KERNEL_CPU: PacketCost = PacketCost { per_burst: 3 * MICROSECOND, per_byte: 0.15 };
 /// A process that encrypts and forwards every packet.
 pub const TUNNEL_CPU: PacketCost = PacketCost { per_burst: 20 * MICROSECOND, per_byte: 5.9 };
+/// The same with detailed costs, fitted to 401 hosts whose producers had 64 to 400 recipients.
+pub const DETAILED_TUNNEL_CPU: PacketCost =
+    PacketCost { per_burst: 45 * MICROSECOND, per_byte: 3.4 };
 /// A key exchange or a signature, for each handshake message.
 pub const HANDSHAKE_CPU: Nanos = 100 * MICROSECOND;
 /// The resolution of tokio's timers.
 pub const TIMER_RESOLUTION: Nanos = MILLISECOND;
 /// One call of the validator API, over loopback.
 pub const API_CALL_LATENCY: Nanos = 200 * MICROSECOND;
+
+// Steal time, fitted to virtual machines (`journal/steal-time.md`).
+
+/// The mean of the exponentially distributed time between two pauses.
+pub const STEAL_RUN_MEAN: Nanos = 4500 * MICROSECOND;
+/// The standard deviation of the logarithm of a pause's length.
+pub const STEAL_PAUSE_SIGMA: f64 = 1.1;
+/// The load of the other guests changes this often, and with it the mean length of a pause.
+pub const CONTENTION_INTERVAL: Nanos = SECOND;
+/// The standard deviation of the logarithm of that mean.
+pub const CONTENTION_SIGMA: f64 = 0.5;
 
 // Disk. Costs per byte are elapsed nanoseconds.
 

@@ -2,15 +2,18 @@
 //!
 //! Each thread works off its tasks in FIFO order. While more threads have work than there are cores,
 //! all of them slow down equally. The state advances only when it is used, so it needs no events.
+//! Work is done in run time, which stops during the pauses of a [`StealSchedule`].
 
 use witness_commitment::CHUNK_LEN;
-use witness_scenario::GroupSection;
+use witness_scenario::Hardware;
 
 use crate::calibration::{
-    API_READ_CPU_PER_BYTE, CLIENT_READ_CPU_PER_BYTE, CORE_WAIT_MAX, DEFAULT_CORE_COUNT,
+    API_READ_CPU_PER_BYTE, CLIENT_READ_CPU_PER_BYTE, CORE_WAIT_MAX, DETAILED_TUNNEL_CPU,
     DISK_WRITE_CPU_PER_BYTE, FRAME_CPU, KERNEL_CPU, PacketCost, READ_CALL_CPU,
-    RECEIVE_CPU_PER_BYTE, ROUND_CPU, SEND_CPU_PER_BYTE, TUNNEL_CPU, WAKEUP_CPU, WRITE_CALL_CPU,
+    RECEIVE_CPU_PER_BYTE, ROUND_CPU, SEND_CPU_PER_BYTE, TUNNEL_CPU, VISIT_CPU, WAKEUP_CPU,
+    WRITE_CALL_CPU,
 };
+use crate::steal::StealSchedule;
 use crate::time::Nanos;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,29 +48,62 @@ pub struct Cpu {
     /// Converts the costs of the reference host to this one.
     cost_factor: f64,
     packet_cost: PacketCost,
+    visit_cost: Nanos,
     /// The unfinished work of each thread at `updated_at`.
     backlogs: [Nanos; THREAD_COUNT],
     /// All work that each thread has been given.
     totals: [Nanos; THREAD_COUNT],
+    /// In run time.
     updated_at: Nanos,
+    steal: Option<Box<StealSchedule>>,
 }
 
 impl Cpu {
-    pub fn new(host: &GroupSection) -> Self {
+    pub fn new(hardware: Hardware, steal_seed: [u8; 32]) -> Self {
         Self {
-            core_count: host.core_count.unwrap_or(DEFAULT_CORE_COUNT),
-            cost_factor: host.cpu_speed.unwrap_or(1.0).recip(),
-            packet_cost: if host.tunnel == Some(true) { TUNNEL_CPU } else { KERNEL_CPU },
+            core_count: hardware.core_count,
+            cost_factor: hardware.cpu_speed.recip(),
+            packet_cost: match (hardware.has_tunnel, hardware.has_detailed_costs) {
+                (false, _) => KERNEL_CPU,
+                (true, false) => TUNNEL_CPU,
+                (true, true) => DETAILED_TUNNEL_CPU,
+            },
+            visit_cost: if hardware.has_detailed_costs { VISIT_CPU } else { 0 },
             backlogs: [0; THREAD_COUNT],
             totals: [0; THREAD_COUNT],
             updated_at: 0,
+            steal: (hardware.steal_share > 0.0)
+                .then(|| Box::new(StealSchedule::new(hardware.steal_share, steal_seed))),
         }
+    }
+
+    pub fn has_steal_time(&self) -> bool {
+        self.steal.is_some()
+    }
+
+    /// Returns the first time from `time` on at which the cores run.
+    pub fn find_resume_time(&mut self, time: Nanos) -> Nanos {
+        self.steal.as_mut().map_or(time, |steal| steal.find_resume_time(time))
+    }
+
+    /// Returns the CPU time that all threads have been charged.
+    pub fn get_host_time(&self) -> Nanos {
+        self.totals.iter().sum()
     }
 
     /// Returns the CPU time that the threads of the relay process have been charged.
     pub fn get_relay_time(&self) -> Nanos {
         let threads = [Thread::EventLoop, Thread::Api, Thread::Background];
-        threads.into_iter().map(|thread| self.totals[thread as usize]).sum()
+        threads.into_iter().map(|thread| self.get_thread_time(thread)).sum()
+    }
+
+    pub fn get_thread_time(&self, thread: Thread) -> Nanos {
+        self.totals[thread as usize]
+    }
+
+    /// Returns for how long the cores have been paused until `now`.
+    pub fn measure_steal_time(&mut self, now: Nanos) -> Nanos {
+        self.steal.as_mut().map_or(0, |steal| now - steal.advance_to(now))
     }
 
     /// Returns what the kernel needs, on the reference host, to send or receive a burst of `len` bytes.
@@ -99,6 +135,13 @@ impl Cpu {
         Task { thread, end_offset: self.totals[thread as usize] }
     }
 
+    /// Charges the event loop for the peers that the core's scans have examined.
+    pub fn charge_visits(&mut self, now: Nanos, visit_count: u64) {
+        if visit_count * self.visit_cost > 0 {
+            self.queue_task(now, Thread::EventLoop, visit_count * self.visit_cost);
+        }
+    }
+
     /// Queues a short task, and returns when it ends if the same threads keep running until then.
     pub fn run_task(&mut self, now: Nanos, thread: Thread, cost: Nanos) -> Nanos {
         self.queue_task(now, thread, cost);
@@ -109,18 +152,18 @@ impl Cpu {
     pub fn estimate_idle_time(&mut self, now: Nanos, thread: Thread) -> Nanos {
         self.advance_to(now);
         let (backlog, busy_count) = (self.backlogs[thread as usize], self.count_busy_threads());
-        now + if busy_count > self.core_count {
+        self.add_run_time(if busy_count > self.core_count {
             backlog * busy_count / self.core_count
         } else {
             backlog
-        }
+        })
     }
 
     /// Returns a lower bound on the end of `task`: `now` if it has ended. Ask again at that time.
     pub fn find_earliest_end(&mut self, now: Nanos, task: Task) -> Nanos {
         self.advance_to(now);
         let later_work = self.totals[task.thread as usize] - task.end_offset;
-        now + self.backlogs[task.thread as usize].saturating_sub(later_work)
+        self.add_run_time(self.backlogs[task.thread as usize].saturating_sub(later_work))
     }
 
     /// Charges the start of the event loop's next round, and returns when the round can start. A
@@ -130,12 +173,18 @@ impl Cpu {
         let (start, cost) = if self.backlogs[Thread::EventLoop as usize] > 0 {
             (self.estimate_idle_time(now, Thread::EventLoop), ROUND_CPU)
         } else if self.count_busy_threads() >= self.core_count {
-            (now + self.find_least_backlog().min(CORE_WAIT_MAX), WAKEUP_CPU)
+            (self.add_run_time(self.find_least_backlog().min(CORE_WAIT_MAX)), WAKEUP_CPU)
         } else {
-            (now, WAKEUP_CPU)
+            (self.add_run_time(0), WAKEUP_CPU)
         };
         self.queue_task(now, Thread::EventLoop, cost);
         start
+    }
+
+    /// Returns when the cores have run for `duration` since `updated_at`.
+    fn add_run_time(&mut self, duration: Nanos) -> Nanos {
+        let run_time = self.updated_at + duration;
+        self.steal.as_mut().map_or(run_time, |steal| steal.find_virtual_time(run_time))
     }
 
     fn scale_cost(&self, cost: Nanos) -> Nanos {
@@ -151,6 +200,7 @@ impl Cpu {
     }
 
     fn advance_to(&mut self, now: Nanos) {
+        let now = self.steal.as_mut().map_or(now, |steal| steal.advance_to(now));
         while self.updated_at < now {
             let (duration, busy_count) = (now - self.updated_at, self.count_busy_threads());
             let mut work = duration;
@@ -172,13 +222,15 @@ pub fn compute_byte_cost(byte_count: u64, nanos_per_byte: f64) -> Nanos {
 
 #[cfg(test)]
 mod tests {
+    use witness_scenario::GroupSection;
+
     use super::*;
     use crate::time::MILLISECOND;
 
     /// Queues the tasks at time 0, and returns when each ends. They must end in the given order.
     fn measure_ends_ms(core_count: u64, cpu_speed: f64, tasks: &[(Thread, u64)]) -> Vec<u64> {
-        let (core_count, cpu_speed) = (Some(core_count), Some(cpu_speed));
-        let mut cpu = Cpu::new(&GroupSection { core_count, cpu_speed, ..GroupSection::default() });
+        let hardware = Hardware { core_count, cpu_speed, ..(&GroupSection::default()).into() };
+        let mut cpu = Cpu::new(hardware, [0; 32]);
         let tasks: Vec<_> = (tasks.iter())
             .map(|&(thread, cost_ms)| cpu.queue_task(0, thread, cost_ms * MILLISECOND))
             .collect();

@@ -15,14 +15,17 @@ mod diagnostics;
 mod executor;
 mod generator;
 mod host;
+mod load;
 mod network;
 mod run;
 mod setup;
+mod steal;
 mod symbolic;
 mod time;
 mod trial;
 
 pub use allocator::retain_freed_memory;
 pub use generator::{generate_early_sibling_scenario, generate_scenario};
-pub use run::{NodeLoad, Options, Outcome, SimulationError, run_scenario, simulate};
+pub use load::NodeLoad;
+pub use run::{Options, Outcome, SimulationError, run_scenario, simulate};
 pub use trial::{Trial, run_trial};

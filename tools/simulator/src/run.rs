@@ -1,16 +1,16 @@
 //! Runs one scenario: builds the hosts, applies the disruptions, and collects the history.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use witness_adversary::mark_faulty_nodes;
-use witness_checker::{History, Manifest};
+use witness_checker::{Client, Event, History, Manifest};
 use witness_protocol::RosterError;
-use witness_scenario::{Effect, Fault, Observations, Plan, ScenarioError};
+use witness_scenario::{Block, Effect, Fault, Observations, Plan, ScenarioError};
 
 use crate::diagnostics::Diagnostics;
 use crate::executor::Executor;
 use crate::host::Host;
+use crate::load::NodeLoad;
 use crate::network::Partition;
 use crate::setup::Setup;
 use crate::time::MILLISECOND;
@@ -46,21 +46,24 @@ pub struct Outcome {
     /// One line for each network event and each action of the traced node's core.
     pub trace: Vec<String>,
     pub event_count: u64,
-    /// Indexed by node.
+    /// The work of each node from the first publish call on.
     pub loads: Vec<NodeLoad>,
+    /// The work of each block's producer, from its publish call until the next or the end of the run.
+    pub producer_loads: Vec<NodeLoad>,
 }
 
-/// The work of one node from the first publish call on.
-#[derive(Clone, Copy, Default)]
-pub struct NodeLoad {
-    /// The modeled CPU time of the relay.
-    pub cpu_time: Duration,
-    /// The frames sent, other than chunks and padding.
-    pub control_message_count: u64,
-    /// The bytes of the chunk frames sent to other regions.
-    pub exported_bytes: u64,
-    /// At the end of the run.
-    pub connection_count: usize,
+impl Outcome {
+    /// Returns the time from each publish call until the validator's first read, by node and block.
+    pub fn list_read_times_ms(&self, plan: &Plan) -> Vec<Vec<Option<i64>>> {
+        let mut times_ms = vec![vec![None; plan.blocks.len()]; plan.nodes.len()];
+        for record in &self.history.records {
+            if let Event::WitnessRead { block, client: Client::Validator, .. } = record.event {
+                let time_ms = record.time_us / 1000 - plan.blocks[block].publish_ms;
+                times_ms[record.node][block].get_or_insert(time_ms);
+            }
+        }
+        times_ms
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +111,8 @@ struct Run {
     time_ms: i64,
     /// The work of each node before the first publish call.
     startup_loads: Vec<NodeLoad>,
+    /// The last one is the total at its block's publish call, until the next sample.
+    producer_loads: Vec<NodeLoad>,
     diagnostics: Option<Diagnostics>,
 }
 
@@ -118,8 +123,10 @@ impl Run {
             let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             core_count.min(node_count / NODES_PER_THREAD_MIN)
         });
-        let hosts = (mark_faulty_nodes(plan).into_iter().enumerate())
-            .map(|(node, is_faulty)| Host::new(setup.clone(), node, is_faulty))
+        let hosts = (plan.list_hardware().into_iter().zip(mark_faulty_nodes(plan)).enumerate())
+            .map(|(node, (hardware, is_faulty))| {
+                Host::new(setup.clone(), node, hardware, is_faulty)
+            })
             .collect();
         let mut executor = Executor::new(hosts, setup.build_paths(), thread_count);
         (0..node_count).for_each(|node| executor.update_process(node, Host::start));
@@ -130,6 +137,7 @@ impl Run {
             selections: Vec::new(),
             time_ms: i64::MIN,
             startup_loads: Vec::new(),
+            producer_loads: Vec::new(),
             diagnostics,
         }
     }
@@ -282,6 +290,12 @@ impl Run {
         if let Some(diagnostics) = &mut self.diagnostics {
             diagnostics.sample_counters(hosts);
         }
+        let (blocks, count) = (&self.setup.plan.blocks, self.producer_loads.len());
+        let get_load = |block: &Block| self.executor.get_process(block.producer).get_load();
+        if let Some(load) = self.producer_loads.last_mut() {
+            *load = get_load(&blocks[count - 1]) - *load;
+        }
+        self.producer_loads.extend(blocks.get(count).map(get_load));
     }
 
     fn finish(mut self, manifest: Manifest) -> Outcome {
@@ -289,14 +303,8 @@ impl Run {
         let mut loads = Vec::new();
         for (node, startup) in self.startup_loads.iter().enumerate() {
             self.executor.update_process(node, |host, context| {
-                let total = host.get_load();
-                loads.push(NodeLoad {
-                    cpu_time: total.cpu_time - startup.cpu_time,
-                    control_message_count: total.control_message_count
-                        - startup.control_message_count,
-                    exported_bytes: total.exported_bytes - startup.exported_bytes,
-                    connection_count: host.list_connected_peers().len(),
-                });
+                let connection_count = host.list_connected_peers().len();
+                loads.push(NodeLoad { connection_count, ..host.get_load() - *startup });
                 host.finish_run(context);
             });
         }
@@ -311,6 +319,7 @@ impl Run {
         let diagnostics = (self.diagnostics).map(|diagnostics| {
             diagnostics.format_report(&self.setup, &self.selections, &history, &timelines)
         });
-        Outcome { history, diagnostics, trace, event_count, loads }
+        let producer_loads = self.producer_loads;
+        Outcome { history, diagnostics, trace, event_count, loads, producer_loads }
     }
 }

@@ -112,7 +112,7 @@ fn get_header_delay_ms_max(family: Family) -> i64 {
 /// Returns how long `witness_len` bytes occupy the link or the cores of `host`, whichever is slower.
 pub fn compute_service_time_ms(host: &GroupSection, witness_len: u64) -> f64 {
     let compute_link_time_ms = |mbit| witness_len as f64 * FRAMING_FACTOR * 8.0 / (mbit * 1e3);
-    let cpu_time_ms = to_seconds(Cpu::new(host).compute_floor(witness_len)) * 1e3;
+    let cpu_time_ms = to_seconds(Cpu::new(host.into(), [0; 32]).compute_floor(witness_len)) * 1e3;
     host.downlink_mbit.map_or(0.0, compute_link_time_ms).max(cpu_time_ms)
 }
 

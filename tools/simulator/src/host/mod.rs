@@ -10,6 +10,7 @@ mod publisher;
 mod reads;
 mod recorder;
 mod relay;
+mod usage;
 mod validator;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use witness_adversary::FaultHandle;
 use witness_checker::ProbeTask;
 use witness_commitment::{Commitment, CommitmentId};
 use witness_protocol::{ConnectionId, Message};
+use witness_scenario::Hardware;
 
 pub use recorder::{BlockTimeline, Recorder};
 
@@ -98,21 +100,24 @@ pub struct Host {
     validator: validator::Validator,
     rng: ChaCha8Rng,
     load: NodeLoad,
+    /// Empty without `Options::has_timelines`.
+    usage_log: usage::UsageLog,
     pub recorder: Recorder,
     /// When more of some witness last became readable.
     pub progressed_at: Nanos,
 }
 
 impl Host {
-    pub fn new(setup: Arc<Setup>, node: usize, is_faulty: bool) -> Self {
+    pub fn new(setup: Arc<Setup>, node: usize, hardware: Hardware, is_faulty: bool) -> Self {
         Self {
             stack: Stack::new(
-                Cpu::new(&setup.plan.scenario.groups[setup.plan.nodes[node].group_index]),
+                Cpu::new(hardware, setup.plan.derive_seed("steal", &[node])),
                 setup.get_tcp_settings(),
                 setup.plan.derive_seed("network", &[node]),
             ),
             relay: None,
             load: NodeLoad::default(),
+            usage_log: usage::UsageLog::default(),
             start_count: 0,
             killed_at: None,
             progressed_at: 0,
@@ -143,7 +148,11 @@ impl Host {
 
     /// Returns the work since the start of the simulation, without `connection_count`.
     pub fn get_load(&self) -> NodeLoad {
-        NodeLoad { cpu_time: Duration::from_nanos(self.stack.cpu.get_relay_time()), ..self.load }
+        NodeLoad {
+            cpu_time: Duration::from_nanos(self.stack.cpu.get_relay_time()),
+            host_cpu_time: Duration::from_nanos(self.stack.cpu.get_host_time()),
+            ..self.load
+        }
     }
 
     /// Returns when `task` should be checked again, or `None` if it has ended.
@@ -161,6 +170,15 @@ impl Process for Host {
     type Event = HostEvent;
 
     fn handle_event(&mut self, event: HostEvent, context: &mut Context) {
+        let resume_time = self.stack.cpu.find_resume_time(context.now);
+        if resume_time > context.now
+            && !matches!(&event, HostEvent::Network(event) if event.is_downlink_event())
+        {
+            return context.schedule_event(resume_time, event);
+        }
+        if self.setup.options.has_timelines {
+            self.usage_log.take_sample(context.now, &mut self.stack.cpu);
+        }
         match event {
             HostEvent::Network(NetworkEvent::RoundTimer) => self.handle_round_timer(context.now),
             HostEvent::Network(event) => self.stack.handle_event(event, context),

@@ -16,7 +16,7 @@ use super::relay::Relay;
 use super::{Context, Host};
 use crate::setup::Setup;
 use crate::symbolic::{Chunk, SymbolicChunks};
-use crate::time::Nanos;
+use crate::time::{MICROSECOND, Nanos};
 
 const TRACE_LINE_LEN_MAX: usize = 1200;
 
@@ -232,9 +232,12 @@ impl Host {
             let timelines = relay.engine.get_node().list_timelines(block.height);
             if let Some(timeline) = timelines.iter().find(|it| it.block_hash.0 == block.block_hash)
             {
-                let time = relay.started_at + timeline.announced_at * 1000;
+                let to_time = |timestamp| relay.started_at + timestamp * MICROSECOND;
+                let time = to_time(timeline.announced_at);
+                let end = timeline.get_end_time().map(to_time);
+                let usage = end.and_then(|end| self.usage_log.find_usage(time, end));
                 self.recorder
-                    .record_event(time, Event::from_timeline(block.sequence, timeline, None));
+                    .record_event(time, Event::from_timeline(block.sequence, timeline, usage));
             }
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use witness_adversary::{FaultConfig, FaultyEngine};
 use witness_checker::{Event as HistoryEvent, ProbeTask};
 use witness_commitment::{CHUNK_LEN, SecretKey};
+use witness_primitives::get_visit_count;
 use witness_protocol::wire::{Progress, get_frame_len};
 use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Timestamp};
 
@@ -26,6 +27,8 @@ pub struct Relay {
     pub started_at: Nanos,
     /// The core may have actions or a new timeout.
     needs_poll: bool,
+    /// The core's visits of peers that the event loop has yet to be charged for.
+    uncharged_visit_count: u64,
     /// The core's timeout after the last round, and the tick on which a timer fires for it.
     timeout_at: Nanos,
     timer_at: Nanos,
@@ -50,7 +53,7 @@ impl Relay {
 
     pub fn handle_event(&mut self, now: Nanos, event: Event<SymbolicChunks>) {
         self.needs_poll = true;
-        self.engine.handle_event(self.get_timestamp(now), event);
+        self.call_engine(now, |engine, timestamp| engine.handle_event(timestamp, event));
     }
 
     /// Calls a method of the core, with the process's current time.
@@ -60,8 +63,18 @@ impl Relay {
         call: impl FnOnce(&mut Node<SymbolicChunks>, Timestamp) -> R,
     ) -> R {
         self.needs_poll = true;
-        let timestamp = self.get_timestamp(now);
-        call(self.engine.get_node_mut(), timestamp)
+        self.call_engine(now, |engine, timestamp| call(engine.get_node_mut(), timestamp))
+    }
+
+    fn call_engine<R>(
+        &mut self,
+        now: Nanos,
+        call: impl FnOnce(&mut dyn Engine<SymbolicChunks>, Timestamp) -> R,
+    ) -> R {
+        let (timestamp, start_count) = (self.get_timestamp(now), get_visit_count());
+        let result = call(&mut *self.engine, timestamp);
+        self.uncharged_visit_count += get_visit_count() - start_count;
+        result
     }
 
     fn is_timeout_due(&self, now: Nanos) -> bool {
@@ -98,6 +111,7 @@ impl Host {
             engine,
             started_at: now,
             needs_poll: true,
+            uncharged_visit_count: 0,
             timeout_at: NEVER,
             timer_at: NEVER,
             deferred_events: None,
@@ -187,11 +201,15 @@ impl Host {
 
     fn execute_actions(&mut self, context: &mut Context) {
         while let Some(relay) = self.relay.as_mut().filter(|relay| relay.needs_poll) {
-            if let Some(action) = relay.engine.poll_action(relay.get_timestamp(context.now)) {
+            let action = relay.call_engine(context.now, |engine, now| engine.poll_action(now));
+            relay.needs_poll = action.is_some();
+            let visit_count = std::mem::take(&mut relay.uncharged_visit_count);
+            self.load.visit_count += visit_count;
+            self.stack.cpu.charge_visits(context.now, visit_count);
+            if let Some(action) = action {
                 self.execute_action(action, context);
                 self.handle_notifications(context);
             } else {
-                relay.needs_poll = false;
                 self.set_timer(context);
             }
         }
@@ -225,6 +243,7 @@ impl Host {
         let to_id = |socket: SocketId| ConnectionId(socket.0);
         let event = match notification {
             Notification::Message(socket, message) => {
+                self.load.received_frame_count += 1;
                 if let Message::Chunk { progress: Progress { id, .. }, chunk, .. } = &*message {
                     self.recorder.record_upload(now, id, chunk, || self.stack.find_peer(socket));
                 }

@@ -68,11 +68,18 @@ impl<M> Stack<M> {
         let receiver = &mut connection.receiver;
 
         let duration = paths.attachments[node].get_downlink_time(get_wire_len(segment.len));
-        // The kernel and the link work at the same time, and the slower one sets the rate.
         let cost = self.cpu.compute_burst_cost(segment.len);
-        let kernel_start = self.cpu.run_task(now, Thread::Ingress, cost).saturating_sub(duration);
-        let link_done_at = self.downlink.reserve_time(now.max(kernel_start), duration) + duration;
-        let mut received_at = link_done_at.max(segment.last_bit_at);
+        let kernel_end = self.cpu.run_task(now, Thread::Ingress, cost);
+        let processed_at = if self.cpu.has_steal_time() {
+            // The link works during a pause, and the hypervisor queues the packets.
+            let link_end = self.downlink.reserve_time(now, duration) + duration;
+            self.cpu.find_resume_time(link_end.max(kernel_end))
+        } else {
+            // The kernel and the link work at the same time, and the slower one sets the rate.
+            let kernel_start = kernel_end.saturating_sub(duration);
+            self.downlink.reserve_time(now.max(kernel_start), duration) + duration
+        };
+        let mut received_at = processed_at.max(segment.last_bit_at);
 
         let rtt = paths.get_base_rtt(node, peer);
         let packet_count = segment.len.div_ceil(MSS_BYTES).max(1);
@@ -102,7 +109,7 @@ impl<M> Stack<M> {
                 is_window_reduced: receiver.is_buffer_reduced,
                 has_loss: std::mem::take(&mut receiver.has_unreported_loss),
             };
-            let arrival = link_done_at + paths.get_path(node, peer).delay;
+            let arrival = processed_at + paths.get_path(node, peer).delay;
             send_packet(peer, arrival, NetworkEvent::Ack(ack), context);
         }
         self.check_readable(socket, context);

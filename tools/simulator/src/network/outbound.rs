@@ -105,7 +105,7 @@ impl<M> Stack<M> {
         context: &mut Context<E>,
     ) {
         let Some(connection) = self.connections.get_mut(socket) else { return };
-        if connection.retransmission_at != context.now {
+        if connection.retransmission_at > context.now {
             return;
         }
         connection.retransmission_at = NEVER;

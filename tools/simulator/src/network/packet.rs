@@ -66,6 +66,13 @@ pub enum NetworkEvent<M> {
     DownlinkTimer,
 }
 
+impl<M> NetworkEvent<M> {
+    /// Whether it happens in the downlink, and so also while the host's cores are paused.
+    pub fn is_downlink_event(&self) -> bool {
+        matches!(self, Self::Segment(_) | Self::DownlinkTimer)
+    }
+}
+
 /// Returns the bytes that a burst with `len` stream bytes occupies on a link.
 pub fn get_wire_len(len: u32) -> u32 {
     ((f64::from(len) * FRAMING_FACTOR) as u32).max(len + PACKET_OVERHEAD_BYTES)

@@ -13,7 +13,7 @@ use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
 use super::rounds::EventLoop;
 use crate::calibration::{
     DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
-    UPLINK_QUEUE_DELAY,
+    UPLINK_QUEUE_DELAY, VIRTUAL_UPLINK_QUEUE_DELAY,
 };
 use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
@@ -59,12 +59,14 @@ pub struct Stack<M> {
 
 impl<M> Stack<M> {
     pub fn new(cpu: Cpu, settings: TcpSettings, seed: [u8; 32]) -> Self {
+        let uplink_queue_delay =
+            if cpu.has_steal_time() { VIRTUAL_UPLINK_QUEUE_DELAY } else { UPLINK_QUEUE_DELAY };
         Self {
             cpu,
             is_listening: false,
             is_suspended: false,
             connections: ConnectionTable::new(),
-            uplink: Link::new(UPLINK_QUEUE_DELAY),
+            uplink: Link::new(uplink_queue_delay),
             downlink: Link::new(DOWNLINK_QUEUE_DELAY),
             notifications: VecDeque::new(),
             readable: VecDeque::new(),

@@ -119,8 +119,11 @@ impl Network {
             bbr_restart_interval: crate::calibration::BBR_RESTART_INTERVAL,
         };
         let build_peer = |node: usize| {
-            let mut stack =
-                Stack::new(Cpu::new(&GroupSection::default()), settings, [node as u8; 32]);
+            let mut stack = Stack::new(
+                Cpu::new((&GroupSection::default()).into(), [0; 32]),
+                settings,
+                [node as u8; 32],
+            );
             stack.is_listening = true;
             Peer {
                 stack,

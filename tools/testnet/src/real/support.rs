@@ -49,6 +49,7 @@ fn list_unsupported_keys(plan: &Plan, backend: Backend, has_external_links: bool
         reject_if(scenario.groups.iter().any(|group| group.cpu_speed.is_some()), "cpu_speed");
         reject_if(scenario.groups.iter().any(|group| group.core_count.is_some()), "core_count");
         reject_if(scenario.groups.iter().any(|group| group.tunnel == Some(true)), "tunnel");
+        reject_if(!scenario.hosts.is_empty(), "hosts");
         reject_if(scenario.links.iter().any(|link| link.rtt_ms > 0.0), "rtt_ms");
         reject_if(scenario.links.iter().any(|link| link.jitter_ms > 0.0), "jitter_ms");
     }
