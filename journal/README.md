@@ -32,6 +32,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [hosts-as-they-are](hosts-as-they-are.md) | Logs, name resolution, signals and clocks |
 | [corpus](corpus.md) | Generated scenarios replace tuning on named ones |
 | [checker](checker.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
+| [crates-and-ci](crates-and-ci.md) | The daemon's crates reach the core through one trait each; where the time of CI goes |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
 | [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |
 | [where-the-time-goes](where-the-time-goes.md) | The time of the main job by phase and by wait, and how the waits are measured |
