@@ -1,11 +1,14 @@
 //! What [`Session`] adds to catch-up, where no peer can tell a relay what it has lost.
 
 use std::fs;
+use std::time::Duration;
 
-use witness_client::Session;
-use witness_client::types::PostedHeader;
+use serde_json::json;
+use witness_client::types::{PostedHeader, Roster};
+use witness_client::{Client, Session};
 use witness_commitment::Hash;
 
+use crate::session_faults::build_roster;
 use crate::support::peer::{PeerConnection, TestPeer};
 use crate::support::*;
 
@@ -86,4 +89,57 @@ async fn returns_no_second_root_that_the_relay_has_accepted_before_the_replay() 
 
 fn compute_root(block: &Block) -> Hash {
     Hash(blake3::hash(&block.witness).into())
+}
+
+/// Roster 2 has replaced node 2 by node 0. Node 1 loses its disk, starts with the file of roster 1, and
+/// reaches only node 2, which knows no other roster. Its validator has never sent a roster.
+#[tokio::test]
+async fn relay_with_an_old_roster_file_does_not_catch_up_from_a_removed_node() {
+    let (mut network, block) = (Network::create(3), Block::generate(5, 10));
+    let [old, current] = [(1, 2), (2, 0)].map(|(version, member)| {
+        let rosters = [1, member].map(|index| build_roster(&network[index], version, 1000));
+        Roster {
+            nodes: rosters.iter().flat_map(|it| it.nodes.clone()).collect(),
+            ..rosters[0].clone()
+        }
+    });
+    for (node, roster) in network.nodes.iter_mut().zip([&current, &old, &old]) {
+        fs::write(node.directory.join("roster.toml"), toml::to_string(roster).unwrap()).unwrap();
+        node.config.network.roster_file = Some("roster.toml".into());
+    }
+    let [producer, node, removed] = &mut network.nodes[..] else { unreachable!() };
+    tokio::join!(node.start_ready(), removed.start_ready());
+    removed.kill().await;
+    node.client.put_roster(&current).await.unwrap();
+    producer.start_ready().await;
+    let client = Client::new(node.config.api.listen_address.as_str(), TOKEN).unwrap();
+    let session = Session::new(client);
+    session.put_schedule(&build_schedule()).await.unwrap();
+    producer.publish_witness(&block).await.unwrap();
+    node.assert_delivers(&block).await;
+    producer.kill().await;
+    removed.start().await;
+
+    // Without `roster_version`, the removed node confirms that the block has no commitment.
+    replace_disk(node).await;
+    node.start_ready().await;
+
+    replace_disk(node).await;
+    node.start().await;
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    wait_until("the removed node is connected", async || {
+        node.client.get_status().await.unwrap().connected_peer_count == 1
+    })
+    .await;
+    // This is longer than every timeout of catch-up with a connected peer.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let status = node.client.get_status().await.unwrap();
+    assert_eq!((status.ready, json!(status.waiting_for)), (false, json!("roster")));
+
+    node.client.put_roster(&current).await.unwrap();
+    producer.start().await;
+    assert_eq!(
+        session.wait_for_witness(5, block.hash, TIMEOUT).await.unwrap().bytes,
+        block.witness
+    );
 }
