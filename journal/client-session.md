@@ -34,7 +34,7 @@ Only the validator knows its branch, so now it says so, with an epoch.
   rejected. The last 16 now stay queued, which also removed a rule.
 - Verdicts and finality were sent in two passes. A verdict that arrived between them would have been pruned unsent, so finality now restarts the delivery for it.
 - The aim was 500 lines, down from 1,331. It is about 850, because the estimate overrated the inference: with the final turns, it
-  took less than half of the old lines. The rest is the public methods, cancellation, and delivery after failures, and the roots are new.
+  took only about half of the old lines. The rest is the public methods, cancellation, and delivery after failures, and the roots are new.
 
 ## Costs
 
@@ -48,3 +48,10 @@ Only the validator knows its branch, so now it says so, with an epoch.
 
 `crates/relay/tests/node/session*.rs`, on real processes. `session_model.rs` draws restarts, wiped disks, switches to a standby, lost requests and responses,
 cancelled calls, failovers, rollbacks and second witnesses, and compares the relay's view, each signer and each root with a model.
+It passed 150 seeds of 120 steps, and CI runs four.
+
+Eight rules were then removed one at a time: the comparison of roots, resent roots, the named producer, the discard of headers, the replay of the view,
+the precondition, `roster_version`, and reading after a header's 507. Each removal failed a test. That of the precondition failed only tests of other rules,
+so it got one of its own.
+
+The simulator's validator follows the same rules, and a reorg can be a rollback. The sweep gives 8% of its scenarios one, and resends roots in only 4%.

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::{Stream, StreamExt};
 use witness_client::types::{
-    ChainView, RelayEvent, ScheduleUpdate, Turn, VersionedTurn, WitnessState,
+    ChainView, RelayEvent, ScheduleUpdate, Turn, Verdict, VersionedTurn, WitnessState,
 };
 use witness_client::{Error, Session};
 use witness_commitment::PublicKey;
@@ -34,6 +34,19 @@ async fn restores_schedule_finality_and_headers_on_an_empty_relay() {
     let witness = session.wait_for_witness(block.height, block.hash, TIMEOUT).await.unwrap();
     assert!(witness.bytes == block.witness);
     assert_eq!(session.client().get_status().await.unwrap().finalized_height, Some(3));
+}
+
+/// No failed call tells the session of the restart.
+#[tokio::test]
+async fn read_does_not_wait_at_an_emptied_relay_that_lacks_the_state() {
+    let mut network = Network::start_line(2).await;
+    let (session, block) = (Session::new(network[1].client.clone()), Block::generate(5, 1000));
+    session.put_schedule(&build_schedule()).await.unwrap();
+    session.post_headers(&[block.get_header()]).await.unwrap();
+    network[0].publish_witness(&block).await.unwrap();
+    restart_with_empty_disk(&mut network[1]).await;
+    // One request could take all of this timeout.
+    session.wait_for_witness(block.height, block.hash, TIMEOUT / 2).await.unwrap();
 }
 
 #[tokio::test]
@@ -183,4 +196,21 @@ async fn correction_in_an_outage_keeps_the_other_heights_of_the_schedule() {
     let turns = vec![build_turn(0, 9, 1), build_turn(10, 19, 2), build_turn(20, u64::MAX, 1)];
     let expected = ScheduleUpdate { version: 1, turns }.list_versioned_turns();
     assert_eq!(session.client().get_schedule().await.unwrap().turns, expected);
+}
+
+#[tokio::test]
+async fn every_call_can_run_in_a_task_of_its_own() {
+    let network = Network::start_line(1).await;
+    let (session, block) = (Session::new(network[0].client.clone()), Block::generate(1, 10));
+    let task = tokio::spawn(async move {
+        session.put_chain(&build_view(0, None)).await?;
+        session.put_schedule(&build_schedule()).await?;
+        session.publish_witness(1, block.hash, block.witness.clone(), TIMEOUT).await?;
+        session.post_headers(&[block.get_header()]).await?;
+        session.wait_for_witness(1, block.hash, TIMEOUT).await?;
+        session.post_verdict(1, block.hash, Verdict::Valid).await?;
+        session.put_finalized(1).await?;
+        session.synchronize_state().await
+    });
+    task.await.unwrap().unwrap();
 }
