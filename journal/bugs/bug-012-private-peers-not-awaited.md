@@ -51,3 +51,5 @@ and for run B, the four expected failures `nodes_with_`. On real processes, `cra
 `wiped_node_may_not_switch_if_a_running_node_is_behind_its_wiped_neighbor` in `crates/checker/tests/promises/integrity.rs`.
 
 **Closed in 0.5.0.** A header's `witness_root` prevents the second witness, and a key without its record signs nothing. The rest is the [fault model](../catch-up-by-segment.md#the-fault-model).
+
+`crates/relay/tests/node/session_lost_disks.rs` tests this with real relays and a default `Session`.

@@ -32,3 +32,5 @@ tests, `node_that_knows_of_its_removal_permits_no_signature_by_a_peer_with_the_o
 and `wiped_node_that_has_only_an_old_roster_accepts_no_second_witness`.
 
 **Closed in 0.5.0.** The validator's `roster_version` separates runs A and B: no first quorum forms under an older roster. Both expected failures pass with it.
+
+`crates/relay/tests/node/session_lost_disks.rs` tests this with real relays and a default `Session`.
