@@ -14,7 +14,7 @@ Each guess became a stated fact or a refusal. [The manual](../docs/safety-model.
 |---|---|---|
 | Whether a key has signed | No record, no signature (S1 to S3) | [signing-record](signing-record.md) |
 | Whether the chain was rolled back | One view with an epoch (C1 to C3) | [chain-view](chain-view.md), [client-session](client-session.md) |
-| What a node had accepted | Catch-up with the former quorum and timeouts (R1 to R4), and the validator's own root (A5) | below |
+| What a node had accepted | Catch-up with the former quorum and timeouts (R1 to R4), and the validator's own root (A5) | [catch-up-by-segment](catch-up-by-segment.md), and below |
 
 Without a root, a node that has lost its choice makes no other if one honest peer holds it from the node's start and replies in time. Every honest source
 of a download is such a holder, and announcements flood to the rest. If 160 of 800 nodes are faulty at random, all peers of a node are faulty with probability

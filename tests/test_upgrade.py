@@ -75,6 +75,8 @@ class Deployment:
         self.signer = Signer(network.directory / "signer", network.binary, private)
         del private.settings["network.roster_file"], private.settings["network.listen_address"]
         private.settings["network.peers"] = [f"{it.identity}@{it.address}" for it in self.sentries]
+        for relay in network.relays:
+            relay.settings["storage.disk_cache_mib"] = 4 * scale.disk_cache_mib
         for sentry in self.sentries:
             sentry.settings["network.private_peers"] = [private.identity]
             sentry.settings["network.trusted_peers"] = [private.identity]
@@ -162,7 +164,7 @@ def test_rolling_upgrade_loses_no_block(
 ) -> None:
     relays = deployment.network.relays
     deployment.start()
-    previous_commit = relays[0].get_json("/v1/status")["commit"]
+    previous_version = relays[0].get_json("/v1/status")["version"]
     chain = Chain(scale, deployment.public[0], deployment.validators)
     processes: list[Relay | Signer] = [deployment.signer, *deployment.sentries, deployment.private]
     processes += deployment.public
@@ -176,5 +178,5 @@ def test_rolling_upgrade_loses_no_block(
     chain.stop_and_check()
     for relay in relays:
         status = relay.get_json("/v1/status")
-        assert status["commit"] != previous_commit
+        assert status["version"] != previous_version
         assert (status["counters"]["penalties"], relay.get_json("/v1/evidence")) == (0, [])
