@@ -112,8 +112,9 @@ impl<S: ChunkScheme> Node<S> {
         if !known_peers.is_empty() || self.get_roster().is_some() || self.config.is_standalone {
             self.store.set_known_peers(now, &known_peers);
         }
-        // A node that has only configured peers needs no roster.
-        let version = self.get_roster().map(|roster| roster.version);
+        // A node that has only configured peers needs no roster. A private node dials no others.
+        let roster = self.get_roster().filter(|_| !self.config.roster_exchange.is_private);
+        let version = roster.map(|roster| roster.version);
         self.store.set_roster_version(now, version.or(self.config.peers.first().map(|_| u64::MAX)));
     }
 }

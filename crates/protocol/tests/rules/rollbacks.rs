@@ -390,3 +390,18 @@ fn conflicting_turn_of_a_trusted_peer_excludes_nothing_else() {
     let error = ScheduleError::Conflict { version: 2, height: 100 };
     assert_eq!(sentry.list_trusted_view_errors(), [(get_identity(PRIMARY), error.into())]);
 }
+
+#[test]
+fn private_node_with_a_stored_roster_only_passes_on_the_roster_version() {
+    let mut network = start_network(5);
+    network.hosts[PRIMARY].config.roster_exchange.is_private = true;
+    network.hosts[PRIMARY].stored.rosters = Network::build_roster(1, 0..3).into();
+    send_view(
+        &mut network,
+        &[PRIMARY],
+        &ChainView { roster_version: Some(2), ..Default::default() },
+    );
+    network.restart_node(PRIMARY);
+    assert_eq!(network.get_node(PRIMARY).get_status().waiting_for, None);
+    assert_eq!(network.get_node(SENTRY).get_chain_view().roster_version, Some(2));
+}
