@@ -43,6 +43,8 @@ The conversion closes the final heights below the record's first entry, because 
 - **Container images.** A layer is a former upper directory, so every container of an image sees the original inode and birth time. Opening the file for writing
   first copies it up, which changes the birth time.
 - **A second key in one file** would have rewritten a copy as an original. One row names the only key that the file is active for.
+- **A new key under 0.4.0** keeps its marker. That release's `.location` file voided the marker, but a language model testing the rules deleted it along with the
+  record, and got a second signature. The key file's extended attribute now voids it too. A read-only key has neither trace, so the changelog says to delete the marker.
 - The first `key export` failed against its own lock, because it loaded one database twice. A unit test found that.
 
 ## What identifies a file

@@ -51,6 +51,14 @@ fn write_location(node: &TestNode, generation: u64, record: &Path) {
     fs::write(node.directory.join(name), format!("{generation} {}", record.display())).unwrap();
 }
 
+/// Returns false, and reports a skip, if the file system has no extended attributes.
+fn write_location_attribute(node: &TestNode, record: &Path) -> bool {
+    let name = format!("user.witness-relay.signed-{CHAIN}.{}", get_producer_key().get_public_key());
+    let (key_file, text) = (node.directory.join("producer.key"), format!("1 {}", record.display()));
+    let result = setxattr(key_file, name, text.as_bytes(), XattrFlags::empty());
+    result.inspect_err(|_| report_skip("the file system has no extended attributes")).is_ok()
+}
+
 fn read_format_version(path: &Path) -> u64 {
     let database = redb::Database::open(path).unwrap();
     let metadata = database.begin_read().unwrap().open_table(METADATA).unwrap();
@@ -73,12 +81,7 @@ async fn merges_and_retires_every_record_that_format_2_would_find_also_after_an_
     ];
     write_location(&node, 1, &paths[3]);
     let linked = place_record(&node, 5, "linked/producer.key");
-    let name = format!("user.witness-relay.signed-{CHAIN}.{}", get_producer_key().get_public_key());
-    let (key_file, text) = (node.directory.join("producer.key"), format!("1 {}", linked.display()));
-    match setxattr(key_file, name, text.as_bytes(), XattrFlags::empty()) {
-        Ok(()) => paths.push(linked),
-        Err(_) => report_skip("the file system has no extended attributes"),
-    }
+    paths.extend(write_location_attribute(&node, &linked).then_some(linked));
     // A directory in the place of a file's successor ends the conversion there, as a crash would.
     for path in paths.iter().rev() {
         let obstacle = path.with_added_extension("partial");
@@ -147,6 +150,11 @@ async fn a_key_that_format_2_has_used_is_not_unused() {
     let mut node = Network::create(1).nodes.remove(0);
     write_location(&node, 1, Path::new("/lost"));
     assert_starts_without_record(&mut node, "does not exist").await;
+    // The location file may have been deleted along with the record.
+    let mut node = Network::create(1).nodes.remove(0);
+    if write_location_attribute(&node, Path::new("/lost")) {
+        assert_starts_without_record(&mut node, "does not exist").await;
+    }
 }
 
 /// The record may have replaced a lost one.

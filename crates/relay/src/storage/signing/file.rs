@@ -5,7 +5,7 @@ use std::fs::File;
 use anyhow::{Context, Result};
 use witness_commitment::PublicKey;
 
-use super::migration::{Migration, has_location_file};
+use super::migration::{Migration, has_location};
 use super::paths::RecordPaths;
 use super::state::{ACTIVE_KEY, SignedState, format_header_key};
 use crate::files::{check_writable_directory, get_parent_directory};
@@ -85,11 +85,11 @@ impl RecordPaths {
     }
 
     /// A marker that cannot be removed would create a record again after each loss. Store format 2
-    /// ignores the marker, but leaves a location file.
+    /// ignores the marker, but leaves a location.
     fn is_unused(&self) -> bool {
         self.get_unused_marker().is_valid()
             && check_writable_directory(get_parent_directory(&self.key_file)).is_ok()
-            && !has_location_file(self)
+            && !has_location(self)
     }
 }
 

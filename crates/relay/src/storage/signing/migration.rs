@@ -255,8 +255,9 @@ fn get_location_file(paths: &RecordPaths) -> PathBuf {
     paths.key_file.with_file_name(format!("{}.signed-{chain_digest}.location", paths.producer))
 }
 
-pub(super) fn has_location_file(paths: &RecordPaths) -> bool {
-    get_location_file(paths).exists()
+/// Returns whether format 2 has left a trace of a start beside or on the key file.
+pub(super) fn has_location(paths: &RecordPaths) -> bool {
+    get_location_file(paths).exists() || read_location_attribute(paths).is_some()
 }
 
 fn read_location_file(paths: &RecordPaths) -> Result<Option<Location>> {
