@@ -34,3 +34,7 @@ and `wiped_node_that_has_only_an_old_roster_accepts_no_second_witness`.
 **Closed in 0.5.0.** The validator's `roster_version` separates runs A and B: no first quorum forms under an older roster. Both expected failures pass with it.
 
 `crates/relay/tests/node/session_lost_disks.rs` tests this with real relays and a default `Session`.
+
+**Found again** by a language model testing 0.5.0 on real processes: a restored store supplied its own old view, a public node with one entry in `peers` was exempt, and a wiped node
+did not dial the members of a pending roster that was in use after a rollback. A restored node with a roster now waits for its validator's turns, only a private node is exempt,
+and a node that knows of a loss also chooses three members of a pending roster. If all of them are down and no public peer is ready, it waits for them.

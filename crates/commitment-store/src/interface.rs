@@ -257,7 +257,8 @@ impl std::fmt::Display for WitnessState {
 #[serde(rename_all = "snake_case")]
 pub enum WaitingFor {
     Schedule,
-    /// The validator has stated a higher `roster_version` than that of the latest roster.
+    /// The validator has stated a higher `roster_version` than that of the latest roster, or has yet
+    /// to send its view to a node with a restored store.
     Roster,
     Peers,
 }

@@ -68,7 +68,7 @@ impl Topology {
             self.strategy = match Swarm::new(now, rosters, &config.identity, &config.seed) {
                 Some(mut swarm) => {
                     if self.has_lost_data {
-                        swarm.add_ring_neighbor();
+                        swarm.add_ring_neighbors(rosters);
                     }
                     swarm.resume_recovery(now, self.strategy.take_recovery_state());
                     Box::new(swarm)

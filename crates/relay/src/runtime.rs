@@ -236,7 +236,7 @@ async fn warn_until_ready(relay: Arc<Relay>) {
         match waiting_for {
             WaitingFor::Schedule => warn!("not ready: nothing is relayed until PUT /v1/schedule"),
             WaitingFor::Roster => {
-                warn!("not ready: waiting for the roster_version of PUT /v1/chain")
+                warn!("not ready: waiting for PUT /v1/chain, and a roster with its roster_version")
             }
             WaitingFor::Peers => warn!("not ready: waiting for peers; see `witness-relay peers`"),
         }

@@ -109,12 +109,19 @@ impl Swarm {
 
     /// Makes the next node in the roster's order a neighbor. If all nodes do so, each is dialed by
     /// another and reachable from all, which the random choice does not ensure.
-    pub fn add_ring_neighbor(&mut self) {
-        let (nodes, own_identity) =
-            (&self.regions.get_roster().nodes, self.regions.get_own_identity());
-        let identities = nodes.iter().chain(nodes.first()).map(|node| node.identity);
-        let successor = identities.skip_while(|it| *it != own_identity).nth(1);
-        self.neighbors.extend(successor.filter(|it| *it != own_identity));
+    ///
+    /// A pending roster may already be in use, after a rollback or ahead of a lagging validator. So its
+    /// first `NEIGHBORS_MIN` successors there are added too.
+    pub fn add_ring_neighbors(&mut self, rosters: &Rosters) {
+        let (deployed, own_identity) = (self.regions.get_roster(), self.regions.get_own_identity());
+        let pending = rosters.get_latest().filter(|latest| latest.version > deployed.version);
+        for (roster, count) in
+            pending.map(|it| (&**it, NEIGHBORS_MIN)).into_iter().chain([(deployed, 1)])
+        {
+            let identities = roster.nodes.iter().chain(&roster.nodes).map(|node| node.identity);
+            let successors = identities.skip_while(|it| *it != own_identity).skip(1);
+            self.neighbors.extend(successors.take_while(|it| *it != own_identity).take(count));
+        }
     }
 
     /// Keeps the connections of `state`, which is from the strategy for the preceding rosters.

@@ -59,11 +59,10 @@ impl CommitmentStore {
         self.catch_up.own_removal_height = height;
     }
 
-    /// Sets the version of the latest roster, after its peers. While it is below the `roster_version` of
-    /// the view, no first quorum forms. The default is `None`.
-    pub fn set_roster_version(&mut self, now: Timestamp, version: Option<u64>) {
-        self.catch_up.set_roster_version(version);
-        self.confirm_heights(now);
+    /// Sets the version of the latest roster: 0 without one, and `None` for a private node. No first
+    /// quorum forms below the view's `roster_version`. Call it between `set_removal_heights` and `set_known_peers`.
+    pub fn set_roster_version(&mut self, version: Option<u64>) {
+        self.catch_up.roster_version = version;
     }
 
     /// Adapts catch-up to the current view. Heights that are no longer final become unconfirmed.

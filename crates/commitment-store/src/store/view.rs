@@ -21,6 +21,7 @@ impl CommitmentStore {
         let mut merged = self.get_chain_view().merge_view(&update)?;
         if !update.turns.get_turns().is_empty() {
             self.remove_old_turns(&mut merged)?;
+            self.catch_up.has_received_turns = true;
         }
         if merged != *self.get_chain_view() {
             self.apply_view(now, merged);

@@ -33,8 +33,10 @@ pub(crate) struct CatchUp {
     pub recovery: Recovery,
     /// From this height on, this node is no member of the network.
     pub own_removal_height: Option<u64>,
-    /// That of the latest roster.
-    roster_version: Option<u64>,
+    /// That of the latest roster: 0 without one, and `None` for a private node.
+    pub roster_version: Option<u64>,
+    /// The view in this process has come from the validator, and not only from the store.
+    pub has_received_turns: bool,
     pub(super) tallies: Tallies,
     pub(super) unconfirmed_heights: HeightSet,
     /// The unconfirmed heights at which its operator, or that of a peer, lets the node accept.
@@ -168,13 +170,14 @@ impl CatchUp {
         self.start_round(&reopened);
     }
 
-    pub fn set_roster_version(&mut self, version: Option<u64>) {
-        (self.roster_version, self.tallies.is_changed) = (version, true);
-    }
-
-    /// Returns true if no first quorum may form, because removed nodes could form it.
+    /// Returns true if no first quorum may form, because removed nodes could form it. The view in a
+    /// restored store is as old as its roster.
     pub fn is_awaiting_roster(&self, chain: &Chain) -> bool {
-        self.roster_version < chain.get_view().roster_version && !self.has_had_quorum()
+        let is_view_outdated = self.recovery.is_active && !self.has_received_turns;
+        let is_outdated = |version| {
+            (is_view_outdated && version > 0) || Some(version) < chain.get_view().roster_version
+        };
+        !self.has_had_quorum() && self.roster_version.is_some_and(is_outdated)
     }
 
     pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {
@@ -321,7 +324,7 @@ impl CatchUp {
 
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
-        if self.is_ready && !std::mem::take(&mut self.tallies.is_changed) {
+        if self.is_ready && self.has_had_quorum() && !std::mem::take(&mut self.tallies.is_changed) {
             return HeightSet::default();
         }
         let (tallies, first_open_height) =

@@ -102,6 +102,9 @@ impl<S: ChunkScheme> Node<S> {
         self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
         self.store.set_first_shared_height(self.find_first_shared_height());
         self.apply_removal_heights(now);
+        let version = self.get_roster().map_or(0, |roster| roster.version);
+        self.store
+            .set_roster_version(Some(version).filter(|_| !self.config.roster_exchange.is_private));
         let mut known_peers = self.topology.list_neighbors(&self.config);
         // A node that its roster omits has no neighbors, but must not count as a network of its own.
         if let Some(roster) = self.get_roster().filter(|_| known_peers.is_empty()) {
@@ -112,9 +115,5 @@ impl<S: ChunkScheme> Node<S> {
         if !known_peers.is_empty() || self.get_roster().is_some() || self.config.is_standalone {
             self.store.set_known_peers(now, &known_peers);
         }
-        // A node that has only configured peers needs no roster. A private node dials no others.
-        let roster = self.get_roster().filter(|_| !self.config.roster_exchange.is_private);
-        let version = roster.map(|roster| roster.version);
-        self.store.set_roster_version(now, version.or(self.config.peers.first().map(|_| u64::MAX)));
     }
 }

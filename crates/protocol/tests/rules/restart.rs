@@ -301,17 +301,66 @@ fn wiped_node_that_has_only_an_old_roster_accepts_no_second_witness() {
 }
 
 #[test]
-fn newer_roster_version_stops_neither_a_running_node_nor_one_with_only_configured_peers() {
+fn node_with_a_restored_store_waits_for_the_roster_version_of_its_validator() {
+    let (mut network, block, _) = restore_producer_with_an_old_roster();
+    // Its store now has version 1 and the schedule, and lacks the block.
+    network.crash_node(PRODUCER);
+    network.hosts[PRODUCER].stored.store.has_lost_data = true;
+    let updates = std::mem::take(&mut network.schedule_updates);
+    network.restart_node(PRODUCER);
+    network.advance_time(5000);
+    assert_no_second_signature(&network, &block);
+
+    let view = ChainView { roster_version: Some(2), ..ChainView::from_schedule(0, &updates[0]) };
+    network.call_node(PRODUCER, |node, now| node.update_chain(now, &view)).unwrap();
+    network.advance_time(5000);
+    assert_no_second_signature(&network, &block);
+    assert_eq!(network.get_node(PRODUCER).get_status().waiting_for, Some(WaitingFor::Roster));
+}
+
+#[test]
+fn newer_roster_version_stops_only_a_public_node_that_starts() {
     let view = ChainView { roster_version: Some(9), ..ChainView::default() };
-    for (mut network, is_restarted) in
-        [(Network::start_managed(3), false), (Network::start_line(3), true)]
-    {
+    let mut network = Network::start_managed(3);
+    network.call_node(1, |node, now| node.update_chain(now, &view)).unwrap();
+    network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+
+    for (is_private, expected) in [(true, None), (false, Some(WaitingFor::Roster))] {
+        let mut network = Network::start_line(2);
         network.call_node(1, |node, now| node.update_chain(now, &view)).unwrap();
-        if is_restarted {
-            network.restart_node(1);
-        }
-        network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
+        network.advance_time(100);
+        network.hosts[1].config.roster_exchange.is_private = is_private;
+        network.restart_node(1);
+        network.advance_time(2000);
+        assert_eq!(network.get_node(1).get_status().waiting_for, expected);
     }
+}
+
+/// Node 1 has the block and the pending roster, and its dials have backed off. Nodes 2 and 3 have only the active roster.
+#[test]
+fn wiped_node_awaits_the_members_of_a_pending_roster() {
+    let (mut network, block) = (Network::configure_mesh(4, &[]), Block::new(PRODUCER, 5, KIB));
+    let old = Network::build_roster(1, [PRODUCER, 2, 3].into_iter());
+    let pending = Roster { effective_height: 50, ..Roster::clone(&Network::build_roster(2, 0..2)) };
+    for node in 2..4 {
+        network.hosts[node].config.roster = Some(old.clone());
+        network.start_node(node);
+    }
+    network.hosts[1]
+        .stored
+        .apply_record(Record::Store(StoreRecord::Commitment(*block.announcement)));
+    network.hosts[1].config.roster = Some(pending.clone().into());
+    network.start_node(1);
+    network.advance_time(60_000);
+    network.hosts[PRODUCER].config.roster = Some(old);
+    network.hosts[PRODUCER].stored.store.has_lost_data = true;
+    network.start_node(PRODUCER);
+    network.call_node(PRODUCER, |node, now| node.update_roster(now, pending.into())).unwrap();
+    for _ in 0..300 {
+        network.advance_time(10);
+        assert_no_second_signature(&network, &block);
+    }
+    assert_eq!(network.get_accepted(PRODUCER, &block), Some(block.get_commitment()));
 }
 
 #[test]

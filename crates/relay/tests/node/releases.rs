@@ -83,6 +83,8 @@ async fn store_of_each_release_gives_the_same_responses_and_witnesses() {
         let expected: BTreeMap<String, Value> = serde_json::from_slice(&expected).unwrap();
         for _ in 0..2 {
             node.start().await;
+            // Unpacking has copied the store, so the relay waits for a view. This one is the store's own.
+            node.client.put_chain(&get_view(&node).await).await.unwrap();
             for (path, expected) in &expected {
                 let actual = node.send_request(&format!("GET /v1/{path}"), "").await.json;
                 assert!(has_fields(&actual, expected), "{path} is {actual}, expected {expected}");
