@@ -41,7 +41,9 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
 /// Parses a JSON object. The error for any other `text`, which may be a secret, does not quote it.
 pub fn parse_json_object<T: DeserializeOwned>(text: &str) -> Result<T> {
     ensure!(text.trim_start().starts_with('{'), "expected a JSON object");
-    Ok(serde_json::from_str(text)?)
+    // The error can quote a field name.
+    serde_json::from_str(text)
+        .map_err(|error| anyhow::anyhow!(error.to_string().replace(char::is_control, " ")))
 }
 
 /// Durably creates `path` with the permissions `mode`. Fails if `path` exists.

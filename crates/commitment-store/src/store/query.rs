@@ -208,7 +208,7 @@ impl CommitmentStore {
         self.chain.get_schedule()
     }
 
-    /// Returns `None` once the node is ready.
+    /// Returns `None` once the node is ready, unless a new epoch has emptied its schedule.
     pub fn get_waiting_for(&self) -> Option<WaitingFor> {
         let has_schedule = !self.get_schedule().get_turns().is_empty();
         let missing = match self.catch_up.is_awaiting_roster(&self.chain) {
@@ -216,7 +216,7 @@ impl CommitmentStore {
             true => WaitingFor::Roster,
             false => WaitingFor::Peers,
         };
-        (!self.catch_up.is_ready()).then_some(missing)
+        (!self.catch_up.is_ready() || !has_schedule).then_some(missing)
     }
 
     /// Returns true if catch-up after the start has covered `height`. The highest heights come first.

@@ -48,6 +48,8 @@ pub struct Node<S: ChunkScheme> {
     chain_feed: ChainFeed,
     /// Why turns of each trusted peer were refused in the current epoch.
     trusted_turn_errors: BTreeMap<PublicKey, ChainError>,
+    /// See [`Self::get_final_header_height`].
+    final_header_height: Option<u64>,
     publish_watch: PublishWatch,
     forecast_ledger: ForecastLedger,
     timelines: Timelines,
@@ -108,6 +110,7 @@ impl<S: ChunkScheme> Node<S> {
             topology,
             chain_feed: ChainFeed::default(),
             trusted_turn_errors: BTreeMap::new(),
+            final_header_height: None,
             publish_watch: PublishWatch::default(),
             forecast_ledger: ForecastLedger::default(),
             timelines: Timelines::default(),

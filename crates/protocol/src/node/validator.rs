@@ -13,6 +13,7 @@ impl<S: ChunkScheme> Node<S> {
             return self.route_outputs(now);
         }
         let header = posted.get_header();
+        self.compare_header_with_finality(header.height);
         self.chain_feed.queue_header(header);
         self.send_chain_updates();
         self.peers.set_height(now, header.height);

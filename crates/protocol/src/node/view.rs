@@ -7,9 +7,18 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_chain_view()
     }
 
-    /// Returns true if a new header has arrived within the last 10 s.
-    pub fn has_fresh_header(&self) -> bool {
-        self.store.get_fresh_header_height().is_some()
+    /// Returns the height of the highest header, if it has arrived below the current finality. The
+    /// validator then follows the chain at heights that it has declared final.
+    pub fn get_final_header_height(&self) -> Option<u64> {
+        self.final_header_height
+    }
+
+    /// Call it for each new header.
+    pub(super) fn compare_header_with_finality(&mut self, height: u64) {
+        if self.store.list_headers(height).next_back().is_none_or(|it| it.height == height) {
+            self.final_header_height =
+                Some(height).filter(|_| Some(height) < self.store.get_finalized_height());
+        }
     }
 
     /// Applies [`ChainView::merge_view`], or changes nothing. Returns the turns that stay in force
@@ -23,6 +32,9 @@ impl<S: ChunkScheme> Node<S> {
         let overriding_turns = self.store.update_chain(now, update)?;
         if *self.get_chain_view() == previous {
             return Ok(overriding_turns);
+        }
+        if self.store.get_finalized_height() != previous.finalized_height {
+            self.final_header_height = None;
         }
         let is_new_epoch = update.epoch != previous.epoch;
         if is_new_epoch {

@@ -94,7 +94,9 @@ impl From<ChainError> for ApiError {
             ChainError::Schedule(ScheduleError::Conflict { .. }) => {
                 (Cause::ScheduleConflict, "", None)
             }
-            ChainError::Schedule(_) => (Cause::InvalidRequest, "", None),
+            ChainError::Schedule(_) | ChainError::EpochTooLarge { .. } => {
+                (Cause::InvalidRequest, "", None)
+            }
         };
         let mut error = Self::new(cause, format_args!("{error}{advice}"));
         error.body.epoch = epoch;

@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use witness_client::types::{Hash, PublicKey, Status, TimelineBody};
-use witness_protocol::limits::{COMMITMENTS_MAX, FINALIZED_HEIGHTS_RETAINED};
+use witness_protocol::limits::COMMITMENTS_MAX;
 use witness_protocol::{
     BlockId, ChainError, Evidence, NodeStatus, PeerInfo, PublishError, RosterReport, WaitingFor,
 };
@@ -253,13 +253,11 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
     }));
     warnings.extend(describe_invalid_finality(status));
     if let Some((header_height, finalized_height)) =
-        status.header_height.zip(status.finalized_height)
-        && header_height.saturating_add(FINALIZED_HEIGHTS_RETAINED) < finalized_height
-        && node.has_fresh_header()
+        node.get_final_header_height().zip(status.finalized_height)
         && Some(finalized_height) <= status.schedule_last_height
     {
         warnings.push(format!(
-            "finalized_height {finalized_height} is far above the latest header, at height \
+            "finalized_height {finalized_height} is above the highest header, at height \
              {header_height}: if it is wrong, send the right one with a higher epoch in PUT /v1/chain"
         ));
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use witness_client::types::ChainView;
 use witness_relay::files::{parse_json_object, read_text};
 
@@ -25,18 +25,28 @@ pub enum ChainCommand {
 }
 
 pub async fn run_chain_command(command: ChainCommand) -> Result<()> {
-    let (body, connection) = match command {
-        ChainCommand::Show(connection) => {
-            (connection.create_client()?.get_chain().await?, connection)
-        }
+    match command {
+        ChainCommand::Show(connection) => connection
+            .print_result(&connection.create_client()?.get_chain().await?.view, format_view),
         ChainCommand::Apply { file, connection } => {
-            let view = parse_json_object(&read_text(&file)?)
+            let view: ChainView = parse_json_object(&read_text(&file)?)
                 .with_context(|| format!("{} is not a chain view", file.display()))?;
-            (connection.create_client()?.put_chain(&view).await?, connection)
+            let body = connection.create_client()?.put_chain(&view).await?;
+            connection.print_result(&body.view, format_view)?;
+            for (name, sent, kept) in [
+                ("finalized_height", view.finalized_height, body.view.finalized_height),
+                ("roster_version", view.roster_version, body.view.roster_version),
+            ] {
+                ensure!(
+                    sent.is_none() || sent == kept,
+                    "{name} stays at {}: only an epoch above {} lowers it",
+                    format_optional(kept),
+                    view.epoch
+                );
+            }
+            check_applied(&body.not_applied)
         }
-    };
-    connection.print_result(&body.view, format_view)?;
-    check_applied(&body.not_applied)
+    }
 }
 
 fn format_view(view: &ChainView) -> String {

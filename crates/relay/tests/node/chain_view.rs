@@ -55,6 +55,7 @@ async fn refused_view_changes_nothing() {
             "invalid_request",
         ),
         ("chain", json!({ "turns": [] }), "invalid_request"),
+        ("chain", json!(build_view(1 << 53, None)), "invalid_request"),
         ("chain", with_unknown_field, "invalid_request"),
     ] {
         let response = node.send_request(&format!("PUT /v1/{call}"), body.to_string()).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
-use witness_client::types::{ChainView, ScheduleUpdate, WitnessState};
+use witness_client::types::{ChainView, ScheduleUpdate, WaitingFor, WitnessState};
 use witness_commitment::{Hash, SecretKey};
 
 use crate::chain::{create_with_sentry, has_warning};
@@ -261,18 +261,25 @@ async fn trusted_peer_in_an_earlier_epoch_changes_nothing_at_its_sentry() {
 async fn operator_undoes_a_wrong_finality_within_the_schedule() {
     let (mut network, block) = (Network::start_line(1).await, Block::generate(96, 10));
     let node = &mut network[0];
-    node.client.put_finalized(9500).await.unwrap();
+    node.post_header(&Block::generate(95, 1)).await;
+    node.client.put_finalized(97).await.unwrap();
+    // A read of an older block shows no mistake.
+    node.post_header(&Block::generate(50, 1)).await;
+    assert!(!has_warning(node, "finalized_height").await);
     node.post_header(&block).await;
-    assert!(has_warning(node, "finalized_height 9500 is far above the latest header").await);
+    assert!(has_warning(node, "finalized_height 97 is above the highest header").await);
 
     let (exit_code, output) = run_command(node, "chain show --json");
     assert_eq!(exit_code, 0);
     let shown: ChainView = serde_json::from_str(&output).unwrap();
     let view = ChainView { epoch: 1, finalized_height: Some(95), ..shown };
-    let misspelled = json!(view).to_string().replace("finalized", "finalised");
-    for (text, expected_code, expected) in
-        [(misspelled, 1, "unknown field `finalised_height`"), (json!(view).to_string(), 0, "95")]
-    {
+    let misspelled = json!(view).to_string().replace("finalized", r"\u001b[1m");
+    let with_same_epoch = json!(ChainView { epoch: 0, ..view.clone() }).to_string();
+    for (text, expected_code, expected) in [
+        (misspelled, 1, "unknown field ` [1m_height`"),
+        (with_same_epoch, 1, "finalized_height stays at 97: only an epoch above 0"),
+        (json!(view).to_string(), 0, "95"),
+    ] {
         fs::write(node.directory.join("view.json"), text).unwrap();
         let (exit_code, output) = run_command(node, "chain apply view.json");
         assert!(exit_code == expected_code && output.contains(expected), "{output}");
@@ -284,4 +291,15 @@ async fn operator_undoes_a_wrong_finality_within_the_schedule() {
     fs::write(node.directory.join("schedule.json"), json!(build_failover()).to_string()).unwrap();
     assert_eq!(run_command(node, "schedule apply schedule.json").0, 5);
     assert_eq!(run_command(node, "schedule apply schedule.json --epoch 1").0, 0);
+}
+
+#[tokio::test]
+async fn relay_is_not_ready_while_a_new_epoch_has_no_turns() {
+    let network = Network::start_line(1).await;
+    let client = network[0].client.with_epoch(1);
+    client.put_chain(&ChainView { epoch: 1, ..ChainView::default() }).await.unwrap();
+    let status = client.get_status().await.unwrap();
+    assert_eq!((status.ready, status.waiting_for), (false, Some(WaitingFor::Schedule)));
+    client.put_schedule(&build_schedule()).await.unwrap();
+    network[0].wait_until_ready().await;
 }
