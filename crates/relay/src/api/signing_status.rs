@@ -45,7 +45,8 @@ pub(super) fn describe_unrecorded_block(
 ) -> String {
     format!(
         "the signing record lacks the block that the key {producer} has signed at height {}, so the \
-         key may have signed height {height} too: run `witness-relay key import --min-height HEIGHT` \
+         key may have signed height {height} too: stop every other process that has the key and \
+         run `witness-relay key import --min-height HEIGHT` \
          with a HEIGHT above all of its blocks, start a peer that has the commitment, or schedule \
          another key; if the block is the chain's tip, post its header",
         unrecorded.height

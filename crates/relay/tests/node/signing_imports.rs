@@ -27,6 +27,8 @@ pub async fn assert_has_no_record(node: &TestNode, block: &Block, cause: &str) {
     assert_eq!((response.status, response.json["signed"].as_bool()), (503, Some(true)));
     let message = response.json["message"].as_str().unwrap();
     assert!(message.contains(cause) && message.contains("witness-relay key import"), "{message}");
+    // An import beside another active record would permit a second signature.
+    assert!(message.contains("stop every other process that has the key"), "{message}");
 }
 
 /// Restarts `node` with an empty data directory, so that only the missing record can refuse.
@@ -251,6 +253,7 @@ async fn an_export_moves_a_record_to_another_host_and_back() {
     target.config.signing_record_directory = Some("signed".into());
     let first_file = export_record(&source, "first.json");
     assert_starts_without_record(&mut source, "was exported").await;
+    assert!(source.read_log().contains("remove it from producer_key_files"));
     let transferred_file = target.directory.join("first.json");
     fs::copy(&first_file, &transferred_file).unwrap();
     import_record(&target, &transferred_file).unwrap();
@@ -286,7 +289,10 @@ async fn one_file_activates_one_record() {
     set_mode(&file, 0o400);
     assert!(import_record(&target, &file).unwrap_err().contains("cannot mark"));
     set_mode(&file, 0o600);
+    let content = fs::read(&file).unwrap();
     import_record(&target, &file).unwrap();
+    // The mark moves no other byte, so an interrupted write cannot damage the list of blocks.
+    assert_eq!(content.iter().zip(fs::read(&file).unwrap()).filter(|(a, b)| *a != b).count(), 6);
     remove_records(&target.directory);
     assert!(import_record(&target, &file).unwrap_err().contains("has been imported before"));
     assert_starts_without_record(&mut target, "does not exist").await;

@@ -74,9 +74,11 @@ impl Interchange {
         parse().map_err(|error| anyhow!(error.to_string().replace(char::is_control, " ")))
     }
 
-    /// Returns the content of the file.
+    /// Returns the content of the file. Its length does not depend on `imported`, so an interrupted
+    /// overwrite that changes this field leaves all others intact.
     pub fn format_text(&self) -> String {
-        serde_json::to_string_pretty(self).expect("an interchange is JSON") + "\n"
+        let text = serde_json::to_string_pretty(self).expect("an interchange is JSON");
+        text.replacen("\n  \"imported\": true,", "\n  \"imported\": true, ", 1) + "\n"
     }
 
     pub(super) fn build_state(&self) -> SignedState {

@@ -83,9 +83,12 @@ impl RecordPaths {
     pub fn describe_missing_record(&self, cause: &str) -> String {
         let option = if self.config.is_signer { " --signer-config CONFIG" } else { "" };
         format!(
-            "the key {} has no signing record and signs nothing, because {} {cause}: run \
-             `witness-relay key import{option} --min-height HEIGHT` with a HEIGHT above every block \
-             that the key may have signed, or import the file from `witness-relay key export`",
+            "the key {} has no signing record and signs nothing, because {} {cause}: if the \
+             key now signs elsewhere, remove it from producer_key_files. To sign here, stop every \
+             other process that has the key, and run `witness-relay key import{option} FILE` with the \
+             export of its latest record. Without such a record, run `witness-relay key \
+             import{option} --min-height HEIGHT` with a HEIGHT above every block that the key may \
+             have signed",
             self.producer,
             self.record.display()
         )

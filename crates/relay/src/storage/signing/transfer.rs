@@ -115,7 +115,8 @@ fn import_state(
         check_completeness(interchange, &state, &status).map_err(|cause| {
             anyhow!(
                 "{} may lack blocks that the key has signed, because {cause}: export the record \
-                 that the key used last, or add --min-height with a height above all of its blocks",
+                 that the key used last, or stop every other process that has the key and add \
+                 --min-height with a height above all of its blocks",
                 path.display()
             )
         })?;
