@@ -15,6 +15,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up, or cannot sign its next block. Run `witness-relay status`."
 
+      # Among them is a key without its signing record, which affects readiness only in its turn.
+      - alert: WitnessRelayWarnings
+        expr: witness_relay_warnings > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} warnings. Run `witness-relay status`."
+
       # One late block adds at least 1. The margin absorbs differences in extrapolation.
       # A late announcement is followed by a fast download, so only the read shows it.
       - alert: WitnessLate

@@ -40,12 +40,15 @@ tests:
       - { series: 'witness_relay_log_lines_dropped_total{instance="faulty"}', values: "0 0 1x3" }
       - { series: 'witness_relay_publishes_unreached_total{instance="healthy"}', values: "3x5" }
       - { series: 'witness_relay_publishes_unreached_total{instance="faulty"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_warnings{instance="healthy"}', values: "0x4 1" }
+      - { series: 'witness_relay_warnings{instance="faulty"}', values: "1x5" }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="WitnessRelayDown", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayNotReady", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayWarnings", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessLate", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessLate", instance="late-read"}', value: 1 }
           - { labels: '{alertname="WitnessRelayPaused", instance="faulty"}', value: 1 }
