@@ -148,7 +148,11 @@ impl Driver {
                         _ = reply.send(addresses.collect());
                     }
                     Command::SyncRecords(request) => sync_requests.push(request),
-                    Command::Stop => return Ok(()),
+                    Command::Stop => {
+                        // An API call may have left records in the core since the last round.
+                        self.execute_actions();
+                        return Ok(());
+                    }
                 }
             }
             // Reads come first: after a pause of this process, they show that peers were not silent.
