@@ -34,6 +34,8 @@ A new store disregards a peer's finality only if more of its voters have the hei
   forwards from its own catch-up displaced the live one. Each signer now has four buckets.
 - **A busy holder missed the timeout through its own budget.** With 120 wiped peers, each got a page of the shared 4 MiB/s only every 1.5 s, and one accepted a second
   witness. 0.4.0 did so with 200. Each identity now has 128 KiB/s of its own, instead of 16. That lets 160 hostile members take 20 MiB/s more of one node's uplink.
+- **An attacker chooses its extensions.** The first tests gave it `segment`. Without it, empty pages earned 10 s, and the flooder's own announcements took the only
+  open request. Empty pages now earn nothing, and the producers of the live turns take turns.
 - **A rollback revived the refusals of a first start**, at heights that the node had seen while they were open. Finality now ends them.
 
 ## The fault model

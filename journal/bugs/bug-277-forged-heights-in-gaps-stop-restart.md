@@ -19,3 +19,4 @@ so the named gaps were still merged.
 `crates/commitment-store/tests/rules/other_schedules.rs`.
 
 **Fixed in 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a list has one more range for each named turn, so no turn is merged into the gaps. Both expected failures pass.
+A peer of an earlier release still merges its ranges.

@@ -11,8 +11,8 @@ use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest, 
 
 use super::report::{compute_peers_digest, read_report};
 use super::session::{OpenRequest, RequestKind};
-use super::vote::Vote;
-use super::{SyncState, find_named_producer};
+use super::vote::{TIMEOUT_US, Vote};
+use super::{SyncState, count_signatures, find_named_producer};
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
@@ -25,7 +25,7 @@ const DEFAULT_TURN_COUNT: usize = 16;
 const BASE_TURNS_MAX: usize = 32;
 /// Such a peer fills up to half of a page with other signers, so this many count as a full page.
 const BASE_FULL_PAGE_SIGNATURES: usize = SYNC_PAGE_SIGNATURES_MAX / 2;
-/// Its shorter pages prove nothing. They are awaited for this long in total, but not for a live segment.
+/// Its shorter pages prove nothing. They are awaited for this long in total, unless they are empty or for a live segment.
 const BASE_PAGING_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// A peer whose votes have this many ranges, beyond four for each turn, is not polled.
 const VOTE_RANGES_MAX: usize = 256;
@@ -168,7 +168,7 @@ pub(super) fn record_reply(
     let next_block = truncation.and_then(|(block, _)| find_next_block(block, request, state));
     let covered =
         open.heights.difference(&HeightSet::from_last_height(next_block.map(|it| it.height)));
-    let SyncState { chain, catch_up, .. } = state;
+    let SyncState { chain, table, catch_up, .. } = state;
     let unnamed = (covered.intersection(&catch_up.tallies.scheduled_heights))
         .difference(&HeightSet::from_turns(request.get_turns()));
     let report = read_report(reply, request, has_segments);
@@ -181,11 +181,14 @@ pub(super) fn record_reply(
         {
             peer.next_blocks.insert(block.height, block);
         }
-        if let Some((_, false)) = truncation {
+        if let Some((block, false)) = truncation {
             peer.short_page_wait_us += delay_us;
-            peer.is_stalling |= has_segments
-                || open.kind == RequestKind::Live
-                || peer.short_page_wait_us > BASE_PAGING_TIMEOUT_US;
+            let has_content = count_signatures(reply) > 0
+                || !report.unlisted_heights.is_empty()
+                || table.list_entries(block..=request.last_block).next().is_some();
+            let may_continue = !has_segments && open.kind == RequestKind::History && has_content;
+            peer.is_stalling |=
+                !may_continue || peer.short_page_wait_us + TIMEOUT_US > BASE_PAGING_TIMEOUT_US;
         }
         // Catch-up admits nothing at final heights.
         let final_heights = HeightSet::from_last_height(chain.get_finalized_height());

@@ -26,6 +26,8 @@ const LIVE_POLL_US: u64 = 100 * MILLISECOND_US;
 /// The digests and turns in the request after a truncated page, which covers few of them. Each complete
 /// reply quadruples the limit.
 const ITEM_LIMIT_MIN: usize = 8;
+/// Exceeds the signers whose announcements count as live.
+const LIVE_PRODUCERS_MAX: usize = 32;
 
 /// The kinds take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +71,8 @@ pub(super) struct Session {
     /// The least recently used one is first.
     kinds: [RequestKind; 5],
     item_limit: usize,
+    /// The producers of the latest live requests, newest first. They take turns too.
+    live_producers: VecDeque<PublicKey>,
     /// The heights that catch-up has requested, or is about to.
     pending_heights: HeightSet,
     /// The time of the connection, or of the last change of the schedule.
@@ -93,6 +97,7 @@ impl Session {
             repair: Default::default(),
             kinds,
             item_limit: SYNC_DIGESTS_MAX,
+            live_producers: VecDeque::new(),
             pending_heights: find_needed_heights(state, &identity, &HeightSet::default()),
             backoff_started_at: now,
             poll_at: now + POLL_US_MIN,
@@ -178,6 +183,10 @@ impl Session {
         })?;
         let (kind, sent_at) = (self.kinds[index], state.catch_up.tallies.timer.clock);
         self.kinds[index..].rotate_left(1);
+        if let Some(turn) = request.get_turns().first().filter(|_| kind == RequestKind::Live) {
+            self.live_producers.push_front(turn.producer);
+            self.live_producers.truncate(LIVE_PRODUCERS_MAX);
+        }
         let entry_count = state.table.count_entries();
         self.open_requests.push_back(OpenRequest {
             kind,
@@ -203,9 +212,17 @@ impl Session {
         state: &SyncState,
     ) -> Option<HeightSet> {
         self.pending_heights.get_bounds()?;
-        // A producer's commitments in its future turns do not delay the past ones.
-        let header_height = state.chain.get_header_height().filter(|_| self.has_segments);
-        let history = Vec::from_iter(Heights::ALL.split_at(header_height.unwrap_or(0)));
+        let mut ranges = live_segments.to_vec();
+        if kind == RequestKind::Live {
+            ranges.sort_by_cached_key(|range| {
+                let producer = state.chain.get_schedule().get_producer(range.first);
+                self.live_producers.iter().rev().rposition(|it| Some(*it) == producer)
+            });
+        } else {
+            // A producer's commitments in its future turns do not delay the past ones.
+            let header_height = state.chain.get_header_height().filter(|_| self.has_segments);
+            ranges = Heights::ALL.split_at(header_height.unwrap_or(0)).collect();
+        }
         let peer = &state.catch_up.tallies.get_peers()[&self.identity];
         let is_free = |range: &&Heights| {
             self.pending_heights.overlaps(**range)
@@ -214,7 +231,6 @@ impl Session {
                     .iter()
                     .any(|it| it.kind == kind && it.heights.overlaps(**range))
         };
-        let ranges = if kind == RequestKind::Live { live_segments } else { &history };
         ranges.iter().filter(is_free).find_map(|range| {
             let heights = self.pending_heights.intersect_range(*range);
             let unheard = heights.intersection(&peer.find_heights(|vote| vote.stage.is_none()));

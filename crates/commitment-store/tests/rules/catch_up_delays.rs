@@ -515,38 +515,58 @@ fn holder_with_a_long_history_of_proofs_is_awaited() {
 /// Node 2 answers each request after 0.9 s with the same 64 known commitments, and never ends its pass.
 #[test]
 fn replayed_commitments_extend_the_wait_only_within_their_page() {
-    let mut network = start_filled_line(3, 2000);
-    let (next_height, replayed) =
-        (Cell::new(1999), Vec::from_iter((1..=64).map(|height| *sign_block(height))));
+    for lacks_segments in [false, true] {
+        let mut network = start_filled_line(3, 2000);
+        network.hosts[2].lacks_segments = lacks_segments;
+        let (next_height, replayed) =
+            (Cell::new(1999), Vec::from_iter((1..=64).map(|height| *sign_block(height))));
+        network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+            reply.next_block =
+                Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+            reply.announcements = replayed.clone();
+        }));
+        network.hosts[2].delay_ms = 450;
+        let elapsed_ms = network.restart_node(1);
+        // The harness delivers frames in order, so the first quorum waits 450 ms for the request of node 2.
+        assert!(
+            elapsed_ms <= 450 + 10_100,
+            "elapsed_ms is {elapsed_ms}, lacks_segments is {lacks_segments}"
+        );
+    }
+}
+
+/// Returns the time until readiness beside a peer that replays `block_count` blocks in pages of `page_len`.
+fn measure_restart_beside_replay(block_count: u64, page_len: u64) -> u64 {
+    let mut network = start_filled_line(3, block_count);
+    let last_height = Cell::new(block_count);
     network.hosts[2].reply_filter = Some(Box::new(move |reply| {
-        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
-        reply.announcements = replayed.clone();
+        let Some(next_height) = last_height.get().checked_sub(page_len) else { return };
+        let heights = next_height + 1..=last_height.replace(next_height);
+        reply.announcements = heights.map(|height| *sign_block(height)).collect();
+        reply.next_block = Some(BlockId::build_last(next_height));
     }));
     network.hosts[2].delay_ms = 450;
-    let elapsed_ms = network.restart_node(1);
-    // The harness delivers frames in order, so the first quorum waits 450 ms for the request of node 2.
-    assert!(elapsed_ms <= 450 + 10_100, "elapsed_ms is {elapsed_ms}");
+    network.restart_node(1)
 }
 
 /// An honest peer that has missed a block in each bucket sends the same full pages.
 #[test]
 fn peer_that_replays_the_open_history_delays_readiness_by_at_most_the_paging_timeout() {
     for (page_len, elapsed_ms_min) in [(64, 0), (limits::SEGMENT_PAGE_SIGNATURES as u64, 7000)] {
-        let mut network = start_filled_line(3, 2000);
-        let last_height = Cell::new(2000_u64);
-        network.hosts[2].reply_filter = Some(Box::new(move |reply| {
-            let Some(next_height) = last_height.get().checked_sub(page_len) else { return };
-            let heights = next_height + 1..=last_height.replace(next_height);
-            reply.announcements = heights.map(|height| *sign_block(height)).collect();
-            reply.next_block = Some(BlockId::build_last(next_height));
-        }));
-        network.hosts[2].delay_ms = 450;
-        let elapsed_ms = network.restart_node(1);
+        let elapsed_ms = measure_restart_beside_replay(2000, page_len);
         assert!(
             (elapsed_ms_min..=450 + 10_100).contains(&elapsed_ms),
             "readiness takes {elapsed_ms} ms with page_len {page_len}"
         );
     }
+}
+
+/// Each full page is awaited, so the delay grows with the history.
+#[test]
+#[should_panic(expected = "readiness takes 14 s")]
+fn peer_that_replays_a_longer_history_delays_readiness_by_at_most_the_paging_timeout() {
+    let elapsed_ms = measure_restart_beside_replay(4000, limits::SEGMENT_PAGE_SIGNATURES as u64);
+    assert!(elapsed_ms <= 450 + 10_100, "readiness takes {} s", elapsed_ms / 1000);
 }
 
 /// Each of them claims a commitment in every turn, and is then silent.

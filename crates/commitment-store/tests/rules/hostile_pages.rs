@@ -34,7 +34,13 @@ struct Attack {
 impl Attack {
     /// Starts `NODE` with a new disk, beside three ready peers and `HOSTILE`.
     fn start(evasion: Evasion) -> Self {
+        Self::start_with_extensions(evasion, false)
+    }
+
+    /// A hostile peer chooses the extensions that it announces.
+    fn start_with_extensions(evasion: Evasion, lacks_segments: bool) -> Self {
         let mut network = Network::configure_full_mesh(5).start();
+        network.hosts[HOSTILE].lacks_segments = lacks_segments;
         network.wipe_node(NODE);
         let update = build_update(2, FIRST_HOSTILE_HEIGHT, LAST_HOSTILE_HEIGHT, OTHER_PRODUCER);
         [0, 2, 3].into_iter().for_each(|node| _ = network.update_schedule(node, &update));
@@ -86,6 +92,18 @@ impl Attack {
         reply
     }
 
+    /// Publishes the block at `height`. `HOSTILE` then sends a decoy, which must not count as the latest block.
+    fn publish_with_decoy(&mut self, height: u64, has_header: bool, decoy_height: u64) {
+        let block = sign_block(height);
+        self.network.publish_block(block);
+        if has_header {
+            self.network.add_header(NODE, &block);
+        }
+        let block_hash = Hash([height as u8; 32]);
+        let decoy = sign_edited(OTHER_PRODUCER, decoy_height, |it| it.block_hash = block_hash);
+        self.network.inject_announcement(HOSTILE, NODE, decoy);
+    }
+
     #[track_caller]
     fn assert_attack_continues(&self) {
         let is_confirmed =
@@ -97,21 +115,15 @@ impl Attack {
 #[test]
 fn pages_of_a_hostile_producer_delay_no_live_block() {
     for evasion in [Evasion::EndlessPages, Evasion::OneHeightPerPage, Evasion::FullPages] {
-        for has_headers in [true, false] {
+        // The heights lie in one bucket or span three.
+        for (has_headers, step) in [(true, 1), (false, 1), (true, 5), (false, 5)] {
             let mut attack = Attack::start(evasion);
-            // They span three buckets.
-            for height in (100..200).step_by(10) {
-                let block = sign_block(height);
-                attack.network.publish_block(block);
-                if has_headers {
-                    attack.network.add_header(NODE, &block);
-                }
-                // It would otherwise count as the latest announcement.
-                let decoy = sign_edited(OTHER_PRODUCER, FIRST_HOSTILE_HEIGHT + 2 * height, |_| {});
-                attack.network.inject_announcement(HOSTILE, NODE, decoy);
+            for height in (0..20).map(|index| 100 + index * step) {
+                let decoy_height = FIRST_HOSTILE_HEIGHT + (step - 1) * height;
+                attack.publish_with_decoy(height, has_headers, decoy_height);
                 (0..3).for_each(|_| attack.send_pages());
                 assert!(
-                    attack.network.is_accepted(NODE, &block),
+                    attack.network.is_accepted(NODE, &sign_block(height)),
                     "height {height} waits: evasion is {evasion:?}, has_headers is {has_headers}"
                 );
             }
@@ -123,10 +135,37 @@ fn pages_of_a_hostile_producer_delay_no_live_block() {
 }
 
 #[test]
+fn pages_of_a_hostile_producer_without_segments_delay_only_the_first_live_blocks() {
+    for evasion in [Evasion::EndlessPages, Evasion::OneHeightPerPage, Evasion::FullPages] {
+        for has_headers in [true, false] {
+            let mut attack = Attack::start_with_extensions(evasion, true);
+            for height in 100..120 {
+                attack.publish_with_decoy(height, has_headers, FIRST_HOSTILE_HEIGHT);
+                (0..5).for_each(|_| attack.send_pages());
+                assert!(
+                    height < 107 || attack.network.is_accepted(NODE, &sign_block(height)),
+                    "height {height} waits: evasion is {evasion:?}, has_headers is {has_headers}"
+                );
+            }
+            assert!((100..120).all(|height| attack.network.is_accepted(NODE, &sign_block(height))));
+        }
+    }
+}
+
+#[test]
 fn pages_of_a_hostile_producer_do_not_delay_readiness() {
     let mut attack = Attack::start(Evasion::EndlessPages);
     (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
     assert!(attack.network.is_ready(NODE), "the node is not ready after 2 s");
+}
+
+/// Without a header, the node cannot tell that the flooded turn is in the future.
+#[test]
+#[should_panic(expected = "the node is not ready after 40 s")]
+fn full_pages_of_a_hostile_producer_do_not_delay_readiness() {
+    let mut attack = Attack::start(Evasion::FullPages);
+    (0..40_000 / STEP_MS).for_each(|_| attack.send_pages());
+    assert!(attack.network.is_ready(NODE), "the node is not ready after 40 s");
 }
 
 #[test]
@@ -141,11 +180,13 @@ fn full_pages_of_a_future_turn_delay_neither_readiness_nor_the_history() {
 
 #[test]
 fn pages_of_a_hostile_producer_do_not_delay_the_first_live_block() {
-    let (mut attack, block) = (Attack::start(Evasion::EndlessPages), sign_block(100));
-    attack.network.publish_block(block);
-    attack.network.add_header(NODE, &block);
-    (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
-    assert!(attack.network.is_accepted(NODE, &block), "the first live block waits after 2 s");
+    for evasion in [Evasion::EndlessPages, Evasion::FullPages] {
+        let (mut attack, block) = (Attack::start(evasion), sign_block(100));
+        attack.network.publish_block(block);
+        attack.network.add_header(NODE, &block);
+        (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
+        assert!(attack.network.is_accepted(NODE, &block), "it waits after 2 s with {evasion:?}");
+    }
 }
 
 #[test]

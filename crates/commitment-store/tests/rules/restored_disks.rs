@@ -66,6 +66,17 @@ fn configure_with_private_nodes(topology: Topology) -> Network {
     network
 }
 
+/// `EQUIVOCATOR` replies that it is ready and holds nothing.
+fn restart_without_private_holder(topology: Topology, disk_state: DiskState) -> Network {
+    let mut network = configure_with_private_nodes(topology).start();
+    network.hosts[EQUIVOCATOR].reply_filter =
+        Some(Box::new(|reply| *reply = SyncReply::build_empty()));
+    network.disconnect_nodes(0, EQUIVOCATOR);
+    publish_and_restart(&mut network, PUBLIC_COUNT, disk_state);
+    network.disconnect_nodes(SENTRY, PRIVATE_HOLDER);
+    network
+}
+
 /// All public nodes lose the block. With `has_conflict`, `EQUIVOCATOR` offers the other side at once.
 /// `PRIVATE_HOLDER` connects after `delay_ms`.
 fn restore_public_nodes(
@@ -75,12 +86,7 @@ fn restore_public_nodes(
     delay_ms: u64,
 ) {
     let (block, conflict) = (sign_block(HEIGHT), sign_short_conflict());
-    let mut network = configure_with_private_nodes(topology).start();
-    network.hosts[EQUIVOCATOR].reply_filter =
-        Some(Box::new(|reply| *reply = SyncReply::build_empty()));
-    network.disconnect_nodes(0, EQUIVOCATOR);
-    publish_and_restart(&mut network, PUBLIC_COUNT, disk_state);
-    network.disconnect_nodes(SENTRY, PRIVATE_HOLDER);
+    let mut network = restart_without_private_holder(topology, disk_state);
     if has_conflict {
         assert_eq!(network.inject_announcement(EQUIVOCATOR, 0, conflict), FrameClass::Useful);
     }
@@ -122,10 +128,7 @@ fn restored_public_nodes_wait_for_a_private_peer_that_is_cut_off() {
 /// Like `restore_public_nodes` with a conflict, but each validator sends the root that it has read.
 fn restore_public_nodes_with_roots(topology: Topology, disk_state: DiskState) {
     let (block, conflict) = (sign_block(HEIGHT), sign_short_conflict());
-    let mut network = configure_with_private_nodes(topology).start();
-    network.disconnect_nodes(0, EQUIVOCATOR);
-    publish_and_restart(&mut network, PUBLIC_COUNT, disk_state);
-    network.disconnect_nodes(SENTRY, PRIVATE_HOLDER);
+    let mut network = restart_without_private_holder(topology, disk_state);
     assert_eq!(network.inject_announcement(EQUIVOCATOR, 0, conflict), FrameClass::Useful);
     (0..PUBLIC_COUNT).for_each(|node| post_root(&mut network, node, &block));
     assert_invariant(&mut network, 10_000, "the private peer is not connected");
