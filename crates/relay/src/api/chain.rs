@@ -1,5 +1,7 @@
 //! The calls through which the validator describes the chain: its view, rosters and headers.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use axum::Json;
@@ -11,10 +13,14 @@ use witness_client::types::{ChainBody, FinalizedBody, RosterResult, ScheduleBody
 use witness_protocol::{ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate};
 
 use super::extract::{JsonBody, NoFields, Query, parse_json};
-use super::{Api, ApiError, ApiState, Cause};
+use super::{Api, ApiError, ApiState, Cause, run_blocking};
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
+/// Lets live blocks pass between two batches. A yield would take the engine's lock again at once.
+const HEADER_BATCH_PAUSE: Duration = Duration::from_millis(1);
+/// A longer list is not parsed on the thread that serves the API.
+const INLINE_HEADERS_LEN_MAX: usize = 64 << 10;
 
 /// The query of a call that changes a part of the chain's state.
 #[derive(Default, Deserialize)]
@@ -110,12 +116,18 @@ pub(super) async fn post_headers(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Json<Value>, ApiError> {
-    let json = json.get().as_bytes();
-    let headers: Vec<PostedHeader> =
-        if json.starts_with(b"[") { parse_json(json)? } else { vec![parse_json(json)?] };
+    let is_long = json.get().len() > INLINE_HEADERS_LEN_MAX;
+    let parse_headers = move || match json.get().as_bytes() {
+        json @ [b'[', ..] => parse_json::<Vec<PostedHeader>>(json),
+        json => Ok(vec![parse_json(json)?]),
+    };
+    let headers = if is_long { run_blocking(parse_headers).await? } else { parse_headers()? };
     api.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
     let mut has_correction = false;
-    for batch in headers.chunks(HEADERS_PER_UPDATE) {
+    for (index, batch) in headers.chunks(HEADERS_PER_UPDATE).enumerate() {
+        if index > 0 {
+            tokio::time::sleep(HEADER_BATCH_PAUSE).await;
+        }
         api.relay.engine.update_node(|node, now| {
             // A rollback may have intervened.
             let result = node.get_chain_view().check_epoch(epoch);
@@ -126,7 +138,6 @@ pub(super) async fn post_headers(
                 }
             })
         })?;
-        tokio::task::yield_now().await;
     }
     if has_correction {
         api.sync_records().await?;
