@@ -307,3 +307,27 @@ impl Tombstones {
         records
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a rollback, a batch has lower heights behind higher ones.
+    #[test]
+    fn dropped_batch_closes_each_producer_exactly_up_to_its_highest_deleted_height() {
+        let mut tombstones = Tombstones::new(BTreeMap::new(), 0);
+        let [first, second] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let keys = [(first, 500), (second, 300)].into_iter();
+        let keys = keys.chain((3..=BATCH_LEN as u64).map(|height| (first, height)));
+        // The last one starts the batch that stays.
+        for (producer, height) in keys.chain([(second, 900)]) {
+            let key = CommitmentKey { height, block_hash: Hash([0; 32]), producer };
+            tombstones.add_tombstone(&key, None, None, true);
+        }
+        let closed = tombstones.take_records().into_iter().filter_map(|record| match record {
+            StoreRecord::Expired { producer, height } => Some((producer, height)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(closed), [(first, 500), (second, 300)]);
+    }
+}

@@ -99,6 +99,8 @@ async fn signed_is_true_without_the_key_and_before_catch_up() {
     fs::copy(node.directory.join("producer.key"), node.directory.join("new/producer.key")).unwrap();
     node.config.producer_key_files = vec!["new/producer.key".into()];
     node.config.data_directory = "new/data".into();
+    // Without a record, `signed` would be true whatever catch-up has done.
+    crate::durability::run_command(node, "key import --min-height 0").unwrap();
     node.start().await;
     let without_schedule = try_publish(node, &block).await;
     node.client.put_schedule(&build_schedule()).await.unwrap();

@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use crate::durability::list_signing_records;
 use crate::signer::try_publish;
+use crate::signing_records::replace_with_empty_record;
 use crate::support::*;
 
 const LOSS_WARNING: &str = "the commitment store is a copy or was lost";
@@ -91,9 +91,8 @@ async fn restored_public_nodes_sign_nothing_until_their_private_peer_returns() {
     for node in &mut network.nodes {
         node.kill().await;
     }
-    for path in list_signing_records(&network[0].directory) {
-        fs::remove_file(path).unwrap();
-    }
+    // A missing record would refuse the publish whether or not catch-up waits.
+    replace_with_empty_record(&network[0]);
     for node in &mut network.nodes[..2] {
         restore_backup(node);
         node.start().await;

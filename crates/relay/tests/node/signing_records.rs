@@ -28,7 +28,7 @@ pub fn remove_records(directory: &Path) {
 }
 
 /// An operator who has lost the record states a `--min-height` that is too low.
-fn replace_with_empty_record(node: &TestNode) {
+pub fn replace_with_empty_record(node: &TestNode) {
     remove_records(&node.directory);
     run_command(node, "key import --min-height 0").unwrap();
 }

@@ -83,3 +83,28 @@ fn bounds_final_entries_and_refuses_their_heights_also_after_an_import_and_a_mov
     assert!(matches!(sign_other_root(11), Err(SignError::Conflict(_))));
     assert!(record.may_have_signed((&build_commitment(10, 1)).into()));
 }
+
+#[test]
+fn prunes_no_entry_above_finality() {
+    let mut state = SignedState::new(build_commitment(1, 1).producer);
+    let build_entry = |height| Entry { commitment: build_commitment(height, 1), is_repeat: false };
+    let last_height = RETAINED_ENTRY_COUNT as u64 + 10;
+    (1..last_height).for_each(|height| state.add_entry(build_entry(height)));
+    state.apply_update(state.plan_update(build_entry(last_height), Some(3)));
+    assert_eq!(state.header.get_closed_height(), Some(3));
+    assert_eq!(state.entries.first_key_value().unwrap().0.height, 4);
+}
+
+#[test]
+fn a_move_keeps_min_height() {
+    let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (config, export_file) =
+        (build_config(source.path(), "a"), source.path().join("record.json"));
+    config.import_record(None, None, Some(100)).unwrap();
+    config.export_record(None, &export_file).unwrap();
+    build_config(target.path(), "a").import_record(None, Some(&export_file), None).unwrap();
+    let record = open_record(target.path(), "a");
+    let sign = |height| record.sign_commitment(build_commitment(height, 1), None, false);
+    assert!(matches!(sign(99), Err(SignError::Closed(99))));
+    sign(100).unwrap();
+}

@@ -51,11 +51,15 @@ impl<'a> ChainState<'a> {
         self.retry_call(|| self.session.post_headers(&headers)).await.context("POST /v1/headers")
     }
 
-    pub async fn advance_finality(&self) {
+    pub async fn advance_finality(&self) -> Result<()> {
         let height = self.run.get_finalized_height(self.relay);
-        if self.finalized_height.fetch_max(height, Ordering::Relaxed) < height {
-            // It is above the schedule if that is delayed. A later block then supplies finality.
-            let _ = self.retry_call(|| self.session.put_finalized(height)).await;
+        if self.finalized_height.fetch_max(height, Ordering::Relaxed) >= height {
+            return Ok(());
+        }
+        match self.retry_call(|| self.session.put_finalized(height)).await {
+            // The schedule is delayed. A later block then supplies finality.
+            Err(error) if error.code() == Some("finality_above_schedule") => Ok(()),
+            result => result.context("PUT /v1/finalized"),
         }
     }
 

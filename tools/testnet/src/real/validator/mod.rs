@@ -110,7 +110,7 @@ impl Validator<'_> {
             self.execute_block(block, witness_root, content, is_valid).await;
         }
         state.lock_unfinished_blocks().remove(&block.sequence);
-        self.chain.advance_finality().await;
+        self.chain.advance_finality().await?;
         Ok(())
     }
 
@@ -211,7 +211,7 @@ impl Validator<'_> {
                 blocks.take(REREAD_BLOCK_COUNT).collect()
             };
             self.chain.synchronize_state().await?;
-            self.chain.advance_finality().await;
+            self.chain.advance_finality().await?;
             for block in executed {
                 readers::read_witness_once(relay, block).await;
                 self.read_commitment(block).await;
