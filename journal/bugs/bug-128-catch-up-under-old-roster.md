@@ -37,4 +37,7 @@ and `wiped_node_that_has_only_an_old_roster_accepts_no_second_witness`.
 
 **Found again** by a language model testing 0.5.0 on real processes: a restored store supplied its own old view, a public node with one entry in `peers` was exempt, and a wiped node
 did not dial the members of a pending roster that was in use after a rollback. A restored node with a roster now waits for its validator's turns, only a private node is exempt,
-and a node that knows of a loss also chooses three members of a pending roster. If all of them are down and no public peer is ready, it waits for them.
+and every start also awaits three members of a pending roster. As voters, members that do not run yet would have kept a network from starting.
+
+Behind sentries the validator could not learn the version at all, and a restored private node passed its stored view on as the current one. A private node now reports the lowest
+version of all of its sentries, and after a known loss sends no view until its validator has sent turns.

@@ -50,3 +50,4 @@ The omission and the named turns were not run on real processes.
 
 **Since 0.5.0.** [Catch-up by segment](../catch-up-by-segment.md) replaces the probes and the limit of 10 s between upgraded peers. Four expected failures pass. The wrong answer remains for a holder of an
 earlier release. A producer that floods heights delays no live block of another, but still readiness, by 1 s for each such height, unless a header shows that they are in the future.
+That is the expected failure `full_pages_of_a_hostile_producer_do_not_delay_readiness`.

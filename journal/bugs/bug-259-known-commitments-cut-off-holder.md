@@ -19,3 +19,4 @@ while finality follows the chain.
 `replayed_commitments_extend_the_wait_only_within_their_page`, and the expected failure `peer_that_replays_the_open_history_delays_readiness_by_at_most_the_paging_timeout`.
 
 **Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), only a page with 256 signatures extends the wait, and the expected failure passes. The delay is a quarter, and live turns do not wait for it.
+It still grows with the history: `peer_that_replays_a_longer_history_delays_readiness_by_at_most_the_paging_timeout` is expected to fail.

@@ -35,6 +35,8 @@ pub(crate) struct Topology {
     is_producer: bool,
     /// This process has started with a known loss. Catch-up must then await every roster node.
     has_lost_data: bool,
+    /// The neighbors that were added for a pending roster during the start.
+    pending_neighbors: BTreeSet<PublicKey>,
     /// When the plan must be renewed. A change brings it forward.
     next_plan_at: Timestamp,
 }
@@ -48,6 +50,7 @@ impl Topology {
             targets: BTreeSet::new(),
             is_producer: false,
             has_lost_data,
+            pending_neighbors: BTreeSet::new(),
             next_plan_at: 0,
         }
     }
@@ -58,6 +61,7 @@ impl Topology {
         now: Timestamp,
         config: &NodeConfig,
         peers: &Peers,
+        is_starting: bool,
     ) -> TransferConfig {
         let rosters = peers.get_rosters();
         let admitted = rosters.get_deployed().into_iter().chain(rosters.iter_rosters());
@@ -65,10 +69,14 @@ impl Topology {
         // A private node stays a `Mesh`: a dial of any other node would reveal its address.
         if !config.roster_exchange.is_private && versions != self.roster_versions {
             self.roster_versions = versions;
+            self.pending_neighbors.clear();
             self.strategy = match Swarm::new(now, rosters, &config.identity, &config.seed) {
                 Some(mut swarm) => {
                     if self.has_lost_data {
-                        swarm.add_ring_neighbors(rosters);
+                        swarm.add_ring_neighbor();
+                    }
+                    if is_starting {
+                        self.pending_neighbors = swarm.add_pending_neighbors(rosters);
                     }
                     swarm.resume_recovery(now, self.strategy.take_recovery_state());
                     Box::new(swarm)
@@ -139,14 +147,19 @@ impl Topology {
         self.strategy.is_holder(height)
     }
 
-    /// Lists the peers that this node dials permanently.
+    pub fn get_pending_neighbors(&self) -> &BTreeSet<PublicKey> {
+        &self.pending_neighbors
+    }
+
+    /// Lists the other peers that this node dials permanently.
     pub fn list_neighbors(&self, config: &NodeConfig) -> BTreeSet<PublicKey> {
         let configured = config
             .peers
             .iter()
             .map(|peer| peer.identity)
             .filter(|identity| *identity != config.identity);
-        configured.chain(self.strategy.list_neighbors()).collect()
+        let neighbors = self.strategy.list_neighbors().into_iter();
+        configured.chain(neighbors.filter(|it| !self.pending_neighbors.contains(it))).collect()
     }
 
     pub fn invalidate_plan(&mut self, now: Timestamp) {

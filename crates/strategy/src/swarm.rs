@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{CHUNK_LEN, PublicKey};
-use witness_peers::{PeerRole, Rosters};
+use witness_peers::{PeerRole, Roster, Rosters};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
 use witness_transfer::{LinkPolicy, PushGroup};
 
@@ -65,6 +65,13 @@ pub struct Swarm {
     sample: BTreeSet<PublicKey>,
 }
 
+/// Lists the other nodes in the roster's cyclic order, from `own_identity`. It is empty if that is no member.
+fn list_successors(roster: &Roster, own_identity: PublicKey) -> impl Iterator<Item = PublicKey> {
+    let identities = roster.nodes.iter().chain(&roster.nodes).map(|node| node.identity);
+    let successors = identities.skip_while(move |it| *it != own_identity).skip(1);
+    successors.take_while(move |it| *it != own_identity)
+}
+
 impl Swarm {
     /// Returns `None` unless one of `rosters` lists `identity`.
     pub fn new(
@@ -109,19 +116,20 @@ impl Swarm {
 
     /// Makes the next node in the roster's order a neighbor. If all nodes do so, each is dialed by
     /// another and reachable from all, which the random choice does not ensure.
-    ///
-    /// A pending roster may already be in use, after a rollback or ahead of a lagging validator. So its
-    /// first `NEIGHBORS_MIN` successors there are added too.
-    pub fn add_ring_neighbors(&mut self, rosters: &Rosters) {
-        let (deployed, own_identity) = (self.regions.get_roster(), self.regions.get_own_identity());
-        let pending = rosters.get_latest().filter(|latest| latest.version > deployed.version);
-        for (roster, count) in
-            pending.map(|it| (&**it, NEIGHBORS_MIN)).into_iter().chain([(deployed, 1)])
-        {
-            let identities = roster.nodes.iter().chain(&roster.nodes).map(|node| node.identity);
-            let successors = identities.skip_while(|it| *it != own_identity).skip(1);
-            self.neighbors.extend(successors.take_while(|it| *it != own_identity).take(count));
-        }
+    pub fn add_ring_neighbor(&mut self) {
+        let successors =
+            list_successors(self.regions.get_roster(), self.regions.get_own_identity());
+        self.neighbors.extend(successors.take(1));
+    }
+
+    /// Adds the next `NEIGHBORS_MIN` nodes of a pending roster, and returns those that were no neighbors.
+    /// That roster may already be in use, after a rollback or ahead of a lagging validator.
+    pub fn add_pending_neighbors(&mut self, rosters: &Rosters) -> BTreeSet<PublicKey> {
+        let pending =
+            rosters.get_latest().filter(|it| it.version > self.regions.get_roster().version);
+        let own_identity = self.regions.get_own_identity();
+        let successors = pending.into_iter().flat_map(|it| list_successors(it, own_identity));
+        successors.take(NEIGHBORS_MIN).filter(|identity| self.neighbors.insert(*identity)).collect()
     }
 
     /// Keeps the connections of `state`, which is from the strategy for the preceding rosters.

@@ -1,5 +1,7 @@
 //! What catch-up changes in the store: tentative choices become final, and the node becomes ready.
 
+use std::collections::BTreeSet;
+
 use witness_commitment::PublicKey;
 use witness_primitives::Timestamp;
 
@@ -57,6 +59,17 @@ impl CommitmentStore {
     /// Sets the height from which a roster removes this node. A public peer may lack that roster.
     pub fn set_own_removal_height(&mut self, height: Option<u64>) {
         self.catch_up.own_removal_height = height;
+    }
+
+    /// Sets the members of a pending roster that this node dials. They are awaited, and are no voters,
+    /// because they need not be running yet. Call it before `set_known_peers`.
+    pub fn set_pending_peers(&mut self, identities: &BTreeSet<PublicKey>) {
+        self.catch_up.set_pending_peers(identities);
+    }
+
+    /// Returns true if the store is known to be restored or new, and has received no turn since the start.
+    pub fn has_only_restored_view(&self) -> bool {
+        self.has_lost_data && !self.catch_up.has_received_turns
     }
 
     /// Sets the version of the latest roster: 0 without one, and `None` for a private node. No first

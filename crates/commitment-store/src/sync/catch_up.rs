@@ -83,10 +83,10 @@ impl CatchUp {
     /// Applies rule 1 to `changed_heights`, which have a new producer.
     pub fn apply_schedule(&mut self, schedule: &Schedule, changed_heights: &HeightSet) {
         self.tallies.scheduled_heights = HeightSet::from_turns(schedule.get_turns());
-        let (clock, mut reopened) = (self.tallies.timer.clock, HeightSet::default());
+        let (timer, mut reopened) = (self.tallies.timer, HeightSet::default());
         self.tallies.update_peers(|_, peer| {
             let fenced = peer.find_heights(|vote| vote.is_fenced).intersection(changed_heights);
-            peer.reset_votes(&fenced, clock);
+            peer.reset_votes(&fenced, timer);
             reopened = reopened.union(&fenced);
         });
         self.reopen_heights(&reopened);
@@ -142,6 +142,11 @@ impl CatchUp {
         }
     }
 
+    pub fn set_pending_peers(&mut self, identities: &BTreeSet<PublicKey>) {
+        identities.iter().for_each(|identity| self.tallies.update_peer(*identity, |_| {}));
+        self.tallies.update_peers(|identity, peer| peer.is_pending = identities.contains(identity));
+    }
+
     /// Applies rule 3. `find_removal_height` returns `None` for a peer that no roster removes.
     pub fn set_removal_heights(
         &mut self,
@@ -185,6 +190,7 @@ impl CatchUp {
         self.tallies.update_peer(identity, |peer| {
             if !is_connected {
                 peer.silent_since.get_or_insert(timer.clock);
+                peer.requested_at = None;
                 // A recovery needs a reply on the next connection: the peer may restart and wait anew.
                 peer.hop_limit = if is_recovering { u8::MAX } else { 0 };
             } else if timer.has_start_ended() && !peer.was_connected {
@@ -272,8 +278,8 @@ impl CatchUp {
     /// Makes `heights` unconfirmed until all peers have replied for them anew.
     pub fn start_round(&mut self, heights: &HeightSet) {
         if !heights.is_empty() {
-            let clock = self.tallies.timer.clock;
-            self.tallies.update_peers(|_, peer| peer.reset_votes(heights, clock));
+            let timer = self.tallies.timer;
+            self.tallies.update_peers(|_, peer| peer.reset_votes(heights, timer));
             self.reopen_heights(heights);
         }
     }

@@ -196,10 +196,10 @@ impl Session {
             sent_at,
             entry_count,
         });
-        state
-            .catch_up
-            .tallies
-            .edit_timeouts(self.identity, |peer| _ = peer.silent_since.get_or_insert(sent_at));
+        state.catch_up.tallies.edit_timeouts(self.identity, |peer| {
+            peer.requested_at.get_or_insert(sent_at);
+            peer.silent_since.get_or_insert(sent_at);
+        });
         self.open_requests.back().map(|open| &open.request)
     }
 
@@ -251,10 +251,9 @@ impl Session {
         state: &mut SyncState,
     ) {
         let next_sent_at = self.open_requests.front().map(|it| it.sent_at);
-        state
-            .catch_up
-            .tallies
-            .edit_timeouts(self.identity, |peer| peer.silent_since = next_sent_at);
+        state.catch_up.tallies.edit_timeouts(self.identity, |peer| {
+            (peer.requested_at, peer.silent_since) = (next_sent_at, next_sent_at)
+        });
         if matches!(open.kind, RequestKind::History | RequestKind::Repair) {
             self.item_limit =
                 truncation.map_or(SYNC_DIGESTS_MAX.min(4 * self.item_limit), |_| ITEM_LIMIT_MIN);

@@ -75,6 +75,8 @@ impl Vote {
 #[derive(Debug, Default)]
 pub(super) struct Peer {
     pub role: Role,
+    /// This node dials it for a pending roster. It is awaited even before it connects.
+    pub is_pending: bool,
     /// From this height on, the peer is no member of the network, and may have missed any block.
     pub removal_height: Option<u64>,
     /// Has every height.
@@ -87,7 +89,9 @@ pub(super) struct Peer {
     pub was_connected: bool,
     /// The last time at which catch-up began to need it.
     pub round_started_at: Timestamp,
-    /// The time of its oldest unanswered request, or of its disconnect.
+    /// The time of its oldest open request on the current connection.
+    pub requested_at: Option<Timestamp>,
+    /// The time of its oldest unanswered request on any connection, or of its disconnect.
     pub silent_since: Option<Timestamp>,
     /// Its replies restart no timeout: it has truncated a page that was not full, or has dialed too late.
     pub is_stalling: bool,
@@ -114,6 +118,7 @@ impl Peer {
 
     pub fn compute_waits(&self, timer: Timer) -> Waits {
         let may_connect = self.role == Role::Known
+            || self.is_pending
             || (self.role == Role::Private && timer.clock < PRIVATE_DIAL_US);
         let is_present = self.is_connected || may_connect;
         let is_in_round = timer.is_running(self.round_started_at, TIMEOUT_US);
@@ -188,12 +193,13 @@ impl Peer {
         heard
     }
 
-    /// Requires a new reply for `heights`.
-    pub fn reset_votes(&mut self, heights: &HeightSet, clock: Timestamp) {
+    /// Requires a new reply for `heights`. A peer whose request has timed out is skipped until it replies.
+    pub fn reset_votes(&mut self, heights: &HeightSet, timer: Timer) {
         self.edit_votes(heights, |vote| (vote.stage, vote.is_forced) = (None, false));
         self.next_blocks.retain(|height, _| !heights.contains(*height));
-        if self.is_connected && !heights.is_empty() {
-            (self.round_started_at, self.is_stalling) = (clock, false);
+        let is_timely = self.requested_at.is_none_or(|at| timer.is_running(at, TIMEOUT_US));
+        if self.is_connected && is_timely && !heights.is_empty() {
+            (self.round_started_at, self.is_stalling) = (timer.clock, false);
         }
     }
 }

@@ -280,6 +280,26 @@ fn paused_honest_peer_delays_a_failback_by_the_longest_round_trip() {
     assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
 }
 
+#[test]
+fn peer_that_stays_silent_delays_only_the_first_failover() {
+    let mut network = Network::configure_full_mesh(5).start();
+    network.hosts[4].reply_filter = Some(Box::new(|reply| {
+        reply.catch_up.iter_mut().for_each(|report| report.unlisted_heights = vec![0..=u64::MAX]);
+    }));
+    network.restart_node(0);
+    network.advance_time(2000);
+    network.hosts[4].is_paused = true;
+    let delays_ms = [2, 3, 4].map(|version| {
+        let failover = build_update(version, 5, 100, version as u8);
+        (0..4).for_each(|node| _ = network.update_schedule(node, &failover));
+        network.wait_until(|network| can_publish(network, 0, 5))
+    });
+    assert!(
+        delays_ms[0] >= 1000 && delays_ms[1].max(delays_ms[2]) <= 100,
+        "delays_ms is {delays_ms:?}"
+    );
+}
+
 /// P1 gives the reporter 1 s: see `repeat_waits_for_a_holder_that_replies_within_a_second`.
 #[test]
 #[should_panic(expected = "the delay is 1100 ms")]

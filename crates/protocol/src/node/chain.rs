@@ -65,6 +65,10 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     pub(super) fn send_chain_updates(&mut self) {
+        // A sentry would take it for the validator's current one.
+        if self.store.has_only_restored_view() {
+            return;
+        }
         for (peer, update) in self.chain_feed.take_updates(self.store.get_chain_view()) {
             self.send_message(peer, Message::ChainUpdate(Box::new(update)));
         }

@@ -32,6 +32,21 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.get_rosters().get_latest()
     }
 
+    /// Returns the highest roster version, or for a private node the lowest of those of all its sentries. One
+    /// sentry thus cannot make the others wait for a version that does not exist.
+    pub fn find_reported_roster_version(&self) -> Option<u64> {
+        if !self.config.roster_exchange.is_private {
+            return Some(self.get_roster()?.version);
+        }
+        let find_version = |identity: PublicKey| {
+            let peer =
+                self.peers.iter_peers().find(|it| self.peers.get_identity(*it) == identity)?;
+            Some(self.roster_exchange.find_latest_offer(peer)?.digest.version)
+        };
+        let sentry_version = self.config.peers.iter().map(|it| find_version(it.identity)).min()?;
+        sentry_version.max(self.get_roster().map(|roster| roster.version))
+    }
+
     /// Returns true if the roster with `version` is neither active nor pending.
     pub fn is_roster_superseded(&self, version: u64) -> bool {
         !self.peers.get_rosters().is_active_or_pending(version)
@@ -99,7 +114,14 @@ impl<S: ChunkScheme> Node<S> {
             limits.set_limit_from(first_height, witness_len_max);
         }
         self.store.set_witness_limits(now, limits);
-        self.transfers.set_config(self.topology.apply_rosters(now, &self.config, &self.peers));
+        let is_starting = self.store.get_waiting_for().is_some();
+        self.transfers.set_config(self.topology.apply_rosters(
+            now,
+            &self.config,
+            &self.peers,
+            is_starting,
+        ));
+        self.store.set_pending_peers(self.topology.get_pending_neighbors());
         self.store.set_first_shared_height(self.find_first_shared_height());
         self.apply_removal_heights(now);
         let version = self.get_roster().map_or(0, |roster| roster.version);

@@ -31,6 +31,8 @@ impl<S: ChunkScheme> Node<S> {
         let previous = self.get_chain_view().clone();
         let overriding_turns = self.store.update_chain(now, update)?;
         if *self.get_chain_view() == previous {
+            // The validator may have confirmed a restored view.
+            self.send_chain_updates();
             return Ok(overriding_turns);
         }
         if self.store.get_finalized_height() != previous.finalized_height {

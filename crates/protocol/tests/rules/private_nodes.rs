@@ -269,3 +269,36 @@ fn oldest_witness_of_a_backlog_passes_sentries_without_readers_first() {
     let is_oldest_first = delays_ms[1..4].iter().all(|it| *it >= delays_ms[0]);
     assert!(is_oldest_first, "the oldest witness is not the first: {delays_ms:?}");
 }
+
+#[test]
+fn private_node_reports_the_roster_version_that_all_of_its_sentries_have() {
+    let mut network = start_with_limit(2, |_| {});
+    let get_version = |it: &Network| it.get_node(PRIVATE).find_reported_roster_version();
+    assert_eq!(get_version(&network), Some(2));
+    let roster = Network::build_roster(9, 0..PRIVATE);
+    network.call_node(SENTRIES[0], |core, now| core.update_roster(now, roster)).unwrap();
+    network.advance_time(2000);
+    assert_eq!(get_version(&network), Some(2));
+    network.crash_node(SENTRIES[1]);
+    network.advance_time(100);
+    assert_eq!(get_version(&network), None);
+}
+
+#[test]
+fn restored_private_node_does_not_end_the_wait_of_its_restored_sentry_for_a_view() {
+    let mut network = start_with_limit(2, |network| {
+        network.hosts[SENTRIES[0]].config.trusted_peers.push(get_identity(PRIVATE));
+    });
+    let updates = std::mem::take(&mut network.schedule_updates);
+    for node in [SENTRIES[0], PRIVATE] {
+        network.crash_node(node);
+        network.hosts[node].stored.store.has_lost_data = true;
+    }
+    [SENTRIES[0], PRIVATE].into_iter().for_each(|node| network.start_node(node));
+    let get_waiting_for = |it: &Network| it.get_node(SENTRIES[0]).get_status().waiting_for;
+    network.advance_time(5000);
+    assert_eq!(get_waiting_for(&network), Some(WaitingFor::Roster));
+    network.call_node(PRIVATE, |core, now| core.update_schedule(now, &updates[0])).unwrap();
+    network.advance_time(2000);
+    assert_eq!(get_waiting_for(&network), None);
+}

@@ -339,6 +339,10 @@ fn newer_roster_version_stops_only_a_public_node_that_starts() {
 /// Node 1 has the block and the pending roster, and its dials have backed off. Nodes 2 and 3 have only the active roster.
 #[test]
 fn wiped_node_awaits_the_members_of_a_pending_roster() {
+    [true, false].into_iter().for_each(assert_pending_members_are_awaited);
+}
+
+fn assert_pending_members_are_awaited(has_lost_data: bool) {
     let (mut network, block) = (Network::configure_mesh(4, &[]), Block::new(PRODUCER, 5, KIB));
     let old = Network::build_roster(1, [PRODUCER, 2, 3].into_iter());
     let pending = Roster { effective_height: 50, ..Roster::clone(&Network::build_roster(2, 0..2)) };
@@ -353,7 +357,7 @@ fn wiped_node_awaits_the_members_of_a_pending_roster() {
     network.start_node(1);
     network.advance_time(60_000);
     network.hosts[PRODUCER].config.roster = Some(old);
-    network.hosts[PRODUCER].stored.store.has_lost_data = true;
+    network.hosts[PRODUCER].stored.store.has_lost_data = has_lost_data;
     network.start_node(PRODUCER);
     network.call_node(PRODUCER, |node, now| node.update_roster(now, pending.into())).unwrap();
     for _ in 0..300 {

@@ -200,7 +200,7 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
     }
     let instance = HeaderValue::from_str(&api.instance).expect("the instance is hexadecimal");
     response.headers_mut().insert(INSTANCE_HEADER, instance);
-    if let Some(version) = api.relay.engine.query_node(|node| Some(node.get_roster()?.version)) {
+    if let Some(version) = api.relay.engine.query_node(|node| node.find_reported_roster_version()) {
         response.headers_mut().insert(ROSTER_VERSION_HEADER, version.into());
     }
     // nginx would otherwise hold events and streamed chunks until its buffer is full.
