@@ -16,6 +16,8 @@ pub(crate) struct Exchange {
     offered_count: u32,
     /// The offers that may be requested: those of a fallback peer only after their wait.
     usable: ChunkSet,
+    /// `usable` has no chunk in this word or a later one.
+    usable_word_end: usize,
     waiting: VecDeque<(Timestamp, ChunkSummary)>,
     advertised: ChunkSummary,
     advertised_at: Option<Timestamp>,
@@ -63,11 +65,18 @@ impl Exchange {
     }
 }
 
+/// Returns the index of the first word of `set`, from `start` on, that lacks a chunk.
+fn find_incomplete_word(set: &ChunkSet, start: usize) -> usize {
+    start + (start..).take_while(|word_index| set.get_word(*word_index) == u64::MAX).count()
+}
+
 #[derive(Debug)]
 pub(crate) struct Availability {
     chunk_count: u32,
     held: ChunkSet,
     held_count: u32,
+    /// The leading words of `held` that lack no chunk.
+    full_word_count: usize,
     /// Every chunk that this node has requested, also over connections that have since closed.
     requested: ChunkSet,
     /// `held` as it is sent, built when first needed.
@@ -84,6 +93,7 @@ impl Availability {
         let holder_counts = vec![0; chunk_count as usize];
         Self {
             chunk_count,
+            full_word_count: find_incomplete_word(&held, 0),
             held,
             held_count,
             requested: ChunkSet::default(),
@@ -107,6 +117,7 @@ impl Availability {
 
     pub fn add_held(&mut self, index: u32) {
         self.held_count += u32::from(self.held.insert(index));
+        self.full_word_count = find_incomplete_word(&self.held, self.full_word_count);
         self.summary = None;
     }
 
@@ -132,12 +143,15 @@ impl Availability {
 
     /// Counts the missing chunks that a peer other than an origin offers.
     pub fn count_offered_missing(&self) -> u32 {
-        let count_word = |word_index| {
-            let holders = self.exchanges.values().filter(|it| !it.is_origin);
-            let offered = holders.fold(0, |word, it| word | it.offered.get_word(word_index));
-            (offered & !self.held.get_word(word_index)).count_ones()
-        };
-        (0..self.chunk_count.div_ceil(64) as usize).map(count_word).sum()
+        let word_indexes = self.full_word_count..self.chunk_count.div_ceil(64) as usize;
+        let mut offered = vec![0; word_indexes.len()];
+        for exchange in self.exchanges.values().filter(|it| !it.is_origin) {
+            for (word, word_index) in offered.iter_mut().zip(word_indexes.clone()) {
+                *word |= exchange.offered.get_word(word_index);
+            }
+        }
+        let words = offered.into_iter().zip(word_indexes);
+        words.map(|(word, word_index)| (word & !self.held.get_word(word_index)).count_ones()).sum()
     }
 
     /// Starts an exchange with `peer`. Returns false if it has one.
@@ -229,7 +243,9 @@ impl Availability {
                 exchange.waiting.pop_front_if(|(usable_at, _)| *usable_at <= now)
             {
                 for (word_index, word) in chunks.list_words(self.chunk_count) {
-                    exchange.usable.insert_word(word_index, word);
+                    if exchange.usable.insert_word(word_index, word) != 0 {
+                        exchange.usable_word_end = exchange.usable_word_end.max(word_index + 1);
+                    }
                 }
             }
         }
@@ -243,14 +259,13 @@ impl Availability {
         excluded: &ChunkSet,
         first_word: usize,
     ) -> impl Iterator<Item = u32> {
-        let word_count =
-            if exchange.is_origin { 0 } else { self.chunk_count.div_ceil(64) as usize };
-        (first_word.min(word_count)..word_count).chain(0..first_word.min(word_count)).flat_map(
-            move |word_index| {
-                let unneeded_bits = self.held.get_word(word_index) | excluded.get_word(word_index);
-                iterate_word(word_index, exchange.usable.get_word(word_index) & !unneeded_bits)
-            },
-        )
+        let end = if exchange.is_origin { 0 } else { exchange.usable_word_end };
+        let start = self.full_word_count.min(end);
+        let first_word = first_word.clamp(start, end);
+        (first_word..end).chain(start..first_word).flat_map(move |word_index| {
+            let unneeded_bits = self.held.get_word(word_index) | excluded.get_word(word_index);
+            iterate_word(word_index, exchange.usable.get_word(word_index) & !unneeded_bits)
+        })
     }
 
     pub fn has_obtainable_chunk(&self) -> bool {
@@ -282,6 +297,9 @@ impl Availability {
         timing: &Timing,
         is_origin: impl Fn(PeerKey, &Link) -> bool,
     ) -> Vec<PeerKey> {
+        let mut word_indexes = 0..self.chunk_count.div_ceil(64) as usize;
+        let held_word_end =
+            word_indexes.rfind(|it| self.held.get_word(*it) != 0).map_or(0, |it| it + 1);
         let is_due = |&(peer, exchange): &(PeerKey, &Exchange)| {
             let link = &links[peer];
             let interval_us = Self::get_offer_interval_us(link, links, timing);
@@ -303,7 +321,8 @@ impl Availability {
             exchange.is_offer_pending
                 || exchange.advertised_is_origin != is_origin(peer, link)
                 || (!exchange.advertised_is_origin
-                    && (0..self.chunk_count.div_ceil(64) as usize).any(has_news))
+                    && (exchange.is_origin || !exchange.is_complete())
+                    && (exchange.advertised.full_word_count as usize..held_word_end).any(has_news))
         };
         self.exchanges.iter().filter(is_due).map(|(peer, _)| peer).collect()
     }
