@@ -23,3 +23,5 @@ The reduction stays, because a producer whose link really slows down needs it. N
 
 The model is harsher than steal time, because a packet at the end of a spike is delayed by its whole length. And the producer of the hosts' first block lost only 14%. So it is not shown to be the hosts' cause.
 Regular spikes of 20 to 150 ms (1,335 ms at worst), and up to 150 ms of jitter or 3% loss at the producer alone (1,008), were on time.
+
+**With pausing hosts.** The [model of steal time](../steal-time.md) shows the miss of the 401 hosts. The expected failure `blocks_of_a_busy_producer_take_as_long_in_a_larger_roster` in `tools/simulator/tests/busy_hosts.rs` is its small form.
