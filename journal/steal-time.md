@@ -70,7 +70,7 @@ This is runs 5, 8 and 12, without the producers; each cell is real / simulated.
 
 ### The misfit
 
-- **The worst read is 20 to 30% too short** in every held-out run. A real host's steal time also moves over many seconds: one went from 15% to 65% within a run.
+- **The worst read is 20 to 35% too short** in every held-out run. A real host's steal time also moves over many seconds: one went from 15% to 65% within a run.
   So real hosts with a low mean have rare late reads, and simulated ones have none.
 - **Run 3's worst host took 6,865 ms, and 2,935 in the model.** It had 73% steal time and was hardly ever idle, so it lost 83% of the time in which it had work. With 85%, the model gives 5 to 7 s.
 - **Which of a busy producer's blocks is late is chance,** in both. Run 9's late blocks came from a producer with a mean of only 12%. Compare designs on several seeds.
@@ -84,3 +84,44 @@ This is runs 5, 8 and 12, without the producers; each cell is real / simulated.
 - **That the old tunnel costs were right,** since they matched 97 hosts. A producer with 400 recipients used 585 ms more CPU per block than other hosts, and 340 more in the model.
 - **That a paused sender's link is idle.** Then a producer with 55% steal time needs 2 s for a block, where a real one took 1 s. Queues of 10, 25 and 50 ms gave about the same times.
 - **That any starved receiver's estimate collapses.** In one region it did not. It takes distant peers, whose replies are in flight when a pause starts.
+
+## Both failures, with controls
+
+All simulated, with temporary patches for the controls. Times are ms.
+
+**(a)** `targets/busy-producers-1000.toml`, seed 1, with the same pauses in both rows. Its producers have 30 to 50% steal time.
+
+| Recipients | Median read of each block | Late reads at hosts under 25% | Frames at the producer, per block |
+|--:|---|--:|--:|
+| 400 (default) | 1,591, 1,598, 1,219, 943, 2,153, 1,360, 2,510, 1,433 | 3,716 | 10,468 to 22,702 |
+| 64 | 1,048, 1,587, 920, 872, 1,243, 918, 970, 1,083 | 928 | 2,988 to 6,261 |
+
+With 64, one block of eight is still late everywhere. None of 16 was on the real hosts, or in their simulation above, where fewer producers were that busy.
+
+**(b)** `targets/busy-hosts-401.toml`, and four starved hosts among 24 in two regions.
+
+| Scenario | Last node, with the estimate | With a floor under it |
+|---|--:|--:|
+| 401 hosts, seed 1: median, worst block | 1,396, 2,040 | 1,343, 1,736 |
+| Seed 2 | 1,459, 2,335 | 1,410, 2,149 |
+| Seed 3 | 2,247, 3,542 | 1,721, 3,190 |
+| 80% steal time: worst of three blocks, seeds 1 to 4 | 3,957, 5,104, 4,363, 3,550 | 4,014, 4,144, 4,017, 3,135 |
+| 85% | 6,616, 5,863, 6,202, 6,901 | 4,266, 5,274, 4,553, 5,018 |
+
+The 32 starved hosts of the last two rows lowered their downlink estimates to between 2 and 24 MB/s, from 118. The real one had 2, with a timer 27 to 43 ms late; a simulated one has the same lateness.
+**A floor takes up to a third off, and no more.** The rest is the lack of CPU time, so a new rate controller alone will not bring these hosts within the deadline.
+
+`tools/simulator/tests/busy_hosts.rs` has a small expected failure for each. In that of (a), the mean read is 1,039 with 24 nodes and 1,692 with 96, or 1,071 with 10 recipients.
+
+## The baseline
+
+Version 0.5.0 before any work on the scatter or the rates, simulated, seed 1. [Where the time goes](where-the-time-goes.md#simulated-800-nodes) has 800 nodes.
+
+| `scenarios/targets/` | Last node: median, worst | Late reads | Frames at the producer, per block | Target |
+|---|--:|--:|--:|---|
+| `slow-producer-100` | 987, 1,014 | 0 | 1,508 to 1,758 | |
+| `slow-producer-1000` | 1,702, 1,786 | 1,244 | 14,708 to 16,762 | 1,200; within 10% of 100 nodes, with 1.25 times their frames. It has 9.4 times |
+| The same, without the charge for scans | 1,644, 1,724 | 4 | 13,491 to 14,914 | |
+| `busy-hosts-401`, seeds 1 to 3 | 1,396, 2,040; 1,459, 2,335; 2,247, 3,542 | 1; 5; 15 | 3,869 to 6,001 | median 1,200 |
+| `busy-hosts-1000` | 2,051, 2,743 | 27 | 9,305 to 10,962 | no late block |
+| `busy-producers-1000` | 2,891, 3,410 | 4,036 | 10,468 to 22,702 | none at hosts under 25% |

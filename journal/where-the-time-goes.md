@@ -109,6 +109,84 @@ read, and each host's CPU and steal time over the whole run, were recorded. So t
 of their cores to steal time, and one of them was last in six of the eight blocks. The floor is that of the reference network. The four producers' own reads,
 which the test delays by 1.2 s, are left out; the data does not mark them, so they were recognized by that delay.
 
+## Simulated, 800 nodes
+
+Version 0.5.0 before any work on speed: six regions, 2 cores and 1 Gbit/s each, eight blocks from four producers, no faults, one seed. The floor is the witness at the link's rate
+plus the longest path from the producer. The hosts have tunnels and the [steal time](steal-time.md) of the 401 real ones.
+
+```sh
+witness-testnet run scenarios/targets/busy-hosts-800.toml --backend sim
+witness-testnet breakdown testnet-output
+```
+
+| Backend | Nodes | Blocks | Floor, ms | Last node: median, ms | Worst, ms | Late reads | Without a timeline |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| sim | 800 | 8 | 617 | 2090 (3.39 floors) | 2316 (3.75 floors) | 15 of 6392 | 0 |
+
+| Phase, ms after the publish call | 50% | 90% | Last | Last, worst block |
+|---|--:|--:|--:|--:|
+| producer: received, hashed and signed | 32 | 32 | 32 | 76 |
+| producer: commitment on disk | 35 | 35 | 35 | 78 |
+| producer: first copy sent | 601 | 601 | 601 | 661 |
+| announcement | 116 | 151 | 197 | 412 |
+| commitment on disk | 119 | 153 | 199 | 415 |
+| first chunk | 176 | 216 | 319 | 420 |
+| last chunk | 842 | 880 | 2088 | 2264 |
+| read by the validator | 845 | 891 | 2090 | 2316 |
+
+| Mean ms for a block | First 90% of receivers | Last 10% | Producer |
+|---|--:|--:|--:|
+| **From the publish call to the read** | 854 | 985 |  |
+| Waiting for the announcement | 102 (12%) | 99 (10%) |  |
+| Receiving, at the estimated rate | 523 (61%) | 504 (51%) |  |
+| Waiting for offers: no peer had the chunks | 189 (22%) | 191 (19%) |  |
+| Waiting for peers to send offered chunks | 29 (3%) | 55 (6%) |  |
+| Event loop late: busy, or without a core | 7 (1%) | 129 (13%) |  |
+| The validator's read, after all of that | 4 (0%) | 7 (1%) |  |
+| **Upload, during the download or the first copy** | 748 | 879 | 561 |
+| Sending, at the paced rate | 565 (76%) | 367 (42%) | 528 (94%) |
+| Waiting for TCP: full sockets | 3 (0%) | 7 (1%) | 0 (0%) |
+| Waiting for peers: nothing requested or accepted | 168 (22%) | 370 (42%) | 1 (0%) |
+| Event loop late: busy, or without a core | 7 (1%) | 129 (15%) | 28 (5%) |
+| On disk: the commitment | 5 (1%) | 5 (1%) | 4 (1%) |
+| **The kernel's figures, against that time** | 748 | 879 | 561 |
+| Computing: all threads | 233 (31%) | 191 (22%) | 286 (51%) |
+| Computing: the event loop | 207 (28%) | 165 (19%) | 253 (45%) |
+| Steal time, per core | 50 (7%) | 275 (31%) | 15 (3%) |
+| **Frames received** | 2917 | 2746 | 4408 |
+| **Copies sent** | 1.03 | 0.67 | 1.00 |
+| **Lowest uplink estimate, Mbit/s** | 247 | 31 | 882 |
+| **Lowest downlink estimate, Mbit/s** | 1000 | 25 |  |
+
+| Last or late | Read | Block's 90% | Largest excess | Run queue, steal, throttled | Copies sent | Stalled peers | Downlink estimate |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| node 436 (virginia), block 5 | 2316 | 862 | core +1146 | -, 1746, - | 0.23 | 0 | 114 |
+| node 32 (frankfurt), block 3 | 2192 | 917 | core +1082 | -, 1556, - | 0.13 | 0 | 201 |
+| node 407 (virginia), block 3 | 2185 | 917 | core +1037 | -, 1512, - | 0.22 | 0 | 25 |
+| node 665 (singapore), block 1 | 2113 | 928 | core +934 | -, 1450, - | 0.07 | 0 | 110 |
+| node 665 (singapore), block 7 | 2090 | 891 | core +881 | -, 1435, - | 0.31 | 0 | 26 |
+| node 436 (virginia), block 1 | 1838 | 928 | core +800 | -, 1207, - | 0.10 | 0 | 160 |
+
+90% of the nodes are within 1.44 floors, and spend 61% of that time receiving at their link's rate. They wait 102 for the announcement, and 189 for chunks that no peer has yet,
+because the producer's one copy takes 561 and then has to cross the oceans. **The loss is the tail of 1,199, and its cause is slower machines:** in all 17 last or late reads
+the largest excess is the wait for a core. The six latest lost 66 to 75% of their time to the hypervisor. They still uploaded 0.07 to 0.31 copies, and lowered their downlink estimates to between 25 and 201 Mbit/s.
+
+**Without steal time and tunnels** (`hosts = [{ cpu_speed = 1 }]`), no read is late, and the last node takes 870 in the median block (1.41 floors) and 903 in the worst:
+
+| Phase, ms after the publish call | 50% | 90% | Last | Last, worst block |
+|---|--:|--:|--:|--:|
+| producer: received, hashed and signed | 31 | 31 | 31 | 44 |
+| producer: commitment on disk | 34 | 34 | 34 | 46 |
+| producer: first copy sent | 588 | 588 | 588 | 601 |
+| announcement | 115 | 148 | 150 | 162 |
+| commitment on disk | 117 | 150 | 152 | 164 |
+| first chunk | 154 | 184 | 192 | 213 |
+| last chunk | 786 | 809 | 864 | 897 |
+| read by the validator | 787 | 812 | 870 | 903 |
+
+The first 90% receive for 66% of their time, and wait for the announcement for 12%, for offers for 19% and for replies for 3%. The relay computes during 35% of the download, and the producer during 56% of its copy.
+The last nodes were last because they waited for others: for offers in six blocks, and for replies in two.
+
 ## How the waits are measured
 
 **The problem.** A slowed producer's blocks took 5 to 12 s. Its timeline said 1 ms, and its receivers' said "the download".
