@@ -53,6 +53,8 @@ pub struct RosterReport {
     /// The roster that applies to the next block. A higher version may be pending.
     pub active_version: Option<u64>,
     pub latest_hash: Option<Hash>,
+    /// The chain view's `roster_version`, if catch-up has to wait for that roster.
+    pub missing_version: Option<u64>,
     pub agreement: crate::RosterAgreement,
 }
 

@@ -373,6 +373,14 @@ impl<S: ChunkScheme> Transfers<S> {
         true
     }
 
+    /// Asks every peer for its offers of `id`, if that transfer is open.
+    pub fn query_peers(&mut self, now: Timestamp, id: &CommitmentId) {
+        let Some(transfer) = self.table.find_transfer_mut(id) else { return };
+        for peer in Vec::from_iter(self.outbox.links.list_links().map(|(peer, _)| peer)) {
+            transfer.send_offer(now, peer, true, &mut self.outbox);
+        }
+    }
+
     /// Announces a commitment that is not live to all neighbors other than `source`.
     pub fn forward_announcement(
         &mut self,

@@ -20,7 +20,7 @@ use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
 use witness_roster_exchange::RosterExchange;
 use witness_transfer::{TransferConfig, Transfers};
 use witness_wire::{
-    Announce, Extensions, Hello, Offer, RECORD_OVERHEAD_LEN, Request, get_frame_len,
+    Announce, Extensions, Hello, Offer, Progress, RECORD_OVERHEAD_LEN, Request, get_frame_len,
 };
 
 use crate::chain_feed::ChainFeed;
@@ -61,6 +61,17 @@ pub struct Node<S: ChunkScheme> {
     witness_height: Option<u64>,
     publishing_until: Timestamp,
     next_maintenance_at: Timestamp,
+}
+
+/// Returns the sender's chunks of the witness that `message` is about.
+fn get_progress<R>(message: &Message<R>) -> Option<&Progress> {
+    match message {
+        Message::Offer(Offer { progress, .. })
+        | Message::Request(Request { progress, .. })
+        | Message::Chunk { progress, .. } => Some(progress),
+        Message::Forecast(forecast) => Some(&forecast.offer.progress),
+        _ => None,
+    }
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -187,10 +198,8 @@ impl<S: ChunkScheme> Node<S> {
         let len = get_frame_len::<S>(&message);
         self.counters.frames_received += 1;
         self.peers.record_frame(now, peer);
-        self.charge_excess_bitmap(now, peer, &message);
-        if let Message::Offer(Offer { progress, .. }) | Message::Request(Request { progress, .. }) =
-            &message
-        {
+        if let Some(progress) = get_progress(&message) {
+            self.charge_excess_bitmap(now, peer, progress);
             self.publish_watch.record_reference(progress.id);
         }
         let outcome = match message {
@@ -244,14 +253,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Charges the words of an offer that lie beyond its witness, also in a frame that is useful.
-    fn charge_excess_bitmap(&mut self, now: Timestamp, peer: PeerKey, message: &Message<S::Raw>) {
-        let progress = match message {
-            Message::Offer(Offer { progress, .. })
-            | Message::Request(Request { progress, .. })
-            | Message::Chunk { progress, .. } => progress,
-            Message::Forecast(forecast) => &forecast.offer.progress,
-            _ => return,
-        };
+    fn charge_excess_bitmap(&mut self, now: Timestamp, peer: PeerKey, progress: &Progress) {
         let Some(announcement) = self.store.find_announcement(&progress.id) else { return };
         let word_count_max = announcement.commitment.get_chunk_count().div_ceil(64) as usize;
         if let excess_count @ 1.. = progress.chunks.words.len().saturating_sub(word_count_max) {
@@ -351,6 +353,9 @@ impl<S: ChunkScheme> Node<S> {
             self.peers.handle_timeout(now);
             self.roster_exchange.handle_timeout(now, &mut self.peers);
             self.store.handle_timeout(now);
+            for id in self.publish_watch.take_unanswered(now) {
+                self.transfers.query_peers(now, &id);
+            }
             while let Some(id) = self.publish_watch.pop_unreached(now) {
                 self.counters.publishes_unreached += 1;
                 self.actions.push_back(Action::PublishUnreached(id.height));

@@ -63,6 +63,9 @@ impl<S: ChunkScheme> Node<S> {
         RosterReport {
             active_version: self.peers.get_rosters().get_active().map(|roster| roster.version),
             latest_hash: latest.map(|roster| roster.get_hash()),
+            missing_version: (self.get_chain_view().roster_version).filter(|version| {
+                self.get_catch_up_roster_version().is_some_and(|own| own < *version)
+            }),
             agreement: self.roster_exchange.compare_rosters(&self.peers),
         }
     }
@@ -107,6 +110,12 @@ impl<S: ChunkScheme> Node<S> {
         });
     }
 
+    /// Returns 0 without a roster, and `None` for a private node, whose peers no roster chooses.
+    fn get_catch_up_roster_version(&self) -> Option<u64> {
+        let version = self.get_roster().map_or(0, |roster| roster.version);
+        Some(version).filter(|_| !self.config.roster_exchange.is_private)
+    }
+
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {
         let received_limits = self.peers.get_rosters().list_received_limits();
         let mut limits = WitnessLimits::new(received_limits[&0]);
@@ -124,9 +133,7 @@ impl<S: ChunkScheme> Node<S> {
         self.store.set_pending_peers(self.topology.get_pending_neighbors());
         self.store.set_first_shared_height(self.find_first_shared_height());
         self.apply_removal_heights(now);
-        let version = self.get_roster().map_or(0, |roster| roster.version);
-        self.store
-            .set_roster_version(Some(version).filter(|_| !self.config.roster_exchange.is_private));
+        self.store.set_roster_version(self.get_catch_up_roster_version());
         let mut known_peers = self.topology.list_neighbors(&self.config);
         // A node that its roster omits has no neighbors, but must not count as a network of its own.
         if let Some(roster) = self.get_roster().filter(|_| known_peers.is_empty()) {

@@ -249,3 +249,19 @@ fn peer_cannot_demote_a_block_by_announcing_it_first_as_recovered() {
         |sent: &RawMessage| matches!(sent, Message::Announce(it) if it.age_us != u32::MAX);
     assert_eq!(network.hosts[1].count_sent(is_live_announce), 2);
 }
+
+/// A peer that has been pushed every chunk needs to send no frame about them.
+#[test]
+fn witness_that_a_silent_peer_holds_is_not_reported_as_unreached() {
+    let (mut network, block) = (Network::start_line(2), Block::new(PRODUCER, 1, 100 * KIB));
+    network.assert_on_time(&Block::new(PRODUCER, 2, MIB));
+    network.set_filter(1, |_, message| {
+        !matches!(message, Message::Offer(_) | Message::Request(_) | Message::Forecast(_))
+    });
+    network.publish_block(&block);
+    network.advance_time(500);
+    assert!(network.is_delivered(1, &block));
+    network.set_filter(1, |_, _| true);
+    network.advance_time(4000);
+    assert_eq!(network.get_node(PRODUCER).get_counters().publishes_unreached, 0);
+}

@@ -48,7 +48,7 @@ impl ApiError {
         let message = match waiting_for {
             WaitingFor::Schedule => "the relay is not ready: it needs PUT /v1/schedule",
             WaitingFor::Roster => {
-                "the relay is not ready: it needs PUT /v1/chain, and a roster with the roster_version of that view"
+                "the relay is not ready: it needs PUT /v1/chain, and a roster with the roster_version of that view: see the warnings of `witness-relay status`"
             }
             WaitingFor::Peers => {
                 "the relay has not caught up: it needs a reply from a ready peer that has this turn, \

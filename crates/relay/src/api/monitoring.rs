@@ -204,9 +204,17 @@ fn list_warnings(api: &Api, status: &NodeStatus, refusal: Option<String>) -> Vec
     }));
     warnings.extend(api.relay.signers.list_warnings().into_iter().chain(refusal));
     warnings.extend(api.relay.engine.query_node(|node| list_chain_warnings(node, status)));
-    warnings
-        .extend(list_roster_warnings(api.relay.engine.query_node(|node| node.describe_rosters())));
-    if status.connected_peer_count == 0 {
+    warnings.extend(list_roster_warnings(
+        api.relay.engine.query_node(|node| node.describe_rosters()),
+        status,
+    ));
+    let is_whole_network = |node: &RelayNode| {
+        let config = node.get_config();
+        config.is_standalone
+            && (config.peers.is_empty() && config.private_peers.is_empty())
+            && node.get_roster().is_none()
+    };
+    if status.connected_peer_count == 0 && !api.relay.engine.query_node(is_whole_network) {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
     if let (Some(tip_height), Some(last_height)) = (status.tip_height, status.schedule_last_height)
@@ -273,8 +281,15 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
     warnings
 }
 
-fn list_roster_warnings(RosterReport { agreement, .. }: RosterReport) -> Vec<String> {
-    let mut warnings = Vec::new();
+fn list_roster_warnings(report: RosterReport, status: &NodeStatus) -> Vec<String> {
+    let RosterReport { agreement, missing_version, .. } = report;
+    let mut warnings = Vec::from_iter(missing_version.map(|version| {
+        let own = status.roster_version.map_or("no roster".to_owned(), |it| format!("version {it}"));
+        format!(
+            "the chain view has roster_version {version} and the relay has {own}, so it is not ready \
+             after a start: apply that roster, or send the right roster_version with a higher epoch"
+        )
+    }));
     if agreement.newer_count > 0 {
         warnings.push(format!(
             "{} of {} peers report a newer roster: check network.roster_authorities, or apply it \

@@ -4,6 +4,7 @@ use serde_json::json;
 use witness_client::types::{ChainView, VersionedTurn};
 use witness_commitment::SecretKey;
 
+use crate::chain::has_warning;
 use crate::rollbacks::{build_failover, get_view};
 use crate::support::*;
 
@@ -97,4 +98,26 @@ async fn response_has_the_roster_version_if_there_is_a_roster() {
         let version = head.lines().find_map(|line| line.strip_prefix("relay-roster-version: "));
         assert_eq!(version, expected);
     }
+}
+
+#[tokio::test]
+async fn roster_version_above_the_roster_is_reported_until_a_new_epoch_corrects_it() {
+    let mut network = Network::create_managed(1, &["eu"]);
+    network.start_all().await;
+    let node = &mut network[0];
+    let warning = "roster_version 20 and the relay has version 1";
+    node.client
+        .put_chain(&ChainView { roster_version: Some(20), ..build_view(0, None) })
+        .await
+        .unwrap();
+    assert!(has_warning(node, warning).await);
+    node.kill().await;
+    node.start().await;
+    assert!(has_warning(node, warning).await);
+    node.client
+        .put_chain(&ChainView { roster_version: Some(1), ..build_view(1, None) })
+        .await
+        .unwrap();
+    assert!(!has_warning(node, "roster_version").await);
+    node.wait_until_ready().await;
 }

@@ -57,7 +57,13 @@ async fn observer_does_not_hide_that_no_peer_is_connected() {
     let mut network = Network::create(2);
     network[0].config.network.observer_slots = 1;
     network[1].config.network.peers = vec![network[0].get_peer_address()];
-    network.start_all().await;
+    network[0].start().await;
+    assert!(!crate::chain::has_warning(&network[0], "no peer is connected").await, "standalone");
+    network[0].stop().await;
+    network[0].config.network.standalone = false;
+    for node in &mut network.nodes {
+        node.start().await;
+    }
     let client = &network[0].client;
     let has_observer = async || client.list_peers().await.unwrap().iter().any(|it| it.connected);
     wait_until("the observer is connected", has_observer).await;
