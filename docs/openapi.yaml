@@ -498,6 +498,11 @@ components:
         turns: { type: array, items: *versioned-turn, description: "Where turns overlap, the highest version applies." }
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned", description: The validator needs no witness up to this height. }
         roster_version: { $ref: "#/components/schemas/OptionalUnsigned", description: The highest roster version that the validator knows of. }
+        headers:
+          description: The newest unfinalized headers. Their roots apply before the view lets the relay accept a witness.
+          type: array
+          maxItems: 1024
+          items: { $ref: "#/components/schemas/Header" }
 
     Chain:
       type: object

@@ -58,15 +58,17 @@ class Relay:
             del self.headers["If-Relay-Instance"]
         raise (RetryableError if failure["retryable"] else RuntimeError)(failure["message"])
 
-    def send_view(self) -> None:
+    def send_view(self, unfinalized_headers: list[dict[str, Any]]) -> None:
         """Give a new relay process the view. Later requests apply only to that process."""
         if "If-Relay-Instance" not in self.headers:
-            _, headers = self.send_request("PUT", "/v1/chain", self.view)
+            # A relay that has lost its disk needs the roots before it accepts a witness.
+            body = self.view | {"headers": unfinalized_headers}
+            _, headers = self.send_request("PUT", "/v1/chain", body)
             self.headers["If-Relay-Instance"] = headers["Relay-Instance"]
 
     def validate_block(self, header: dict[str, Any]) -> str:
         """Run the steps for one block. All of them can be repeated until it is final."""
-        self.send_view()
+        self.send_view([header])
         self.send_request("POST", f"/v1/headers?epoch={self.view['epoch']}", header)
         path = f"/v1/witnesses/{header['height']}/{header['block_hash']}"
         query = f"?timeout_ms={WAIT_TIMEOUT_MS}&stream=true"
@@ -79,7 +81,7 @@ class Relay:
 
     def finalize_height(self, height: int) -> None:
         self.view["finalized_height"] = max(height, self.view.get("finalized_height") or 0)
-        self.send_view()
+        self.send_view([])
         self.send_request("PUT", f"/v1/finalized?epoch={self.view['epoch']}", {"height": height})
 
 

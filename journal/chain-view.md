@@ -76,3 +76,12 @@ the validator's repeat does everything again. In the opposite order that repeat 
 A seeded property test merges 2,000 sets of views in two orders and through two relays, and compares the result with a model of each height.
 `crates/protocol/tests/rules/rollbacks.rs` has every order of three nodes, and a crash after each record of a rollback. With real processes on one machine:
 a sentry and a private node with the 0.4.0 binary on either side, and 30 rollbacks of six nodes with a SIGKILL during each. All views converged, and the slowest 1 MiB block took 0.44 s.
+
+## Headers in the view
+
+The first design sent headers after the view, because three days of them exceed one request. A language model's test showed the gap: an emptied relay caught up
+within 10 ms of the turns, accepted a hostile peer's second witness, and got the root too late. So the view now carries the newest 1,024 headers, which the core adds
+before it lets the turns take effect. Sending the epoch without turns first needs no limit, but in a new epoch it would empty the schedule of a running relay and of its
+sentries. Holding catch-up until a later call needs a release, and a timeout for a client that never sends it.
+
+A relay that has turns from another source still does not wait for the roots. For a restored store without a roster that is a choice: such a relay may have no validator.

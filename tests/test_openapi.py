@@ -197,7 +197,8 @@ def test_server_follows_the_document(network: Network) -> None:
     assert api.call(observer, "listPeers", 200)
     api.call(observer, "putFinalized", 200, {"height": 1})
     view = {**api.call(observer, "getChain", 200), "epoch": 1, "finalized_height": 0}
-    assert api.call(observer, "putChain", 200, view) == view
+    headers = [build_header(1, first.producer)]
+    assert api.call(observer, "putChain", 200, {**view, "headers": headers}) == view
     assert api.call(observer, "putChain", 409, {**view, "epoch": 0})["epoch"] == 1
     api.call(observer, "postHeaders", 409, [], epoch=2)
     api.call(observer, "putFinalized", 409, {"height": 9_500_000}, epoch=1)

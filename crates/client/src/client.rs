@@ -77,7 +77,18 @@ impl Client {
 
     /// Merges `view` into the relay's view, or replaces that if `view.epoch` is higher.
     pub async fn put_chain(&self, view: &ChainView) -> Result<ChainBody> {
-        read_json(self.send_body(Method::PUT, "/v1/chain", view).await?).await
+        self.put_chain_with_headers(view.clone(), Vec::new()).await
+    }
+
+    /// Like [`Self::put_chain`], with up to [`CHAIN_HEADERS_MAX`] `headers`. A relay that has lost its
+    /// disk has their roots before it can accept a witness.
+    pub async fn put_chain_with_headers(
+        &self,
+        ChainView { epoch, turns, finalized_height, roster_version }: ChainView,
+        headers: Vec<PostedHeader>,
+    ) -> Result<ChainBody> {
+        let request = ChainRequest { epoch, turns, finalized_height, roster_version, headers };
+        read_json(self.send_body(Method::PUT, "/v1/chain", &request).await?).await
     }
 
     pub async fn get_chain(&self) -> Result<ChainBody> {

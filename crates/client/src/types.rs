@@ -51,6 +51,22 @@ pub struct CommitmentBody {
     pub state: WitnessState,
 }
 
+/// The most `headers` of one [`ChainRequest`]: 34 minutes of blocks. The relay applies them at once.
+pub const CHAIN_HEADERS_MAX: usize = 1024;
+
+/// The body of `PUT /v1/chain`: the fields of a [`ChainView`], and headers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainRequest {
+    pub epoch: u64,
+    pub turns: Vec<VersionedTurn>,
+    pub finalized_height: Option<u64>,
+    pub roster_version: Option<u64>,
+    /// Their roots apply before the view lets the relay accept a witness.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub headers: Vec<PostedHeader>,
+}
+
 /// The result of `GET` and `PUT /v1/chain`: the relay's view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChainBody {

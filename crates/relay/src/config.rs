@@ -334,7 +334,7 @@ pub fn read_roster_file(path: &Path) -> Result<Roster> {
     let text = read_text(path)?;
     // No TOML document begins with a brace.
     let roster: Roster = if text.trim_start().starts_with('{') {
-        serde_json::from_str(&text).with_context(|| path.display().to_string())?
+        crate::files::parse_json_object(&text).with_context(|| path.display().to_string())?
     } else {
         parse_toml(path, &text)?
     };

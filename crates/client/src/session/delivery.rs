@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::state::{State, Update};
 use crate::connection::{RESPONSE_TIMEOUT, apply_timeout};
+use crate::types::PostedHeader;
 use crate::{Client, Error, Result};
 
 /// One block.
@@ -125,7 +126,15 @@ impl Delivery {
             let next = self.lock_target_state(target)?.prepare_update(last_id, is_selected);
             let Some((id, update)) = next else { return Ok(()) };
             let answer = match update {
-                Ok(update) => hedge_request(|| send_update(&target.client, &update)).await,
+                Ok(update) => {
+                    let headers = match update {
+                        Update::View(_) => {
+                            self.lock_target_state(target)?.blocks.list_view_headers()
+                        }
+                        _ => Vec::new(),
+                    };
+                    hedge_request(|| send_update(&target.client, &update, &headers)).await
+                }
                 Err(error) => Err(error),
             };
             match answer {
@@ -140,9 +149,11 @@ impl Delivery {
     }
 }
 
-async fn send_update(client: &Client, update: &Update) -> Result<()> {
+async fn send_update(client: &Client, update: &Update, headers: &[PostedHeader]) -> Result<()> {
     match update {
-        Update::View(view) => client.put_chain(&view.clone().into()).await.map(drop),
+        Update::View(view) => {
+            client.put_chain_with_headers(view.clone().into(), headers.to_vec()).await.map(drop)
+        }
         Update::Roster(roster) => client.put_roster(roster).await,
         Update::Verdict((height, hash), body) => client.submit_verdict(*height, *hash, *body).await,
         Update::Finalized(height) => client.put_finalized(*height).await,

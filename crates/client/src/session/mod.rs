@@ -51,8 +51,18 @@ impl Session {
     /// Merges `view`. A higher `epoch` is a rollback, also while the relay is down: it replaces the turns
     /// and finality, discards the headers above that, and ends reads and publishes with `stale_epoch`.
     pub async fn put_chain(&self, view: &ChainView) -> Result<()> {
+        self.put_chain_with_headers(view, &[]).await
+    }
+
+    /// Like [`Session::put_chain`], with the unfinalized headers and the roots that a restarted validator
+    /// has persisted. A relay that has lost its disk gets them before it can accept another witness.
+    pub async fn put_chain_with_headers(
+        &self,
+        view: &ChainView,
+        headers: &[PostedHeader],
+    ) -> Result<()> {
         let turns = view.turns.clone().try_into().map_err(ChainError::Schedule)?;
-        self.submit_update(Update::View(view.with_turns(turns)), Stage::Inputs).await
+        self.submit_update(Update::View(view.with_turns(turns)), headers, Stage::Inputs).await
     }
 
     /// Merges `schedule` in the present epoch.
@@ -62,7 +72,7 @@ impl Session {
     }
 
     pub async fn put_roster(&self, roster: &Roster) -> Result<()> {
-        self.submit_update(Update::Roster(roster.clone()), Stage::Inputs).await
+        self.submit_update(Update::Roster(roster.clone()), &[], Stage::Inputs).await
     }
 
     pub async fn post_headers(&self, headers: &[Header]) -> Result<()> {
@@ -78,7 +88,7 @@ impl Session {
     /// Declares finality. It fails retryably while an `invalid` verdict at or below `height` waits for
     /// the relay's catch-up, or for 30 s for its commitment.
     pub async fn put_finalized(&self, height: u64) -> Result<()> {
-        self.submit_update(Update::Finalized(height), Stage::Results).await
+        self.submit_update(Update::Finalized(height), &[], Stage::Results).await
     }
 
     /// Publishes `witness`, and retries with the same bytes. `timeout` includes the uploads.
@@ -140,7 +150,7 @@ impl Session {
         block_hash: Hash,
         body: VerdictBody,
     ) -> Result<()> {
-        self.submit_update(Update::Verdict((height, block_hash), body), Stage::Results).await
+        self.submit_update(Update::Verdict((height, block_hash), body), &[], Stage::Results).await
     }
 
     /// Follows the relay's events, and reconnects after any error. It yields the errors that are not
@@ -205,8 +215,16 @@ impl Session {
     }
 
     /// Returns the relay's answer to `update`, or else the result of the delivery.
-    async fn submit_update(&self, update: Update, stage: Stage) -> Result<()> {
-        let mut answer = self.delivery.lock_state().add_update(update)?;
+    async fn submit_update(
+        &self,
+        update: Update,
+        headers: &[PostedHeader],
+        stage: Stage,
+    ) -> Result<()> {
+        let mut answer = {
+            let mut state = self.delivery.lock_state();
+            state.add_update(update).inspect(|_| state.add_headers(headers))?
+        };
         let result = self.delivery.deliver_state(stage).await;
         answer.try_recv().unwrap_or(result.map(drop))
     }

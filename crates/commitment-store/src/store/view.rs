@@ -17,6 +17,17 @@ impl CommitmentStore {
         now: Timestamp,
         update: &ChainView,
     ) -> Result<Vec<VersionedTurn>, ChainError> {
+        self.update_chain_with_headers(now, update, &mut Vec::new())
+    }
+
+    /// Like [`Self::update_chain`], and adds `headers` before the view lets the node make any choice.
+    /// Only the new ones remain in `headers`.
+    pub fn update_chain_with_headers(
+        &mut self,
+        now: Timestamp,
+        update: &ChainView,
+        headers: &mut Vec<PostedHeader>,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
         let update = update.with_turns(Schedule::try_from(update.turns.clone())?);
         let mut merged = self.get_chain_view().merge_view(&update)?;
         if !update.turns.get_turns().is_empty() {
@@ -24,7 +35,9 @@ impl CommitmentStore {
             self.catch_up.has_received_turns = true;
         }
         if merged != *self.get_chain_view() {
-            self.apply_view(now, merged);
+            self.apply_view(now, merged, headers);
+        } else {
+            headers.retain(|header| self.add_header(now, *header));
         }
         Ok(self.get_schedule().list_overriding_turns(&update.turns))
     }
@@ -62,7 +75,12 @@ impl CommitmentStore {
         })
     }
 
-    fn apply_view(&mut self, now: Timestamp, view: ChainView<Schedule>) {
+    fn apply_view(
+        &mut self,
+        now: Timestamp,
+        view: ChainView<Schedule>,
+        headers: &mut Vec<PostedHeader>,
+    ) {
         let previous = self.chain.replace_view(view.clone());
         self.close_untracked_heights(&previous.turns);
         let is_new_epoch = view.epoch != previous.epoch;
@@ -71,6 +89,8 @@ impl CommitmentStore {
             self.remove_open_headers();
             self.client.announced_keys.clear();
         }
+        // No crash may leave the turns without the roots.
+        headers.retain(|header| self.add_header(now, *header));
         // Each block raises finality, so that has a record without the turns.
         let has_only_finality_changed =
             previous == ChainView { finalized_height: previous.finalized_height, ..view.clone() };

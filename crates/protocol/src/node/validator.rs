@@ -9,10 +9,13 @@ use crate::*;
 impl<S: ChunkScheme> Node<S> {
     pub fn add_header(&mut self, now: Timestamp, header: impl Into<PostedHeader>) {
         let posted = header.into();
-        if !self.store.add_header(now, posted) {
-            return self.route_outputs(now);
+        if self.store.add_header(now, posted) {
+            self.handle_new_header(now, posted.get_header());
         }
-        let header = posted.get_header();
+        self.route_outputs(now);
+    }
+
+    pub(super) fn handle_new_header(&mut self, now: Timestamp, header: Header) {
         self.compare_header_with_finality(header.height);
         self.chain_feed.queue_header(header);
         self.send_chain_updates();
@@ -25,7 +28,6 @@ impl<S: ChunkScheme> Node<S> {
             &self.store,
         );
         self.transfers.update_priorities(now, &self.store);
-        self.route_outputs(now);
     }
 
     /// Ends catch-up on the operator's command. It needs a schedule.

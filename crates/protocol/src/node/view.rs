@@ -28,17 +28,34 @@ impl<S: ChunkScheme> Node<S> {
         now: Timestamp,
         update: &ChainView,
     ) -> Result<Vec<VersionedTurn>, ChainError> {
+        self.update_chain_with_headers(now, update, Vec::new())
+    }
+
+    /// Like [`Self::update_chain`]. The roots of `headers` apply before the view permits any choice.
+    pub fn update_chain_with_headers(
+        &mut self,
+        now: Timestamp,
+        update: &ChainView,
+        mut headers: Vec<PostedHeader>,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
         let previous = self.get_chain_view().clone();
-        let overriding_turns = self.store.update_chain(now, update)?;
-        if *self.get_chain_view() == previous {
+        let overriding_turns = self.store.update_chain_with_headers(now, update, &mut headers)?;
+        if *self.get_chain_view() != previous {
+            self.handle_view_change(now, &previous);
+        } else {
             // The validator may have confirmed a restored view.
             self.send_chain_updates();
-            return Ok(overriding_turns);
         }
+        headers.iter().for_each(|header| self.handle_new_header(now, header.get_header()));
+        self.route_outputs(now);
+        Ok(overriding_turns)
+    }
+
+    fn handle_view_change(&mut self, now: Timestamp, previous: &ChainView<Schedule>) {
         if self.store.get_finalized_height() != previous.finalized_height {
             self.final_header_height = None;
         }
-        let is_new_epoch = update.epoch != previous.epoch;
+        let is_new_epoch = self.get_chain_view().epoch != previous.epoch;
         if is_new_epoch {
             self.chain_feed.clear_headers();
             self.trusted_turn_errors.clear();
@@ -48,12 +65,10 @@ impl<S: ChunkScheme> Node<S> {
         }
         // The sentries get the turns before the announcements that need them.
         self.send_chain_updates();
-        if let Some(height) = update.finalized_height {
+        if let Some(height) = self.get_chain_view().get_valid_finalized_height() {
             self.peers.set_height(now, height);
         }
         self.topology.set_producer(now, self.is_producing_soon(now));
-        self.route_outputs(now);
-        Ok(overriding_turns)
     }
 
     /// Like [`Self::update_chain`], for turns of the current epoch.

@@ -405,3 +405,25 @@ fn private_node_with_a_stored_roster_only_passes_on_the_roster_version() {
     assert_eq!(network.get_node(PRIMARY).get_status().waiting_for, None);
     assert_eq!(network.get_node(SENTRY).get_chain_view().roster_version, Some(2));
 }
+
+#[test]
+fn root_in_a_view_excludes_an_announcement_that_waited_for_its_turn() {
+    for epoch in [0, 1] {
+        let mut network = start_network(5);
+        let block = Block::new(7, 11, KIB);
+        network.inject_message(SENTRY, 0, &block.build_conflict().build_announce());
+        network.advance_time(100);
+        let root = block.get_commitment().witness_root;
+        let (view, headers) =
+            (build_view(epoch, 2, 7), vec![PostedHeader::new(block.get_header(), Some(root))]);
+        send_view(&mut network, &[PRIMARY], &view);
+        network
+            .call_node(0, |core, now| core.update_chain_with_headers(now, &view, headers))
+            .unwrap();
+        network.advance_time(3000);
+        assert_eq!(network.get_accepted(0, &block), None, "epoch {epoch}");
+        network.inject_message(SENTRY, 0, &block.build_announce());
+        network.advance_time(100);
+        assert_eq!(network.get_accepted(0, &block), Some(block.get_commitment()), "epoch {epoch}");
+    }
+}

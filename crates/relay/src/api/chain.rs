@@ -9,7 +9,9 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use witness_client::types::{ChainBody, FinalizedBody, RosterResult, ScheduleBody};
+use witness_client::types::{
+    CHAIN_HEADERS_MAX, ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody,
+};
 use witness_protocol::{ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate};
 
 use super::extract::{JsonBody, NoFields, Query, parse_json};
@@ -34,13 +36,15 @@ impl Api {
     async fn update_chain(
         &self,
         update: ChainView,
+        headers: Vec<PostedHeader>,
         may_raise_epoch: bool,
     ) -> Result<ChainBody, ApiError> {
         let (not_applied, view) = self.relay.engine.update_node(|node, now| {
             if !may_raise_epoch {
                 node.get_chain_view().check_epoch(update.epoch)?;
             }
-            node.update_chain(now, &update).map(|turns| (turns, node.get_chain_view().clone()))
+            let result = node.update_chain_with_headers(now, &update, headers);
+            result.map(|turns| (turns, node.get_chain_view().clone()))
         })?;
         self.relay.waiters.wake_all();
         self.sync_records().await?;
@@ -55,9 +59,17 @@ pub(super) async fn get_chain(State(api): ApiState, _: Query<NoFields>) -> Json<
 
 pub(super) async fn put_chain(
     State(api): ApiState,
-    JsonBody(view): JsonBody<ChainView>,
+    JsonBody(request): JsonBody<ChainRequest>,
 ) -> Result<Json<ChainBody>, ApiError> {
-    api.update_chain(view, true).await.map(Json)
+    let ChainRequest { epoch, turns, finalized_height, roster_version, headers } = request;
+    if headers.len() > CHAIN_HEADERS_MAX {
+        return Err(ApiError::invalid_request(format!(
+            "headers has {} items, and the limit is {CHAIN_HEADERS_MAX}: send the others with POST /v1/headers",
+            headers.len()
+        )));
+    }
+    let view = ChainView { epoch, turns, finalized_height, roster_version };
+    api.update_chain(view, headers, true).await.map(Json)
 }
 
 fn describe_schedule(ChainBody { view, not_applied }: ChainBody) -> Json<ScheduleBody> {
@@ -74,7 +86,9 @@ pub(super) async fn put_schedule(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(update): JsonBody<ScheduleUpdate>,
 ) -> Result<Json<ScheduleBody>, ApiError> {
-    api.update_chain(ChainView::from_schedule(epoch, &update), false).await.map(describe_schedule)
+    api.update_chain(ChainView::from_schedule(epoch, &update), Vec::new(), false)
+        .await
+        .map(describe_schedule)
 }
 
 pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>, ApiError> {
@@ -150,7 +164,7 @@ pub(super) async fn put_finalized(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(FinalizedBody { height }): JsonBody<FinalizedBody>,
 ) -> Result<Json<FinalizedBody>, ApiError> {
-    let body = api.update_chain(ChainView::from_finality(epoch, height), false).await?;
+    let body = api.update_chain(ChainView::from_finality(epoch, height), Vec::new(), false).await?;
     Ok(Json(FinalizedBody { height: body.view.finalized_height.unwrap_or(height) }))
 }
 

@@ -57,6 +57,11 @@ async fn refused_view_changes_nothing() {
         ),
         ("chain", json!({ "turns": [] }), "invalid_request"),
         ("chain", json!(build_view(1 << 53, None)), "invalid_request"),
+        (
+            "chain",
+            json!({ "epoch": 1, "turns": [], "headers": vec![Block::generate(1, 1).get_header(); 1025] }),
+            "invalid_request",
+        ),
         ("chain", with_unknown_field, "invalid_request"),
     ] {
         let response = node.send_request(&format!("PUT /v1/{call}"), body.to_string()).await;

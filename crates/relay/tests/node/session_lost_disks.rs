@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use serde_json::json;
-use witness_client::types::{PostedHeader, Roster};
+use witness_client::types::{PostedHeader, Roster, WitnessState};
 use witness_client::{Client, Session};
 use witness_commitment::Hash;
 
@@ -65,6 +65,42 @@ async fn resent_root_keeps_a_relay_on_the_side_that_was_read() {
         let read = session.wait_for_witness(1, block.hash, TIMEOUT);
         let (witness, ()) = tokio::join!(read, serve_block(&mut connection, &block));
         assert_eq!(witness.unwrap().bytes, block.witness);
+    }
+}
+
+/// The relay's only peer is ready, and has the other side. One round trip after the turns, that is final.
+#[tokio::test]
+async fn emptied_relay_has_the_root_before_it_catches_up() {
+    for (epoch, is_validator_restarted) in [(0, false), (1, false), (1, true)] {
+        let (mut network, block) = (Network::create(2), Block::generate(1, 10));
+        network[0].config.network.observer_slots = 1;
+        network[1].config.network.peers = vec![network[0].get_peer_address()];
+        network[1].start().await;
+        let (view, session) = (build_view(epoch, None), Session::new(network[1].client.clone()));
+        let headers = [PostedHeader::new(block.get_header(), Some(compute_root(&block)))];
+        session.put_chain_with_headers(&view, &headers).await.unwrap();
+        replace_disk(&mut network[1]).await;
+        network[0].start_ready().await;
+        network[0].publish_witness(&block.with_other_witness()).await.unwrap();
+
+        let node = &mut network[1];
+        node.start().await;
+        let is_connected =
+            async || node.client.get_status().await.unwrap().connected_peer_count > 0;
+        wait_until("the peer is connected", is_connected).await;
+        if is_validator_restarted {
+            let session = Session::new(node.client.clone());
+            session.put_chain_with_headers(&view, &headers).await.unwrap();
+        } else {
+            wait_until("the state is sent", async || session.synchronize_state().await.is_ok())
+                .await;
+        }
+        node.wait_until_ready().await;
+        assert_eq!(
+            node.get_state(&block).await,
+            Some(WitnessState::AwaitingCommitment),
+            "epoch {epoch}"
+        );
     }
 }
 
