@@ -71,17 +71,24 @@ lossy paths of 227 ms, where any further frame shifts the simulated losses: with
 
 ## Size
 
-`sync/` went from 2,763 lines to about 2,400, and the estimate was 1,500. It had omitted the exchange itself, and each clause of P1 has fault tests.
+`sync/` went from 2,763 lines to about 2,450, and the estimate was 1,500. 101 of the lines that left are `HeightSet`, which only moved. It had omitted the exchange itself, and each clause of P1 has fault tests.
 
 | Part | Lines |
 |---|---|
-| Requests, budgets and the order of replies (`client`, `session`, `mod`) | 550 |
+| Requests, budgets and the order of replies (`client`, `session`, `mod`) | 560 |
 | Answering (`server`, `page`, `report`) | 400 |
 | Repair, header queries, and lookups at peers of 0.3.0 (`repair`, `queries`) | 210 |
 | Segments and full pages (`segments`) | 225 |
 | Votes, sums, quorum and timeouts (`vote`, `tally`) | 520 |
-| Confirmed heights, readiness and rosters (`catch_up`) | 430 |
+| Confirmed heights, readiness and rosters (`catch_up`) | 440 |
 | Refusals to sign (`recovery`) | 85 |
 
 Across those files, by estimate: the refusals to sign take 175 lines, the waits for private peers and after a loss 85, removed and forced peers, equal peer sets and the first
 roster 130, and the support of 0.3.0 120.
+
+Three merges were considered, and none was built:
+
+- **Repair as a request for segments** would save an estimated 130 lines. But a running node would then take fences and tombstones from every reply, so any peer could
+  impose a wait on it at any time.
+- **One wait.** The wait for a private peer has a timeout, and that after a loss has none. Either rule alone brings back bug 12 or keeps a new network from starting.
+- **`rangemap` without `HeightSet`.** That type is already only the set operations on it.
