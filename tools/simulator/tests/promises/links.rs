@@ -1,7 +1,7 @@
 //! Links that differ from each other, or from their configured rate, in virtual time.
 
 use witness_checker::{Report, Rule, check_history};
-use witness_scenario::Plan;
+use witness_scenario::{Plan, Scenario};
 use witness_simulator::{generate_scenario, run_scenario};
 
 use crate::check_scenario;
@@ -166,6 +166,26 @@ fn long_lossy_path_meets_the_deadline_with_each_congestion_control() {
             "blocks are late with congestion_control {algorithm}: {late_blocks:?}"
         );
     }
+}
+
+/// Sweep seed 188 has CUBIC on lossy paths of 227 ms. About half of its runs have a late block, and
+/// any additional frame changes which. `LATE_BLOCK_COUNT_MAX` is the result of version 0.4.0.
+#[test]
+fn late_block_count_of_cubic_on_lossy_paths_does_not_rise() {
+    const LATE_BLOCK_COUNT_MAX: usize = 61;
+    let mut late_block_count = 0;
+    for seed in 1..=80 {
+        let plan = Plan::resolve(Scenario { seed, ..generate_scenario(188) }).unwrap();
+        for violation in check_history(&run_scenario(&plan).unwrap()).unwrap().violations {
+            match violation.rule {
+                Rule::MissedDeadline => late_block_count += 1,
+                // As in the sweep: a partition may take all peers of a producer.
+                Rule::NoDueNode => {}
+                _ => panic!("seed {seed}: {violation}"),
+            }
+        }
+    }
+    assert!(late_block_count <= LATE_BLOCK_COUNT_MAX, "late_block_count is {late_block_count}");
 }
 
 /// An expected failure: the first 60 blocks of sweep seed 3002520, with the default congestion
