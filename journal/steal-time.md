@@ -82,7 +82,7 @@ This is runs 5, 8 and 12, without the producers; each cell is real / simulated.
 - **That the paused share is steal / (steal + busy),** or the steal time during downloads, which has 1.45 times the ratio. Both are far too slow. Real cores pause independently and a waking thread takes the one
   that runs, which a pause of the whole host cannot do. The plain mean of `/proc/stat` fits, with fewer pauses of the same length. Independent cores were not built.
 - **That the old tunnel costs were right,** since they matched 97 hosts. A producer with 400 recipients used 585 ms more CPU per block than other hosts, and 340 more in the model.
-- **That a paused sender's link is idle.** Then a producer with 55% steal time needs 2 s for a block, where a real one took 1 s. Queues of 10, 25 and 50 ms gave about the same times.
+- **That a paused sender's link is idle.** Then a busy producer is late even with 64 recipients, as the table shows. Under the first guess, queues of 10, 25 and 50 ms gave about the same times.
 - **That any starved receiver's estimate collapses.** In one region it did not. It takes distant peers, whose replies are in flight when a pause starts.
 
 ## Both failures, with controls
@@ -109,7 +109,7 @@ With 64, one block of eight is still late everywhere. None of 16 was on the real
 | 85% | 6,616, 5,863, 6,202, 6,901 | 4,266, 5,274, 4,553, 5,018 |
 
 The 32 starved hosts of the last two rows lowered their downlink estimates to between 2 and 24 MB/s, from 118. The real one had 2, with a timer 27 to 43 ms late; a simulated one has the same lateness.
-**A floor takes up to a third off, and no more.** The rest is the lack of CPU time, so a new rate controller alone will not bring these hosts within the deadline.
+**A floor takes 35% off at most, and usually much less.** The rest is the lack of CPU time, so a new rate controller alone will not bring these hosts within the deadline.
 
 `tools/simulator/tests/busy_hosts.rs` has a small expected failure for each. In that of (a), the mean read is 1,039 with 24 nodes and 1,692 with 96, or 1,071 with 10 recipients.
 
@@ -125,3 +125,33 @@ Version 0.5.0 before any work on the scatter or the rates, simulated, seed 1. [W
 | `busy-hosts-401`, seeds 1 to 3 | 1,396, 2,040; 1,459, 2,335; 2,247, 3,542 | 1; 5; 15 | 3,869 to 6,001 | median 1,200 |
 | `busy-hosts-1000` | 2,051, 2,743 | 27 | 9,305 to 10,962 | no late block |
 | `busy-producers-1000` | 2,891, 3,410 | 4,036 | 10,468 to 22,702 | none at hosts under 25% |
+| `every-second-3000` | **No validator but the producer read any block** in the 25 s that were simulated | all | 8,718 to 26,904, and none in two intervals | 1,250 |
+
+At 3,000 nodes a producer has 1,024 recipients. At half the speed, its relay was charged 0.8 to 2.7 s of CPU time per second, except in two intervals in which it read no frame.
+That it then lowers its rate, and that later blocks displace earlier ones, is an inference: no timeline was recorded, and no control was run.
+Version 0.4.0 with hosts of full speed and without the charge for scans delivered two such blocks in 970 and 1,069.
+
+**The charge is off without `[[hosts]]`.** With it, `mesh/packet-loss.toml` takes 1,653 instead of 1,630, and its bound is 1,650. The 83 other scenario files that were run with the charge kept their verdicts.
+Another 22, among them those with 1,000 nodes, were not run, nor were the Rust tests, the sweep or the corpus. Without `[[hosts]]`, 43 scenarios had identical histories before and after the model.
+
+## Speed
+
+The goal is ten blocks at 3,000 nodes in five minutes on 32 cores. The machine was shared, so a temporary build recorded the CPU time of each window of 64 shards.
+The critical path follows from those times and the delays between the shards. All figures are from one machine, for `every-second-3000`, in seconds.
+
+| Virtual time | CPU time | Critical path |
+|---|--:|--:|
+| The start, 5 s | 275 | 8 |
+| Ten blocks, to the planned end at 11 s | 2,008 | 56 |
+| 15 s more, in which the validators still wait | 3,691 | 139 |
+
+That run got 22 cores on average, used 13 GiB, and was stopped after 285 s. **The ten blocks fit:** 2,283 CPU-seconds are 104 s at that rate. **The whole run does not,** as long as the relay fails there,
+because the simulator waits up to 30 s more for late reads. No complete run was timed.
+
+| Change | Gain alone |
+|---|---|
+| [Catch-up](catch-up-by-segment.md) sums its votes, instead of tallying all of them for each frame | The start: 955 → 275 CPU-seconds, in runs that also differ by other commits |
+| `Availability` scans only the bitmap words that can hold an obtainable or a new chunk | A backlog behind a slow producer, 151 nodes: 92 → 70 CPU-seconds, in one pair of runs. The history is identical, as are those of 28 other scenarios |
+
+The guess was that the producer's shard is the critical path, because of its scans. The busiest shard has only 1.1 to 2.2 times the median's work. Without a backlog the profile is flat:
+no function has 5%, and the simulator's own code was left unchanged.
