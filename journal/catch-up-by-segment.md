@@ -69,6 +69,27 @@ orders of 0.4.0 and this version, also after a failover or finality at the holde
 Of sweep seeds 1 to 1,300, 17 have late blocks with both versions, and none breaks another promise. Seed 188 was late only with the new rules. It has CUBIC on
 lossy paths of 227 ms, where any further frame shifts the simulated losses: with 40 other loss seeds, that scenario failed 22 times, and 24 times with 0.4.0.
 
+## Open delays
+
+Both were seen on real processes. Neither gave a wrong witness, and neither has a test in the repository.
+
+**An equivocated block behind sentries.** A private node and its two sentries lose their stores. A second private node, also wiped, tells the sentries that the heights are
+final. A hostile peer of the sentries has a second witness of each of eight blocks, which the first node reads in sequence, with `witness_root` in the headers.
+
+| Case | Seconds for eight reads |
+|---|---|
+| No second witness | 2.7 |
+| Second witnesses, in two runs of one binary | 5.2 and 10.1 |
+
+The sentries have pruned these heights, so each read starts a search. The sentry gets the proof of equivocation 0.2 s into it, and the download follows 1.0 s after the
+proof. A block whose proof arrived before its read has no such delay. The number of those blocks varies between runs: in the run of 5.2 s, four reads took 1.3 s each.
+Which timer causes that second is not established.
+
+**A damaged store and a validator in an abandoned epoch.** In one random fault history, a node started with a damaged store during a rollback, and was unready for 8 s.
+Two of its four peers had rolled back, a third was down for the first 2.6 s, and its own validator stayed in the old epoch. Reads with header roots succeeded meanwhile, and
+it became ready without a call from its validator. After a known loss, a node needs a ready peer that has its turn. The hypothesis is that the peers' new schedules
+named other producers there. The history was not reproduced.
+
 ## Size
 
 `sync/` went from 2,763 lines to about 2,450, and the estimate was 1,500. 101 of the lines that left are `HeightSet`, which only moved. It had omitted the exchange itself, and each clause of P1 has fault tests.

@@ -27,6 +27,12 @@ impl CommitmentStore {
             .then_some(RootConflict { header_root, accepted_root })
     }
 
+    /// Returns the root of the commitment that the header of `block` has rejected.
+    pub fn find_rejected_root(&self, block: BlockId) -> Option<Hash> {
+        let rejected = self.chain.get_rejected(&self.chain.get_scheduled_key(block)?)?;
+        Some(rejected.commitment.witness_root)
+    }
+
     /// Returns the root that a new choice for `key` must have. A tombstone is an earlier choice, and
     /// takes precedence. A choice at a final height serves only peers.
     fn get_required_root(&self, key: &CommitmentKey) -> Option<Hash> {

@@ -62,6 +62,11 @@ impl<S: ChunkScheme> Node<S> {
         self.store.find_root_conflict(block)
     }
 
+    /// Returns the root of a commitment for `block` that is not accepted, because its header has another.
+    pub fn find_rejected_root(&self, block: BlockId) -> Option<witness_commitment::Hash> {
+        self.store.find_rejected_root(block)
+    }
+
     /// Returns the height of the latest own witness that reached no peer, until a later one does.
     pub fn get_unreached_height(&self) -> Option<u64> {
         self.publish_watch.get_unreached_height()

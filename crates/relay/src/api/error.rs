@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use witness_client::types::ErrorBody;
+use witness_commitment::Hash;
 use witness_protocol::{ChainError, ScheduleError, WaitingFor, WitnessState};
 
 use super::Cause;
@@ -65,12 +66,21 @@ impl ApiError {
         error
     }
 
-    pub(super) fn witness_not_available(state: WitnessState) -> Self {
-        Self::new(Cause::WitnessNotAvailable(state), describe_state("witness", state))
+    pub(super) fn witness_not_available(state: WitnessState, rejected_root: Option<Hash>) -> Self {
+        Self::new(
+            Cause::WitnessNotAvailable(state),
+            describe_state("witness", state, rejected_root),
+        )
     }
 
-    pub(super) fn commitment_not_available(state: WitnessState) -> Self {
-        Self::new(Cause::CommitmentNotAvailable(state), describe_state("commitment", state))
+    pub(super) fn commitment_not_available(
+        state: WitnessState,
+        rejected_root: Option<Hash>,
+    ) -> Self {
+        Self::new(
+            Cause::CommitmentNotAvailable(state),
+            describe_state("commitment", state, rejected_root),
+        )
     }
 
     pub(super) fn with_signed(mut self, signed: bool) -> Self {
@@ -104,12 +114,15 @@ impl From<ChainError> for ApiError {
     }
 }
 
-fn describe_state(subject: &str, state: WitnessState) -> String {
+fn describe_state(subject: &str, state: WitnessState, rejected_root: Option<Hash>) -> String {
+    let rejection = rejected_root.map(|root| {
+        format!("the producer has signed witness_root {root}, and the header has another")
+    });
     let reason = match state {
         WitnessState::AwaitingSchedule => "the schedule does not cover this height",
-        WitnessState::AwaitingCommitment => {
-            "no announcement of the scheduled producer has arrived for this height and block_hash"
-        }
+        WitnessState::AwaitingCommitment => rejection.as_deref().unwrap_or(
+            "no announcement of the scheduled producer has arrived for this height and block_hash",
+        ),
         WitnessState::AwaitingHeader => "POST /v1/headers has not named this block",
         WitnessState::Downloading => "chunks are missing",
         WitnessState::Available => "it arrived after the timeout",

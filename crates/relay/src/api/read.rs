@@ -80,7 +80,7 @@ async fn wait_for_witness(
         }
         match api.relay.engine.query_node(|node| node.find_root_conflict(block)) {
             Some(conflict) => ApiError::new(Cause::WitnessConflict, conflict),
-            None => ApiError::witness_not_available(state),
+            None => ApiError::witness_not_available(state, find_rejected_root(api, block)),
         }
     })
 }
@@ -137,7 +137,12 @@ async fn wait_for_commitment(
         None => Err(node.get_state(block)),
     };
     let result = api.wait_for_block(block, Interest::State, deadline, query, || ()).await;
-    result.map_err(ApiError::commitment_not_available)
+    result
+        .map_err(|state| ApiError::commitment_not_available(state, find_rejected_root(api, block)))
+}
+
+fn find_rejected_root(api: &Api, block: BlockId) -> Option<witness_commitment::Hash> {
+    api.relay.engine.query_node(|node| node.find_rejected_root(block))
 }
 
 pub(super) async fn pin_commitment(

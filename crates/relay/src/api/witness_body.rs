@@ -139,7 +139,9 @@ impl WitnessReader {
         if chunks.as_ref().is_err_and(|state| !state.is_terminal()) {
             api.relay.metrics.record_witness_timeout();
         }
-        if let Some(chunks) = chunks.map_err(ApiError::witness_not_available)? {
+        if let Some(chunks) =
+            chunks.map_err(|state| ApiError::witness_not_available(state, None))?
+        {
             return Ok(chunks);
         }
         let indexes = next_index..commitment.get_chunk_count().min(next_index + CHUNKS_PER_BATCH);

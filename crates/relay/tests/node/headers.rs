@@ -45,6 +45,21 @@ async fn another_root_aborts_a_stream_and_refuses_every_read() {
     assert_read_conflicts(node, &block).await;
 }
 
+#[tokio::test]
+async fn read_names_the_signed_root_that_an_earlier_header_has_rejected() {
+    let (mut network, block) = (Network::create_line(2), Block::generate(1, 10));
+    network.start_all().await;
+    post_root(&network[1], &block.with_other_witness()).await;
+    network[0].publish_witness(&block).await.unwrap();
+    let expected = format!("the producer has signed witness_root {}", blake3::hash(&block.witness));
+    wait_until("the error names the signed root", async || {
+        let error = network[1].read_witness(&block, Duration::from_millis(50)).await.unwrap_err();
+        assert_eq!(error.state(), Some(WitnessState::AwaitingCommitment));
+        error.to_string().contains(&expected)
+    })
+    .await;
+}
+
 /// The relay loses its disk, and its only reachable peer offers the other side of an equivocation.
 #[tokio::test]
 async fn relay_with_a_lost_disk_delivers_only_the_root_that_was_read_and_needs_no_catch_up() {
