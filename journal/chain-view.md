@@ -84,4 +84,12 @@ within 10 ms of the turns, accepted a hostile peer's second witness, and got the
 before it lets the turns take effect. Sending the epoch without turns first needs no limit, but in a new epoch it would empty the schedule of a running relay and of its
 sentries. Holding catch-up until a later call needs a release, and a timeout for a client that never sends it.
 
-A relay that has turns from another source still does not wait for the roots. For a restored store without a roster that is a choice: such a relay may have no validator.
+A store that is recognized as restored has turns already, so it waits for the view too. At first only a node with a roster did, which left meshes and private
+nodes exposed. The cost is one `chain apply` after a restore, at a relay without a validator. A snapshot that looks intact, and a sentry with turns from a trusted peer, do not wait.
+
+## A large finalization
+
+Open. One call that finalizes 60,000 headers delayed live reads by 0.6 to 0.7 s (one machine, under other load). The call was not profiled. By the code, it does three things
+for each header: it reports a state under the core's lock, the driver turns that into an event before any later action, and the store removes the header's row in the commit
+that the next commitment waits for. So no single batch size bounds the delay. Pruning a bounded number of heights at each timeout would spread the third, but
+`first_unpruned_height` would then lag finality, which recalls and rollbacks depend on. A validator avoids the delay by finalizing a backlog in steps.

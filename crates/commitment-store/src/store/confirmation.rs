@@ -72,10 +72,10 @@ impl CommitmentStore {
         self.has_lost_data && !self.catch_up.has_received_turns
     }
 
-    /// Sets the version of the latest roster: 0 without one, and `None` for a private node. No first
+    /// Sets the version of the latest roster: 0 without one, and `u64::MAX` for a private node. No first
     /// quorum forms below the view's `roster_version`. Call it between `set_removal_heights` and `set_known_peers`.
-    pub fn set_roster_version(&mut self, version: Option<u64>) {
-        self.catch_up.roster_version = version;
+    pub fn set_roster_version(&mut self, version: u64) {
+        self.catch_up.roster_version = Some(version);
     }
 
     /// Adapts catch-up to the current view. Heights that are no longer final become unconfirmed.

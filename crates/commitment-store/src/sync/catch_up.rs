@@ -33,7 +33,7 @@ pub(crate) struct CatchUp {
     pub recovery: Recovery,
     /// From this height on, this node is no member of the network.
     pub own_removal_height: Option<u64>,
-    /// That of the latest roster: 0 without one, and `None` for a private node.
+    /// That of the latest roster: 0 without one, and `u64::MAX` for a private node. `None` until it is set.
     pub roster_version: Option<u64>,
     /// The view in this process has come from the validator, and not only from the store.
     pub has_received_turns: bool,
@@ -176,12 +176,11 @@ impl CatchUp {
     }
 
     /// Returns true if no first quorum may form, because removed nodes could form it. The view in a
-    /// restored store is as old as its roster.
+    /// restored store is as old as its roster, and lacks the roots that the validator has read since.
     pub fn is_awaiting_roster(&self, chain: &Chain) -> bool {
         let is_view_outdated = self.recovery.is_active && !self.has_received_turns;
-        let is_outdated = |version| {
-            (is_view_outdated && version > 0) || Some(version) < chain.get_view().roster_version
-        };
+        let is_outdated =
+            |version| is_view_outdated || Some(version) < chain.get_view().roster_version;
         !self.has_had_quorum() && self.roster_version.is_some_and(is_outdated)
     }
 

@@ -63,9 +63,8 @@ impl<S: ChunkScheme> Node<S> {
         RosterReport {
             active_version: self.peers.get_rosters().get_active().map(|roster| roster.version),
             latest_hash: latest.map(|roster| roster.get_hash()),
-            missing_version: (self.get_chain_view().roster_version).filter(|version| {
-                self.get_catch_up_roster_version().is_some_and(|own| own < *version)
-            }),
+            missing_version: (self.get_chain_view().roster_version)
+                .filter(|version| self.get_catch_up_roster_version() < *version),
             agreement: self.roster_exchange.compare_rosters(&self.peers),
         }
     }
@@ -110,10 +109,10 @@ impl<S: ChunkScheme> Node<S> {
         });
     }
 
-    /// Returns 0 without a roster, and `None` for a private node, whose peers no roster chooses.
-    fn get_catch_up_roster_version(&self) -> Option<u64> {
+    /// Returns 0 without a roster, and `u64::MAX` for a private node, whose peers no roster chooses.
+    fn get_catch_up_roster_version(&self) -> u64 {
         let version = self.get_roster().map_or(0, |roster| roster.version);
-        Some(version).filter(|_| !self.config.roster_exchange.is_private)
+        if self.config.roster_exchange.is_private { u64::MAX } else { version }
     }
 
     pub(super) fn apply_rosters(&mut self, now: Timestamp) {

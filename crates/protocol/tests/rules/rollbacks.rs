@@ -427,3 +427,24 @@ fn root_in_a_view_excludes_an_announcement_that_waited_for_its_turn() {
         assert_eq!(network.get_accepted(0, &block), Some(block.get_commitment()), "epoch {epoch}");
     }
 }
+
+/// The only peer has the other side, and the restored store has the turn.
+#[test]
+fn restored_node_without_a_roster_accepts_nothing_before_its_validator_sends_the_view() {
+    for is_private in [false, true] {
+        let (mut network, block) = (Network::start_line(2), Block::new(PRODUCER, 11, KIB));
+        let view = ChainView::from(network.get_node(1).get_chain_view().clone());
+        network.schedule_updates.clear();
+        network.crash_node(1);
+        network.publish_witness(&block.build_conflict());
+        network.hosts[1].stored.store.apply_record(StoreRecord::DataLost);
+        network.hosts[1].config.roster_exchange.is_private = is_private;
+        network.restart_node(1);
+        let root = block.get_commitment().witness_root;
+        let headers = vec![PostedHeader::new(block.get_header(), Some(root))];
+        network.call_node(1, |it, now| it.update_chain_with_headers(now, &view, headers)).unwrap();
+        network.advance_time(2000);
+        assert_eq!(network.get_accepted(1, &block), None, "is_private is {is_private}");
+        assert_eq!(network.get_node(1).get_status().waiting_for, None);
+    }
+}

@@ -96,6 +96,7 @@ async fn restored_public_nodes_sign_nothing_until_their_private_peer_returns() {
     for node in &mut network.nodes[..2] {
         restore_backup(node);
         node.start().await;
+        node.client.put_schedule(&build_schedule()).await.unwrap();
     }
     // Nodes with intact disks wait 3 s for a private peer.
     tokio::time::sleep(Duration::from_secs(5)).await;
