@@ -38,3 +38,5 @@ Rejected:
 
 - **One thread for each simulation.** The guess was that two threads waste time yielding to each other. They took 26 CPU seconds, and one thread 29.
 - **`opt-level = 3` for `transfer`, `link`, `wire` and `primitives` in tests.** Three of the longest tests became 1%, 8% and 14% faster, and the crates take longer to build.
+
+The first complete run with this schedule took 887 s on a fresh clone (one machine, 32 cores), against 1,147 to 1,220 s for 0.4.0. The simulations are the longest step, with 650 s.

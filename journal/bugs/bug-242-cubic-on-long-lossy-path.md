@@ -16,3 +16,5 @@
 because other frames shift the simulated losses. With the scenario's `seed` from 1 to 400, 0.4.0 has 267 late blocks in 217 runs, and the new catch-up 257 in 206.
 One run therefore showed nothing about either version. `late_block_count_of_cubic_on_lossy_paths_does_not_rise` replaces it: seeds 1 to 80 may have at most the 61 late blocks of
 0.4.0 (now 57). The sweep still checks the other promises of seed 188, and checks the deadline of seed 301 instead.
+The replacement has two weaknesses. It does not bound how late a block is: the worst of those runs takes 4.5 s with 0.4.0, and 4.7 s now. And the count has a standard deviation of about 7, so
+an unrelated change can exceed 61. Compare 400 seeds before concluding anything from that.
