@@ -172,12 +172,16 @@ impl Links {
         self.window_factor
     }
 
-    pub fn record_deferred_requests(&mut self) {
-        self.downlink.record_backlog();
+    /// Returns the part of the request window that one chunk from `link` takes until it is due.
+    pub fn get_request_load(&self, link: &Link, timing: &Timing) -> f64 {
+        self.get_download_chunk_us()
+            / ((link.get_rtt_us() + self.loop_delay_us) as f64
+                + timing.queue_us as f64 * self.window_factor)
     }
 
-    pub fn record_full_window(&mut self) {
-        self.downlink.record_limit();
+    /// Notes that a round has held requests back, with `is_window_full` for lack of room in the window.
+    pub fn record_deferred_requests(&mut self, is_window_full: bool) {
+        if is_window_full { self.downlink.record_limit() } else { self.downlink.record_backlog() }
     }
 
     pub fn get_uplink_bytes_per_us(&self) -> f64 {

@@ -89,10 +89,8 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
             outbox,
         );
     }
-    if scheduler.is_window_full() {
-        outbox.links.record_full_window();
-    } else if scheduler.has_deferred_requests() {
-        outbox.links.record_deferred_requests();
+    if scheduler.is_window_full() || scheduler.has_deferred_requests() {
+        outbox.links.record_deferred_requests(scheduler.is_window_full());
     }
 }
 

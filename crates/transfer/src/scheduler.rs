@@ -377,13 +377,6 @@ impl Scheduler {
         }
     }
 
-    /// Returns the part of the window that one request to `link` takes until its reply is due.
-    fn get_load(&self, link: &Link, links: &Links, timing: &Timing) -> f64 {
-        links.get_download_chunk_us()
-            / ((link.get_rtt_us() + links.get_loop_delay_us()) as f64
-                + timing.queue_us as f64 * links.get_window_factor())
-    }
-
     /// Starts a round. Returns the peers whose oldest request has just become overdue.
     /// With `is_finishing`, the only live download lacks just a few chunks.
     pub fn expire_requests(
@@ -414,7 +407,7 @@ impl Scheduler {
                 continue;
             }
 
-            let load = self.get_load(link, links, timing);
+            let load = links.get_request_load(link, timing);
             let server = &self.servers[peer];
             let bound_us = get_service_bound_us(now, server.requests.front(), link);
             let load_max = get_load_max(
@@ -657,7 +650,7 @@ impl Scheduler {
                 is_parked: false,
             };
             self.servers[holder.peer].requests.push_back(request);
-            let load = self.get_load(holder.link, links, timing);
+            let load = links.get_request_load(holder.link, timing);
             let unused_load =
                 get_load_max(holder.service_us, links) - load * f64::from(holder.open_count - 1);
             self.loads[usize::from(!is_live)] += unused_load.clamp(0.0, load);

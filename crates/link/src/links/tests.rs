@@ -85,7 +85,7 @@ impl Fixture {
     fn run_slow_download(&mut self, queue_us: i32) {
         let len = (convert_rate(100) * PERIOD_US as f64) as usize;
         self.links.record_receive(self.now, self.peers[0], len, &self.timing);
-        self.links.record_full_window();
+        self.links.record_deferred_requests(true);
         self.receive_reports(self.peers.len(), [queue_us, 0]);
         self.finish_period(true);
     }

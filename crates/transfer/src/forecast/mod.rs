@@ -216,7 +216,7 @@ impl Transfer {
         let outlook = Outlook::compute(now as f64, self, dues, links, timing);
         // The estimate of a slow downlink grows only while it holds requests back.
         if is_downlink_full && links.is_downlink_congested() {
-            outbox.links.record_full_window();
+            outbox.links.record_deferred_requests(true);
         }
         for (peer, Changes { requested_indexes, cancelled_indexes }) in changes {
             if !requested_indexes.is_empty() {
