@@ -3,8 +3,10 @@
 //! It prints CSV, and fails on the first incorrect answer. `benchmarks/README.md` describes the rows.
 
 mod block;
+mod idle;
 mod interface;
 mod network;
+mod throughput;
 
 use std::fs;
 use std::num::NonZeroUsize;
@@ -18,7 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::interface::{Interface, write_durably};
-use crate::network::Network;
+use crate::network::{Network, NetworkOptions, Topology};
 
 /// The pause after a block, plus a share for its size, lets the relays finish their disk writes.
 const PAUSE: Duration = Duration::from_millis(400);
@@ -33,6 +35,8 @@ enum Part {
     Api,
     Line,
     Start,
+    Throughput,
+    Idle,
 }
 
 #[derive(Parser)]
@@ -52,13 +56,31 @@ struct Arguments {
     /// The relays' data is in a temporary directory under this one, which chooses the disk.
     #[arg(long, default_value = "/var/tmp")]
     data_directory: PathBuf,
+    /// The cores of the middle relay in the part `throughput`, as for `taskset --cpu-list`.
+    #[arg(long)]
+    relay_cores: Option<String>,
+    /// The peers of the measured relay in the part `idle`.
+    #[arg(long, default_value_t = 400)]
+    peer_count: usize,
 }
 
 impl Arguments {
-    async fn start_network(&self, node_count: usize) -> Result<Network> {
+    fn build_options(&self, node_count: usize) -> Result<NetworkOptions> {
         let binary = (self.relay_binary.canonicalize())
             .with_context(|| format!("cannot find {}", self.relay_binary.display()))?;
-        Network::start(&binary, &self.data_directory, node_count).await
+        Ok(NetworkOptions {
+            binary,
+            parent_directory: self.data_directory.clone(),
+            topology: Topology::Line,
+            node_count,
+            uplink_mbit: 10_000,
+            memory_cache_mib: 256,
+            affinity: None,
+        })
+    }
+
+    async fn start_network(&self, node_count: usize) -> Result<Network> {
+        Network::start(&self.build_options(node_count)?).await
     }
 }
 
@@ -87,7 +109,9 @@ impl Samples {
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    println!("operation,variant,size_kib,median_ms,worst_ms");
+    if arguments.parts.iter().any(|part| matches!(part, Part::Api | Part::Line | Part::Start)) {
+        println!("operation,variant,size_kib,median_ms,worst_ms");
+    }
     for part in &arguments.parts {
         let sizes_kib = arguments.sizes_kib.iter().map(|size| size.get());
         match part {
@@ -102,6 +126,8 @@ async fn main() -> Result<()> {
                 }
             }
             Part::Start => time_starts(&arguments).await?.print_rows(FIRST_WITNESS_KIB),
+            Part::Throughput => throughput::measure_throughput(&arguments).await?,
+            Part::Idle => idle::measure_idle_cpu(&arguments).await?,
         }
     }
     Ok(())

@@ -1,5 +1,6 @@
-//! Relay processes in a line on loopback. The first one is the producer.
+//! Relay processes on loopback. The first one is the producer.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -7,6 +8,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use procfs::process::Process;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use witness_client::Client;
@@ -17,10 +19,38 @@ use crate::block::Block;
 /// Only a failing run waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// The rate to which the relays pace their uploads.
-const UPLINK_MBIT: u32 = 10_000;
 const DISK_CACHE_MIB: u32 = 1024;
 const MAX_WITNESS_MIB: u32 = 4096;
+
+#[derive(Clone, Copy)]
+pub enum Topology {
+    Line,
+    /// The first relay is the only peer of all others.
+    Star,
+}
+
+#[derive(Clone)]
+pub struct NetworkOptions {
+    pub binary: PathBuf,
+    /// The relays' data is in a temporary directory under this one.
+    pub parent_directory: PathBuf,
+    pub topology: Topology,
+    pub node_count: usize,
+    /// The rate to which the relays pace their uploads.
+    pub uplink_mbit: u32,
+    pub memory_cache_mib: u32,
+    /// The index of a relay, and its cores in the syntax of `taskset --cpu-list`.
+    pub affinity: Option<(usize, String)>,
+}
+
+impl NetworkOptions {
+    fn is_neighbor(&self, index: usize, other_index: usize) -> bool {
+        match self.topology {
+            Topology::Line => index.abs_diff(other_index) == 1,
+            Topology::Star => (index == 0) != (other_index == 0),
+        }
+    }
+}
 
 pub struct Relay {
     pub client: Client,
@@ -28,18 +58,20 @@ pub struct Relay {
     pub token: String,
     pub directory: PathBuf,
     binary: PathBuf,
+    cores: Option<String>,
     process: Option<Child>,
 }
 
 impl Relay {
     /// Writes the configuration into a `directory` that `init` has filled.
     fn configure(
-        binary: &Path,
+        options: &NetworkOptions,
         directory: PathBuf,
         peer_address: SocketAddr,
         api_address: SocketAddr,
         neighbors: &[&String],
     ) -> Result<Self> {
+        let NetworkOptions { uplink_mbit, memory_cache_mib, .. } = options;
         let config = format!(
             "chain_id = 'benchmark'
              data_directory = 'data'
@@ -47,16 +79,17 @@ impl Relay {
              producer_key_files = ['producer.key']
              network.listen_address = '{peer_address}'
              network.peers = {neighbors:?}
-             network.uplink_mbit = {UPLINK_MBIT}
+             network.uplink_mbit = {uplink_mbit}
              network.max_witness_mib = {MAX_WITNESS_MIB}
+             storage.memory_cache_mib = {memory_cache_mib}
              storage.disk_cache_mib = {DISK_CACHE_MIB}
              api.listen_address = '{api_address}'"
         );
         fs::write(directory.join("config.toml"), config)?;
         let token = fs::read_to_string(directory.join("api.token"))?.trim().to_owned();
         let client = Client::new(&format!("http://{api_address}"), &token)?;
-        let binary = binary.to_owned();
-        Ok(Self { client, api_address, token, directory, binary, process: None })
+        let binary = options.binary.clone();
+        Ok(Self { client, api_address, token, directory, binary, cores: None, process: None })
     }
 
     pub fn build_command(&self) -> Command {
@@ -67,7 +100,12 @@ impl Relay {
     pub async fn start(&mut self) -> Result<()> {
         let log_path = self.directory.join("relay.log");
         let log = File::create(&log_path)?;
-        self.process = Some(self.build_command().arg("run").stderr(log).spawn()?);
+        let mut command = self.build_command();
+        if let Some(cores) = &self.cores {
+            command = build_command(Path::new("taskset"), &self.directory);
+            command.args(["--cpu-list", cores]).arg(&self.binary);
+        }
+        self.process = Some(command.arg("run").stderr(log).spawn()?);
         wait_until(async || self.client.check_health().await)
             .await
             .with_context(|| fs::read_to_string(&log_path).unwrap_or_default())
@@ -75,6 +113,36 @@ impl Relay {
 
     pub async fn kill(&mut self) -> Result<()> {
         Ok(self.process.take().context("the relay is not running")?.kill().await?)
+    }
+
+    pub async fn read_producer_key(&self) -> Result<PublicKey> {
+        Ok(run_command(self.build_command().args(["key", "show", "producer.key"]))
+            .await?
+            .parse()?)
+    }
+
+    fn open_process(&self) -> Result<Process> {
+        let pid = self.process.as_ref().and_then(Child::id).context("the relay is not running")?;
+        Ok(Process::new(pid.try_into()?)?)
+    }
+
+    /// Awaits `work`, and also returns the CPU time that the relay's live threads used meanwhile.
+    pub async fn measure_cpu_time<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> Result<(T, Duration)> {
+        let read_times_ns = || -> Result<HashMap<i32, u64>> {
+            let tasks = self.open_process()?.tasks()?.flatten();
+            Ok(tasks
+                .filter_map(|it| Some((it.tid, it.schedstat().ok()?.sum_exec_runtime)))
+                .collect())
+        };
+        let start_times_ns = read_times_ns()?;
+        let result = work.await;
+        let times_ns = read_times_ns()?.into_iter();
+        let times_ns =
+            times_ns.map(|(id, time_ns)| time_ns - start_times_ns.get(&id).unwrap_or(&0));
+        Ok((result, Duration::from_nanos(times_ns.sum())))
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
@@ -91,8 +159,10 @@ pub struct Network {
 }
 
 impl Network {
-    /// Returns when all `node_count` relays are ready.
-    pub async fn start(binary: &Path, parent: &Path, node_count: usize) -> Result<Self> {
+    /// Returns when all relays are ready.
+    pub async fn start(options: &NetworkOptions) -> Result<Self> {
+        let NetworkOptions { binary, parent_directory: parent, .. } = options;
+        let node_count = options.node_count;
         let root = tempfile::tempdir_in(parent)
             .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
         let directories: Vec<_> =
@@ -100,7 +170,8 @@ impl Network {
         let run_in = async |directory: &Path, arguments: &[&str]| {
             run_command(build_command(binary, directory).args(arguments)).await
         };
-        let listeners = (0..2 * node_count).map(|_| TcpListener::bind("127.0.0.1:0"));
+        // Outgoing connections take their ports from 127.0.0.1, so they cannot take these.
+        let listeners = (0..2 * node_count).map(|_| TcpListener::bind("127.0.0.2:0"));
         let addresses = (listeners.collect::<Result<Vec<_>, _>>()?.iter())
             .map(TcpListener::local_addr)
             .collect::<Result<Vec<_>, _>>()?;
@@ -113,21 +184,19 @@ impl Network {
             let identity = run_in(directory, &["key", "show", "identity.key"]).await?;
             peers.push(format!("{identity}@{address}"));
         }
-        let producer = run_in(&directories[0], &["key", "show", "producer.key"]).await?.parse()?;
 
         let mut relays = Vec::new();
         for (index, directory) in directories.into_iter().enumerate() {
-            let neighbors = [index.checked_sub(1), Some(index + 1)].into_iter().flatten();
-            let neighbors: Vec<_> = neighbors.filter_map(|index| peers.get(index)).collect();
+            let neighbors = (0..node_count).filter(|&other| options.is_neighbor(index, other));
+            let neighbors: Vec<_> = neighbors.map(|other| &peers[other]).collect();
             let (peer_address, api_address) = (peer_addresses[index], api_addresses[index]);
-            relays.push(Relay::configure(
-                binary,
-                directory,
-                peer_address,
-                api_address,
-                &neighbors,
-            )?);
+            let relay = Relay::configure(options, directory, peer_address, api_address, &neighbors);
+            relays.push(relay?);
         }
+        if let Some((index, cores)) = &options.affinity {
+            relays[*index].cores = Some(cores.clone());
+        }
+        let producer = relays[0].read_producer_key().await?;
         let mut network = Self { relays, producer, last_height: 0, _directory: root };
         for index in 0..node_count {
             network.relays[index].start().await?;
